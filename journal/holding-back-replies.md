@@ -20,3 +20,8 @@ that depends on contents, an error and COPY data all leak.
 
 An unknown commit outcome sends nothing after that tag, not even a reason. An implicit transaction's
 `INSERT 0 1` is in the buffer before its commit starts, and a client could take it for success.
+
+## One owner
+
+The rule had come to be spread over flags in the session and the connection. `ReplyGate` now holds it as a state machine without I/O,
+and `tests/sql/session/reply_gate_test.cpp` runs every sequence of up to six of its events.

@@ -22,5 +22,3 @@ endforeach()
 target_link_libraries(sql_test PRIVATE baton_pgwire PkgConfig::libpq)
 target_link_libraries(pgwire_test PRIVATE PkgConfig::libpq)
 target_sources(cli_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/allocator.cpp)
-set_source_files_properties(sql/parse/do_block_test.cpp PROPERTIES
-                            COMPILE_OPTIONS "-isystem;${POSTGRES_SERVER_INCLUDE_DIR}")

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "catalog/footprint.h"
+#include "catalog/named_objects.h"
 
 namespace baton::catalog {
 namespace {
@@ -123,6 +124,12 @@ void Catalog::add(const TablePtr& table) {
   for (const Oid relation : dependencies_of(*table)) {
     dependents_.set({relation, table->oid}, table.get());
   }
+  for (const Oid object : objects_used_by(*table)) {
+    users_.set({object, table->oid}, table->oid);
+  }
+  for (const Trigger& trigger : table->triggers) {
+    trigger_tables_.set(trigger.oid, table.get());
+  }
 }
 
 // A shape that a transaction has adopted may have taken a name that its snapshot gives another.
@@ -136,6 +143,28 @@ void Catalog::remove(const TablePtr& table) {
   });
   for (const Oid relation : dependencies_of(*table)) {
     dependents_.erase({relation, table->oid});
+  }
+  for (const Oid object : objects_used_by(*table)) {
+    users_.erase({object, table->oid});
+  }
+  for (const Trigger& trigger : table->triggers) {
+    trigger_tables_.erase(trigger.oid);
+  }
+}
+
+void Catalog::add(const RoutinePtr& routine) {
+  routines_.set(routine->oid, routine);
+  routine_names_.set({routine->name, routine->oid}, routine.get());
+  for (const Oid object : objects_used_by(*routine)) {
+    users_.set({object, routine->oid}, routine->oid);
+  }
+}
+
+void Catalog::remove(const RoutinePtr& routine) {
+  routines_.erase(routine->oid);
+  routine_names_.erase({routine->name, routine->oid});
+  for (const Oid object : objects_used_by(*routine)) {
+    users_.erase({object, routine->oid});
   }
 }
 
@@ -204,6 +233,19 @@ const types::EnumType* Catalog::find_enum(std::string_view schema, std::string_v
     }
   }
   return nullptr;
+}
+
+const Routine* Catalog::find_routine(Oid oid) const { return pointee_or_null(routines_.find(oid)); }
+
+std::vector<const Routine*> Catalog::routines_named(const std::string& name) const {
+  std::vector<const Routine*> named;
+  std::ranges::copy(routine_names_.between({name, kNoOid}, {name, ~kNoOid}),
+                    std::back_inserter(named));
+  return named;
+}
+
+const Table* Catalog::table_with_trigger(Oid trigger) const {
+  return pointee_or_null(trigger_tables_.find(trigger));
 }
 
 const Table* Catalog::find_table(Oid oid) const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/rights.h"
+#include "catalog/routine.h"
 #include "catalog/shape.h"
 #include "catalog/shared_map.h"
 #include "types/enum.h"
@@ -41,7 +42,7 @@ using TablePtr = std::shared_ptr<const Table>;
 using Shape =
     std::variant<std::monostate, std::shared_ptr<const Schema>, TablePtr,
                  std::shared_ptr<const Publication>, std::shared_ptr<const types::EnumType>,
-                 std::shared_ptr<const Role>, std::shared_ptr<const Access>>;
+                 std::shared_ptr<const Role>, std::shared_ptr<const Access>, RoutinePtr>;
 
 struct ShapeRow {
   std::uint64_t key = 0;  // As in shape_rows.h.
@@ -69,6 +70,9 @@ class Catalog {
   auto tables() const { return values_of(tables_); }
   auto publications() const { return pointees(values_of(publications_)); }
   auto enums() const { return pointees(values_of(enums_)); }
+  auto routines() const { return pointees(values_of(routines_)); }
+  // The OIDs of the relations and routines that use an enum, a routine or a relation's row type.
+  auto users_of(Oid object) const { return users_.between({object, kNoOid}, {object + 1, kNoOid}); }
   // The views that read the relation, the sequences that it owns, and the tables whose defaults
   // name it.
   auto dependents_of(Oid relation) const {
@@ -89,6 +93,9 @@ class Catalog {
   const types::EnumType* find_enum(Oid schema, std::string_view name) const;
   const types::EnumType* find_enum(std::string_view schema, std::string_view name,
                                    SearchPath path) const;
+  const Routine* find_routine(Oid oid) const;
+  std::vector<const Routine*> routines_named(const std::string& name) const;  // In any schema.
+  const Table* table_with_trigger(Oid trigger) const;
   const Table* find_table(Oid oid) const;
   Relation find_relation(Oid oid) const;
   Relation find_relation(Oid schema, std::string_view name) const;
@@ -115,6 +122,8 @@ class Catalog {
   void add(const TablePtr& table);
   void add(const std::shared_ptr<const Publication>& publication);
   void add(const std::shared_ptr<const types::EnumType>& type);
+  void add(const RoutinePtr& routine);
+  void remove(const RoutinePtr& routine);
   void remove(const std::shared_ptr<const Schema>& schema);
   void remove(const TablePtr& table);
   void remove(const std::shared_ptr<const Publication>& publication);
@@ -130,6 +139,10 @@ class Catalog {
   SharedMap<Oid, std::shared_ptr<const Publication>> publications_;
   SharedMap<Oid, std::shared_ptr<const types::EnumType>> enums_;
   SharedMap<Name, const types::EnumType*> enum_names_;
+  SharedMap<Oid, RoutinePtr> routines_;
+  SharedMap<std::pair<std::string, Oid>, const Routine*> routine_names_;
+  SharedMap<Oid, const Table*> trigger_tables_;
+  SharedMap<std::pair<Oid, Oid>, Oid> users_;
   std::shared_ptr<const Rights> rights_;
   const types::Registry* functions_;
   std::size_t bytes_ = 0;

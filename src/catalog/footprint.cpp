@@ -47,6 +47,20 @@ std::size_t bytes_of(const Table& table) {
   for (const ForeignKey& key : table.foreign_keys) {
     bytes += key.comment.size();
   }
+  for (const Trigger& trigger : table.triggers) {
+    bytes += sizeof(trigger) + kLookupBytes + trigger.when_sql.size() + trigger.comment.size() +
+             text_bytes(trigger.arguments);
+  }
+  return bytes;
+}
+
+std::size_t bytes_of(const Routine& routine) {
+  std::size_t bytes = sizeof(routine) + kLookupBytes + routine.body.size() +
+                      routine.comment.size() + bytes_of(routine.parameters) +
+                      text_bytes(routine.settings);
+  for (const RoutineParameter& parameter : routine.parameters) {
+    bytes += parameter.default_sql.size();
+  }
   return bytes;
 }
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr auto kNames = std::to_array<std::string_view>(
     {"INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER", "USAGE", "CREATE",
-     "TEMPORARY", "CONNECT"});
+     "TEMPORARY", "CONNECT", "EXECUTE"});
 
 Acl::iterator find_entry(Acl& acl, const Grant& like) {
   return std::ranges::find_if(acl, [&](const Grant& each) {
@@ -44,7 +44,7 @@ Securable securable_of(const Table& table) {
 Privileges all_privileges(Securable kind) {
   constexpr auto kAll = std::to_array<Privileges>(
       {kColumnPrivileges | kDelete | kTruncate | kTrigger, kSelect | kUpdate | kUsage,
-       kUsage | kCreate, kCreate | kTemporary | kConnect});
+       kUsage | kCreate, kCreate | kTemporary | kConnect, kExecute});
   return kAll.at(raw(kind));
 }
 
@@ -52,6 +52,8 @@ Acl initial_acl(Securable kind, Oid owner) {
   Acl acl;
   if (kind == Securable::kDatabase) {
     acl.push_back({kPublicRole, owner, kTemporary | kConnect});
+  } else if (kind == Securable::kRoutine) {
+    acl.push_back({kPublicRole, owner, kExecute});
   }
   acl.push_back({owner, owner, all_privileges(kind)});
   return acl;

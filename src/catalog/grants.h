@@ -30,7 +30,8 @@ inline constexpr Privileges kUsage = 1 << 7;
 inline constexpr Privileges kCreate = 1 << 8;
 inline constexpr Privileges kTemporary = 1 << 9;
 inline constexpr Privileges kConnect = 1 << 10;
-inline constexpr std::string_view kPrivilegeLetters = "arwdDxtUCTc";
+inline constexpr Privileges kExecute = 1 << 11;
+inline constexpr std::string_view kPrivilegeLetters = "arwdDxtUCTcX";
 inline constexpr Privileges kColumnPrivileges = kInsert | kSelect | kUpdate | kReferences;
 
 // In any case. Nothing for an unknown name.
@@ -39,7 +40,7 @@ std::optional<Privileges> find_privilege(std::string_view name);
 std::string_view privilege_name(Privileges privileges);
 
 // A view is a kTable.
-enum class Securable : std::uint8_t { kTable, kSequence, kSchema, kDatabase };
+enum class Securable : std::uint8_t { kTable, kSequence, kSchema, kDatabase, kRoutine };
 Securable securable_of(const Table& table);
 Privileges all_privileges(Securable kind);
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "catalog/generated_columns.h"
 #include "catalog/parent_check.h"
 #include "catalog/partitions.h"
+#include "catalog/triggers.h"
 
 namespace baton::catalog {
 namespace {
@@ -48,7 +48,7 @@ class Search {
 
   void follow(const RowChanges& changes) {
     const Table& table = *changes.table;
-    const std::vector<ColumnPosition> assigned = with_generated(table, changes.assigned);
+    const std::vector<ColumnPosition> assigned = changeable_columns(table, changes.assigned);
     for (const ForeignKey& key : table.foreign_keys) {
       if (changes.inserts || overlap(key.columns, assigned)) {
         add_once(reach_.tables, key.parent);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/named_objects.h"
+
 namespace baton::catalog {
 namespace {
 
@@ -56,6 +58,17 @@ bool has_its_labels(const Catalog& snapshot, const Catalog& newest, const Table&
     };
     return !mentions(types::kEnumNamePrefix, type.oid) ||
            (seen != nullptr && std::ranges::none_of(type.labels, is_missing));
+  });
+}
+
+// Its triggers and expressions would run the snapshot's versions of their functions.
+bool has_its_routines(const Catalog& snapshot, const Catalog& newest, const Table& table) {
+  return std::ranges::all_of(objects_used_by(table), [&](Oid oid) {
+    const Routine* now = newest.find_routine(oid);
+    const Routine* seen = snapshot.find_routine(oid);
+    return now != nullptr
+               ? seen != nullptr && seen->revision == now->revision
+               : newest.find_table(oid) == nullptr || snapshot.find_table(oid) != nullptr;
   });
 }
 
@@ -115,7 +128,7 @@ TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid t
       seen.partition_of != kNoOid || now->partition_of != kNoOid || seen.tree != now->tree ||
       !keeps_names(snapshot, newest, seen) || !keeps_columns(seen, *now) ||
       !keeps_keys(seen, *now) || !has_what_it_names(snapshot, seen, *now) ||
-      !has_its_labels(snapshot, newest, *now) ||
+      !has_its_labels(snapshot, newest, *now) || !has_its_routines(snapshot, newest, *now) ||
       !std::ranges::equal(seen.listings, now->listings, {}, &Listing::oid, &Listing::oid)) {
     return nullptr;
   }

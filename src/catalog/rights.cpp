@@ -97,7 +97,7 @@ Privileges Authority::held(Oid object, Securable kind) const {
     privileges |= held(*access.acl);
   } else if (has_privileges_of(access.owner)) {
     return all;
-  } else if (kind == Securable::kDatabase) {
+  } else if (kind == Securable::kDatabase || kind == Securable::kRoutine) {
     return held(initial_acl(kind, access.owner));
   }
   return privileges & all;
@@ -310,7 +310,9 @@ std::string_view kind_name(const Table& table) {
   if (table.is_materialized()) {
     return "materialized view";
   }
-  return table.kind == TableKind::kView ? "view" : "table";
+  return table.kind == TableKind::kComposite ? "type"
+         : table.kind == TableKind::kView    ? "view"
+                                             : "table";
 }
 
 SqlError permission_denied(std::string_view kind, std::string_view name) {

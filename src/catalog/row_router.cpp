@@ -1,5 +1,6 @@
 #include "catalog/row_router.h"
 
+#include "catalog/triggers.h"
 #include "catalog/violations.h"
 
 namespace baton::catalog {
@@ -11,6 +12,9 @@ RowRouter::RowRouter(const Catalog& catalog, const Table& table, ExpressionCompi
       compiler_(compiler),
       assigned_(assigned.begin(), assigned.end()),
       live_(table.live_columns()) {
+  // One partition's trigger may read what was written to another.
+  runs_functions_ = std::ranges::any_of(family_of(catalog, table),
+                                        [](const Table* each) { return !each->triggers.empty(); });
   if (can_move_rows(catalog, table, assigned)) {
     whole_rows_.emplace(table, live_);
     moved_.resize(table.columns.size());
@@ -33,6 +37,9 @@ RowRouter::Leaf& RowRouter::add_leaf(const Table& partition) {
   if (erases_) {
     leaf.writer.expect_erasures();
   }
+  if (runs_functions_) {
+    leaf.writer.expect_functions();
+  }
   for (TableWriter* peer : peers_) {
     leaf.writer.share_statement(*peer);
   }
@@ -43,6 +50,17 @@ RowRouter::Leaf& RowRouter::add_leaf(const Table& partition) {
   }
   by_oid_[partition.oid] = &leaf;
   return leaf;
+}
+
+void RowRouter::begin(const WriteContext& context, ChangeKind kind) {
+  begin_statement_triggers(context.session.triggers(), table_, kind, assigned_, context.printing);
+}
+
+void RowRouter::expect_functions() {
+  runs_functions_ = true;
+  for (Leaf& leaf : leaves_) {
+    leaf.writer.expect_functions();
+  }
 }
 
 void RowRouter::share_statement(TableWriter& other) {
@@ -113,8 +131,8 @@ void RowRouter::insert_later(const WriteContext& context, Row row, EntrySink& la
 }
 
 bool RowRouter::try_insert(const WriteContext& context, std::span<types::Value> row,
-                           std::span<const Index* const> arbiters,
-                           std::string& conflicting_row_key) {
+                           std::span<const Index* const> arbiters, std::string& conflicting_row_key,
+                           bool is_retry) {
   upserts_ = true;
   route(context, row);
   arbiters_.clear();
@@ -128,9 +146,10 @@ bool RowRouter::try_insert(const WriteContext& context, std::span<types::Value> 
     }
   }
   if (current_->has_same_positions) {
-    return writer().try_insert(context, row, arbiters_, conflicting_row_key);
+    return writer().try_insert(context, row, arbiters_, conflicting_row_key, is_retry);
   }
-  const bool is_inserted = writer().try_insert(context, placed_, arbiters_, conflicting_row_key);
+  const bool is_inserted =
+      writer().try_insert(context, placed_, arbiters_, conflicting_row_key, is_retry);
   for (const ColumnPosition column : live_) {
     row[column] = placed_[position_of(column)];
   }
@@ -161,7 +180,7 @@ txn::Outcome RowRouter::update(const WriteContext& context, const txn::Entry& ol
   }
   const txn::Outcome outcome =
       writer().move_out(context, old, {destination, in_current_positions(moved_)}, basis, newest);
-  if (outcome == txn::Outcome::kDone) {
+  if (outcome == txn::Outcome::kDone && !writer().was_skipped()) {
     turn_to(context, destination);
     writer().insert(context, in_current_positions(moved_));
   }

@@ -28,7 +28,8 @@ class RowRouter {
   // As in TableWriter. Trees are numbered through all the partitions.
   void insert_later(const WriteContext& context, Row row, EntrySink& later);
   bool try_insert(const WriteContext& context, std::span<types::Value> row,
-                  std::span<const Index* const> arbiters, std::string& conflicting_row_key);
+                  std::span<const Index* const> arbiters, std::string& conflicting_row_key,
+                  bool is_retry);
   txn::Outcome update(const WriteContext& context, const txn::Entry& old, Row values,
                       txn::Basis basis, std::string& newest);
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
@@ -38,6 +39,8 @@ class RowRouter {
     return tree < trees_.size() ? trees_[tree]->first_tree : 0;
   }
 
+  void begin(const WriteContext& context, ChangeKind kind);
+  void expect_functions();
   void expect_erasures() { erases_ = true; }
   void share_statement(TableWriter& other);
   std::size_t partitions_met() const { return leaves_.size(); }
@@ -79,6 +82,7 @@ class RowRouter {
   Leaf* current_ = nullptr;
   std::vector<TableWriter*> peers_;
   bool erases_ = false;
+  bool runs_functions_ = false;
   bool upserts_ = false;
   std::vector<types::Value> placed_;
   std::vector<types::Value> moved_;

@@ -25,13 +25,16 @@
 
 namespace baton::catalog {
 
+class TriggerHost;
+
 class Session {
  public:
-  // While it lives, expressions run with the rights of the table's owner.
+  // While it lives, expressions run with the rights of the table's or routine's owner.
   class [[nodiscard]] AsOwner {
    public:
-    AsOwner(Session& session, const Table& table)
-        : session_(session), before_(std::exchange(session.acting_for_, table.oid)) {}
+    AsOwner(Session& session, Oid object)
+        : session_(session), before_(std::exchange(session.acting_for_, object)) {}
+    AsOwner(Session& session, const Table& table) : AsOwner(session, table.oid) {}
     AsOwner(const AsOwner&) = delete;
     AsOwner& operator=(const AsOwner&) = delete;
     ~AsOwner() { session_.acting_for_ = before_; }
@@ -47,7 +50,11 @@ class Session {
   Manager& manager() const { return manager_; }
   txn::Transaction& transaction() const { return transaction_; }
   DeferredChecks& deferred() { return deferred_; }
-  Oid acting_for() const { return acting_for_; }  // The table of an AsOwner, or kNoOid.
+  // Needed only once a table has a trigger.
+  void set_triggers(TriggerHost& host) { triggers_ = &host; }
+  bool has_triggers() const { return triggers_ != nullptr; }
+  TriggerHost& triggers() const { return *triggers_; }
+  Oid acting_for() const { return acting_for_; }  // The object of an AsOwner, or kNoOid.
 
   // The view's catalog, with this transaction's own DDL. While nothing changes this is two
   // comparisons and touches no shared memory. The reference is valid until the next call.
@@ -126,6 +133,7 @@ class Session {
   Manager& manager_;
   txn::Transaction& transaction_;
   DeferredChecks deferred_;
+  TriggerHost* triggers_ = nullptr;
   Oid acting_for_ = kNoOid;
   bool wrote_catalog_ = false;
   Lsn version_{};

@@ -26,6 +26,11 @@ bool Table::refuses_null(ColumnPosition position) const {
          (key != nullptr && std::ranges::count(key->uses, position) != 0);
 }
 
+const Trigger* Table::find_trigger(Oid trigger) const {
+  const auto found = std::ranges::find(triggers, trigger, &Trigger::oid);
+  return found != triggers.end() ? &*found : nullptr;
+}
+
 const Index* Table::find_index(Oid index) const {
   const auto found = std::ranges::find(indexes, index, &Index::oid);
   return found != indexes.end() ? &*found : nullptr;

@@ -240,13 +240,36 @@ struct Listing {
   Publication publication;
 };
 
+struct Trigger {
+  bool operator==(const Trigger&) const = default;
+  bool is_enabled() const { return state == 'O' || state == 'A'; }
+
+  Oid oid = kNoOid;
+  std::string name;
+  Oid routine = kNoOid;
+  bool before = false;
+  bool for_each_row = false;
+  ChangeKinds events = 0;
+  std::vector<ColumnPosition> columns;  // UPDATE OF.
+  std::string when_sql;                 // Over OLD and NEW.
+  std::vector<ColumnPosition> uses;     // Every column that those two name.
+  std::vector<std::string> arguments;
+  std::string old_table;  // The names of its transition tables.
+  std::string new_table;
+  Oid constraint_oid = kNoOid;  // Of a constraint trigger.
+  Timing timing = Timing::kNotDeferrable;
+  char state = 'O';  // pg_trigger.tgenabled.
+  std::string comment;
+  Oid inherits = kNoOid;  // In a partition: the trigger of its parent that it is a copy of.
+};
+
 // How a change names the row that it replaces. The values are pg_class.relreplident.
 enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
 
 // Before a table's name, it keeps queries from finding the table.
 inline constexpr char kHiddenNamePrefix = '\0';
 
-enum class TableKind : std::uint8_t { kTable, kView, kSequence, kSystem };
+enum class TableKind : std::uint8_t { kTable, kView, kSequence, kSystem, kComposite };
 
 struct VirtualContext;
 class RowSink;
@@ -272,6 +295,7 @@ struct Table {
   std::vector<Check> checks;
   std::vector<ForeignKey> foreign_keys;
   std::vector<Oid> referenced_by;  // The tables with a foreign key to this one.
+  std::vector<Trigger> triggers;   // In the order of their names, which is that of firing.
   std::vector<Listing> listings;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
   Oid identity_index = kNoOid;  // For kIndex. It may have been dropped since.
@@ -305,6 +329,7 @@ struct Table {
   // Whether a writer may not store a NULL there. Older rows may have one, unless it is not_null.
   bool refuses_null(ColumnPosition position) const;
   const Index* find_index(Oid index) const;
+  const Trigger* find_trigger(Oid trigger) const;
   // Skips dropped columns.
   std::optional<ColumnPosition> find_column(std::string_view column) const;
   std::vector<ColumnPosition> live_columns() const;

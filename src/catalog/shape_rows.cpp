@@ -20,7 +20,15 @@ namespace {
 
 constexpr std::size_t kScanBatch = 256;
 
-enum class ShapeKind : std::uint8_t { kSchema, kTable, kRole, kAccess, kPublication, kEnum };
+enum class ShapeKind : std::uint8_t {
+  kSchema,
+  kTable,
+  kRole,
+  kAccess,
+  kPublication,
+  kEnum,
+  kRoutine
+};
 
 // Each shape's stored fields, listed once for both writing and reading.
 auto fields(types::Type& t) { return std::tie(t.id, t.typmod); }
@@ -58,6 +66,17 @@ auto fields(Table& t) {
 }
 auto fields(types::EnumLabel& l) { return std::tie(l.oid, l.text, l.rank); }
 auto fields(types::EnumType& e) { return std::tie(e.oid, e.schema, e.name, e.labels, e.comment); }
+auto fields(Trigger& t) {
+  return std::tie(t.oid, t.name, t.routine, t.before, t.for_each_row, t.events, t.columns,
+                  t.when_sql, t.uses, t.arguments, t.old_table, t.new_table, t.constraint_oid,
+                  t.timing, t.state, t.comment, t.inherits);
+}
+auto fields(RoutineParameter& p) { return std::tie(p.name, p.type, p.mode, p.default_sql); }
+auto fields(Routine& r) {
+  return std::tie(r.oid, r.schema, r.name, r.is_procedure, r.parameters, r.result, r.returns_set,
+                  r.language, r.body, r.volatility, r.parallel, r.strict, r.security_definer,
+                  r.leakproof, r.cost, r.rows, r.settings, r.comment, r.revision);
+}
 auto fields(Grant& g) { return std::tie(g.grantee, g.grantor, g.privileges, g.grantable); }
 auto fields(Access& a) { return std::tie(a.object, a.owner, a.acl, a.columns, a.dropped_by); }
 auto fields(Membership& m) { return std::tie(m.role, m.grantor, m.admin); }
@@ -88,7 +107,7 @@ auto fields_of_format_4(Index& i) { return std::tie(i.inherits); }
 auto fields_of_format_4(ForeignKey& k) { return std::tie(k.inherits); }
 auto fields_of_format_4(Publication& p) { return std::tie(p.via_partition_root); }
 auto fields_of_format_4(Table& t) {
-  return std::tie(t.partitioning, t.partition_of, t.bound, t.is_populated);
+  return std::tie(t.partitioning, t.partition_of, t.bound, t.is_populated, t.triggers);
 }
 
 // These follow a table, if any of them is set.
@@ -107,7 +126,9 @@ concept Vector = std::same_as<T, std::vector<typename T::value_type>>;
 
 template <typename T>
 void put(ByteWriter& out, T& value) {
-  if constexpr (Number<T>) {
+  if constexpr (std::same_as<T, char>) {
+    out.varint(static_cast<unsigned char>(value));
+  } else if constexpr (Number<T>) {
     out.varint(value);
   } else if constexpr (std::same_as<T, std::string>) {
     out.sized(value);
@@ -218,6 +239,8 @@ Shape decode_shape(std::string_view bytes) {
     }
     case ShapeKind::kEnum:
       return decode_as<types::EnumType>(in);
+    case ShapeKind::kRoutine:
+      return decode_as<Routine>(in);
   }
   throw SqlError(sqlstate::kDataCorrupted, "the catalog has a row of an unknown kind");
 }
@@ -341,6 +364,10 @@ void write_shape(Session& session, const Publication& publication) {
 
 void write_shape(Session& session, const types::EnumType& type) {
   replace_pieces(session, type.oid, encode(ShapeKind::kEnum, type));
+}
+
+void write_shape(Session& session, const Routine& routine) {
+  replace_pieces(session, routine.oid, encode(ShapeKind::kRoutine, routine));
 }
 
 void write_access(Session& session, const Access& access) {

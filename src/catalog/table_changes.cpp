@@ -22,11 +22,6 @@ bool differ(Columns columns, Row before, Row after) {
       columns, [&](ColumnPosition column) { return !before[column].identical(after[column]); });
 }
 
-LargeValueSource source_for(const WriteContext& context, Basis basis) {
-  return basis == Basis::kView ? LargeValueSource(context.view)
-                               : LargeValueSource(context.transaction());
-}
-
 }  // namespace
 
 TableWriter::Impl::Duties TableWriter::Impl::plan_update() {
@@ -168,8 +163,8 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
   }
 }
 
-Outcome TableWriter::Impl::update(const WriteContext& context, const txn::Entry& old, Row values,
-                                  Basis basis, std::string& newest) {
+Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::Entry& old,
+                                      Row values, Basis basis, std::string& newest) {
   if (basis == Basis::kNewest && is_overtaken(context.view, old.key)) {
     return Outcome::kSelfModified;
   }
@@ -186,10 +181,13 @@ Outcome TableWriter::Impl::update(const WriteContext& context, const txn::Entry&
   }
   check_update(context, old, values, basis);
   const txn::Entry changed{update_->may_move ? encoder_.key(context, after_) : old.key,
-                           encoder_.encode_changed(context, old, assigned_, values)};
+                           has_triggered_row_
+                               ? encode_differences(context, old, values)
+                               : encoder_.encode_changed(context, old, assigned_, values)};
   const bool moves_own_row = update_->may_move && changed.key != old.key &&
                              std::ranges::any_of(update_->parents, &ParentCheck::follows_rows) &&
                              context.view.has_written(table_.tree, old.key);
+  require_no_later_change(context.view, old.key);
   const Outcome outcome = write_update(context, old, changed, basis, newest);
   if (outcome == Outcome::kDone) {
     if (recorder_) {
@@ -248,8 +246,9 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
   }
 }
 
-Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
-                                 std::string& newest, EntrySink* later, const Move* move) {
+Outcome TableWriter::Impl::erase_row(const WriteContext& context, const txn::Entry& old,
+                                     Basis basis, std::string& newest, EntrySink* later,
+                                     const Move* move) {
   if (basis == Basis::kNewest && is_overtaken(context.view, old.key)) {
     return Outcome::kSelfModified;
   }
@@ -260,6 +259,7 @@ Outcome TableWriter::Impl::erase(const WriteContext& context, const txn::Entry& 
   if (erase_->reader) {
     erase_->reader->read_row(old, source_for(context, basis), context.arena, before_);
   }
+  require_no_later_change(context.view, old.key);
   const Outcome outcome = context.transaction().erase(
       context.view, table_.tree, old.key, basis, newest,
       move != nullptr ? std::optional(kMovedToOtherPartition) : std::nullopt);

@@ -84,9 +84,18 @@ void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
   for (ParentCheck& parent : parents_) {
     parent.check(context, row, stored.key);
   }
+  if (triggers_) [[unlikely]] {
+    for (const ColumnPosition column : generated_.positions()) {
+      triggers_->new_row()[column] = row[column];
+    }
+    triggers_->fire_after(context);
+  }
 }
 
 void TableWriter::Impl::insert(const WriteContext& context, Row row) {
+  if (triggers_ && !fire_before_insert(context, row)) [[unlikely]] {
+    return;
+  }
   row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
   write_row(context, row, stored);
@@ -101,6 +110,9 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
 }
 
 void TableWriter::Impl::insert_later(const WriteContext& context, Row row, EntrySink& later) {
+  if (triggers_) [[unlikely]] {
+    return insert(context, row);
+  }
   row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
   if (!may_hold_back() || !encoder_.added().empty()) [[unlikely]] {
@@ -178,7 +190,12 @@ std::optional<std::string_view> TableWriter::Impl::claim(const WriteContext& con
 
 bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
                                    std::span<const Index* const> arbiters,
-                                   std::string& conflicting_row_key) {
+                                   std::string& conflicting_row_key, bool is_retry) {
+  if (triggers_ && is_retry) [[unlikely]] {
+    triggers_->repeat_insert(row);
+  } else if (triggers_ && !fire_before_insert(context, row)) [[unlikely]] {
+    return true;
+  }
   row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
   const txn::Savepoint start = context.transaction().savepoint();

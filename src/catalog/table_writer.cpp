@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/key_reach.h"
+#include "catalog/named_objects.h"
 #include "catalog/postponed.h"
 #include "catalog/row_router.h"
 #include "catalog/table_writer_impl.h"
@@ -32,13 +33,14 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     : catalog_(catalog),
       table_(table),
       compiler_(compiler),
-      assigned_(with_generated(table, assigned)),
+      assigned_(changeable_columns(table, assigned)),
       primary_key_(table.primary_key()),
       can_hold_back_(can_hold_back(catalog, table)),
       encoder_(table),
       generated_(table, compiler),
       recorder_(table.listings.empty() ? nullptr
                                        : std::make_unique<ChangeRecorder>(catalog, table)),
+      triggers_(table.triggers.empty() ? nullptr : std::make_unique<RowTriggers>(table, assigned)),
       before_(table.columns.size()),
       after_(table.columns.size()) {
   for (std::size_t position = 0; position < table.columns.size(); ++position) {
@@ -63,6 +65,9 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     parents_.emplace_back(catalog, table, key, changed_rows_);
   }
   contest_keys_taken_by(*this);
+  if (calls_routines(table)) {
+    expect_functions();
+  }
   if (table.partition_of != kNoOid) {
     bounds_.emplace(catalog, table, table, compiler);
   }
@@ -89,6 +94,9 @@ bool TableWriter::Impl::is_referenced_by(Oid table) const {
 
 void TableWriter::Impl::share_statement(const Impl& other) {
   contest_keys_taken_by(other);
+  if (other.runs_functions_) {
+    expect_functions();
+  }
   shares_indexes_ |= other.table_.oid == table_.oid || is_referenced_by(other.table_.oid);
 }
 
@@ -202,12 +210,15 @@ void TableWriter::write_entries(const WriteContext& context, std::size_t tree,
 
 bool TableWriter::try_insert(const WriteContext& context, std::span<Value> row,
                              std::span<const Index* const> arbiters,
-                             std::string& conflicting_row_key) {
+                             std::string& conflicting_row_key, bool is_retry) {
   if (router_) {
-    return router_->try_insert(context, row, arbiters, conflicting_row_key);
+    return router_->try_insert(context, row, arbiters, conflicting_row_key, is_retry);
   }
-  if (impl_->try_insert(context, row, arbiters, conflicting_row_key)) {
+  if (impl_->try_insert(context, row, arbiters, conflicting_row_key, is_retry)) {
     return true;
+  }
+  if (impl_->has_triggers()) {
+    std::ranges::copy(impl_->triggered_row(), row.begin());
   }
   impl_->generated().copy_last_values(row);
   return false;
@@ -240,9 +251,21 @@ void TableWriter::erase_entries(const WriteContext& context, std::size_t tree,
       .impl_->erase_entries(context, tree - rows_tree_of(tree), keys);
 }
 
-const Value* TableWriter::generated_value(ColumnPosition column) const {
-  return router_ ? router_->writer().generated_value(router_->position_of(column))
-                 : impl_->generated().last_value(column);
+const Value* TableWriter::written_value(ColumnPosition column) const {
+  return router_ ? router_->writer().written_value(router_->position_of(column))
+                 : impl_->written_value(column);
+}
+
+void TableWriter::begin(const WriteContext& context, ChangeKind kind) {
+  router_ ? router_->begin(context, kind) : impl_->begin(context, kind);
+}
+
+bool TableWriter::was_skipped() const {
+  return (router_ ? router_->writer() : *this).impl_->skipped();
+}
+
+void TableWriter::expect_functions() {
+  router_ ? router_->expect_functions() : impl_->expect_functions();
 }
 
 void TableWriter::expect_erasures() {
@@ -266,13 +289,19 @@ void TableWriter::finish(std::span<TableWriter* const> writers, const WriteConte
     for (TableWriter* writer : writers) {
       writer->router_ ? writer->router_->take_used(direct) : direct.push_back(writer);
     }
-    return finish(direct, context);
+    finish(direct, context);
+    if (context.session.has_triggers()) {  // The statement's own are not those of a partition.
+      context.session.triggers().end_statement();
+    }
+    return;
   }
   Impl::Turns due;
   bool may_have_keys_aside = false;
+  bool has_triggers = false;
   for (TableWriter* writer : writers) {
     writer->impl_->queue_turn(due);
     may_have_keys_aside |= writer->impl_->may_set_keys_aside();
+    has_triggers |= writer->impl_->has_triggers();
   }
   for (int depth = 0; !due.empty(); ++depth) {
     for (const auto& [writer, last_row] : std::exchange(due, {})) {
@@ -283,6 +312,10 @@ void TableWriter::finish(std::span<TableWriter* const> writers, const WriteConte
       may_have_keys_aside && !deferred.empty()) {
     deferred.run(DeferredChecks::Which::kImmediate, context.session,
                  writers.front()->impl_->compiler(), context.printing);
+  }
+  // A foreign key's action may have fired those of another table.
+  if ((has_triggers || may_have_keys_aside) && context.session.has_triggers()) {
+    context.session.triggers().end_statement();
   }
 }
 

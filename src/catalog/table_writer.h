@@ -1,5 +1,6 @@
 // Inserts, updates and deletes one table's rows, and keeps its indexes, large values, NOT NULL,
-// CHECK, unique and foreign-key constraints, and tells change streams. Not thread-safe.
+// CHECK, unique and foreign-key constraints, fires its triggers, and tells change streams. Not
+// thread-safe.
 //
 // Make one for a plan and reuse it across statements: it keeps its buffers, so a row allocates
 // nothing. The caller holds Session::lock_for_write on the table. After an error, the transaction
@@ -62,10 +63,12 @@ class TableWriter {
 
   // For ON CONFLICT. If the row collides in one of the `arbiters` (its readable unique indexes),
   // this writes nothing, sets `conflicting_row_key` and returns false. That row is committed or our
-  // own, and may be newer than the view. `row` then has its generated columns, until the next call.
-  // In a partitioned table, no arbiters stand for all the unique indexes of the row's partition.
+  // own, and may be newer than the view. `row` then has its generated columns, until the next call,
+  // and what BEFORE triggers gave it. A retry does not fire those again. In a partitioned table, no
+  // arbiters stand for all the unique indexes of the row's partition.
   bool try_insert(const WriteContext& context, std::span<types::Value> row,
-                  std::span<const Index* const> arbiters, std::string& conflicting_row_key);
+                  std::span<const Index* const> arbiters, std::string& conflicting_row_key,
+                  bool is_retry = false);
 
   // `old` is the entry that the caller read, and `values` are for the assigned columns, in order.
   // Outcomes, `basis` and `newest` are Transaction::update's. Unless the outcome is kDone nothing
@@ -92,9 +95,16 @@ class TableWriter {
   void erase_entries(const WriteContext& context, std::size_t tree,
                      std::span<const std::string_view> keys);
 
-  // What the last write, or attempt, computed for a generated column, in its context's arena. Null
-  // if the column keeps the value that it had.
-  const types::Value* generated_value(ColumnPosition column) const;
+  // What the last write, or attempt, computed for a generated column, or took from a trigger. Null
+  // if the column has the value that it had or was given.
+  const types::Value* written_value(ColumnPosition column) const;
+  // Whether a trigger kept the last row from being changed, though the call succeeded.
+  bool was_skipped() const;
+
+  // Call before each kind of change that a statement may make, for its triggers.
+  void begin(const WriteContext& context, ChangeKind kind);
+  // Call if the statement's expressions can run statements of their own.
+  void expect_functions();
 
   // Call if the statement will erase(), and then for each other writer that it has.
   void expect_erasures();

@@ -16,6 +16,7 @@
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
 #include "catalog/table_writer.h"
+#include "catalog/triggers.h"
 #include "catalog/violations.h"
 
 namespace baton::catalog {
@@ -38,19 +39,32 @@ class TableWriter::Impl {
   void write_entries(const WriteContext& context, std::size_t tree,
                      std::span<const txn::Entry> entries, std::size_t& written);
   bool try_insert(const WriteContext& context, Row row, std::span<const Index* const> arbiters,
-                  std::string& conflicting_row_key);
+                  std::string& conflicting_row_key, bool is_retry);
   txn::Outcome update(const WriteContext& context, const txn::Entry& old, Row values,
-                      txn::Basis basis, std::string& newest);
+                      txn::Basis basis, std::string& newest) {
+    return triggers_ ? update_with_triggers(context, old, values, basis, newest)
+                     : update_row(context, old, values, basis, newest);
+  }
   txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
-                     std::string& newest, EntrySink* later, const Move* move = nullptr);
+                     std::string& newest, EntrySink* later, const Move* move = nullptr) {
+    return triggers_ ? erase_with_triggers(context, old, basis, newest, move)
+                     : erase_row(context, old, basis, newest, later, move);
+  }
   void erase_entries(const WriteContext& context, std::size_t tree,
                      std::span<const std::string_view> keys);
   bool is_overtaken(const txn::View& view, std::string_view key) const {
+    require_no_later_change(view, key);
     return shares_indexes_ && view.has_changed(table_.tree, key);
   }
   void share_statement(const Impl& other);
   const Table& table() const { return table_; }
   GeneratedColumns& generated() { return generated_; }
+  void begin(const WriteContext& context, ChangeKind kind);
+  void expect_functions();
+  bool has_triggers() const { return triggers_ != nullptr; }
+  bool skipped() const { return skipped_; }
+  const types::Value* written_value(ColumnPosition column) const;
+  std::span<const types::Value> triggered_row() const { return triggers_->new_row(); }
   void expect_erasures() { erases_ = true; }
   void queue_turn(Turns& turns);
   // `depth` counts the actions that led to it.
@@ -81,10 +95,38 @@ class TableWriter::Impl {
   Violations violations(const WriteContext& context) const {
     return {catalog_, table_, context.printing};
   }
-  bool may_hold_back() const { return can_hold_back_ && !shares_indexes_; }
+  bool may_hold_back() const {
+    return can_hold_back_ && !shares_indexes_ && !runs_functions_ && !triggers_;
+  }
   void contest_keys_taken_by(const Impl& writer);
   Duties plan_update();
   Duties plan_erase();
+
+  static LargeValueSource source_for(const WriteContext& context, txn::Basis basis) {
+    return basis == txn::Basis::kView ? LargeValueSource(context.view)
+                                      : LargeValueSource(context.transaction());
+  }
+  txn::Outcome update_row(const WriteContext& context, const txn::Entry& old, Row values,
+                          txn::Basis basis, std::string& newest);
+  txn::Outcome erase_row(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
+                         std::string& newest, EntrySink* later, const Move* move);
+
+  // table_triggers.cpp
+  void require_no_later_change(const txn::View& view, std::string_view key) const {
+    if (runs_functions_) [[unlikely]] {
+      refuse_later_change(view, key);
+    }
+  }
+  void refuse_later_change(const txn::View& view, std::string_view key) const;
+  bool fire_before_insert(const WriteContext& context, Row& row);
+  txn::Outcome lock_for_triggers(const WriteContext& context, ChangeKind kind, std::string_view key,
+                                 txn::Basis basis, std::string& newest);
+  txn::Outcome update_with_triggers(const WriteContext& context, const txn::Entry& old, Row values,
+                                    txn::Basis basis, std::string& newest);
+  std::string_view encode_differences(const WriteContext& context, const txn::Entry& old,
+                                      Row values);
+  txn::Outcome erase_with_triggers(const WriteContext& context, const txn::Entry& old,
+                                   txn::Basis basis, std::string& newest, const Move* move);
 
   // Gives the row with its generated columns.
   Row prepare_new_row(const WriteContext& context, Row row);
@@ -122,6 +164,10 @@ class TableWriter::Impl {
   RowEncoder encoder_;
   GeneratedColumns generated_;
   std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
+  std::unique_ptr<RowTriggers> triggers_;     // Null unless it has any.
+  bool runs_functions_ = false;               // That can change rows between two of this writer's.
+  bool skipped_ = false;
+  bool has_triggered_row_ = false;  // The triggers have the last row's new values.
   std::vector<ColumnPosition> required_;
   std::vector<const Index*> postponed_keys_;  // No row may be given a value for these.
   std::vector<IndexEntries> indexes_;         // The secondary ones.

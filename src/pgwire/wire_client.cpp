@@ -23,7 +23,7 @@ std::string character_position(std::string_view query, int offset) {
 
 void write_error(Channel& channel, sql::Severity severity, const SqlError& error,
                  std::string_view query) {
-  constexpr std::array kSeverities{"NOTICE", "WARNING", "ERROR", "FATAL"};
+  constexpr std::array kSeverities{"INFO", "NOTICE", "WARNING", "ERROR", "FATAL"};
   MessageWriter message = channel.write(severity >= sql::Severity::kError ? 'E' : 'N');
   const auto field = [&](char code, std::string_view text) {
     if (!text.empty()) {

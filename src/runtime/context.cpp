@@ -32,7 +32,8 @@ namespace fcontext = boost::context::detail;
 #ifdef __SANITIZE_ADDRESS__
 constexpr std::size_t kStackBytes = 8 << 20;  // Red zones make frames several times larger.
 #else
-constexpr std::size_t kStackBytes = 1 << 20;
+// A statement may use 1 MiB, and nested calls of functions the rest. It is less than a huge page.
+constexpr std::size_t kStackBytes = 1920 << 10;
 #endif
 constexpr std::size_t kGuardBytes = 64 << 10;
 

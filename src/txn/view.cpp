@@ -130,6 +130,13 @@ bool View::has_changed(TreeId tree, std::string_view key) const {
   return tree::read_entry(core_->forest, tree, key, stamp, unused) && is_own(stamp) && !sees(stamp);
 }
 
+bool View::has_later_change(TreeId tree, std::string_view key) const {
+  Stamp stamp;
+  std::string unused;
+  return tree::read_entry(core_->forest, tree, key, stamp, unused) && is_own(stamp) &&
+         stamp.statement > statement_;
+}
+
 bool View::has_written(TreeId tree, std::string_view key) const {
   Stamp stamp;
   std::string unused;

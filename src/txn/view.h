@@ -37,6 +37,8 @@ class [[nodiscard]] View {
   // Whether the entry's newest version is by this view's own statement, or by a later one.
   bool has_changed(TreeId tree, std::string_view key) const;
 
+  // Whether it is by a later statement of this view's transaction.
+  bool has_later_change(TreeId tree, std::string_view key) const;
   // Whether it is by this view's transaction at all.
   bool has_written(TreeId tree, std::string_view key) const;
   // Whether a version that it does not see was written under the entry's strongest lock.

@@ -65,14 +65,14 @@ void copy_slice(std::span<const Value> elements, std::span<const Dimension> all,
 
 // Printing and comparing recurse into fields, so their nesting is bounded.
 void check_nesting(TypeId type, Value value, int depth) {
-  if (value.is_null() || (type != TypeId::kRecord && element_of(type) != TypeId::kRecord)) {
+  if (value.is_null() || (!is_record(type) && !is_record(element_of(type)))) {
     return;
   }
   if (depth > kMaxRecordDepth) {
     throw SqlError(sqlstate::kStatementTooComplex, "records are nested more than {} deep",
                    kMaxRecordDepth);
   }
-  if (type == TypeId::kRecord) {
+  if (is_record(type)) {
     for (const Field& field : record_fields(value)) {
       check_nesting(field.type, field.value, depth + 1);
     }

@@ -5,6 +5,7 @@
 #include "types/cast_table.h"
 #include "types/datetime/calendar.h"
 #include "types/io.h"
+#include "types/record.h"
 #include "types/typmod.h"
 
 namespace baton::types {
@@ -87,11 +88,25 @@ constexpr auto kWidenElements = [](const Call& call, Array array) {
   return array;
 };
 
+const Function* to_row_type() {
+  static const Function function = [] {
+    Function cast = make_cast_function(
+        strict_kernel([](const Call& call, Value record) {
+          return conform_record(record, find_row_shape(call.result_type.id, call.context),
+                                call.context);
+        }),
+        Volatility::kStable);
+    cast.needs_session = true;
+    return cast;
+  }();
+  return &function;
+}
+
 // Whether the type's text depends on the session's settings, the clock or the catalog.
 bool has_stable_text(TypeId id) {
   const TypeInfo& info = type_info(id);
   return info.category == Category::kDateTime || info.category == Category::kArray || is_enum(id) ||
-         id == kRecord || (is_object_id(id) && id != kOid);
+         is_record(id) || (is_object_id(id) && id != kOid);
 }
 
 // Nothing if it is not allowed, and null if the value needs no change.
@@ -100,6 +115,13 @@ std::optional<const Function*> find_conversion(TypeId from, TypeId to, CastConte
   static const Conversion of_elements(strict_kernel(kConvertElements));
   if (from == to) {
     return nullptr;
+  }
+  if (is_record(from) && to == kRecord) {
+    return nullptr;
+  }
+  if (is_row_type(to) &&
+      (from == kRecord || (is_row_type(from) && context == CastContext::kExplicit))) {
+    return to_row_type();
   }
   if (const DirectCast* direct = find_direct_cast(from, to)) {
     if (direct->context > context) {
@@ -177,6 +199,10 @@ TypeId common_type(std::span<const TypeId> types, std::string_view construct) {
   TypeId best = kUnknown;
   for (const TypeId type : types) {
     if (type == kUnknown || type == best) {
+      continue;
+    }
+    if (is_record(best) && is_record(type) && (best == kRecord || type == kRecord)) {
+      best = kRecord;
       continue;
     }
     if (best != kUnknown && type_info(best).category != type_info(type).category) {

@@ -96,7 +96,7 @@ const EnumType* OneEnum::find_enum(TypeId id, EnumUse use) {
 }
 
 std::string format_type(Type type, const Context& context) {
-  const bool asks = enum_of(type.id) != TypeId::kInvalid && context.host != nullptr;
+  const bool asks = object_of(type.id) != 0 && context.host != nullptr;
   return (asks ? context.host->object_name(TypeId::kRegType, raw(type.id)) : std::nullopt)
       .value_or(format_type(type));
 }

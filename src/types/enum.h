@@ -34,8 +34,18 @@ struct EnumType {
 // Which version of an enum is wanted: that for new values, the statement's, or the newest.
 enum class EnumUse : std::uint8_t { kRead, kPrint, kPrintNewest };
 
+struct RowField {
+  bool operator==(const RowField&) const = default;
+
+  std::string name;
+  Type type;
+};
+using RowShape = std::vector<RowField>;
+
 class EnumHost : public Host {
  public:
+  // Of a row type (record.h). Nothing if there is none.
+  virtual std::optional<RowShape> find_row_shape(TypeId /*id*/) { return std::nullopt; }
   // Null if there is none. The result lasts until the next call.
   virtual const EnumType* find_enum(TypeId id, EnumUse use) = 0;
 };

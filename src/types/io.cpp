@@ -69,6 +69,9 @@ const Codec& codec_of(TypeId id) {
       return *codec;
     }
   }
+  if (is_row_type(id)) {
+    return codecs::kRecord;
+  }
   return is_enum(id) ? codecs::kEnum : (is_array(id) ? codecs::kArray : kPseudo);
 }
 

@@ -178,6 +178,9 @@ const Ordering* find_ordering(TypeId id) {
       if (is_enum(id)) {
         return &kBytesOrdering;
       }
+      if (is_row_type(id)) {
+        return &kRecordOrdering;
+      }
       if (is_array(id)) {
         return find_ordering(element_of(id)) != nullptr ? &kArrayOrdering : nullptr;
       }

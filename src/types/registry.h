@@ -25,6 +25,10 @@ struct Resolution {
   std::vector<OutputColumn> columns;  // The function's, with their types resolved.
 };
 
+// Chooses among functions that no registry holds, as Registry::resolve_function() does.
+Resolution resolve_among(std::span<const Function* const> functions, std::string_view name,
+                         std::span<const TypeId> args);
+
 class Registry {
  public:
   // Holds everything that this layer defines.

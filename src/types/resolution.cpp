@@ -166,7 +166,8 @@ Candidates choose(Candidates candidates, Args args, bool is_operator) {
   keep_best(candidates, args, std::equal_to{});
   keep_best(candidates, args, [](TypeId param, TypeId arg) {
     const TypeInfo& info = type_info(param);
-    return param == arg || (info.preferred && info.category == type_info(arg).category);
+    return param == arg || (param == kRecord && is_row_type(arg)) ||
+           (info.preferred && info.category == type_info(arg).category);
   });
   keep_for_unknowns(candidates, args);
   if (candidates.size() > 1 && same) {
@@ -249,6 +250,11 @@ Resolution resolve(std::span<const Function* const> overloads, std::string_view 
 }
 
 }  // namespace
+
+Resolution resolve_among(std::span<const Function* const> functions, std::string_view name,
+                         Args args) {
+  return resolve(functions, name, args, false);
+}
 
 Resolution Registry::resolve_function(std::string_view name, Args args) const {
   return resolve(overloads(name), name, args, false);

@@ -70,6 +70,7 @@ constexpr TypeInfo kBaseTypes[] = {
     object_id(kRegNamespace, 4090, "regnamespace"),
     object_id(kRegRole, 4097, "regrole"),
     pseudo(kVoid, "void", 4),
+    pseudo(kTrigger, "trigger", 4),
     pseudo(kAnyArray, "anyarray", -1),
     pseudo(kAnyElement, "anyelement", 4),
     pseudo(kAnyEnum, "anyenum", 4),
@@ -123,6 +124,12 @@ TypeInfo type_info(TypeId id) {
   }
   if (enum_of(id) != kInvalid) {
     return {id, "_enum", "", -1, Category::kArray, false, enum_of(id)};
+  }
+  if (is_row_type(id)) {
+    return scalar(id, raw(id) + kEnumArrayOffset, "row", "USER-DEFINED", -1, Category::kComposite);
+  }
+  if (holds_rows(id)) {
+    return {id, "_row", "", -1, Category::kArray, false, row_type_of(object_of(id))};
   }
   const TypeInfo* info = find_type(id);
   if (info == nullptr) {

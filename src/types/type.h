@@ -59,6 +59,7 @@ enum class TypeId : Oid {
   kAny = 2276,
   kAnyArray = 2277,
   kVoid = 2278,
+  kTrigger = 2279,
   kAnyElement = 2283,
   kAnyNonArray = 2776,
   kUuid = 2950,
@@ -87,6 +88,7 @@ struct Type {
 enum class Category : char {
   kArray = 'A',
   kBoolean = 'B',
+  kComposite = 'C',
   kDateTime = 'D',
   kEnum = 'E',
   kNumeric = 'N',
@@ -117,7 +119,7 @@ const TypeInfo* find_type(std::string_view name);  // By its name in pg_type.
 // Throws 42704 for an unknown OID. An enum's has no name, which only the catalog knows.
 TypeInfo type_info(TypeId id);
 
-// A user's type is an enum (enum.h), and the OID of its array type is this much higher.
+// The OID of an enum's (enum.h) array type is this much higher.
 inline constexpr Oid kFirstEnumOid = 16384;
 inline constexpr Oid kEnumArrayOffset = Oid{1} << 30;
 inline constexpr std::string_view kEnumNamePrefix = "enum#";  // Then its OID, in format_type().
@@ -129,6 +131,23 @@ constexpr bool is_enum(TypeId id) {
 constexpr TypeId enum_of(TypeId id) {
   const TypeId element{static_cast<Oid>(id) & ~kEnumArrayOffset};
   return is_enum(element) ? element : TypeId::kInvalid;
+}
+
+// A table's, view's or composite type's rows have a type whose OID is this much above the
+// relation's. Its values are records (array.h), and its array type lies as an enum's does.
+inline constexpr Oid kRowTypeOffset = Oid{1} << 31;
+inline constexpr std::string_view kRowNamePrefix = "row#";  // Then the relation's OID.
+
+constexpr TypeId row_type_of(Oid relation) { return TypeId{relation | kRowTypeOffset}; }
+// A row type, or an array of one.
+constexpr bool holds_rows(TypeId id) { return id >= TypeId{kRowTypeOffset}; }
+constexpr bool is_row_type(TypeId id) {
+  return holds_rows(id) && id < TypeId{kRowTypeOffset + kEnumArrayOffset};
+}
+constexpr bool is_record(TypeId id) { return id == TypeId::kRecord || is_row_type(id); }
+// The enum or relation that defines the type or its elements. Zero for a built-in type.
+constexpr Oid object_of(TypeId id) {
+  return id >= TypeId{kFirstEnumOid} ? static_cast<Oid>(id) & (kEnumArrayOffset - 1) : 0;
 }
 
 inline TypeId element_of(TypeId id) { return type_info(id).element; }

@@ -145,9 +145,9 @@ Type with_modifiers(TypeId id, std::span<const std::int32_t> modifiers) {
 }
 
 std::string format_type(Type type) {
-  if (enum_of(type.id) != kInvalid) {
-    return fmt::format("\"{}{}\"{}", kEnumNamePrefix, static_cast<Oid>(enum_of(type.id)),
-                       is_enum(type.id) ? "" : "[]");
+  if (object_of(type.id) != 0) {
+    return fmt::format("\"{}{}\"{}", holds_rows(type.id) ? kRowNamePrefix : kEnumNamePrefix,
+                       object_of(type.id), is_array(type.id) ? "[]" : "");
   }
   const TypeInfo* info = find_type(type.id);
   if (info == nullptr) {

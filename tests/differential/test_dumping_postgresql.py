@@ -24,7 +24,7 @@ UNCARRIED = """
     INSERT INTO base SELECT generate_series(1, 2000); INSERT INTO heir VALUES (1000);
     ANALYZE base; CREATE RULE keep AS ON DELETE TO base DO INSTEAD NOTHING;
     CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
-    CREATE TRIGGER stamped BEFORE INSERT ON base FOR EACH ROW EXECUTE FUNCTION stamp();
+    CREATE TRIGGER stamped INSTEAD OF INSERT ON invoked FOR EACH ROW EXECUTE FUNCTION stamp();
     CREATE TABLE booking (n int, CONSTRAINT apart EXCLUDE (n WITH =));
     CREATE TABLE by_day (n int PRIMARY KEY) PARTITION BY RANGE (n);
     CREATE TABLE day_one PARTITION OF by_day DEFAULT; CREATE TABLE entry (n int REFERENCES by_day);
@@ -35,7 +35,6 @@ UNCARRIED = """
 NAMES = """
     collation of public.ledger.note
     constraint apart on public.booking
-    function public.stamp()
     index public.tagged
     inheritance of public.heir from public.base
     large objects
@@ -48,7 +47,7 @@ NAMES = """
     row security on public.ledger
     rule keep on public.base
     setting TimeZone of the database
-    trigger stamped on public.base
+    trigger stamped on public.invoked
     type public.positive""".strip().split("\n    ")
 
 

@@ -69,7 +69,7 @@ TEST_F(SessionSteps, StatementsBeforeARefusedOneRun) {
   for (const std::string& refused :
        {std::string("LISTEN news"),
         std::string("SELECT * FROM XMLTABLE('a' PASSING 'b' COLUMNS c int)"),
-        std::string("DO $$ BEGIN PERFORM 1; END $$")}) {
+        std::string("DO LANGUAGE plperl $$ 1 $$")}) {
     EXPECT_EQ(run("BEGIN; DELETE FROM t; " + refused + "; COMMIT"),
               "C(BEGIN) C(DELETE 2) E(0A000) Z(E)");
     run("ROLLBACK");

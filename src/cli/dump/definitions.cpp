@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "cli/dump/privileges.h"
+#include "cli/dump/routines.h"
 #include "cli/dump/session.h"
 
 namespace baton::cli {
@@ -41,15 +42,6 @@ struct Table {
   std::string options;
   bool is_partitioned = false;
 };
-
-// PostgreSQL prints definitions from its newest catalog.
-std::string printed(const std::string& definition, std::string_view name) {
-  if (definition.empty()) {
-    throw std::runtime_error(
-        fmt::format("{} was changed after the snapshot was taken; start again", name));
-  }
-  return definition;
-}
 
 // A key's options go before its timing.
 std::string with_options(std::string clause, const std::string& options) {
@@ -113,6 +105,7 @@ class SchemaReader {
     read_relations(namespaces);
     read_columns();
     read_sequences();
+    read_routines(connection_, definitions());
     read_indexes(read_constraints());
     read_partitions();
     for (const auto& [oid, table] : tables_) {
@@ -126,6 +119,7 @@ class SchemaReader {
     }
     definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
                                      ownerships_.end());
+    read_triggers(connection_, schema_);
     read_privileges(connection_, schema_);
     return std::move(schema_);
   }
@@ -470,6 +464,14 @@ class SchemaReader {
 };
 
 }  // namespace
+
+std::string printed(const std::string& definition, std::string_view name) {
+  if (definition.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} was changed after the snapshot was taken; start again", name));
+  }
+  return definition;
+}
 
 Schema read_schema(Connection& connection, const Selection& selection,
                    const std::set<std::string>& skipped) {

@@ -37,4 +37,7 @@ struct Schema {
 Schema read_schema(Connection& connection, const Selection& selection,
                    const std::set<std::string>& skipped);
 
+// Throws if it is empty: PostgreSQL prints definitions from its newest catalog.
+std::string printed(const std::string& definition, std::string_view name);
+
 }  // namespace baton::cli

@@ -16,8 +16,6 @@ constexpr std::array kQueries{
     R"(SELECT 'row security on ' || oid::regclass, oid, 0, 0 FROM pg_class WHERE relrowsecurity)",
     R"(SELECT format('policy %I on %s', polname, polrelid::regclass), polrelid, 0, 0
        FROM pg_policy)",
-    R"(SELECT format('trigger %I on %s', tgname, tgrelid::regclass), tgrelid, 0, 0
-       FROM pg_trigger WHERE NOT tgisinternal)",
     R"(SELECT DISTINCT 'disabled constraints on ' || tgrelid::regclass, tgrelid, 0, 0
        FROM pg_trigger WHERE tgisinternal AND tgenabled IN ('D', 'R'))",
     R"(SELECT format('rule %I on %s', rulename, ev_class::regclass), ev_class, 0, 0
@@ -54,10 +52,11 @@ constexpr std::array kQueries{
     R"(SELECT (i).type || ' ' || (i).identity, 0, home, 0 FROM (
          SELECT pg_identify_object(tableoid, oid, 0) AS i, home FROM (
            SELECT tableoid, oid, pronamespace AS home FROM pg_proc
+             WHERE prokind NOT IN ('f', 'p') OR
+               prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
            UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type t
-             WHERE typtype NOT IN ('m', 'e') AND
-               NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid) AND
-               NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = typrelid AND relkind <> 'c')
+             WHERE typtype NOT IN ('m', 'e', 'c') AND
+               NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid)
            UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
            UNION ALL SELECT tableoid, oid, opcnamespace FROM pg_opclass
            UNION ALL SELECT tableoid, oid, collnamespace FROM pg_collation

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/dump/routines.h"
 #include "cli/dump/sql_text.h"
 
 namespace baton::cli {
@@ -61,7 +62,8 @@ class PrivilegeReader {
     read_role_settings();
     read_database();
     read_schemas();
-    read_enums();
+    read_types();
+    read_routines();
     read_relations();
     read_columns();
     read_defaults();
@@ -188,19 +190,37 @@ class PrivilegeReader {
     }
   }
 
-  // Baton lets anyone use a type, so a restore there refuses an enum whose grants were changed.
-  void read_enums() {
+  // Baton lets anyone use a type, so a restore there refuses one whose grants were changed.
+  void read_types() {
     for (const Row& row : connection_.query(
              fmt::format("SELECT nspname, typname, typowner, typacl FROM pg_catalog.pg_type t "
                          "JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace "
-                         "WHERE {} AND typtype = 'e' ORDER BY t.oid",
-                         kUserSchema))) {
+                         "WHERE {} AND {} AND (typtype = 'e' OR typrelid IN (SELECT oid FROM "
+                         "pg_catalog.pg_class WHERE relkind = 'c')) ORDER BY t.oid",
+                         kUserSchema, is_not_of_extension("t")))) {
       subject_ = {{row[0]}};
       const std::string type = "TYPE " + quote_identifier(row[0]) + "." + quote_identifier(row[1]);
       if (row[2] != kBootstrapRole) {
         add(fmt::format("ALTER {} OWNER TO {}", type, names_.at(row[2])));
       }
       replace_grants(type, names_.at(row[2]), row[3]);
+    }
+  }
+
+  void read_routines() {
+    for (const Row& row : connection_.query(fmt::format(
+             "SELECT nspname, proname, proowner, proacl, "
+             "pg_catalog.pg_get_function_identity_arguments(p.oid) "
+             "FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace "
+             "WHERE {} AND {} AND {} ORDER BY p.oid",
+             kUserSchema, kCarriedRoutine, is_not_of_extension("p")))) {
+      subject_ = {{row[0]}};
+      const std::string routine = fmt::format("ROUTINE {}.{}({})", quote_identifier(row[0]),
+                                              quote_identifier(row[1]), row[4]);
+      if (row[2] != kBootstrapRole) {
+        add(fmt::format("ALTER {} OWNER TO {}", routine, names_.at(row[2])));
+      }
+      replace_grants(routine, names_.at(row[2]), row[3]);
     }
   }
 
@@ -241,15 +261,17 @@ class PrivilegeReader {
   void read_defaults() {
     for (const Row& row : connection_.query(
              "SELECT defaclrole, nspname, defaclacl, CASE defaclobjtype WHEN 'r' THEN 'TABLES' "
-             "WHEN 'S' THEN 'SEQUENCES' ELSE 'SCHEMAS' END FROM pg_catalog.pg_default_acl d "
+             "WHEN 'S' THEN 'SEQUENCES' WHEN 'f' THEN 'FUNCTIONS' ELSE 'SCHEMAS' END FROM "
+             "pg_catalog.pg_default_acl d "
              "LEFT JOIN pg_catalog.pg_namespace n ON n.oid = defaclnamespace "
-             "WHERE defaclobjtype IN ('r', 'S', 'n') ORDER BY d.oid")) {
+             "WHERE defaclobjtype IN ('r', 'S', 'n', 'f') ORDER BY d.oid")) {
       subject_ = row[1].empty() ? std::vector<Object>() : std::vector<Object>{{row[1]}};
       const std::string& role = names_.at(row[0]);
       const std::string alter =
           fmt::format("ALTER DEFAULT PRIVILEGES FOR ROLE {}{} ", role,
                       row[1].empty() ? "" : " IN SCHEMA " + quote_identifier(row[1]));
-      add(fmt::format("{}REVOKE ALL ON {} FROM {}", alter, row[3], role));
+      add(fmt::format("{}REVOKE ALL ON {} FROM {}{}", alter, row[3],
+                      row[3] == "FUNCTIONS" ? "PUBLIC, " : "", role));
       for (const Grant& grant : grants_in(row[2])) {
         add(alter + grant.sql("", row[3]));
       }

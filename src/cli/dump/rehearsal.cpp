@@ -30,6 +30,10 @@ std::string name_of_step(const Step& step) {
     if (const std::size_t word = sql.find({0, 3}, "index"); word < 3) {
       return "index " + plain_name({names[0].schema, sql[word + 1].text});
     }
+    if (const std::size_t word = sql.find({0, 3}, "trigger"); word < 3) {
+      return fmt::format("trigger {} on {}", types::quote_identifier(sql[word + 1].text),
+                         plain_name(step.needs.front()));
+    }
     return sql[1].text + (sql[1].is_word("materialized") ? " view " : " ") + plain_name(names[0]);
   }
   if (sql[0].is_word("alter") && sql[5].is_word("add") && sql[6].is_keyword("constraint")) {
@@ -314,7 +318,8 @@ std::map<std::string, std::string> take_out_refused(Manifest& manifest, std::set
   const ScratchNode node;
   Connection connection(node.conninfo());
   use_dump_settings(connection);
-  connection.query("SET client_min_messages = error; SET baton.restoring = on");
+  connection.query(
+      "SET client_min_messages = error; SET baton.restoring = on; SET check_function_bodies = off");
   return Rehearsal(connection, manifest, std::move(unchosen)).run();
 }
 

@@ -124,7 +124,9 @@ class Loader {
     std::optional<Connection>& slot = connections_[worker];
     if (!slot) {
       use_dump_settings(slot.emplace(options_.conninfo));
-      slot->query("SET client_min_messages = warning; SET baton.restoring = on");
+      slot->query(
+          "SET client_min_messages = warning; SET baton.restoring = on; SET check_function_bodies "
+          "= off");
     }
     return *slot;
   }

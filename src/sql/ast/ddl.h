@@ -1,7 +1,6 @@
 // Statements that change the schema.
 #pragma once
 
-#include "base/sql_state.h"
 #include "sql/ast/enums.h"
 #include "sql/ast/option.h"
 #include "sql/ast/publication.h"
@@ -10,7 +9,7 @@
 
 namespace baton::sql::ast {
 
-enum class ObjectKind { kTable, kIndex, kSequence, kView, kSchema, kMaterializedView };
+enum class ObjectKind { kTable, kIndex, kSequence, kView, kSchema, kMaterializedView, kType };
 enum class ObjectPart { kObject, kColumn, kConstraint };
 
 // An absent field was not mentioned.
@@ -234,6 +233,11 @@ struct SetReplicaIdentity {
   char kind = 'd';  // As pg_class.relreplident.
   std::string index;
 };
+struct EnableTrigger {
+  std::string name;  // Empty for ALL and USER.
+  char state = 'O';  // As pg_trigger.tgenabled.
+  bool includes_foreign_keys = false;
+};
 struct SetOwner {
   RoleSpec role;
 };
@@ -245,10 +249,11 @@ struct DetachPartition {
   QualifiedName partition;
 };
 
-using Action = std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity,
-                            SetIdentity, DropIdentity, DropExpression, AddConstraint,
-                            DropConstraint, SetTiming, ValidateConstraint, SetStorage,
-                            SetReplicaIdentity, SetOwner, AttachPartition, DetachPartition>;
+using Action =
+    std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity, SetIdentity,
+                 DropIdentity, DropExpression, AddConstraint, DropConstraint, SetTiming,
+                 ValidateConstraint, SetStorage, SetReplicaIdentity, EnableTrigger, SetOwner,
+                 AttachPartition, DetachPartition>;
 
 }  // namespace alter
 
@@ -298,21 +303,51 @@ struct Truncate {
   bool cascade = false;
 };
 
-// After an error with one of the `ignored` codes, none of the changes has happened.
-struct DoBlock {
-  struct Change;
-  std::vector<std::shared_ptr<const Change>> changes;
-  std::vector<SqlState> ignored;
+// Also COMMENT ON FUNCTION.
+struct AlterRoutine {
+  enum class Kind { kSetOptions, kRename, kSetSchema, kSetOwner, kComment };
+  Kind kind = Kind::kSetOptions;
+  RoutineName name;
+  RoutineOptions options;
+  std::string text;  // The new name, schema or comment.
+  RoleSpec owner;
+};
+
+struct CreateTrigger {
+  std::string name;
+  QualifiedName table;
+  bool replace = false;
+  bool before = false;
+  bool for_each_row = false;
+  bool on_insert = false;
+  bool on_update = false;
+  bool on_delete = false;
+  bool on_truncate = false;
+  Names columns;
+  ExprPtr when;
+  QualifiedName function;
+  Names arguments;
+  bool is_constraint = false;
+  Timing timing = Timing::kNotDeferrable;
+  std::string old_table;
+  std::string new_table;
+};
+
+struct CreateComposite {
+  QualifiedName name;
+  std::vector<ColumnDefinition> columns;
+};
+
+struct Reindex {
+  ObjectKind kind = ObjectKind::kIndex;
+  QualifiedName name;
 };
 
 using Ddl =
     std::variant<CreateTable, CreateTableAs, CreateMaterializedView, Refresh, CreateIndex,
                  CreateSequence, AlterSequence, CreateSchema, CreateView, AlterTable, Rename,
                  SetSchema, Comment, Drop, Truncate, CreatePublication, AlterPublication,
-                 DropPublication, CreateEnum, AlterEnum, DropEnum, DoBlock>;
-
-struct DoBlock::Change {
-  Ddl statement;
-};
+                 DropPublication, CreateEnum, AlterEnum, DropEnum, CreateComposite, CreateRoutine,
+                 AlterRoutine, DropRoutine, CreateTrigger, AlterTrigger, DropTrigger, Reindex>;
 
 }  // namespace baton::sql::ast

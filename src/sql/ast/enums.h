@@ -1,4 +1,4 @@
-// Statements about enums, which are the only types that users can define.
+// Statements about enums. Those that alter or drop one can name a composite type too.
 #pragma once
 
 #include "sql/ast/query.h"

@@ -137,7 +137,9 @@ struct Between {
 struct FunctionCall {
   QualifiedName name;
   ExprList arguments;
-  Names argument_names;  // Of the last arguments, for `f(1, days => 2)`.
+  Names argument_names;       // Of the last arguments, for `f(1, days => 2)`.
+  bool variadic = false;      // The last argument is marked VARIADIC.
+  bool is_procedure = false;  // As in CALL.
   bool star = false;
   bool distinct = false;
   bool within_group = false;

@@ -1,7 +1,7 @@
 // Statements about roles and privileges.
 #pragma once
 
-#include "sql/ast/query.h"
+#include "sql/ast/routines.h"
 
 namespace baton::sql::ast {
 
@@ -70,7 +70,7 @@ struct GrantRole {
 };
 
 struct Grant {
-  enum class Kind { kTable, kSequence, kSchema, kDatabase };
+  enum class Kind { kTable, kSequence, kSchema, kDatabase, kRoutine };
   struct Privilege {
     std::string name;  // Empty for ALL.
     Names columns;
@@ -79,6 +79,8 @@ struct Grant {
   Kind kind = Kind::kTable;
   bool all_in_schemas = false;  // Then `objects` are schemas.
   std::vector<QualifiedName> objects;
+  std::vector<RoutineName> routines;                // In their place.
+  RoutineKind routine_kind = RoutineKind::kEither;  // That ALL ... IN SCHEMA takes.
   std::vector<Privilege> privileges;
   RoleSpecs grantees;
   bool grant_option = false;

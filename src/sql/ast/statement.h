@@ -128,6 +128,19 @@ struct Explain {
   std::variant<QueryPtr, Execute> subject;
 };
 
+// Its query gives one record, which has the procedure's arguments.
+struct Call {
+  const FunctionCall& call() const {
+    return *arguments->as<Select>()->targets[0].expr->as<FunctionCall>();
+  }
+
+  QueryPtr arguments;
+};
+
+struct Do {
+  std::string body;
+};
+
 struct Unlisten {
   std::string channel;  // Empty for *.
 };
@@ -150,7 +163,8 @@ struct Copy {
 struct Statement {
   std::variant<QueryPtr, Ddl, AccessControl, Copy, Transaction, SetTransaction, SetSnapshot,
                SetConstraints, Set, Reset, Show, Prepare, Execute, Deallocate, DeclareCursor, Fetch,
-               CloseCursor, Discard, Lock, Vacuum, Checkpoint, Explain, Unlisten, WaitForLsn>
+               CloseCursor, Discard, Lock, Vacuum, Checkpoint, Explain, Unlisten, WaitForLsn, Call,
+               Do>
       node;
   // Where it lies in the parsed text, without its semicolon.
   std::size_t offset = 0;

@@ -54,6 +54,35 @@ bound::Statement bind_query(const ast::Query& query, const BindContext& context,
   return bind_statement(binder, query);
 }
 
+std::optional<BoundScalar> bind_scalar(const ast::Query& query, types::Type wanted,
+                                       const BindContext& context) try {
+  const auto* select = query.as<ast::Select>();
+  if (select == nullptr || select->targets.size() != 1 || !select->from.empty() || select->where ||
+      select->having || !select->group_by.empty() || !select->distinct_on.empty() ||
+      !query.with.empty() || !query.order_by.empty() || query.limit || query.offset) {
+    return std::nullopt;
+  }
+  const ast::Expr& expr = *select->targets[0].expr;
+  if (const auto* column = expr.as<ast::ColumnRef>(); column != nullptr && column->star) {
+    return std::nullopt;
+  }
+  Binder binder(context);
+  binding::Scope scope(binder, nullptr);
+  const bound::ExprPtr value = bind_in_clause(scope, expr, {.subqueries = false});
+  bound::ExprPtr cast = wanted.id != types::TypeId::kInvalid && !types::is_record(wanted.id)
+                            ? try_coerce(binder, value, wanted, types::CastContext::kAssignment)
+                            : nullptr;
+  cast = cast ? cast : settle_type(binder, value);
+  return BoundScalar{std::move(binder.statement), std::move(cast)};
+} catch (SqlError& error) {
+  if (error.state == sqlstate::kFeatureNotSupported || error.state == sqlstate::kGroupingError ||
+      error.state == sqlstate::kWindowingError) {
+    return std::nullopt;  // If a query cannot have it either, binding that will say so.
+  }
+  name_enums(error, context.catalog, context.search_path);
+  throw;
+}
+
 bound::Statement bind_copy_from(const catalog::Table& table,
                                 std::span<const catalog::ColumnPosition> columns,
                                 const BindContext& context) {

@@ -16,10 +16,13 @@
 
 namespace baton::sql {
 
+class Variables;
+
 struct BindContext {
   const catalog::Catalog& catalog;
   catalog::SearchPath search_path;
-  const types::Context& session;  // For reading literals. Its arena is not used.
+  const types::Context& session;   // For reading literals. Its arena is not used.
+  Variables* variables = nullptr;  // Inside a function.
 };
 
 // For a statement that cannot have parameters, as in the simple protocol.
@@ -28,6 +31,15 @@ bound::Statement bind_query(const ast::Query& query, const BindContext& context)
 // Infers the type of each parameter that is declared as kInvalid or kUnknown, or not at all.
 bound::Statement bind_query(const ast::Query& query, const BindContext& context,
                             std::span<const types::TypeId> parameter_types);
+
+struct BoundScalar {
+  bound::Statement statement;  // With no root.
+  bound::ExprPtr expr;
+};
+// Nothing unless the query is the SELECT of one expression with no subquery, aggregate or set. It
+// is cast to `wanted` if that is set and an assignment would allow it.
+std::optional<BoundScalar> bind_scalar(const ast::Query& query, types::Type wanted,
+                                       const BindContext& context);
 
 // An insert of bound::ExternalRows, which have these columns in this order and in their own types.
 // The other columns get their defaults.
@@ -41,7 +53,7 @@ bound::RowExpr bind_argument(const ast::Expr& argument, int number, types::Type 
 
 // Throws 42704 for an unknown type. `serial` and its kin are not types.
 types::Type resolve_type(const ast::TypeName& name);
-// The same, for a name that may also mean an enum.
+// The same, for a name that may also mean an enum or a row type.
 types::Type resolve_type(const ast::TypeName& name, const catalog::Catalog& catalog,
                          catalog::SearchPath search_path);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "runtime/task.h"
+#include "sql/bind/routine_call.h"
+#include "sql/bind/routine_names.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql::binding {
@@ -25,14 +27,16 @@ SqlError indeterminate_parameter(std::size_t index) {
 Binder::Binder(const BindContext& bind_context)
     : catalog(bind_context.catalog),
       search_path(bind_context.search_path),
-      session(bind_context.session) {
+      session(bind_context.session),
+      variables(bind_context.variables) {
   session.arena = &statement.arena;
 }
 
 void Binder::allow_parameters(std::span<const TypeId> declared) {
   has_parameters_ = true;
   for (const TypeId id : declared) {
-    if (types::enum_of(id) != TypeId::kInvalid && !catalog.find_enum(raw(types::enum_of(id)))) {
+    if (types::object_of(id) != 0 && !catalog.find_enum(raw(types::enum_of(id))) &&
+        !relation_of_type(id, catalog)) {
       throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(id));
     }
     statement.parameters.emplace_back(id == TypeId::kInvalid ? TypeId::kUnknown
@@ -41,6 +45,12 @@ void Binder::allow_parameters(std::span<const TypeId> declared) {
 }
 
 ExprPtr Binder::parameter(int number) {
+  if (const std::string name = variables != nullptr ? fmt::format("${}", number) : "";
+      !name.empty()) {
+    if (ExprPtr value = bind_variable(*this, {&name, 1}, false)) {
+      return value;
+    }
+  }
   if (!has_parameters_ || number < 1 || number > kMaxParameters) {
     throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", number);
   }
@@ -108,7 +118,15 @@ Type Binder::record_type(std::vector<RecordField> fields) {
   return {TypeId::kRecord, static_cast<std::int32_t>(record_shapes_.size() - 1)};
 }
 
-const std::vector<RecordField>* Binder::fields_of(Type type) const {
+const std::vector<RecordField>* Binder::fields_of(Type type) {
+  if (const catalog::Table* table =
+          types::is_row_type(type.id) ? relation_of_type(type.id, catalog) : nullptr) {
+    std::vector<RecordField> fields;
+    for (const catalog::ColumnPosition position : table->live_columns()) {
+      fields.push_back({table->columns[position].name, table->columns[position].type});
+    }
+    type = record_type(std::move(fields));
+  }
   return type.id == TypeId::kRecord && type.typmod >= 0 ? record_shapes_[type.typmod].get()
                                                         : nullptr;
 }

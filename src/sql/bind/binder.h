@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/definition.h"
+#include "sql/bind/variables.h"
 #include "sql/parse/print.h"
 #include "types/cast.h"
 
@@ -39,6 +40,7 @@ struct Recording {
   bool shows_casts = false;
   std::map<ExprPtr, const ast::Expr*> sources;
   Renaming renaming;
+  bool follows_columns = false;  // A whole row has whichever columns its table comes to have.
 };
 
 struct RecordField {
@@ -71,7 +73,7 @@ class Binder {
 
   // A record's fields are known by its type modifier, which means nothing outside this binder.
   Type record_type(std::vector<RecordField> fields);
-  const std::vector<RecordField>* fields_of(Type type) const;
+  const std::vector<RecordField>* fields_of(Type type);  // Also of a row type.
 
   // Views and defaults bring in more text than the parser saw, so depth is counted again here.
   class [[nodiscard]] Nesting {
@@ -93,12 +95,16 @@ class Binder {
   auto in_stored_text(const Bind& bind) {
     Recording* const outer_recording = std::exchange(recording, nullptr);
     const catalog::SearchPath outer_path = std::exchange(search_path, {});
+    Variables* const outer_variables = std::exchange(variables, nullptr);
+    const bool was_stored = std::exchange(is_in_stored_text, true);
     const bool read_session = statement.reads_session;  // Stored literals mean one thing to all.
     try {
       auto result = bind();
       statement.reads_session = read_session;
       recording = outer_recording;
       search_path = outer_path;
+      variables = outer_variables;
+      is_in_stored_text = was_stored;
       return result;
     } catch (SqlError& error) {
       error.offset = -1;
@@ -110,6 +116,8 @@ class Binder {
   catalog::SearchPath search_path;
   bound::Statement statement;
   types::Context session;  // Allocates in the statement's arena.
+  Variables* variables;
+  bool is_in_stored_text = false;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   std::vector<ast::QueryPtr> view_queries;     // Kept for the names in them.

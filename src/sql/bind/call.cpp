@@ -9,7 +9,10 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/grouping.h"
 #include "sql/bind/json_records.h"
+#include "sql/bind/routine_call.h"
+#include "sql/bind/routine_names.h"
 #include "sql/bind/window.h"
+#include "sql/bound/routine_call.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -49,12 +52,18 @@ ExprList complete_interval_arguments(const ast::FunctionCall& call, const ExprLi
   return args;
 }
 
-ExprList bind_arguments(Scope& scope, const ast::FunctionCall& call) {
+ExprList bind_written_arguments(Scope& scope, const ast::FunctionCall& call) {
   if (call.arguments.size() > kMaxArguments) {
     throw SqlError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
                    kMaxArguments);
   }
-  ExprList args = bind_exprs(scope, call.arguments);
+  return bind_exprs(scope, call.arguments);
+}
+
+ExprList for_built_in(const ast::FunctionCall& call, ExprList args) {
+  if (call.variadic) {
+    throw unsupported(fmt::format("calling {} with VARIADIC", call.name.name));
+  }
   if (call.name.name == "make_interval") {
     return complete_interval_arguments(call, args);
   }
@@ -109,7 +118,10 @@ int generation_after(const Scope& scope, const bound::Expr& call) {
   return generation;
 }
 
-ExprPtr add_set_call(Scope& scope, const types::Resolution& resolution, const ExprPtr& call) {
+}  // namespace
+
+ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPtr& call,
+                     std::vector<RecordField> columns) {
   if (!scope.clause.sets) {
     throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
                    scope.clause.name);
@@ -119,26 +131,26 @@ ExprPtr add_set_call(Scope& scope, const types::Resolution& resolution, const Ex
   auto set = std::ranges::find_if(
       scope.sets, [&](const PendingSet& other) { return equal(other.call.call, call); });
   if (set == scope.sets.end()) {
-    PendingSet added{{call}, generation_after(scope, *call)};
-    for (const types::OutputColumn& column : resolution.columns) {
+    PendingSet added{{call}, generation_after(scope, *call), &syntax, std::move(columns)};
+    for (const RecordField& column : added.columns) {
       added.call.columns.push_back(binder.new_column(column.type, column.name));
     }
-    if (resolution.columns.empty()) {
-      added.call.columns.push_back(binder.new_column(resolution.result));
+    if (added.columns.empty()) {
+      added.call.columns.push_back(binder.new_column(call->type));
     }
     set = scope.sets.insert(set, std::move(added));
   }
-  if (set->call.columns.size() == 1) {
+  const bool is_row = binder.fields_of(call->type) != nullptr && bound::called_routine(*call) != 0;
+  if (set->call.columns.size() == 1 && !is_row) {
     return binder.reference(set->call.columns.front());
   }
   std::vector<NamedValue> fields;
   for (const ColumnId id : set->call.columns) {
-    fields.push_back({resolution.function->columns[fields.size()].name, binder.reference(id)});
+    fields.push_back({set->columns[fields.size()].name, binder.reference(id)});
   }
-  return make_record(binder, fields);
+  const ExprPtr record = make_record(binder, fields);
+  return is_row ? make_expr(record->node, call->type, record->args) : record;
 }
-
-}  // namespace
 
 void refuse_aggregate_syntax(const ast::FunctionCall& call) {
   const std::string& name = call.name.name;
@@ -155,7 +167,8 @@ void refuse_aggregate_syntax(const ast::FunctionCall& call) {
 }
 
 BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) {
-  bound::AggregateCall result{.args = bind_arguments(scope, call), .distinct = call.distinct};
+  bound::AggregateCall result{.args = for_built_in(call, bind_written_arguments(scope, call)),
+                              .distinct = call.distinct};
   result.order = bind_order(scope, call.order_by);
   if (call.within_group) {
     for (const bound::OrderedExpr& key : result.order) {
@@ -185,6 +198,18 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
 
 ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
   const std::string& name = call.name.name;
+  std::optional<ExprList> written;
+  if (call.is_procedure ||
+      !find_routines(call.name, scope.binder.catalog, scope.binder.search_path).empty()) {
+    const bool may_be_aggregate = call.name.schema.empty() &&
+                                  (is_window_function(name) || names_aggregate(scope.binder, name));
+    if (call.is_procedure || !may_be_aggregate) {
+      written = bind_written_arguments(scope, call);
+      if (ExprPtr result = bind_routine_call(scope, call, *written)) {
+        return result;
+      }
+    }
+  }
   check_schema(scope.binder, call.name);
   if (call.over && (is_window_function(name) || names_aggregate(scope.binder, name))) {
     return bind_window_call(scope, call);
@@ -203,7 +228,8 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
     return bind_group_aggregate(scope, call);
   }
 
-  ExprList args = bind_arguments(scope, call);
+  ExprList args =
+      for_built_in(call, written ? *std::move(written) : bind_written_arguments(scope, call));
   if (const types::TypeInfo* type = types::find_type(name);
       type && args.size() == 1 && !call.over &&
       scope.binder.catalog.functions().overloads(name).empty()) {
@@ -220,9 +246,15 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
   }
   coerce_arguments(scope.binder, resolution, args);
   ExprPtr result = make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
-  return resolution.function->kind == FunctionKind::kSetReturning
-             ? add_set_call(scope, resolution, result)
-             : result;
+  if (resolution.function->kind != FunctionKind::kSetReturning) {
+    return result;
+  }
+  std::vector<RecordField> columns;
+  columns.reserve(resolution.columns.size());
+  for (const types::OutputColumn& column : resolution.columns) {
+    columns.push_back({resolution.function->columns[columns.size()].name, column.type});
+  }
+  return add_set_call(scope, call, result, std::move(columns));
 }
 
 RelPtr expand_sets(RelPtr input, std::span<const PendingSet> sets) {

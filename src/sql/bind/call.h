@@ -17,6 +17,10 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call);
 // Throws 42809 if a call to something other than an aggregate uses an aggregate's syntax.
 void refuse_aggregate_syntax(const ast::FunctionCall& call);
 
+// Has the call run for each of the scope's rows, and gives what stands for its result.
+ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPtr& call,
+                     std::vector<RecordField> columns);
+
 // Runs the set-returning calls over `input`.
 RelPtr expand_sets(RelPtr input, std::span<const PendingSet> sets);
 

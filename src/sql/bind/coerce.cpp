@@ -100,6 +100,10 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   if (types::enum_of(type.id) != TypeId::kInvalid) {
     return read_enum(binder, literal, text, type);
   }
+  if (types::holds_rows(type.id)) {  // Its fields are read by the catalog that it runs with.
+    const ExprPtr kept = make_expr(literal->node, TypeId::kText);
+    return apply_cast(*types::find_cast(kept->type, type, CastContext::kExplicit), kept, type);
+  }
   const bool names_objects = is_object_literal(type.id);
   const Value value = names_objects && binder.session.host == nullptr
                           ? read_object_literal(text, type, binder.catalog, binder.statement.arena)
@@ -108,8 +112,8 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
   }
   if (binder.recording != nullptr && type.id == TypeId::kRegType &&
-      types::enum_of(static_cast<TypeId>(value.as_int())) != TypeId::kInvalid) {
-    throw unsupported("an enum as a regtype in a view or stored expression");
+      types::object_of(static_cast<TypeId>(value.as_int())) != 0) {
+    throw unsupported("a user's type as a regtype in a view or stored expression");
   }
   if (depends_on_session(text, type.id)) {
     binder.statement.reads_session = true;
@@ -153,7 +157,7 @@ ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   if (from.id == TypeId::kUnknown) {
     return coerce_unknown(binder, expr, to, how);
   }
-  if (from.id == TypeId::kRecord && to.id == TypeId::kRecord) {
+  if (types::is_record(from.id) && to.id == TypeId::kRecord) {
     return relabel(expr, to);
   }
   const auto plan = types::find_cast(from, to, how);
@@ -163,7 +167,7 @@ ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
 // Operands are cast before the expression that holds them, so theirs are in its text already.
 void show_cast(Recording& recording, const ExprPtr& expr, TypeId to) {
   const auto source = recording.sources.extract(expr);
-  if (source.empty() || expr->type.id == to || to == TypeId::kRecord) {
+  if (source.empty() || expr->type.id == to || types::is_record(to) || types::holds_rows(to)) {
     return;
   }
   const bool is_array = types::is_array(to);
@@ -272,7 +276,7 @@ void require_equality(Type type) {
 
 Type bind_type(Binder& binder, const ast::TypeName& name) {
   const Type type = resolve_type(name, binder.catalog, binder.search_path);
-  if (binder.recording != nullptr && types::enum_of(type.id) != TypeId::kInvalid) {
+  if (binder.recording != nullptr && types::object_of(type.id) != 0) {
     binder.recording->substitutions[&name] = type_name(type);
   }
   return type;

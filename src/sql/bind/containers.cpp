@@ -170,21 +170,24 @@ ExprPtr bind_node(Scope& scope, const ast::FieldSelection& selection) {
   if (ExprPtr column = bind_column_of_row(scope, selection)) {
     return column;
   }
-  const ExprPtr record = bind_expr(scope, *selection.argument);
-  if (record->type.id != TypeId::kRecord) {
+  return select_field(scope.binder, bind_expr(scope, *selection.argument), selection.name);
+}
+
+ExprPtr select_field(Binder& binder, const ExprPtr& record, std::string_view name) {
+  if (!types::is_record(record->type.id)) {
     throw SqlError(sqlstate::kWrongObjectType,
-                   "column notation .{} applied to type {}, which is not a composite type",
-                   selection.name, type_name(record->type));
+                   "column notation .{} applied to type {}, which is not a composite type", name,
+                   type_name(record->type));
   }
-  if (scope.binder.fields_of(record->type) != nullptr) {
-    for (NamedValue& field : record_fields(scope.binder, record)) {
-      if (field.name == selection.name) {
+  if (binder.fields_of(record->type) != nullptr) {
+    for (NamedValue& field : record_fields(binder, record)) {
+      if (field.name == name) {
         return std::move(field.expr);
       }
     }
   }
   throw SqlError(sqlstate::kUndefinedColumn, "could not identify column \"{}\" in record data type",
-                 selection.name);
+                 name);
 }
 
 ExprPtr make_record(Binder& binder, const std::vector<NamedValue>& fields) {

@@ -19,6 +19,7 @@ bool nests_in_array(Type type);
 
 ExprList bind_row_fields(Scope& scope, const ast::RowConstructor& row);
 ExprPtr make_record(Binder& binder, const std::vector<NamedValue>& fields);
+ExprPtr select_field(Binder& binder, const ExprPtr& record, std::string_view name);
 // Each field repeats `record`.
 std::vector<NamedValue> record_fields(Binder& binder, const ExprPtr& record);
 

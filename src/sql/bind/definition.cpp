@@ -5,6 +5,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/query.h"
+#include "sql/bind/routine_call.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql {
@@ -113,9 +114,12 @@ ExpressionDefinition define_expression(const ast::Expr& expr, ExpressionUse use,
   const ExprPtr value =
       cast_for_use(binder, bind_over_row(binder, expr, table, clause_name(use)), use, target);
 
-  ExpressionDefinition definition{.sql = to_sql(expr, recording.substitutions),
-                                  .type = value->type,
-                                  .volatility = binding::volatility_of(*value)};
+  ExpressionDefinition definition{
+      .sql = to_sql(expr, recording.substitutions),
+      .type = value->type,
+      .volatility = use == ExpressionUse::kCheck
+                        ? binding::volatility_of(*value)
+                        : binding::declared_volatility(*value, context.catalog)};
   definition.sql =
       to_sql(*parse_expression(definition.sql), [](const std::string& name) { return name; });
   for (const auto& [relation, columns] : recording.uses) {

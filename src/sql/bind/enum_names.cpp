@@ -3,10 +3,11 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/ids.h"
+#include "catalog/named_objects.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/object_literals.h"
+#include "sql/bind/routine_names.h"
 #include "types/io.h"
-#include "types/scan.h"
 
 namespace baton::sql {
 namespace {
@@ -16,14 +17,19 @@ using catalog::Oid;
 using types::kEnumNamePrefix;
 using types::TypeId;
 
-// Zero unless the name is one that stored text has.
-Oid stored_oid(std::string_view name) {
-  Oid oid = catalog::kNoOid;
-  if (name.starts_with(kEnumNamePrefix)) {
-    name.remove_prefix(kEnumNamePrefix.size());
-    types::parse_whole(types::take_digits(name), &oid);
-  }
-  return oid;
+Oid stored_enum_oid(std::string_view name) { return catalog::stored_oid(name, kEnumNamePrefix); }
+
+// Built-in types, sequences and indexes give none.
+const catalog::Table* find_row_type(const ast::QualifiedName& name, const Catalog& catalog,
+                                    catalog::SearchPath search_path) {
+  const catalog::Table* stored =
+      catalog.find_table(catalog::stored_oid(name.name, types::kRowNamePrefix));
+  const catalog::Relation found = stored != nullptr
+                                      ? catalog::Relation{stored}
+                                      : catalog.find_relation(name.schema, name.name, search_path);
+  return found && found.index == nullptr && found.table->kind != catalog::TableKind::kSequence
+             ? found.table
+             : nullptr;
 }
 
 types::OneEnum with_labels(TypeId type, const Catalog& catalog, bool as_oids) {
@@ -51,11 +57,14 @@ std::string print_with(types::OneEnum labels, types::Value value, TypeId type) {
 
 TypeId find_enum_type(const ast::QualifiedName& name, const Catalog& catalog,
                       catalog::SearchPath search_path) {
-  if (const types::EnumType* stored = catalog.find_enum(stored_oid(name.name))) {
+  if (const types::EnumType* stored = catalog.find_enum(stored_enum_oid(name.name))) {
     return stored->id();
   }
   if (const types::EnumType* named = catalog.find_enum(name.schema, name.name, search_path)) {
     return named->id();
+  }
+  if (const catalog::Table* table = find_row_type(name, catalog, search_path)) {
+    return types::row_type_of(table->oid);
   }
   const types::EnumType* element =
       name.name.starts_with('_') ? catalog.find_enum(name.schema, name.name.substr(1), search_path)
@@ -65,6 +74,11 @@ TypeId find_enum_type(const ast::QualifiedName& name, const Catalog& catalog,
 
 std::string type_display_name(types::Type type, const Catalog& catalog,
                               catalog::SearchPath search_path) {
+  if (const catalog::Table* table = relation_of_type(type.id, catalog)) {
+    return (types::find_type(table->name) == nullptr ? regclass_name({table}, catalog, search_path)
+                                                     : regclass_name({table}, catalog, {})) +
+           (types::is_row_type(type.id) ? "" : "[]");
+  }
   const types::EnumType* found = catalog.find_enum(raw(types::enum_of(type.id)));
   if (found == nullptr) {
     return types::format_type(type);
@@ -78,10 +92,11 @@ std::string type_display_name(types::Type type, const Catalog& catalog,
 
 void name_enums(SqlError& error, const Catalog& catalog, catalog::SearchPath search_path) {
   for (std::string* text : {&error.message, &error.detail, &error.hint}) {
-    for (const Oid oid : enums_in(*text)) {
+    for (const Oid oid : catalog::objects_in(*text)) {
+      const TypeId type =
+          catalog.find_table(oid) != nullptr ? types::row_type_of(oid) : TypeId{oid};
       absl::StrReplaceAll(
-          {{types::format_type(TypeId{oid}), type_display_name(TypeId{oid}, catalog, search_path)}},
-          text);
+          {{types::format_type(type), type_display_name(type, catalog, search_path)}}, text);
     }
   }
 }
@@ -101,7 +116,7 @@ std::string stored_enum_literal(types::Value value, TypeId type, const Catalog& 
 std::optional<std::string> labels_of_stored_literal(const ast::Cast& cast, const Catalog& catalog) {
   const std::string& name = cast.type.name.name;
   const auto* literal = cast.argument->as<ast::Literal>();
-  if (literal == nullptr || !name.ends_with('#') || !catalog.find_enum(stored_oid(name))) {
+  if (literal == nullptr || !name.ends_with('#') || !catalog.find_enum(stored_enum_oid(name))) {
     return std::nullopt;
   }
   Arena arena;
@@ -112,28 +127,23 @@ std::optional<std::string> labels_of_stored_literal(const ast::Cast& cast, const
 
 EnumNames enum_names(const Catalog& catalog, catalog::SearchPath search_path) {
   return {[&catalog, search_path](const std::string& name) -> std::optional<std::string> {
-            const types::EnumType* type = catalog.find_enum(stored_oid(name));
-            return type ? std::optional(type_display_name(type->id(), catalog, search_path))
-                        : std::nullopt;
+            const TypeId type = name.find('#') != std::string::npos
+                                    ? find_enum_type({.name = name}, catalog, {})
+                                    : TypeId::kInvalid;
+            return type != TypeId::kInvalid
+                       ? std::optional(type_display_name(type, catalog, search_path))
+                       : std::nullopt;
           },
           [&catalog, search_path](const ast::Cast& cast) {
             const auto labels = labels_of_stored_literal(cast, catalog);
             return labels ? labels : show_object_literal(cast, catalog, search_path);
+          },
+          [&catalog, search_path](const std::string& name) {
+            const catalog::Routine* routine =
+                catalog.find_routine(catalog::stored_oid(name, catalog::kRoutineNamePrefix));
+            return routine ? std::optional(routine_name(*routine, catalog, search_path))
+                           : std::nullopt;
           }};
-}
-
-std::vector<Oid> enums_in(std::string_view sql) {
-  std::vector<Oid> oids;
-  bool in_string = false;
-  bool in_name = false;
-  for (std::size_t at = 0; at < sql.size(); ++at) {
-    in_string ^= sql[at] == '\'' && !in_name;
-    in_name ^= sql[at] == '"' && !in_string;
-    if (in_name && sql[at] == '"' && types::is_enum(TypeId{stored_oid(sql.substr(at + 1))})) {
-      oids.push_back(stored_oid(sql.substr(at + 1)));
-    }
-  }
-  return oids;
 }
 
 }  // namespace baton::sql

@@ -16,7 +16,7 @@
 
 namespace baton::sql {
 
-// The enum, or array of one, that the name means. kInvalid if there is none.
+// The enum, array of one, or row type that the name means. kInvalid if there is none.
 types::TypeId find_enum_type(const ast::QualifiedName& name, const catalog::Catalog& catalog,
                              catalog::SearchPath search_path);
 
@@ -39,8 +39,5 @@ std::optional<std::string> labels_of_stored_literal(const ast::Cast& cast,
 
 // Gives the printer users' names for what stored text has.
 EnumNames enum_names(const catalog::Catalog& catalog, catalog::SearchPath search_path);
-
-// The enums that stored text names, perhaps more than once.
-std::vector<catalog::Oid> enums_in(std::string_view sql);
 
 }  // namespace baton::sql

@@ -64,7 +64,7 @@ ExprPtr bind_node(Scope& scope, const ast::Logical& logical) {
 // A row IS NULL if every field is, and IS NOT NULL if none is.
 ExprPtr bind_null_test(Scope& scope, const ast::IsTest& test) {
   ExprPtr value = bind_expr(scope, *test.argument);
-  if (value->type.id != TypeId::kRecord) {
+  if (!types::is_record(value->type.id)) {
     return negate_if(test.negated, is_null(std::move(value)));
   }
   if (scope.binder.fields_of(value->type) == nullptr) {

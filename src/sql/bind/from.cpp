@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "sql/bind/coerce.h"
+#include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/join.h"
 #include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
+#include "sql/bind/routine_names.h"
 #include "sql/bind/syntax_functions.h"
 #include "sql/bind/targets.h"
 #include "sql/bound/walk.h"
@@ -164,8 +166,20 @@ class FromBinder {
         throw SqlError(sqlstate::kFeatureNotSupported,
                        "TABLESAMPLE clause can only be applied to tables and materialized views");
       }
-      return common ? read_common_table(*common, item.alias)
-                    : read_relation(resolve_table(binder_, name), item);
+      if (common != nullptr) {
+        return read_common_table(*common, item.alias);
+      }
+      const catalog::Table* transition = binder_.variables != nullptr && name.schema.empty()
+                                             ? binder_.variables->find_table(name.name)
+                                             : nullptr;
+      RelPtr rel =
+          read_relation(transition != nullptr ? *transition : resolve_table(binder_, name), item);
+      if (transition != nullptr) {  // Reading it takes no privilege.
+        binder_.statement.needs.pop_back();
+        std::ranges::for_each(scope_.entries.back().columns,
+                              [](ScopeColumn& each) { each.need.reset(); });
+      }
+      return rel;
     });
   }
 
@@ -259,28 +273,59 @@ class FromBinder {
     return query.rel;
   }
 
-  // Adds the call and its columns. A column of no name of its own gets `name`.
-  void add_call(const ast::Expr& syntax, std::string_view name, bound::ExpandSets& expand,
+  // Adds the call and its columns. A column of no name of its own gets `name`. Returns whether it
+  // gives rows, and not single values.
+  bool add_call(const ast::Expr& syntax, std::string_view name, bound::ExpandSets& expand,
                 std::vector<NamedValue>& columns) {
-    const ExprPtr value = settle_type(binder_, bind_in_clause(scope_, syntax, kFromFunction));
+    ExprPtr value = settle_type(binder_, bind_in_clause(scope_, syntax, kFromFunction));
     const std::vector<PendingSet> sets = std::exchange(scope_.sets, {});
-    if (sets.empty()) {
-      expand.calls.push_back({value, {binder_.new_column(value->type, name)}});
-      columns.push_back({name, binder_.reference(expand.calls.back().columns.front())});
-      return;
-    }
-    const types::Function& function = *sets.front().call.call->as<bound::Call>()->function;
     const auto* call = syntax.as<ast::FunctionCall>();
-    if (sets.size() > 1 || call == nullptr || call->name.name != function.name) {
+    if (sets.size() > 1 || (sets.size() == 1 && sets.front().syntax != call)) {
       throw SqlError(sqlstate::kFeatureNotSupported,
                      "set-returning functions must appear at top level of FROM")
           .at(syntax.offset);
     }
-    const bound::SetCall& set = expand.calls.emplace_back(sets.front().call);
-    for (std::size_t i = 0; i < set.columns.size(); ++i) {
-      columns.push_back({function.columns.empty() ? name : function.columns[i].name,
-                         binder_.reference(set.columns[i])});
+    const std::vector<RecordField>* shape = binder_.fields_of(value->type);
+    const bool is_users = call != nullptr && scope_.last_call.first == call;
+    if (is_users && shape == nullptr && value->type.id == TypeId::kRecord) {
+      throw SqlError(sqlstate::kSyntaxError,
+                     "a column definition list is required for functions returning \"record\"");
     }
+    std::vector<RecordField> fields = !sets.empty()      ? sets.front().columns
+                                      : shape != nullptr ? *shape
+                                                         : std::vector<RecordField>();
+    if (fields.empty()) {
+      fields = {{is_users && !scope_.last_call.second.empty() ? scope_.last_call.second : name,
+                 value->type}};
+    } else if (sets.empty() && fields.size() == 1) {
+      value = record_fields(binder_, value).front().expr;
+    }
+    bound::SetCall& set =
+        expand.calls.emplace_back(sets.empty() ? bound::SetCall{value} : sets.front().call);
+    for (std::size_t i = 0; i < fields.size(); ++i) {
+      if (sets.empty()) {
+        set.columns.push_back(binder_.new_column(fields[i].type, fields[i].name));
+      }
+      columns.push_back({fields[i].name, binder_.reference(set.columns[i])});
+    }
+    return shape != nullptr;
+  }
+
+  // unnest() of an array of rows gives each as one value, which FROM takes apart.
+  RelPtr spread_rows(RelPtr rel, std::vector<NamedValue>& columns, std::size_t count) {
+    ColumnMaker maker(binder_);
+    std::vector<NamedValue> spread;
+    for (const NamedValue& column : columns) {
+      if (&column >= columns.data() + count || !types::is_row_type(column.expr->type.id)) {
+        spread.push_back(column);
+        continue;
+      }
+      for (const NamedValue& field : record_fields(binder_, column.expr)) {
+        spread.push_back({field.name, maker.reference_for(field.expr, field.name)});
+      }
+    }
+    columns = std::move(spread);
+    return maker.compute(std::move(rel));
   }
 
   // unnest(a, b) stands for ROWS FROM (unnest(a), unnest(b)).
@@ -303,7 +348,16 @@ class FromBinder {
   }
 
   RelPtr bind_item(const ast::FromFunctions& functions, const ast::FromItem& item) {
-    if (!item.alias.column_types.empty()) {
+    const auto* first = functions.calls.front()->as<ast::FunctionCall>();
+    if (!item.alias.column_types.empty() && first != nullptr && functions.calls.size() == 1 &&
+        !find_routines(first->name, binder_.catalog, binder_.search_path).empty()) {
+      scope_.listed_for = first;
+      scope_.listed_columns.clear();
+      for (const ast::TypeName& type : item.alias.column_types) {
+        scope_.listed_columns.push_back(
+            {item.alias.columns[scope_.listed_columns.size()], bind_type(binder_, type)});
+      }
+    } else if (!item.alias.column_types.empty()) {
       const BoundQuery rows = bind_json_records(scope_, functions, item.alias);
       add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), rows.columns, item.alias);
       return rows.rel;
@@ -312,18 +366,27 @@ class FromBinder {
     const bool alias_names_column = calls.size() == 1 && !item.alias.name.empty();
     bound::ExpandSets expand{.input = one_empty_row(), .is_in_from = true};
     std::vector<NamedValue> columns;
+    bool gives_rows = false;
     for (const ast::ExprPtr& call : calls) {
-      add_call(*call,
-               alias_names_column ? item.alias.name : binder_.statement.arena.copy(name_of(*call)),
-               expand, columns);
+      gives_rows |= add_call(
+          *call,
+          alias_names_column ? item.alias.name : binder_.statement.arena.copy(name_of(*call)),
+          expand, columns);
     }
+    const std::size_t from_calls = columns.size();
+    const bool spreads = std::ranges::any_of(
+        columns, [](const NamedValue& each) { return types::is_row_type(each.expr->type.id); });
     if (functions.with_ordinality) {
       expand.ordinality = binder_.new_column(TypeId::kInt8, "ordinality");
       columns.push_back({"ordinality", binder_.reference(*expand.ordinality)});
     }
+    RelPtr rel = make_rel(std::move(expand));
+    if (spreads) {
+      rel = spread_rows(std::move(rel), columns, from_calls);
+    }
     add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), columns, item.alias).scalar =
-        columns.size() == 1;
-    return make_rel(std::move(expand));
+        columns.size() == 1 && !gives_rows;
+    return rel;
   }
 
   RelPtr bind_item(const ast::Join& join, const ast::FromItem& item) {
@@ -355,7 +418,12 @@ RelPtr bind_from(Scope& scope, RelPtr input, const std::vector<ast::FromPtr>& it
 const catalog::Table& resolve_table(Binder& binder, const ast::QualifiedName& name) {
   return located(name.offset, [&]() -> const catalog::Table& {
     refuse_absent_system_table(binder, name);
-    return binder.catalog.resolve_table(name.schema, name.name, binder.search_path);
+    const catalog::Table& table =
+        binder.catalog.resolve_table(name.schema, name.name, binder.search_path);
+    if (table.kind == catalog::TableKind::kComposite) {
+      throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is a composite type", table.name);
+    }
+    return table;
   });
 }
 

@@ -5,6 +5,7 @@
 #include "sql/bind/assignment.h"
 #include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
+#include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/query.h"
@@ -37,6 +38,12 @@ class RowBinder {
   static bool is_plain(const ast::Query& query) {
     return query.with.empty() && query.order_by.empty() && !query.limit && !query.offset &&
            query.locking.empty();
+  }
+
+  static bool is_star(const ast::ExprPtr& cell) {
+    const auto* column = cell->as<ast::ColumnRef>();
+    const auto* field = cell->as<ast::FieldSelection>();
+    return (column != nullptr && column->star) || (field != nullptr && field->name.empty());
   }
 
   // Without a list of columns, a short row fills the first ones.
@@ -94,6 +101,10 @@ class RowBinder {
   RelPtr bind_values(const ast::Values& values) {
     const Override in_values(scope_.clause,
                              Clause{.name = "VALUES", .sets = values.rows.size() == 1});
+    if (values.rows.size() == 1 && std::ranges::any_of(values.rows.front(), is_star)) {
+      give(bind_row_fields(scope_, {values.rows.front()}));
+      return expand_sets(one_empty_row(), scope_.sets);
+    }
     const std::vector<catalog::ColumnPosition> positions =
         target_columns(values.rows.front().size());
     given_.reserve(positions.size());
@@ -123,15 +134,19 @@ class RowBinder {
 
   RelPtr bind_selected(const ast::Query& source) {
     const BoundQuery query = bind_query(binder_, &scope_, source);
-    const std::vector<catalog::ColumnPosition> positions = target_columns(query.columns.size());
+    give(exprs_of(query.columns));
+    return query.rel;
+  }
+
+  void give(const ExprList& values) {
+    const std::vector<catalog::ColumnPosition> positions = target_columns(values.size());
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const catalog::Column& column = table_.columns[positions[i]];
-      ExprPtr value = coerce_to_column(binder_, query.columns[i].expr, column);
+      ExprPtr value = coerce_to_column(binder_, values[i], column);
       if (takes_value(column)) {
         given_.push_back({positions[i], std::move(value)});
       }
     }
-    return query.rel;
   }
 
   Scope& scope_;

@@ -39,7 +39,7 @@ ExprPtr respelled(Binder& binder, const ExprPtr& field, const ExprPtr& text) {
 
 // A JSON null, like a missing key, is NULL. Other values go through the type's text input.
 ExprPtr read_field(Binder& binder, const ExprPtr& object, const std::string& key, Type type) {
-  if (types::is_array(type.id) || type.id == TypeId::kRecord) {
+  if (types::is_array(type.id) || types::is_record(type.id)) {
     throw unsupported("an array or record column made from JSON");
   }
   const ExprPtr name = binder.text_constant(key);

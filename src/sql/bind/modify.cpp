@@ -72,6 +72,8 @@ void check_writable(const catalog::Table& table, std::string_view verb) {
           .with_detail("Updatable views are not supported.");
     case catalog::TableKind::kSequence:
       throw SqlError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", table.name);
+    case catalog::TableKind::kComposite:
+      throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is a composite type", table.name);
     case catalog::TableKind::kSystem:
       throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for table {}",
                      table.name);

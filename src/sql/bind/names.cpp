@@ -9,6 +9,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/grouping.h"
+#include "sql/bind/routine_call.h"
 #include "sql/bind/syntax_functions.h"
 #include "types/io.h"
 
@@ -173,6 +174,9 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   refuse_row_in_stored_expression(user);
   std::vector<NamedValue> fields;
   fields.reserve(found.entry->columns.size());
+  Recording* recording = user.binder.recording;
+  const Override unrecorded(user.binder.recording,
+                            recording && recording->follows_columns ? nullptr : recording);
   for (ScopeColumn& column : found.entry->columns) {
     refuse_renaming(*found.owner, column);
     fields.push_back(use_column(user, *found.owner, column, offset));
@@ -183,8 +187,12 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   if (found.entry->scalar) {
     return fields.front();
   }
-  return {found.entry->name,
-          null_if_unmatched(user, found, make_record(user.binder, fields), offset)};
+  ExprPtr row = make_record(user.binder, fields);
+  if (const catalog::Table* table = found.entry->table;
+      table && table->oid >= catalog::kFirstUserOid) {
+    row = make_expr(row->node, types::row_type_of(table->oid), row->args);
+  }
+  return {found.entry->name, null_if_unmatched(user, found, std::move(row), offset)};
 }
 
 std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, std::string_view name,
@@ -279,11 +287,34 @@ FoundEntry find_row(Scope& scope, const ast::FieldSelection& selection) {
   return found.entry != nullptr && !found.entry->scalar ? found : FoundEntry();
 }
 
+bool names_column(Scope& scope, std::span<const std::string> path, bool star) {
+  if (path.size() > 1 || star) {
+    RangeEntry* entry =
+        path.size() == (star ? 1 : 2) ? find_entry(scope, {}, path[0]).entry : nullptr;
+    return entry != nullptr && (star || find_in_entry(*entry, path[1], nullptr) != nullptr);
+  }
+  for (Scope* level = &scope; level != nullptr; level = level->parent) {
+    if (has_column(*level, path[0])) {
+      return true;
+    }
+  }
+  return find_entry(scope, {}, path[0]).entry != nullptr;
+}
+
+ExprPtr variable_named(Scope& scope, const ast::ColumnRef& name) {
+  return scope.binder.variables != nullptr && scope.binder.variables->has(name.path)
+             ? bind_variable(scope.binder, name.path, names_column(scope, name.path, name.star))
+             : nullptr;
+}
+
 }  // namespace
 
 NamedValue bind_column(Scope& scope, const ast::Expr& reference) {
   const ast::ColumnRef& column = *reference.as<ast::ColumnRef>();
   const std::span<const std::string> path = column.path;
+  if (ExprPtr variable = variable_named(scope, column)) {
+    return {path.back(), std::move(variable)};
+  }
   if (column.star) {
     return whole_row(scope, require_entry(scope, path), reference.offset);
   }
@@ -316,7 +347,9 @@ ExprPtr bind_column_of_row(Scope& scope, const ast::FieldSelection& selection) {
 std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr& expr) {
   return located(expr.offset, [&]() -> std::optional<std::vector<NamedValue>> {
     if (const auto* column = expr.as<ast::ColumnRef>(); column && column->star) {
-      return expand_entries(scope, expr, column->path);
+      const ExprPtr variable = variable_named(scope, *column);
+      return variable ? record_fields(scope.binder, variable)
+                      : expand_entries(scope, expr, column->path);
     }
     if (const auto* field = expr.as<ast::FieldSelection>(); field && field->name.empty()) {
       std::vector<NamedValue> fields =

@@ -86,6 +86,8 @@ struct PendingWindow {
 struct PendingSet {
   bound::SetCall call;
   int generation = 0;
+  const ast::FunctionCall* syntax = nullptr;
+  std::vector<RecordField> columns;  // Empty if its one column has no name.
 };
 
 // The target that GROUP BY named for a key. Grouping sets keep two such targets apart, even if they
@@ -149,6 +151,11 @@ struct Scope {
   std::vector<ast::Window> named_windows;
   std::vector<PendingWindow> windows;
   std::size_t window_calls = 0;  // Counts repeated ones too.
+  // The call in FROM that has a list of columns, until a user's function takes that.
+  const ast::FunctionCall* listed_for = nullptr;
+  std::vector<RecordField> listed_columns;
+  // The last call of a user's function, and the name of its only output.
+  std::pair<const ast::FunctionCall*, std::string_view> last_call;
   std::vector<PendingSet> sets;
   std::size_t set_calls = 0;              // Counts repeated ones too.
   std::size_t sets_beneath_grouping = 0;  // The first ones, which GROUP BY asked for.

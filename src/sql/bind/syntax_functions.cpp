@@ -79,7 +79,19 @@ Value build_record(Row row) {
 }
 
 Value take_field(Row row) {
-  return row[0].is_null() ? Value::null() : types::record_fields(row[0]).at(row[1].as_int()).value;
+  if (row[0].is_null()) {
+    return Value::null();
+  }
+  // A function can make a record of a row type after changing that type.
+  const std::vector<types::Field> fields = types::record_fields(row[0]);
+  const std::size_t index = row[1].as_int();
+  const types::TypeId wanted = row.call.result_type.id;
+  if (index >= fields.size() ||
+      (fields[index].type != wanted &&
+       !(types::is_record(fields[index].type) && types::is_record(wanted)))) {
+    throw SqlError(sqlstate::kDatatypeMismatch, "a record does not have the fields of its type");
+  }
+  return fields[index].value;
 }
 
 template <bool kNull>

@@ -35,6 +35,9 @@ struct Statement {
   std::vector<OutputColumn> output;
   bool returns_rows = true;    // False for a change with no RETURNING.
   bool reads_session = false;  // A literal was read by the clock or the time zone.
+  bool calls_volatile_routine = false;
+  bool calls_stable_routine = false;                // Or an immutable one.
+  catalog::Oid called_procedure = catalog::kNoOid;  // Whose arguments the query of CALL gives.
   std::vector<types::Type> parameters;
   std::vector<ColumnInfo> columns;   // By ColumnId.
   std::vector<catalog::Need> needs;  // The privileges that running it takes.

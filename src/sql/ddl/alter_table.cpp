@@ -17,6 +17,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
+#include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 
 namespace baton::sql::ddl {
@@ -207,6 +208,10 @@ class Alteration {
 
   void apply(const alter::DetachPartition& action) {
     detach_partition(edit_, table_, action.partition);
+  }
+  void apply(const alter::EnableTrigger& action) {
+    enable_triggers(table_, action);
+    save();
   }
 
   void apply(const alter::SetOwner& action) {

@@ -147,6 +147,13 @@ void ColumnChanges::set_type(Table& table, const ast::alter::SetType& action) {
                    column.name);
   }
   require_unused_by_views(*edit_.catalog(), table, position);
+  for (const catalog::Trigger& trigger : table.triggers) {
+    if (std::ranges::count(trigger.uses, position) != 0) {
+      throw unsupported("altering the type of a column used in a trigger definition")
+          .with_detail(
+              fmt::format(R"(Trigger "{}" depends on column "{}".)", trigger.name, column.name));
+    }
+  }
   if (const auto generated = generated_from(table, position); !generated.empty()) {
     throw unsupported("altering the type of a column used by a generated column")
         .with_detail(fmt::format(R"(Column "{}" is used by generated column "{}".)", column.name,

@@ -45,8 +45,9 @@ std::vector<const ast::Constraint*> constraints_as_written(const ast::CreateTabl
 bound::Statement bind_with_parameters(const Edit& edit, const ast::Query& query,
                                       const catalog::Catalog& catalog) {
   const std::vector<types::TypeId>& types = edit.context().parameter_types;
-  return types.empty() ? bind_query(query, edit.binding(catalog))
-                       : bind_query(query, edit.binding(catalog), types);
+  BindContext context = edit.binding(catalog);
+  context.variables = edit.context().variables;
+  return types.empty() ? bind_query(query, context) : bind_query(query, context, types);
 }
 
 bool has_columns(const bound::Statement& query, std::span<const bound::OutputColumn> columns) {

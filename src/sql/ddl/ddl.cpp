@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 #include <variant>
 
 #include "runtime/task.h"
@@ -16,8 +17,11 @@
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/publications.h"
+#include "sql/ddl/reindex.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 
 namespace baton::sql::ddl {
@@ -40,30 +44,13 @@ void create_schema(Edit& edit, const ast::CreateSchema& statement) {
   }
 }
 
-void run_block(const ast::DoBlock& block, const Context& context) {
-  txn::Transaction& transaction = context.session.transaction();
-  const txn::Savepoint start = transaction.savepoint();
-  try {
-    for (const auto& change : block.changes) {
-      if (runs_own_transactions(change->statement)) {
-        throw SqlError(sqlstate::kActiveSqlTransaction, "{} CONCURRENTLY cannot run inside DO",
-                       command_name(change->statement));
-      }
-      execute(change->statement, context);
-    }
-    return;
-  } catch (SqlError& error) {
-    if (std::ranges::count(block.ignored, error.state) == 0) {
-      error.offset = -1;
-      throw;
-    }
-  }
-  transaction.rollback_to(start);
-  context.session.rolled_back_to_savepoint();
-}
-
 std::string tag(std::string_view verb, ast::ObjectKind kind) {
   return fmt::format("{} {}", verb, absl::AsciiStrToUpper(std::string(kind_name(kind))));
+}
+
+std::string tag(std::string_view verb, ast::RoutineKind kind) {
+  constexpr std::array kNouns{"FUNCTION", "PROCEDURE", "ROUTINE"};
+  return fmt::format("{} {}", verb, kNouns.at(raw(kind)));
 }
 
 std::string run(Edit& edit, const ast::Ddl& statement) {
@@ -98,7 +85,14 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
                  [&](const ast::CreateEnum& each) { create_enum(edit, each); },
                  [&](const ast::AlterEnum& each) { alter_enum(edit, each); },
                  [&](const ast::DropEnum& each) { drop_enums(edit, each); },
-                 [&](const ast::DoBlock& each) { run_block(each, edit.context()); },
+                 [&](const ast::CreateComposite& each) { create_composite(edit, each); },
+                 [&](const ast::CreateRoutine& each) { create_routine(edit, each); },
+                 [&](const ast::AlterRoutine& each) { alter_routine(edit, each); },
+                 [&](const ast::DropRoutine& each) { drop_routines(edit, each); },
+                 [&](const ast::CreateTrigger& each) { create_trigger(edit, each); },
+                 [&](const ast::AlterTrigger& each) { alter_trigger(edit, each); },
+                 [&](const ast::DropTrigger& each) { drop_trigger(edit, each); },
+                 [&](const ast::Reindex& each) { reindex(edit, each); },
              },
              statement);
   if (!runs_own_transactions(statement)) {
@@ -127,8 +121,7 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
     runtime::yield_point();
   }
 } catch (SqlError& error) {
-  if (error.message.find(types::kEnumNamePrefix) != std::string::npos ||
-      error.detail.find(types::kEnumNamePrefix) != std::string::npos) {
+  if (error.message.find('#') != std::string::npos || error.detail.find('#') != std::string::npos) {
     name_enums(error, *context.session.newest_catalog(), context.facts.search_path());
   }
   throw;
@@ -162,7 +155,22 @@ std::string command_name(const ast::Ddl& statement) {
                                                                            : "ALTER TYPE");
           },
           [](const ast::DropEnum&) { return std::string("DROP TYPE"); },
-          [](const ast::DoBlock&) { return std::string("DO"); },
+          [](const ast::CreateComposite&) { return std::string("CREATE TYPE"); },
+          [](const ast::CreateRoutine& each) {
+            return tag("CREATE", each.is_procedure ? ast::RoutineKind::kProcedure
+                                                   : ast::RoutineKind::kFunction);
+          },
+          [](const ast::AlterRoutine& each) {
+            return each.kind == ast::AlterRoutine::Kind::kComment ? "COMMENT"
+                                                                  : tag("ALTER", each.name.kind);
+          },
+          [](const ast::DropRoutine& each) { return tag("DROP", each.names.front().kind); },
+          [](const ast::CreateTrigger&) { return std::string("CREATE TRIGGER"); },
+          [](const ast::AlterTrigger& each) {
+            return std::string(each.renames ? "ALTER TRIGGER" : "COMMENT");
+          },
+          [](const ast::DropTrigger&) { return std::string("DROP TRIGGER"); },
+          [](const ast::Reindex&) { return std::string("REINDEX"); },
       },
       statement);
 }

@@ -8,6 +8,7 @@
 #include "catalog/session.h"
 #include "catalog/virtual_table.h"
 #include "sql/ast/ddl.h"
+#include "sql/bind/variables.h"
 #include "sql/exec/workspace.h"
 #include "sql/plan/plan.h"
 #include "types/context.h"
@@ -29,7 +30,13 @@ struct Context {
   // Runs a query's execution, with that catalog and view as the ones that its functions see.
   std::function<void(const catalog::CatalogPtr&, const txn::View&, const std::function<void()>&)>
       run_in;
+  // Throws 55006 if a statement that this one runs inside is changing the table's rows.
+  std::function<void(const catalog::Table&)> require_unused;
+  // For routines: checks a setting and gives it as "name=value", and throws if a body cannot run.
+  std::function<std::string(const ast::RoutineOptions::Setting&)> stored_setting;
+  std::function<void(const catalog::Routine&)> check_body;
   // Only the query of CREATE TABLE AS can use these.
+  Variables* variables = nullptr;
   std::span<const types::Value> parameters;
   std::vector<types::TypeId> parameter_types;
   // A new index takes the rows as they are, and is not valid if some do not fit it.

@@ -3,13 +3,16 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "sql/bind/enum_names.h"
+#include "sql/bind/routine_names.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/partitions.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/views.h"
@@ -47,8 +50,20 @@ void Dropper::drop_schema(const catalog::Schema& schema) {
     }
     doom(member);
   }
+  std::vector<Oid> routines;
+  for (const catalog::Routine& listed : newest->routines()) {
+    const auto routine =
+        listed.schema == schema.oid ? lock_routine(edit_, listed.oid) : std::nullopt;
+    if (routine && routine->schema == schema.oid) {
+      cascade_to(routine->oid, describe(*routine), "schema " + schema.name);
+      doom(routines.emplace_back(routine->oid));
+    }
+  }
   for (const Oid member : members) {
     drop_relation(member);
+  }
+  for (const Oid routine : routines) {
+    drop_routine(routine);
   }
   for (const types::EnumType& listed : newest->enums()) {
     const auto type = listed.schema == schema.oid ? lock_enum(edit_, listed.oid) : std::nullopt;
@@ -67,32 +82,55 @@ void Dropper::drop_enum(Oid oid) {
   const CatalogPtr newest = edit_.catalog();
   const std::string subject =
       "type " + type_display_name(types::TypeId{oid}, *newest, edit_.context().facts.search_path());
-  for (const catalog::TablePtr& table : newest->tables()) {
-    if (std::ranges::count(enums_used_by(*table), oid) == 0) {
-      continue;
-    }
-    if (!table->view_sql.empty()) {
-      drop_views(
-          [&](const catalog::Catalog& catalog) {
-            const Table* view = catalog.find_table(table->oid);
-            const bool uses = view != nullptr && std::ranges::count(enums_used_by(*view), oid) != 0;
-            return std::vector<Oid>(uses ? 1 : 0, table->oid);
-          },
-          subject);
-    } else {
-      drop_uses_of_enum(table->oid, oid, subject);
-    }
-  }
+  drop_users(oid, subject);
   edit_.erase(oid);
 }
 
-void Dropper::drop_uses_of_enum(Oid table, Oid type, const std::string& subject) {
+std::string Dropper::describe(const catalog::Routine& routine) const {
+  return fmt::format("function {}", routine_signature(routine, *edit_.catalog(),
+                                                      edit_.context().facts.search_path()));
+}
+
+void Dropper::drop_routine(Oid oid) {
+  if (const std::optional<catalog::Routine> routine = lock_routine(edit_, oid);
+      routine && dropping_.insert(oid).second) {
+    drop_users(oid, describe(*routine));
+    edit_.erase(oid);
+  }
+}
+
+void Dropper::drop_users(Oid object, const std::string& subject) {
+  const CatalogPtr newest = edit_.catalog();
+  const auto uses = [&](const auto& user) {
+    return std::ranges::count(catalog::objects_used_by(user), object) != 0;
+  };
+  for (const Oid oid : newest->users_of(object)) {
+    const Table* table = newest->find_table(oid);
+    if (table == nullptr) {
+      if (const auto routine = lock_routine(edit_, oid); routine && uses(*routine)) {
+        cascade_to(oid, describe(*routine), subject);
+        drop_routine(oid);
+      }
+    } else if (!table->view_sql.empty()) {
+      drop_views(
+          [&](const catalog::Catalog& catalog) {
+            const Table* view = catalog.find_table(oid);
+            return std::vector<Oid>(view != nullptr && uses(*view) ? 1 : 0, oid);
+          },
+          subject);
+    } else if (!dropping_.contains(oid)) {
+      drop_uses_in(oid, object, subject);
+    }
+  }
+}
+
+void Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
   const std::optional<Table> before = edit_.lock(table);
   if (!before) {
     return;
   }
   const auto depends = [&](const std::vector<Oid>& uses, const std::string& part) {
-    const bool found = std::ranges::count(uses, type) != 0;
+    const bool found = std::ranges::count(uses, object) != 0;
     if (found) {
       cascade_to(table, fmt::format("{} of {}", part, describe(*before)), subject);
     }
@@ -100,23 +138,27 @@ void Dropper::drop_uses_of_enum(Oid table, Oid type, const std::string& subject)
   };
   for (const ColumnPosition position : before->live_columns()) {
     const Column column = edit_.catalog()->table(table).columns[position];
-    std::vector<Oid> uses = enums_in(column.generated_sql);
-    uses.push_back(raw(types::enum_of(column.type.id)));
+    std::vector<Oid> uses = catalog::objects_in(column.generated_sql);
+    uses.push_back(types::object_of(column.type.id));
     if (!column.dropped && depends(uses, "column " + column.name)) {
       drop_column(table, position);
     }
   }
   for (const Table left = *edit_.lock(table); const Index& index : left.indexes) {
-    if (depends(enums_used_by(index), "index " + index.name)) {
+    if (depends(catalog::objects_used_by(index), "index " + index.name)) {
       remove_index(table, index.oid, subject);
     }
   }
   Table shape = *edit_.lock(table);
+  std::erase_if(shape.triggers, [&](const catalog::Trigger& trigger) {
+    return depends(catalog::objects_used_by(trigger), "trigger " + trigger.name);
+  });
   std::erase_if(shape.checks, [&](const catalog::Check& check) {
-    return depends(enums_in(check.sql), "constraint " + check.name);
+    return depends(catalog::objects_in(check.sql), "constraint " + check.name);
   });
   for (Column& column : shape.columns) {
-    if (depends(enums_in(column.default_sql), "default value for column " + column.name)) {
+    if (depends(catalog::objects_in(column.default_sql),
+                "default value for column " + column.name)) {
       clear_default(column);
     }
   }
@@ -125,7 +167,7 @@ void Dropper::drop_uses_of_enum(Oid table, Oid type, const std::string& subject)
 
 void Dropper::drop_relation(Oid oid) {
   const std::optional<Table> table = edit_.lock(oid);
-  if (!table) {
+  if (!table || !dropping_.insert(oid).second) {
     return;
   }
   edit_.require_no_deferred_checks(*table, "DROP TABLE");
@@ -135,6 +177,7 @@ void Dropper::drop_relation(Oid oid) {
   }
   const std::string subject = describe(*table);
   drop_views([&](const catalog::Catalog& newest) { return views_using(newest, oid); }, subject);
+  drop_users(oid, subject);
   drop_defaults_using(oid, subject);
   drop_keys_to(*table, catalog::kNoOid, subject);
   for (const ForeignKey& key : table->foreign_keys) {
@@ -142,7 +185,7 @@ void Dropper::drop_relation(Oid oid) {
   }
   leave_partition_tree(*table, subject);
   drop_storage(edit_, *table);
-  if (table->kind != TableKind::kView) {
+  if (table->kind != TableKind::kView && table->kind != TableKind::kComposite) {
     const bool is_sequence = table->kind == TableKind::kSequence;
     catalog::drop_counter(edit_.transaction(),
                           is_sequence ? table->sequence.counter : table->row_counter);
@@ -314,6 +357,13 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
   }
 
   Table shape = *edit_.lock(table);
+  std::erase_if(shape.triggers, [&](const catalog::Trigger& trigger) {
+    const bool uses = catalog::contains(trigger.uses, position);
+    if (uses) {
+      cascade_to(table, fmt::format("trigger {} on {}", trigger.name, describe(before)), subject);
+    }
+    return uses;
+  });
   std::erase_if(shape.checks, [&](const catalog::Check& check) {
     return catalog::contains(check.uses, position);
   });

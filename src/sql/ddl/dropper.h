@@ -24,6 +24,7 @@ class Dropper {
   // A table, view or sequence. Does nothing if it is gone already.
   void drop_relation(Oid oid);
   void drop_enum(Oid oid);
+  void drop_routine(Oid oid);
   void drop_index(Oid table, Oid index);
   void drop_column(Oid table, ColumnPosition position);
   void drop_foreign_key(Oid table, Oid key);
@@ -35,7 +36,10 @@ class Dropper {
   std::string describe(const Table& table) const;
 
   void leave_partition_tree(const Table& table, const std::string& subject);
-  void drop_uses_of_enum(Oid table, Oid type, const std::string& subject);
+  // Of an enum, a routine or a relation's row type.
+  void drop_users(Oid object, const std::string& subject);
+  void drop_uses_in(Oid table, Oid object, const std::string& subject);
+  std::string describe(const catalog::Routine& routine) const;
   void drop_views(Edit::Listing views, const std::string& subject);
   void drop_owned_sequences(Oid table, std::optional<ColumnPosition> column);
   void drop_defaults_using(Oid relation, const std::string& subject);
@@ -46,6 +50,7 @@ class Dropper {
   Edit& edit_;
   bool cascade_;
   absl::flat_hash_set<Oid> doomed_;
+  absl::flat_hash_set<Oid> dropping_;  // Tables and routines can use each other in a circle.
 };
 
 }  // namespace baton::sql::ddl

@@ -7,6 +7,7 @@
 #include "base/schedule_point.h"
 #include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
+#include "catalog/triggers.h"
 #include "runtime/task.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
@@ -50,6 +51,8 @@ ast::ObjectKind kind_of(const Locked& locked) {
       return ast::ObjectKind::kView;
     case TableKind::kSequence:
       return ast::ObjectKind::kSequence;
+    case TableKind::kComposite:
+      return ast::ObjectKind::kType;
     default:
       return locked.table.is_materialized() ? ast::ObjectKind::kMaterializedView
                                             : ast::ObjectKind::kTable;
@@ -92,6 +95,8 @@ void Edit::require(Demand demand, catalog::Relation relation,
   }
   if (demand == Demand::kTruncate) {
     actor.require(table, catalog::kTruncate);
+  } else if (demand == Demand::kTrigger) {
+    actor.require(table, catalog::kTrigger);
   } else if (demand == Demand::kReferences) {
     actor.require({&table, catalog::kReferences});
   } else if (!actor.owns(table.oid) &&
@@ -221,7 +226,11 @@ void Edit::lock_together(std::vector<Oid>& tables) {
 }
 
 void Edit::require_no_deferred_checks(const Table& table, std::string_view command) const {
-  if (context_.session.deferred().awaits(table.oid)) {
+  if (context_.require_unused) {
+    context_.require_unused(table);
+  }
+  if (context_.session.deferred().awaits(table.oid) ||
+      (context_.session.has_triggers() && context_.session.triggers().awaits(table.oid))) {
     throw SqlError(sqlstate::kObjectInUse, "cannot {} \"{}\" because it has pending trigger events",
                    command, table.name)
         .with_hint("Run its deferred checks first, with SET CONSTRAINTS ALL IMMEDIATE.");
@@ -354,7 +363,10 @@ catalog::CounterId Edit::new_counter() {
 }
 
 void Edit::save(Table& table) {
-  rely_on_enums(*this, table);
+  if (context_.require_unused) {
+    context_.require_unused(table);
+  }
+  rely_on_objects(*this, table);
   if (table.revision == 0) {
     create_access(*this, table);
   }
@@ -473,6 +485,8 @@ std::string_view kind_name(ast::ObjectKind kind) {
       return "view";
     case ast::ObjectKind::kMaterializedView:
       return "materialized view";
+    case ast::ObjectKind::kType:
+      return "type";
     case ast::ObjectKind::kSchema:
       return "schema";
     default:

@@ -38,7 +38,7 @@ struct Locked {
 };
 
 // What the current role must have on a relation that a statement names.
-enum class Demand { kOwnership, kOwnershipOfItOrSchema, kTruncate, kReferences };
+enum class Demand { kOwnership, kOwnershipOfItOrSchema, kTruncate, kReferences, kTrigger };
 
 // Another transaction has changed what the statement read before it had its locks. The statement
 // starts again if it can, and otherwise this is its 40001.

@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "catalog/named_objects.h"
 #include "catalog/shape_rows.h"
 #include "sql/bind/enum_names.h"
+#include "sql/ddl/columns.h"
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/routines.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_data.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -124,10 +129,26 @@ void rename_label(EnumType& type, const ast::AlterEnum& statement) {
   label.text = statement.text;
 }
 
-void add_uses(std::vector<Oid>& uses, std::string_view sql, types::Type type = {}) {
-  std::ranges::copy(enums_in(sql), std::back_inserter(uses));
-  if (types::enum_of(type.id) != types::TypeId::kInvalid) {
-    uses.push_back(raw(types::enum_of(type.id)));
+// A composite type is a relation, so its changes are a relation's.
+bool is_composite(const Edit& edit, const ast::QualifiedName& name) {
+  const CatalogPtr newest = edit.catalog();
+  return types::is_row_type(find_enum_type(name, *newest, edit.context().facts.search_path()));
+}
+
+void alter_composite(Edit& edit, const ast::AlterEnum& statement) {
+  constexpr auto kType = ast::ObjectKind::kType;
+  if (statement.kind == EnumChange::kRename) {
+    rename(edit, {.kind = kType, .name = statement.name, .new_name = statement.text});
+  } else if (statement.kind == EnumChange::kSetSchema) {
+    set_schema(edit, {.kind = kType, .name = statement.name, .schema = statement.text});
+  } else if (statement.kind == EnumChange::kSetOwner) {
+    alter_table(edit, {.kind = kType,
+                       .name = statement.name,
+                       .actions = {ast::alter::SetOwner{statement.owner}}});
+  } else if (statement.kind == EnumChange::kComment) {
+    comment(edit, {.kind = kType, .name = statement.name, .text = statement.text});
+  } else {
+    throw SqlError(sqlstate::kWrongObjectType, "{} is not an enum", statement.name.name);
   }
 }
 
@@ -151,7 +172,23 @@ void create_enum(Edit& edit, const ast::CreateEnum& statement) {
   create_access(edit, type);
 }
 
+void create_composite(Edit& edit, const ast::CreateComposite& statement) {
+  Table type{.schema = edit.schema_for(statement.name),
+             .name = statement.name.name,
+             .kind = TableKind::kComposite};
+  claim_name(edit, type.schema, type.name);
+  edit.claim(type.schema, type.name);
+  type.oid = edit.new_oid();
+  for (const ast::ColumnDefinition& column : statement.columns) {
+    append_column(type, column.name, resolve_type(edit, column.type));
+  }
+  edit.save(type);
+}
+
 void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
+  if (is_composite(edit, statement.name)) {
+    return alter_composite(edit, statement);
+  }
   std::optional<EnumType> type = try_lock(edit, statement.name, Demand::kOwnership);
   if (!type) {
     throw no_such_type(statement.name);
@@ -183,7 +220,8 @@ void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
 
 void revise_published_users(Edit& edit, Oid type) {
   std::vector<Oid> users = relations_where(*edit.catalog(), [&](const Table& table) {
-    return !table.listings.empty() && std::ranges::count(enums_used_by(table), type) != 0;
+    return !table.listings.empty() &&
+           std::ranges::count(catalog::objects_used_by(table), type) != 0;
   });
   edit.lock_together(users);
   for (const Oid oid : users) {
@@ -196,7 +234,9 @@ void revise_published_users(Edit& edit, Oid type) {
 void drop_enums(Edit& edit, const ast::DropEnum& statement) {
   Dropper dropper(edit, statement.cascade);
   for (const ast::QualifiedName& name : statement.names) {
-    if (const auto type = try_lock(edit, name, Demand::kOwnershipOfItOrSchema)) {
+    if (is_composite(edit, name)) {
+      drop(edit, {ast::ObjectKind::kType, {name}, statement.if_exists, statement.cascade});
+    } else if (const auto type = try_lock(edit, name, Demand::kOwnershipOfItOrSchema)) {
       dropper.drop_enum(type->oid);
     } else {
       edit.skip_or_throw(statement.if_exists, no_such_type(name));
@@ -214,47 +254,34 @@ std::optional<EnumType> lock_enum(Edit& edit, Oid oid) {
   return type != nullptr ? std::optional(*type) : std::nullopt;
 }
 
-void rely_on_enums(Edit& edit, const Table& table) {
+void rely_on_objects(Edit& edit, const Table& table) {
   const CatalogPtr before = edit.catalog();
   if (table.kind != TableKind::kSequence && before->find_enum(table.schema, table.name)) {
     throw duplicate_type(table.name);
   }
+  for (const Column& column : table.columns) {
+    if (types::holds_rows(column.type.id) && has_storage(table)) {
+      throw unsupported("a table's column of a composite type");
+    }
+  }
   const Table* saved = before->find_table(table.oid);
-  const std::vector<Oid> known = saved != nullptr ? enums_used_by(*saved) : std::vector<Oid>();
-  for (const Oid oid : enums_used_by(table)) {
+  rely_on_objects(edit, catalog::objects_used_by(table),
+                  saved != nullptr ? catalog::objects_used_by(*saved) : std::vector<Oid>());
+}
+
+void rely_on_objects(Edit& edit, const std::vector<Oid>& objects, const std::vector<Oid>& known) {
+  for (const Oid oid : objects) {
     edit.transaction().lock_table(oid, txn::TableLock::kWrite);
     const CatalogPtr newest = edit.catalog();
-    const EnumType* type = newest->find_enum(oid);
-    if (type == nullptr && std::ranges::count(known, oid) == 0) {
-      throw SqlError(sqlstate::kUndefinedObject, "type {} was concurrently dropped", oid);
-    }
-    if (type != nullptr) {
+    if (const EnumType* type = newest->find_enum(oid)) {
       require_in_snapshot(edit, *type);
+    } else if (const catalog::Routine* routine = newest->find_routine(oid)) {
+      ddl::require_in_snapshot(edit, *routine);
+    } else if (newest->find_table(oid) == nullptr && std::ranges::count(known, oid) == 0) {
+      throw SqlError(sqlstate::kUndefinedObject, "type or function {} was concurrently dropped",
+                     oid);
     }
   }
-}
-
-std::vector<Oid> enums_used_by(const Index& index) {
-  std::vector<Oid> uses = enums_in(index.predicate_sql);
-  for (const catalog::IndexPart& part : index.parts) {
-    add_uses(uses, part.expression_sql, part.type);
-  }
-  return uses;
-}
-
-std::vector<Oid> enums_used_by(const Table& table) {
-  std::vector<Oid> uses = enums_in(table.view_sql);
-  for (const ColumnPosition position : table.live_columns()) {
-    add_uses(uses, table.columns[position].default_sql, table.columns[position].type);
-    add_uses(uses, table.columns[position].generated_sql);
-  }
-  for (const catalog::Check& check : table.checks) {
-    add_uses(uses, check.sql);
-  }
-  for (const Index& index : table.indexes) {
-    std::ranges::copy(enums_used_by(index), std::back_inserter(uses));
-  }
-  return uses;
 }
 
 types::Type resolve_type(const Edit& edit, const ast::TypeName& name) {

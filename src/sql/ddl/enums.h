@@ -9,6 +9,7 @@
 namespace baton::sql::ddl {
 
 void create_enum(Edit& edit, const ast::CreateEnum& statement);
+void create_composite(Edit& edit, const ast::CreateComposite& statement);
 void alter_enum(Edit& edit, const ast::AlterEnum& statement);
 void drop_enums(Edit& edit, const ast::DropEnum& statement);
 
@@ -18,12 +19,10 @@ std::optional<types::EnumType> lock_enum(Edit& edit, Oid oid);
 // no writer of a published table that uses it may be open across that change.
 void revise_published_users(Edit& edit, Oid type);
 
-// Call before saving a table or view.
-void rely_on_enums(Edit& edit, const Table& table);
-
-// The enums that each of these uses, perhaps more than once.
-std::vector<Oid> enums_used_by(const Table& table);
-std::vector<Oid> enums_used_by(const Index& index);
+// Call before saving a table, view or routine, to keep what it uses (catalog/named_objects.h).
+void rely_on_objects(Edit& edit, const Table& table);
+void rely_on_objects(Edit& edit, const std::vector<Oid>& objects,
+                     const std::vector<Oid>& known = {});
 
 // Throws as resolve_type() does, and 42501 if the current role may not look into an enum's schema.
 types::Type resolve_type(const Edit& edit, const ast::TypeName& name);

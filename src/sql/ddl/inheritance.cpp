@@ -10,6 +10,7 @@
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/table_data.h"
+#include "sql/ddl/triggers.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -119,10 +120,12 @@ void inherit_all_but_keys(Edit& edit, Oid oid, bool is_new) {
   const auto summary = [&] {
     return std::tuple(
         table.checks.size(), std::ranges::count(table.checks, true, &catalog::Check::validated),
-        table.indexes.size(), std::ranges::count(table.indexes, catalog::kNoOid, &Index::inherits));
+        table.indexes.size(), std::ranges::count(table.indexes, catalog::kNoOid, &Index::inherits),
+        table.triggers);
   };
   const auto before = summary();
   inherit_checks(edit, parent, table);
+  inherit_triggers(edit, parent, table);
   for (const Index& model : parent.indexes) {
     if ((is_new || model.readable) &&
         std::ranges::count(table.indexes, model.oid, &Index::inherits) == 0) {

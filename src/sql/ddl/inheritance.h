@@ -1,4 +1,5 @@
-// What a partition has because its parent has it: columns, checks, indexes and foreign keys.
+// What a partition has because its parent has it: columns, checks, indexes, foreign keys and
+// triggers.
 //
 // Invariant: a partition has its own copy of each, so a writer needs nothing but its shape.
 #pragma once

@@ -131,6 +131,15 @@ std::vector<ast::alter::Action> inherited_actions(const catalog::Catalog& catalo
   std::ranges::copy_if(
       actions, std::back_inserter(inherited),
       is_any_of<alter::SetType, alter::SetDefault, alter::SetNotNull, alter::DropExpression>);
+  for (const alter::Action& action : actions) {
+    const auto* switched = std::get_if<alter::EnableTrigger>(&action);
+    for (const catalog::Trigger& trigger : now.triggers) {
+      if (switched != nullptr && trigger.for_each_row &&
+          (switched->name.empty() || switched->name == trigger.name)) {
+        inherited.emplace_back(alter::EnableTrigger{trigger.name, switched->state});
+      }
+    }
+  }
   for (const ColumnPosition key :
        now.declared_primary_key() != nullptr && before.declared_primary_key() == nullptr
            ? catalog::Columns(now.declared_primary_key()->uses)

@@ -145,6 +145,11 @@ void create_access(Edit& edit, const types::EnumType& type) {
   }
 }
 
+void create_access(Edit& edit, const catalog::Routine& routine) {
+  create_access(edit, routine.oid, Securable::kRoutine, routine.schema,
+                edit.context().facts.current_role());
+}
+
 void retire_access(Edit& edit, Oid object) {
   Access access = lock_access(edit, object);
   if (access.owner != catalog::kBootstrapRole || access.acl || !access.columns.empty()) {
@@ -178,6 +183,13 @@ void change_owner(Edit& edit, const types::EnumType& type, Oid owner) {
   if (edit.catalog()->rights().access(type.oid).owner != owner) {
     require_may_give(edit, type.schema, owner);
     hand_over(edit, type.oid, owner);
+  }
+}
+
+void change_owner(Edit& edit, const catalog::Routine& routine, Oid owner) {
+  if (edit.catalog()->rights().access(routine.oid).owner != owner) {
+    require_may_give(edit, routine.schema, owner);
+    hand_over(edit, routine.oid, owner);
   }
 }
 

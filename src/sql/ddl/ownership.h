@@ -26,11 +26,13 @@ void save_access(Edit& edit, const catalog::Access& access);
 void create_access(Edit& edit, const Table& table);
 void create_access(Edit& edit, const catalog::Schema& schema, Oid owner);
 void create_access(Edit& edit, const types::EnumType& type);
+void create_access(Edit& edit, const catalog::Routine& routine);
 void retire_access(Edit& edit, Oid object);
 
 // The caller has checked that the current role owns the object. A table takes its sequences along.
 void change_owner(Edit& edit, const Table& table, Oid owner);
 void change_owner(Edit& edit, const types::EnumType& type, Oid owner);
+void change_owner(Edit& edit, const catalog::Routine& routine, Oid owner);
 void change_owner(Edit& edit, const catalog::Schema& schema, Oid owner);
 
 }  // namespace baton::sql::ddl

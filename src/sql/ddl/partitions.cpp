@@ -356,7 +356,10 @@ void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName&
   for (catalog::ForeignKey& key : partition.foreign_keys) {
     key.inherits = catalog::kNoOid;
   }
+  std::erase_if(partition.triggers,
+                [](const catalog::Trigger& each) { return each.inherits != catalog::kNoOid; });
   edit.save(partition);
+  pass_down(edit, partition.oid);
   inherit_listings(edit, partition.oid);
   const CatalogPtr after = edit.catalog();
   for (const Table* referenced : catalog::lineage_of(*after, after->table(parent.oid))) {

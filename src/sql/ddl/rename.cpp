@@ -7,6 +7,7 @@
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 #include "sql/parse/parse.h"
 #include "sql/parse/print.h"
@@ -94,6 +95,7 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
     throw duplicate_column(table, to);
   }
   const Renaming renaming{.relation = table.oid, .column = position, .name = to};
+  rename_in_triggers(edit, table, renaming);
   std::vector<Table> views = renamed_views(edit, views_using(*edit.catalog(), table.oid), renaming);
   const CatalogPtr before = edit.catalog();
   for (Table& view : views) {

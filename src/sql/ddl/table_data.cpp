@@ -8,6 +8,7 @@
 #include "catalog/column_set.h"
 #include "catalog/index_entries.h"
 #include "catalog/misfit_index.h"
+#include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
@@ -407,7 +408,9 @@ void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
 void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index) {
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
-  const SharedScan scan(edit, view, table, index.readable);  // Not while writers need the cores.
+  const SharedScan scan(
+      edit, view, table,
+      index.readable && !catalog::calls_routines(index));  // Not while writers need the cores.
   catalog::IndexEntries samples(table, index, compiler);
   const std::vector<std::string> cuts = cut_index(edit, view, table, samples, scan.pieces());
   std::vector<Sorters> sorters(cuts.size() + 1);  // By range of the index, then piece of the table.

@@ -3,6 +3,7 @@
 
 #include "catalog/change_recorder.h"
 #include "catalog/partitions.h"
+#include "catalog/triggers.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_data.h"
@@ -52,6 +53,13 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
       add(oid);
     }
   }
+  catalog::Session& session = edit.context().session;
+  for (const Table& table : tables) {
+    if (!table.triggers.empty()) {
+      begin_statement_triggers(session.triggers(), table, catalog::kTruncateChange, {},
+                               edit.context().functions);
+    }
+  }
   for (Table& table : tables) {
     edit.require_no_deferred_checks(table, "TRUNCATE");
     renew_storage(edit, table);
@@ -69,6 +77,9 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
       edit.transaction(), *edit.catalog(), tables,
       (statement.cascade ? catalog::kTruncateCascade : 0) |
           (statement.restart_identity ? catalog::kTruncateRestartIdentity : 0));
+  if (session.has_triggers()) {
+    session.triggers().end_statement();
+  }
 }
 
 }  // namespace baton::sql::ddl

@@ -93,8 +93,8 @@ class Upsert final : public Modify {
     for (std::size_t row = 0; row < batch.rows; ++row) {
       assignments_.apply(row, table_row_);
       locked_key_.reset();
-      for (bool settled = false; !settled;) {
-        if (writer_.try_insert(next_write(), table_row_, arbiters(), key_)) {
+      for (bool settled = false, is_retry = false; !settled; is_retry = true) {
+        if (writer_.try_insert(next_write(), table_row_, arbiters(), key_, is_retry)) {
           changed(table_row_, batch, row);
           break;
         }

@@ -51,6 +51,18 @@ class Merge final : public Modify {
     std::optional<catalog::TableWriter> writer;  // Deletions share the operator's own.
   };
 
+  void begin_changes() override {
+    for (const auto& [kind, change] : {std::pair(ModifyKind::kInsert, catalog::kInsertChange),
+                                       {ModifyKind::kUpdate, catalog::kUpdateChange},
+                                       {ModifyKind::kDelete, catalog::kDeleteChange}}) {
+      for (Action& action : actions_) {
+        if (action.source.kind == kind) {
+          (action.writer ? *action.writer : writer_).begin(next_write(), change);
+        }
+      }
+    }
+  }
+
   void change(const Batch& batch) override {
     for (std::size_t i = 0; i < batch.rows; ++i) {
       const RowIndex row = i;
@@ -61,7 +73,7 @@ class Merge final : public Modify {
         if (Action* action = choose(false, rows)) {
           action->assignments.apply(0, table_row_);
           action->writer->insert(next_write(), table_row_);
-          ++state_.rows_changed;
+          state_.rows_changed += action->writer->was_skipped() ? 0 : 1;
         }
       }
     }
@@ -88,7 +100,10 @@ class Merge final : public Modify {
         action->writer ? action->writer->update(next_write(), old, action->assignments.values(0),
                                                 basis, newest_)
                        : writer_.erase(next_write(), old, basis, newest_);
-    state_.rows_changed += outcome == Outcome::kDone ? 1 : 0;
+    state_.rows_changed +=
+        outcome == Outcome::kDone && !(action->writer ? *action->writer : writer_).was_skipped()
+            ? 1
+            : 0;
     return outcome;
   }
 

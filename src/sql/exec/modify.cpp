@@ -74,6 +74,9 @@ void Modify::add_writer(catalog::TableWriter& writer) {
   for (catalog::TableWriter* other : state_.writers) {
     writer.share_statement(*other);
   }
+  if (state_.plan->statement.calls_volatile_routine) {
+    writer.expect_functions();
+  }
   state_.writers.push_back(&writer);
 }
 
@@ -83,9 +86,23 @@ void Modify::turn_to_row(catalog::TableWriter& writer, Value row) {
   }
 }
 
+void Modify::begin_changes() {
+  const bound::Modify& change = *step_.change;
+  writer_.begin(next_write(), change.kind == bound::ModifyKind::kInsert   ? catalog::kInsertChange
+                              : change.kind == bound::ModifyKind::kUpdate ? catalog::kUpdateChange
+                                                                          : catalog::kDeleteChange);
+  if (change.on_conflict && !change.on_conflict->assignments.empty()) {
+    writer_.begin(next_write(), catalog::kUpdateChange);
+  }
+}
+
 Batch Modify::produce(std::size_t wanted) {
   // As in PostgreSQL, a WITH goes only as far as it is read, until the main statement has ended.
   const std::size_t rows = step_.returns_rows && !step_.counts_rows ? wanted : kBatchRows;
+  if (!table_.triggers.empty() &&
+      std::exchange(begun_in_run_, state_.run_number) != state_.run_number) {
+    begin_changes();
+  }
   count_ = 0;
   while (count_ == 0) {
     const Batch batch = input().next(rows);
@@ -104,6 +121,9 @@ Batch Modify::produce(std::size_t wanted) {
 
 void Modify::changed(std::span<const Value> table_row, const Batch& source,
                      std::size_t source_row) {
+  if (writer_.was_skipped()) {
+    return;
+  }
   state_.rows_changed += step_.counts_rows ? 1 : 0;
   // An upsert that updates gives the row that it met, and not its own.
   const bound::ModifyKind kind = step_.change->kind;
@@ -119,9 +139,9 @@ void Modify::changed(std::span<const Value> table_row, const Batch& source,
     output_[column++][count_] = source.columns[position][source_row].copy_to(arena_);
   }
   for (const catalog::ColumnPosition position : returned_) {
-    const Value* generated = writer_.generated_value(position);
+    const Value* written = writer_.written_value(position);
     output_[column++][count_] =
-        (generated != nullptr ? *generated : table_row[position]).copy_to(arena_);
+        (written != nullptr ? *written : table_row[position]).copy_to(arena_);
   }
   ++count_;
 }

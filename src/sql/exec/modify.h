@@ -36,6 +36,7 @@ class Modify : public Operator {
          std::span<const bound::Assignment> updated);
 
   virtual void change(const Batch& batch) = 0;
+  virtual void begin_changes();
   virtual void end_changes() {}
   bool release() override;
 
@@ -67,6 +68,7 @@ class Modify : public Operator {
   Columns output_;
   std::size_t count_ = 0;
   std::size_t writes_ = 0;
+  std::uint64_t begun_in_run_ = 0;
   Arena scratch_;
   Usage::UsesPtr uses_;
 };

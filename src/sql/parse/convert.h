@@ -65,8 +65,12 @@ std::optional<ast::Ddl> convert_enum(const Node& node);
 // convert_partitions.cpp
 ast::PartitionKey convert_partition_key(const PartitionSpec& key);
 ast::PartitionBound convert_partition_bound(const PartitionBoundSpec& bound);
+// convert_routines.cpp. Nothing for a statement that is not about routines or triggers.
+std::optional<ast::Ddl> convert_routine(const Node& node);
+ast::RoutineName convert_routine_name(ObjectType type, const Node& object);
 
 // convert_table.cpp
+ast::CreateComposite convert_composite(const CompositeTypeStmt& statement);
 ast::CreateTable convert_create_table(const CreateStmt& statement);
 ast::AlterTable convert_alter_table(const AlterTableStmt& statement);
 

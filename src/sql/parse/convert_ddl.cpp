@@ -263,6 +263,9 @@ std::optional<ast::Ddl> convert_ddl(const Node& node) {
   if (std::optional<ast::Ddl> about_enum = convert_enum(node)) {
     return about_enum;
   }
+  if (std::optional<ast::Ddl> about_routine = convert_routine(node)) {
+    return about_routine;
+  }
   switch (node.type) {
     case T_CreateStmt:
       return convert_create_table(as<CreateStmt>(&node));
@@ -307,8 +310,18 @@ std::optional<ast::Ddl> convert_ddl(const Node& node) {
       return convert_comment(as<CommentStmt>(&node));
     case T_DropStmt:
       return convert_drop(as<DropStmt>(&node));
-    case T_DoStmt:  // parse.cpp fills it in.
-      return ast::DoBlock{};
+    case T_CompositeTypeStmt:
+      return convert_composite(as<CompositeTypeStmt>(&node));
+    case T_ReindexStmt: {
+      const auto& reindex = as<ReindexStmt>(&node);
+      refuse_if(reindex.relation == nullptr, "REINDEX of a schema or database");
+      for (const ast::Option& option : convert_options(reindex.params)) {
+        refuse_if(option.name == "tablespace", "TABLESPACE");
+      }
+      return ast::Reindex{
+          reindex.kind == REINDEX_OBJECT_INDEX ? ast::ObjectKind::kIndex : ast::ObjectKind::kTable,
+          convert_name(*reindex.relation)};
+    }
     case T_TruncateStmt:
       return convert_truncate(as<TruncateStmt>(&node));
     default:

@@ -127,8 +127,8 @@ ast::ExprPtr convert_boolean_test(const BooleanTest& test, Depth depth) {
 }
 
 ast::ExprPtr convert_call(const FuncCall& call, Depth depth) {
-  refuse_if(call.func_variadic, "VARIADIC", call.location);
   ast::FunctionCall result{.name = convert_name(call.funcname, call.location),
+                           .variadic = call.func_variadic,
                            .star = call.agg_star,
                            .distinct = call.agg_distinct,
                            .within_group = call.agg_within_group};

@@ -95,8 +95,13 @@ ast::Grant::Kind convert_securable(ObjectType type) {
       return Kind::kSchema;
     case OBJECT_DATABASE:
       return Kind::kDatabase;
+    case OBJECT_FUNCTION:
+    case OBJECT_PROCEDURE:
+    case OBJECT_ROUTINE:
+      return Kind::kRoutine;
     default:
-      throw unsupported("a privilege on anything but tables, sequences, schemas and the database");
+      throw unsupported(
+          "a privilege on anything but tables, sequences, functions, schemas and the database");
   }
 }
 
@@ -109,10 +114,17 @@ ast::Grant convert_grant(const GrantStmt& grant) {
   const auto privilege = [](const AccessPriv& each) {
     return ast::Grant::Privilege{text(each.priv_name), names(each.cols)};
   };
+  const auto routine = [&](const Node& node) { return convert_routine_name(grant.objtype, node); };
+  const bool names_routines =
+      kind == ast::Grant::Kind::kRoutine && grant.targtype == ACL_TARGET_OBJECT;
   return {.revoke = !grant.is_grant,
           .kind = kind,
           .all_in_schemas = grant.targtype == ACL_TARGET_ALL_IN_SCHEMA,
-          .objects = map(grant.objects, object),
+          .objects = map(names_routines ? nullptr : grant.objects, object),
+          .routines = map(names_routines ? grant.objects : nullptr, routine),
+          .routine_kind = grant.objtype == OBJECT_FUNCTION    ? ast::RoutineKind::kFunction
+                          : grant.objtype == OBJECT_PROCEDURE ? ast::RoutineKind::kProcedure
+                                                              : ast::RoutineKind::kEither,
           .privileges = grant.privileges != nullptr ? map<AccessPriv>(grant.privileges, privilege)
                                                     : std::vector<ast::Grant::Privilege>(1),
           .grantees = convert_roles(grant.grantees),

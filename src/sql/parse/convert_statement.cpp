@@ -163,6 +163,23 @@ Statement convert_prepare(const PrepareStmt& prepare) {
                        convert_query(prepare.query, {})}};
 }
 
+Statement convert_procedure_call(const CallStmt& statement) {
+  const ast::ExprPtr written = convert_expr(statement.funccall, {});
+  ast::FunctionCall call = *written->as<ast::FunctionCall>();
+  call.is_procedure = true;
+  return {ast::Call{std::make_shared<const ast::Query>(ast::Query{
+      .body = ast::Select{.targets = {{ast::make_expr(std::move(call), written->offset)}}}})}};
+}
+
+Statement convert_do(const DoStmt& statement) {
+  ast::Do block;
+  for (const ast::Option& option : convert_options(statement.args)) {
+    refuse_if(option.name == "language" && option.value != "plpgsql", "DO in this language");
+    block.body = option.name == "as" ? option.value.value_or("") : block.body;
+  }
+  return {std::move(block)};
+}
+
 bool is_query(const Node& node) {
   return node.type == T_InsertStmt || node.type == T_UpdateStmt || node.type == T_DeleteStmt ||
          node.type == T_MergeStmt ||
@@ -250,6 +267,10 @@ std::optional<Statement> convert_statement(const Node& node) {
       return convert_explain(as<ExplainStmt>(&node));
     case T_UnlistenStmt:
       return Statement{ast::Unlisten{text(as<UnlistenStmt>(&node).conditionname)}};
+    case T_CallStmt:
+      return convert_procedure_call(as<CallStmt>(&node));
+    case T_DoStmt:
+      return convert_do(as<DoStmt>(&node));
     case T_CopyStmt:
       return convert_copy(as<CopyStmt>(&node));
     default:

@@ -275,6 +275,17 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
     }
     case AT_DetachPartition:  // CONCURRENTLY adds nothing, since no reader is waited for.
       return alter::DetachPartition{convert_name(*as<PartitionCmd>(command.def).name)};
+    case AT_EnableTrig:
+    case AT_EnableTrigAll:
+    case AT_EnableTrigUser:
+      return alter::EnableTrigger{name};
+    case AT_EnableAlwaysTrig:
+    case AT_EnableReplicaTrig:
+      return alter::EnableTrigger{name, command.subtype == AT_EnableAlwaysTrig ? 'A' : 'R'};
+    case AT_DisableTrig:
+    case AT_DisableTrigAll:
+    case AT_DisableTrigUser:
+      return alter::EnableTrigger{name, 'D', command.subtype == AT_DisableTrigAll};
     case AT_ChangeOwner:
       return alter::SetOwner{convert_role(*command.newowner)};
     default:
@@ -309,6 +320,13 @@ ast::CreateTable convert_create_table(const CreateStmt& statement) {
     }
   });
   return result;
+}
+
+ast::CreateComposite convert_composite(const CompositeTypeStmt& statement) {
+  return {convert_name(*statement.typevar),
+          map<ColumnDef>(statement.coldeflist, [&](const ColumnDef& column) {
+            return convert_column(column, statement.typevar->relname);
+          })};
 }
 
 ast::AlterTable convert_alter_table(const AlterTableStmt& statement) {

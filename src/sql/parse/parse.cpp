@@ -13,7 +13,6 @@
 #include "sql/parse/wait_for.h"
 // Last, for its macros.
 #include "sql/parse/convert.h"
-#include "sql/parse/do_block.h"
 
 namespace baton::sql {
 namespace {
@@ -61,26 +60,13 @@ SqlError unsupported_statement(const std::string& statement, int offset) {
   return unsupported(partly_supported ? "this form of " + name : name).at(offset);
 }
 
-std::string body_of(const DoStmt& statement) {
-  std::string body;
-  for (const ast::Option& option : raw_tree::convert_options(statement.args)) {
-    if (option.name == "language" && option.value != "plpgsql") {
-      throw unsupported("DO in this language");
-    }
-    body = option.name == "as" ? option.value.value_or("") : body;
-  }
-  return body;
-}
-
 struct Origin {
   bool is_catalog = false;
   std::string_view database;
 };
 
 // A refused statement stays as the last, with only its place.
-Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Origin origin,
-                          absl::FunctionRef<void(const std::string&)> admit) {
-  std::vector<std::pair<std::size_t, std::string>> blocks;  // Each DO's place and body.
+Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Origin origin) {
   Script script;
   std::vector<ast::Statement>& statements = script.statements;
   bool is_known = true;
@@ -109,9 +95,6 @@ Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Or
         if (converted) {
           statement.node = std::move(converted->node);
         }
-        if (raw.stmt->type == T_DoStmt) {
-          blocks.emplace_back(i, body_of(raw_tree::as<DoStmt>(raw.stmt)));
-        }
       } catch (const SqlError& error) {
         script.refusal = error;
       }
@@ -122,26 +105,15 @@ Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Or
     const ast::Statement& last = statements.back();
     script.refusal = unsupported_statement(text.substr(last.offset, last.length), last.offset);
   }
-  for (const auto& [place, body] : blocks) {
-    try {
-      admit(body);
-      statements[place].node = ast::Ddl(parse_do_block(body));
-    } catch (const SqlError& error) {
-      script.refusal = error;
-      statements.resize(place + 1);
-      break;
-    }
-  }
   return script;
 }
 
 // Mends the three kinds of valid text that libpg_query refuses. Offsets stay as they are.
-Script parse_mending(std::string& text, Origin origin,
-                     absl::FunctionRef<void(const std::string&)> admit) {
+Script parse_mending(std::string& text, Origin origin) {
   AddedNames aliases;
   for (bool has_joined = false, has_blanked = false;;) {
     try {
-      return parse_with_grammar(text, aliases, origin, admit);
+      return parse_with_grammar(text, aliases, origin);
     } catch (const SqlError& error) {
       if (supply_alias(error, text, aliases)) {
         continue;
@@ -193,13 +165,11 @@ std::vector<ast::Statement> parse(std::string_view text) {
 Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> admit,
                     std::string_view database) {
   std::string terminated(text);
-  std::size_t tokens = 0;
-  const auto admit_text = [&](const std::string& more) { admit(tokens += check_size(more)); };
-  admit_text(terminated);
+  admit(check_size(terminated));
   std::vector<ast::Statement> waits;
   Script script;
   try {
-    script = parse_mending(terminated, {.database = database}, admit_text);
+    script = parse_mending(terminated, {.database = database});
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError && mentions_wait(terminated)) {
       waits = take_wait_statements(terminated);
@@ -209,7 +179,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
     }
   }
   if (!waits.empty()) {
-    script = parse_mending(terminated, {.database = database}, admit_text);
+    script = parse_mending(terminated, {.database = database});
     const std::size_t end = script.refusal ? script.statements.back().offset : text.size();
     std::ranges::copy_if(waits, std::back_inserter(script.statements),
                          [&](const ast::Statement& wait) { return wait.offset < end; });
@@ -224,7 +194,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
 ast::QueryPtr parse_query(std::string_view text) {
   std::string terminated(text);
   check_size(terminated);
-  const auto [statements, refusal] = parse_mending(terminated, {.is_catalog = true}, check_size);
+  const auto [statements, refusal] = parse_mending(terminated, {.is_catalog = true});
   if (refusal) {
     throw SqlError(*refusal);
   }

@@ -150,10 +150,16 @@ class Printer {
         between.symmetric ? "SYMMETRIC " : "", between.low, " AND ", between.high, ")");
   }
   void add(const ast::FunctionCall& call) {
-    put(call.name, "(", call.star ? "*" : "", call.distinct ? "DISTINCT " : "");
+    if (const auto name = enums_ != nullptr ? enums_->function(call.name.name) : std::nullopt) {
+      put(*name);
+    } else if (!put_substitute(&call.arguments)) {
+      put(call.name);
+    }
+    put("(", call.star ? "*" : "", call.distinct ? "DISTINCT " : "");
     const std::size_t positional = call.arguments.size() - call.argument_names.size();
     for (std::size_t i = 0; i < call.arguments.size(); ++i) {
       put_if(i > 0, ", ");
+      put_if(call.variadic && i + 1 == call.arguments.size(), "VARIADIC ");
       if (i >= positional) {
         put(quote_identifier(call.argument_names[i - positional]), " => ");
       }

@@ -13,7 +13,8 @@
 namespace baton::sql {
 
 // Text to print in place of some parts of a tree, by the address of: an Expr, a TypeName, a
-// Target's alias, a FromTable's name, or a NATURAL Join's `natural` (for its USING list).
+// Target's alias, a FromTable's name, a FunctionCall's `arguments` (for its name), or a NATURAL
+// Join's `natural` (for its USING list).
 using Substitutions = absl::flat_hash_map<const void*, std::string>;
 using Rename = std::function<std::string(const std::string&)>;
 
@@ -25,10 +26,12 @@ std::string to_sql(const ast::Query& query, const Substitutions& substitutions =
 // `column_name` gives for it. That serves to rename a column, or to list the columns used.
 std::string to_sql(const ast::Expr& expr, const Rename& column_name);
 
-// What a user calls an enum of stored text, and what a literal holds that is stored by OIDs.
+// What a user calls a type or function of stored text, and what a literal holds that is stored by
+// OIDs.
 struct EnumNames {
   std::function<std::optional<std::string>(const std::string&)> type;
   std::function<std::optional<std::string>(const ast::Cast&)> labels;
+  std::function<std::optional<std::string>(const std::string&)> function;
 };
 
 // These print each literal that is cast to regclass as `relation_name` gives it.

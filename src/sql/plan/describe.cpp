@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/bound/routine_call.h"
 #include "types/enum.h"
 #include "types/io.h"
 
@@ -341,6 +342,11 @@ std::string Describer::print_call(const types::Function& function, const Expr& e
   if (function.kind == types::FunctionKind::kCast) {
     return fmt::format("{}::{}", print_list(expr.args, ""),
                        types::format_type(expr.type, context_));
+  }
+  if (const catalog::Routine* routine = plan_.catalog->find_routine(bound::called_routine(expr))) {
+    const std::vector<ExprPtr> args(expr.args.begin() + bound::kHiddenRoutineArguments,
+                                    expr.args.end());
+    return routine->name + print_list(args, ", ");
   }
   if (function.kind != types::FunctionKind::kOperator) {
     return function.name + print_list(expr.args, ", ");

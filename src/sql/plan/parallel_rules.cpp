@@ -12,7 +12,7 @@ const SubqueryPlan& plan_of(const Expr& subquery, const Plan& plan) {
 // Reading or printing a regclass and its kin asks the session, and a record may hold one.
 bool may_name_objects(types::Type type) {
   const types::TypeId id = types::is_array(type.id) ? types::element_of(type.id) : type.id;
-  return id == types::TypeId::kRecord || types::is_object_id(id);
+  return types::is_record(id) || types::is_object_id(id);
 }
 
 bool has_enum(types::Type type) { return types::enum_of(type.id) != types::TypeId::kInvalid; }

@@ -92,7 +92,8 @@ NodePtr paced(const NodePtr& node, const Plan& plan) {
 }  // namespace
 
 void keep_calls_in_order(Plan& plan) {
-  plan.has_calls_in_order = Effects(*plan.root, plan).interact();
+  plan.has_calls_in_order =
+      plan.statement.calls_volatile_routine || Effects(*plan.root, plan).interact();
   if (plan.has_calls_in_order) {
     plan.root = paced(plan.root, plan);
     for (auto& [query, subquery] : plan.subqueries) {

@@ -13,6 +13,7 @@ catalog::Privileges read_privileges(const ast::Grant& grant) {
   const Securable kind = securable_of(grant);
   const std::string_view noun = kind == Securable::kTable      ? "relation"
                                 : kind == Securable::kSequence ? "sequence"
+                                : kind == Securable::kRoutine  ? "function"
                                                                : "schema";
   catalog::Privileges privileges = 0;
   for (const ast::Grant::Privilege& privilege : grant.privileges) {

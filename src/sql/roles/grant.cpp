@@ -1,8 +1,9 @@
-// GRANT and REVOKE on tables, columns, sequences, schemas and the database.
+// GRANT and REVOKE on tables, columns, sequences, routines, schemas and the database.
 #include <algorithm>
 #include <bit>
 #include <map>
 
+#include "sql/bind/routine_names.h"
 #include "sql/roles/role_rows.h"
 
 namespace baton::sql::roles {
@@ -32,6 +33,10 @@ Target target_of(const Table& table) {
   }
   return {table.oid, catalog::securable_of(table),
           table.kind == catalog::TableKind::kSequence ? "sequence" : "table", table.name, &table};
+}
+
+Target target_of(const catalog::Routine& routine) {
+  return {routine.oid, Securable::kRoutine, routine.kind_name(), routine.name};
 }
 
 const catalog::Schema& find_schema(const catalog::Catalog& catalog, std::string_view name) {
@@ -65,8 +70,17 @@ std::vector<Target> find_targets(Edit& edit, const catalog::Catalog& catalog,
   const catalog::Schema& schema = find_schema(catalog, name.name);
   edit.authority(catalog).require(schema, catalog::kUsage);
   std::vector<Target> targets;
+  for (const catalog::Routine& routine : catalog.routines()) {
+    const auto other_kind =
+        routine.is_procedure ? ast::RoutineKind::kFunction : ast::RoutineKind::kProcedure;
+    if (kind == Securable::kRoutine && routine.schema == schema.oid &&
+        statement.routine_kind != other_kind) {
+      targets.push_back(target_of(routine));
+    }
+  }
   for (const catalog::TablePtr& table : catalog.tables()) {
-    if (table->schema == schema.oid && catalog::securable_of(*table) == kind) {
+    if (table->schema == schema.oid && catalog::securable_of(*table) == kind &&
+        table->kind != catalog::TableKind::kComposite) {
       targets.push_back(target_of(*table));
     }
   }
@@ -123,7 +137,8 @@ class Change {
   void require_not_dropped() const {
     const CatalogPtr newest = edit_.catalog();
     if (target_.kind != Securable::kDatabase && newest->find_table(target_.oid) == nullptr &&
-        newest->find_schema(target_.oid) == nullptr) {
+        newest->find_schema(target_.oid) == nullptr &&
+        newest->find_routine(target_.oid) == nullptr) {
       throw catalog::outdated_shape(target_.name);
     }
   }
@@ -224,12 +239,12 @@ Privileges read_privilege(const ast::Grant::Privilege& privilege, Privileges all
     return allowed;
   }
   const std::optional<Privileges> found = catalog::find_privilege(privilege.name);
-  if (!found && privilege.name != "execute") {
+  if (!found) {
     throw SqlError(sqlstate::kSyntaxError, "unrecognized privilege type \"{}\"", privilege.name);
   }
-  if (!found || (*found & allowed) == 0) {
+  if ((*found & allowed) == 0) {
     throw SqlError(sqlstate::kInvalidGrantOperation, "invalid privilege type {} for {}",
-                   found ? catalog::privilege_name(*found) : "EXECUTE", kind);
+                   catalog::privilege_name(*found), kind);
   }
   return *found;
 }
@@ -266,6 +281,15 @@ void run(Edit& edit, const ast::Grant& statement) {
   }
   const CatalogPtr newest = edit.catalog();
   read_grantees(edit, statement);  // Even if the schemas are empty.
+  for (const ast::RoutineName& name : statement.routines) {
+    const catalog::SearchPath path = edit.context().facts.search_path();
+    const catalog::Routine* routine = find_routine(name, *newest, path);
+    if (routine == nullptr) {
+      throw no_such_routine(name, *newest, path);
+    }
+    const Target target = target_of(*routine);
+    Change(edit, statement, target).run();
+  }
   for (const ast::QualifiedName& name : statement.objects) {
     for (const Target& target : find_targets(edit, *newest, statement, name)) {
       Change(edit, statement, target).run();

@@ -3,6 +3,7 @@
 
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/routines.h"
 #include "sql/roles/role_rows.h"
 
 namespace baton::sql::roles {
@@ -42,6 +43,9 @@ std::string describe(const Edit& edit, const Catalog& catalog, Oid object) {
   }
   if (const types::EnumType* type = catalog.find_enum(object)) {
     return "type " + type->name;
+  }
+  if (const catalog::Routine* routine = catalog.find_routine(object)) {
+    return "function " + routine->name;
   }
   return object == catalog::kDatabase
              ? fmt::format("database {}", edit.context().facts.database_name())
@@ -93,6 +97,7 @@ void drop_objects(Edit& edit, const std::vector<Oid>& roles, bool cascade) {
   ddl::Dropper dropper(edit, cascade);
   std::vector<Oid> tables;
   std::vector<Oid> enums;
+  std::vector<Oid> routines;
   std::vector<std::string> schemas;
   for (const Access* access : live_accesses(*newest)) {
     if (std::ranges::count(roles, access->owner) == 0) {
@@ -102,12 +107,17 @@ void drop_objects(Edit& edit, const std::vector<Oid>& roles, bool cascade) {
       schemas.push_back(schema->name);
     } else if (newest->find_enum(access->object) != nullptr) {
       enums.push_back(access->object);
+    } else if (newest->find_routine(access->object) != nullptr) {
+      dropper.doom(routines.emplace_back(access->object));
     } else {
       dropper.doom(tables.emplace_back(access->object));
     }
   }
   for (const Oid table : tables) {
     dropper.drop_relation(table);
+  }
+  for (const Oid routine : routines) {
+    dropper.drop_routine(routine);
   }
   for (const Oid type : enums) {
     dropper.drop_enum(type);
@@ -166,6 +176,8 @@ void reassign(Edit& edit, const Catalog& catalog, Oid object, Oid owner) {
     }
   } else if (const std::optional<types::EnumType> type = ddl::lock_enum(edit, object)) {
     ddl::change_owner(edit, *type, owner);
+  } else if (const std::optional<catalog::Routine> routine = ddl::lock_routine(edit, object)) {
+    ddl::change_owner(edit, *routine, owner);
   } else if (const std::optional<Table> table = edit.lock(object);
              table && table->sequence.owner_table == catalog::kNoOid) {
     ddl::change_owner(edit, *table, owner);

@@ -25,7 +25,7 @@ namespace baton::sql {
 
 enum class Format : std::int16_t { kText = 0, kBinary = 1 };
 
-enum class Severity { kNotice, kWarning, kError, kFatal };
+enum class Severity { kInfo, kNotice, kWarning, kError, kFatal };
 
 using Columns = std::vector<bound::OutputColumn>;
 using ColumnsPtr = std::shared_ptr<const Columns>;  // Null for a statement that returns no rows.

@@ -1,6 +1,7 @@
 #include "sql/session/engine.h"
 
 #include "sql/session/functions/all_functions.h"
+#include "sql/session/routines/compiled.h"
 #include "sql/session/views/activity_tables.h"
 #include "sql/session/views/settings_table.h"
 #include "sql/session/views/status_tables.h"
@@ -59,6 +60,15 @@ void Engine::reset_usage() {
 Engine::Counts Engine::counts_at_reset() {
   const std::scoped_lock lock(mutex_);
   return counts_at_reset_;
+}
+
+routines::CompiledCache& Engine::compiled_routines() {
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<routines::CompiledCache>& cache = routine_caches_[std::this_thread::get_id()];
+  if (!cache) {
+    cache = std::make_shared<routines::CompiledCache>();
+  }
+  return *cache;
 }
 
 PlanCache& Engine::plan_cache() {

@@ -22,6 +22,10 @@
 
 namespace baton::sql {
 
+namespace routines {
+class CompiledCache;
+}
+
 struct EngineOptions {
   std::string user = "baton";
   std::string database = "baton";
@@ -42,6 +46,7 @@ class Engine {
 
   // The calling thread's.
   PlanCache& plan_cache();
+  routines::CompiledCache& compiled_routines();
 
   // The verifier of a role made with SQL. Nothing if there is no such role, or it has no password
   // that is valid now. The bootstrap superuser's is in the configuration. Call it from a task.
@@ -69,6 +74,7 @@ class Engine {
  private:
   runtime::Mutex mutex_;
   std::map<std::thread::id, PlanCache> plan_caches_;
+  std::map<std::thread::id, std::shared_ptr<routines::CompiledCache>> routine_caches_;
   Counts counts_at_reset_;
   std::atomic<std::int64_t> reset_time_ = started;
 };

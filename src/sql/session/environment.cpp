@@ -94,7 +94,34 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
   }
   require_room(engine.activities, identity.login().role());
   catalogs.deferred().make_overflow = exec::overflow_into(engine.workspace);
+  catalogs.set_triggers(triggers);
   apply_settings();
+}
+
+Environment::AsDefiner::AsDefiner(Environment& env, catalog::Oid routine)
+    : env_(env), as_owner_(env.catalogs, routine), outer_(env.identity.define_by(routine)) {
+  env.follow_identity();
+}
+
+Environment::AsDefiner::~AsDefiner() {
+  env_.identity.define_by(outer_);
+  env_.follow_identity();
+}
+
+// The rest of the stack is what one statement may need.
+void Environment::require_stack_for_call() const {
+  constexpr std::ptrdiff_t kStackForCalls = 880 << 10;
+  if (stack_start_ - static_cast<const char*>(__builtin_frame_address(0)) > kStackForCalls) {
+    throw SqlError(sqlstate::kStatementTooComplex, "stack depth limit exceeded")
+        .with_hint("Functions or triggers call each other too deeply.");
+  }
+}
+
+routines::CompiledCache& Environment::compiled_routines() {
+  if (compiled_routines_ == nullptr) [[unlikely]] {
+    compiled_routines_ = &engine.compiled_routines();
+  }
+  return *compiled_routines_;
 }
 
 void Environment::apply_settings() {
@@ -113,7 +140,8 @@ void Environment::follow_identity() {
   std::vector<std::string> path = identity.usable_path(settings.values().search_path);
   if (path != search_path_) {
     search_path_ = std::move(path);
-    ++path_version_;
+    thread_local std::uint64_t last_version = 0;
+    path_version_ = ++last_version;
   }
 }
 
@@ -161,7 +189,7 @@ void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const
 
 BindContext Environment::bind_context(const catalog::CatalogPtr& catalog) {
   use_catalog(catalog);
-  return {statement_catalog(), search_path_, functions};
+  return {statement_catalog(), search_path_, functions, frame_->variables};
 }
 
 exec::Context Environment::execution_context(const txn::View& view,

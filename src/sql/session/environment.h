@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/session.h"
+#include "runtime/pace.h"
 #include "runtime/task.h"
 #include "sql/bind/bind.h"
 #include "sql/exec/execution.h"
@@ -18,6 +19,7 @@
 #include "sql/session/identity.h"
 #include "sql/session/portal.h"
 #include "sql/session/prepared.h"
+#include "sql/session/routines/triggers.h"
 #include "sql/session/setting_scopes.h"
 #include "sql/session/statement_frame.h"
 #include "sql/session/transaction_block.h"
@@ -37,6 +39,20 @@ struct Login {
 
 class Environment final : public system::Host, public catalog::SessionFacts {
  public:
+  // While it lives, the session acts as the routine's owner.
+  class [[nodiscard]] AsDefiner {
+   public:
+    AsDefiner(Environment& env, catalog::Oid routine);
+    AsDefiner(const AsDefiner&) = delete;
+    AsDefiner& operator=(const AsDefiner&) = delete;
+    ~AsDefiner();
+
+   private:
+    Environment& env_;
+    const catalog::Session::AsOwner as_owner_;
+    const catalog::Oid outer_;
+  };
+
   Environment(Engine& shared, Client& client, const Login& login);
 
   txn::View open_view(txn::Transaction::Intent intent) {
@@ -67,6 +83,12 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   void authorize(const plan::Plan& plan) { authorize(plan, identity.assumed()); }
   // Takes the detail from a constraint's error if it could show values that the role cannot read.
   void hide_unreadable(SqlError& error, const plan::Plan& plan) const;
+
+  // For calls of users' functions. The second throws 54001.
+  bool is_on_own_task() const { return &runtime::Task::current() == &task_; }
+  void require_stack_for_call() const;
+  void step_between_calls() { call_pace_.step(1024); }
+  routines::CompiledCache& compiled_routines();
 
   // Whether baton.as_stored is on, as dumps and restores set it.
   bool takes_data_as_stored() const;
@@ -101,7 +123,9 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   bool is_replication_session() const override { return takes_replication_commands; }
   std::string_view database_name() const override { return engine.options.database; }
   catalog::SearchPath search_path() const override { return search_path_; }
-  std::uint64_t path_version() const { return path_version_; }  // Rises when the path changes.
+  std::uint64_t path_version() const {
+    return path_version_;
+  }  // No other path on this thread has it.
   std::vector<catalog::SettingRow> all_settings() const override;
 
  private:
@@ -120,6 +144,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   SettingScopes settings;
   PreparedStatements statements;
   Portals portals;  // After the transaction, so that their views end first.
+  routines::Triggers triggers{*this};
   TransactionBlock block;
   runtime::Timeout statement_timeout;
   const bool takes_replication_commands;
@@ -134,6 +159,10 @@ class Environment final : public system::Host, public catalog::SessionFacts {
 
   std::vector<std::string> search_path_;
   std::uint64_t path_version_ = 0;
+  runtime::Task& task_ = runtime::Task::current();
+  const char* const stack_start_ = static_cast<const char*>(__builtin_frame_address(0));
+  runtime::Pace call_pace_;
+  routines::CompiledCache* compiled_routines_ = nullptr;
 };
 
 inline Environment& env_of(const types::Call& call) { return call.context.host_as<Environment>(); }

@@ -113,7 +113,7 @@ Oid Identity::session_role_to_set(std::string_view name) const {
 
 void Identity::require(std::span<const catalog::Need> needs, const catalog::Catalog& bound_in,
                        AssumedRoles assumed) const {
-  const Authority& own = authority_under(assumed);
+  const Authority& own = acts_as_owner() ? authority() : authority_under(assumed);
   for (const catalog::Need& need : needs) {
     const catalog::Table& table = *need.table;
     const Authority* actor = &own;
@@ -134,8 +134,10 @@ void Identity::require(std::span<const catalog::Need> needs, const catalog::Cata
 }
 
 std::vector<std::string> Identity::usable_path(std::vector<std::string> path) const {
-  std::ranges::replace(path, std::string("$user"), rights().name_of(role_under(assumed_)));
-  const Authority* current = rights().find(role_under(assumed_));
+  const Oid role =
+      definer_ != catalog::kNoOid ? rights().access(definer_).owner : role_under(assumed_);
+  std::ranges::replace(path, std::string("$user"), rights().name_of(role));
+  const Authority* current = rights().find(role);
   std::erase_if(path, [&](const std::string& name) {
     const catalog::Schema* schema = catalog_->find_schema(name);
     return schema != nullptr && current != nullptr &&

@@ -2,7 +2,7 @@
 //
 // A session logs in as one role. SET SESSION AUTHORIZATION and SET ROLE make it act as another,
 // for only as long as the newest catalog entitles it to. During a foreign key's action, the current
-// role is the owner of the table that it changes.
+// role is the owner of the table that it changes, and in a SECURITY DEFINER routine its owner.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "catalog/session.h"
@@ -37,6 +38,8 @@ class Identity {
   const catalog::Authority& login() const { return rights().acting(login_); }
 
   void assume(AssumedRoles assumed) { assumed_ = assumed; }
+  // The SECURITY DEFINER routine whose owner the search path is for. Returns the last one.
+  catalog::Oid define_by(catalog::Oid routine) { return std::exchange(definer_, routine); }
   AssumedRoles assumed() const { return assumed_; }
   catalog::Oid session_role() const { return assumed_.session != 0 ? assumed_.session : login_; }
   bool acts_as_owner() const { return catalogs_.acting_for() != catalog::kNoOid; }
@@ -70,6 +73,7 @@ class Identity {
   catalog::CatalogPtr catalog_;
   catalog::Oid login_ = catalog::kBootstrapRole;
   AssumedRoles assumed_;
+  catalog::Oid definer_ = catalog::kNoOid;
 };
 
 }  // namespace baton::sql

@@ -23,6 +23,11 @@ class Portal final : public exec::RowSource {
  public:
   enum class State { kClosed, kReady, kStarted, kDone };
 
+  Portal() = default;
+  // For a statement inside a function, which no client can name.
+  explicit Portal(PreparedPtr statement)
+      : state_(State::kReady), statement_(std::move(statement)) {}
+
   State state() const { return state_; }
   const PreparedPtr& statement() const { return statement_; }
   // How many rows it has given.
@@ -57,6 +62,8 @@ class Portal final : public exec::RowSource {
   std::string tag(std::uint64_t rows) const;
 
   void close();
+  // For a statement that ended its own transaction, and has rows all the same.
+  void reopen() { state_ = State::kReady; }
 
   Arena arena;
   std::vector<types::Value> parameters;

@@ -12,11 +12,13 @@ namespace {
 
 constexpr std::size_t kMaxNamedStatements = 100'000;
 constexpr std::size_t kFewNamedStatements = 512;  // More than drivers keep by default.
-constexpr std::int64_t kSizeCheckMicroseconds = 1'000'000;
 
 ast::QueryPtr inner_query(const ast::Statement& statement) {
   if (const auto* cursor = statement.as<ast::DeclareCursor>()) {
     return cursor->query;
+  }
+  if (const auto* call = statement.as<ast::Call>()) {
+    return call->arguments;
   }
   if (const auto* create = std::get_if<ast::CreateTableAs>(statement.as<ast::Ddl>())) {
     return create->query;
@@ -26,17 +28,9 @@ ast::QueryPtr inner_query(const ast::Statement& statement) {
   return query != nullptr ? *query : nullptr;
 }
 
-bool is_outgrown(PlannedQuery& planned, std::int64_t now, const txn::View& view) {
-  if (!planned.outgrown && std::abs(now - planned.sizes_checked) >= kSizeCheckMicroseconds) {
-    planned.sizes_checked = now;
-    planned.outgrown = plan::is_outgrown(*planned.plan, view);
-  }
-  return planned.outgrown;
-}
-
 bool suits(PlannedQuery& planned, Environment& env, const txn::View& view) {
   return planned.plan->catalog == env.catalogs.catalog(view) &&
-         !is_outgrown(planned, env.functions.statement_start, view);
+         !planned.is_outgrown(env.functions.statement_start, view);
 }
 
 bool has_path(const PlannedQuery& planned, const Environment& env) {
@@ -149,7 +143,8 @@ PlannedQueryPtr Prepared::make_planned(Environment& env, const txn::View& view,
   const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
   const BindContext now = env.bind_context(catalog);
   const BindContext context{now.catalog, now.search_path,
-                            first_reading_ ? *first_reading_ : now.session};
+                            first_reading_ ? *first_reading_ : now.session,
+                            declared_ ? nullptr : now.variables};
   const ast::QueryPtr& query = *statement_->as<ast::QueryPtr>();
   bound::Statement bound = [&] {
     const runtime::heap::Refusable refusable;

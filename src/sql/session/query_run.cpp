@@ -9,6 +9,21 @@
 #include "sql/session/environment.h"
 
 namespace baton::sql {
+namespace {
+
+// The change has read its rows already, or would miss these.
+void refuse_tables_being_altered(Environment& env, const plan::Plan& plan) {
+  for (const txn::Participant::Table& held : env.transaction.table_locks()) {
+    if (held.mode == txn::TableLock::kExclusive &&
+        std::ranges::count(plan.written_tables, held.table) != 0) {
+      throw SqlError(sqlstate::kObjectInUse,
+                     "cannot change \"{}\" from a function that a schema change calls",
+                     plan.catalog->table(held.table).name);
+    }
+  }
+}
+
+}  // namespace
 
 bool changes_rows(const ast::Query& query) {
   return query.is_write() || std::ranges::any_of(query.with, [](const ast::CommonTable& table) {
@@ -33,6 +48,9 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
       const bound::Command command = plan->statement.command;
       env.block.require_writable(command == bound::Command::kSelect ? "SELECT FOR UPDATE"
                                                                     : command_name(command));
+      if (env.frame().outer_change() == StatementFrame::SchemaChange::kOverRows) [[unlikely]] {
+        refuse_tables_being_altered(env, *plan);
+      }
       for (const catalog::Oid table : plan->written_tables) {
         env.transaction.lock_table(table, txn::TableLock::kWrite);
       }
@@ -57,13 +75,32 @@ txn::View open_statement(Environment& env, Prepared& query) {
 
 QueryRun::QueryRun(Environment& env, Prepared& query, std::span<const types::Value> parameters)
     : env_(env),
-      view_(open_statement(env, query)),
-      planned_(query.planned()),
-      growth_(planned_->spare_executions.empty() ? std::make_optional<runtime::heap::Growth>()
-                                                 : std::nullopt),
-      execution_(planned_->borrow_execution()) {
+      own_view_(open_statement(env, query)),
+      view_(*own_view_),
+      planned_(query.planned()) {
+  start(parameters);
+}
+
+QueryRun::QueryRun(Environment& env, txn::View&& view, PlannedQueryPtr planned,
+                   std::span<const types::Value> parameters)
+    : env_(env), own_view_(std::move(view)), view_(*own_view_), planned_(std::move(planned)) {
+  start(parameters);
+}
+
+QueryRun::QueryRun(Environment& env, const txn::View& view, PlannedQueryPtr planned,
+                   std::span<const types::Value> parameters)
+    : env_(env), view_(view), planned_(std::move(planned)) {
+  start(parameters);
+}
+
+void QueryRun::start(std::span<const types::Value> parameters) {
+  if (planned_->spare_executions.empty()) {
+    growth_.emplace();
+  }
+  execution_ = planned_->borrow_execution();
   absl::Cleanup finish = [&] { execution_->finish(); };
-  const StatementFrame::Running running(env_.frame(), plan().catalog, view_);
+  const StatementFrame::Running running(env_.frame(), plan().catalog, view_,
+                                        &plan().written_tables);
   execution_->start(env_.execution_context(view_, parameters));
   std::move(finish).Cancel();
 }
@@ -79,7 +116,8 @@ QueryRun::~QueryRun() {
 }
 
 exec::Batch QueryRun::next(std::size_t limit) {
-  const StatementFrame::Running running(env_.frame(), plan().catalog, view_);
+  const StatementFrame::Running running(env_.frame(), plan().catalog, view_,
+                                        &plan().written_tables);
   try {
     return execution_->next(limit);
   } catch (SqlError& error) {

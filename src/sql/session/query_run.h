@@ -25,6 +25,11 @@ class QueryRun final : public exec::RowSource {
  public:
   // The parameters must outlive it.
   QueryRun(Environment& env, Prepared& query, std::span<const types::Value> parameters);
+  // For a plan that has been chosen and authorized in a view: its own, or its caller's.
+  QueryRun(Environment& env, txn::View&& view, PlannedQueryPtr planned,
+           std::span<const types::Value> parameters);
+  QueryRun(Environment& env, const txn::View& view, PlannedQueryPtr planned,
+           std::span<const types::Value> parameters);
   ~QueryRun() override;
 
   const plan::Plan& plan() const { return execution_->plan(); }
@@ -32,8 +37,11 @@ class QueryRun final : public exec::RowSource {
   std::uint64_t rows_changed() const { return execution_->rows_changed(); }
 
  private:
+  void start(std::span<const types::Value> parameters);
+
   Environment& env_;
-  txn::View view_;
+  std::optional<txn::View> own_view_;
+  const txn::View& view_;
   PlannedQueryPtr planned_;
   std::optional<runtime::heap::Growth> growth_;  // If the execution is a new one.
   std::unique_ptr<exec::Execution> execution_;

@@ -3,30 +3,45 @@
 // outer statement finds everything as it left it.
 #pragma once
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "catalog/session.h"
 #include "txn/view.h"
 
 namespace baton::sql {
 
+class Variables;
+
 class [[nodiscard]] StatementFrame {
  public:
+  // Whether a statement changes the schema, and if so whether it also reads a table's rows to do
+  // so.
+  enum class SchemaChange : std::uint8_t { kNone, kOfShapes, kOverRows };
+
   // While it lives, functions see this view. They see the catalog until the frame's next statement,
   // since printing a row can need it too.
   class [[nodiscard]] Running {
    public:
-    Running(StatementFrame& frame, const catalog::CatalogPtr& catalog, const txn::View& view)
-        : frame_(frame), outer_view_(std::exchange(frame.view_, &view)) {
+    Running(StatementFrame& frame, const catalog::CatalogPtr& catalog, const txn::View& view,
+            const std::vector<catalog::Oid>* written_tables = nullptr)
+        : frame_(frame),
+          outer_view_(std::exchange(frame.view_, &view)),
+          outer_written_(std::exchange(frame.written_tables_, written_tables)) {
       frame.use_catalog(catalog);
     }
     Running(const Running&) = delete;
     Running& operator=(const Running&) = delete;
-    ~Running() { frame_.view_ = outer_view_; }
+    ~Running() {
+      frame_.view_ = outer_view_;
+      frame_.written_tables_ = outer_written_;
+    }
 
    private:
     StatementFrame& frame_;
     const txn::View* const outer_view_;
+    const std::vector<catalog::Oid>* const outer_written_;
   };
 
   // It is `*innermost` for as long as it lives, and starts with the view and catalog of the frame
@@ -37,6 +52,7 @@ class [[nodiscard]] StatementFrame {
       view_ = outer_->view_;
       catalog_ = outer_->catalog_;
       depth_ = outer_->depth_ + 1;
+      outer_change_ = std::max(outer_->outer_change_, outer_->schema_change);
     }
   }
   StatementFrame(const StatementFrame&) = delete;
@@ -60,11 +76,29 @@ class [[nodiscard]] StatementFrame {
     }
   }
 
+  // Of the statements that this frame's run inside.
+  SchemaChange outer_change() const { return outer_change_; }
+  bool is_being_written(catalog::Oid table) const {
+    for (const StatementFrame* frame = outer_; frame != nullptr; frame = frame->outer_) {
+      if (frame->written_tables_ != nullptr &&
+          std::ranges::count(*frame->written_tables_, table) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  SchemaChange schema_change = SchemaChange::kNone;
+  bool may_commit = false;         // It is a procedure's, and no view or handler is open around it.
+  Variables* variables = nullptr;  // For a statement that is not a query.
+
  private:
   StatementFrame*& innermost_;
   StatementFrame* const outer_;
   int depth_ = 0;
+  SchemaChange outer_change_ = SchemaChange::kNone;
   const txn::View* view_ = nullptr;
+  const std::vector<catalog::Oid>* written_tables_ = nullptr;
   const catalog::CatalogPtr* catalog_ = nullptr;  // Its own or an outer one's. Null for the newest.
   catalog::CatalogPtr own_catalog_;
 };

@@ -47,6 +47,10 @@ void StoredRows::add_all(exec::RowSource& source) {
     add(batch);
     runtime::yield_point();
   }
+  end_writing();
+}
+
+void StoredRows::end_writing() {
   if (spilled_) {
     spilled_->end_writing();
   }

@@ -22,7 +22,8 @@ class StoredRows final : public exec::RowSource {
   StoredRows(exec::Workspace& workspace, std::size_t width, Spill spill = Spill::kNever);
 
   void add(const exec::Batch& batch);
-  void add_all(exec::RowSource& source);
+  void end_writing();
+  void add_all(exec::RowSource& source);  // And ends writing.
   void add_texts(std::initializer_list<std::string_view> texts);
 
   exec::Batch next(std::size_t limit) override;

@@ -42,7 +42,7 @@ txn::Isolation engine_isolation(Isolation isolation) {
 
 TransactionBlock::TransactionBlock(Environment& env)
     : env_(env),
-      parts_(env.portals, {env.transaction}, {env.catalogs}, env.settings),
+      parts_(env.portals, {env.transaction}, {env.catalogs}, env.triggers, env.settings),
       timeout_(transaction_timed_out) {}
 
 TransactionBlock::Modes TransactionBlock::default_modes() const {
@@ -71,13 +71,20 @@ void TransactionBlock::follow_settings() {
   }
 }
 
+bool TransactionBlock::has_deferred_work() const {
+  return !env_.catalogs.deferred().empty() || env_.triggers.has_deferred();
+}
+
 void TransactionBlock::commit() {
   // If this fails, the whole transaction is rolled back and the block is over.
   status_ = TransactionStatus::kIdle;
-  if (!env_.catalogs.deferred().empty()) {
+  if (has_deferred_work()) {
     run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
   }
   env_.portals.prepare_to_commit();
+  if (has_deferred_work()) {  // A held cursor's functions may have added some.
+    run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
+  }
   runtime::Task& task = runtime::Task::current();
   const absl::Cleanup resume = [&] { task.resume_interrupts(); };
   if (env_.transaction.id() == TxnId{}) {
@@ -116,6 +123,34 @@ void TransactionBlock::commit_if_implicit() {
   if (active_ && status_ == TransactionStatus::kIdle) {
     commit();
   }
+}
+
+// The statement's timeout goes on from where the commit stopped it.
+void TransactionBlock::end_inside_procedure(bool commits, bool chain) {
+  commits ? commit() : rollback();
+  env_.replies.finalize();
+  start(chain ? modes_ : default_modes());
+  env_.functions.transaction_start = types::current_timestamp();
+  env_.use_newest_catalog();
+  if (const std::optional<Duration> limit = env_.settings.values().statement_timeout) {
+    env_.statement_timeout.start(*limit -
+                                 std::chrono::microseconds(env_.functions.transaction_start -
+                                                           env_.functions.statement_start));
+  }
+  runtime::yield_point();
+}
+
+TransactionBlock::Subtransaction::~Subtransaction() {
+  if (block_ != nullptr) {
+    block_->savepoints_.pop_back();
+  }
+}
+
+bool TransactionBlock::Subtransaction::roll_back() {
+  block_->undo_to_last_savepoint();
+  block_->savepoints_.pop_back();
+  Environment& env = std::exchange(block_, nullptr)->env_;
+  return !env.transaction.is_doomed();
 }
 
 // Locks are given up at once, not when the client gets round to ROLLBACK.
@@ -236,6 +271,10 @@ void TransactionBlock::add_savepoint(const std::string& name) {
   if (status_ == TransactionStatus::kIdle) {
     throw outside_block("SAVEPOINT");
   }
+  push_savepoint(name);
+}
+
+void TransactionBlock::push_savepoint(const std::string& name) {
   if (savepoints_.size() == kMaxSavepoints) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} savepoints",
                    kMaxSavepoints);
@@ -296,18 +335,21 @@ void TransactionBlock::require_writable(std::string_view command) const {
 }
 
 void TransactionBlock::require_block(std::string_view command) const {
-  if (status_ == TransactionStatus::kIdle && !in_script_) {
+  if (is_one_statement() && env_.frame().depth() == 0) {
     throw outside_block(command);
   }
 }
 
 void TransactionBlock::warn_unless_block(std::string_view command) const {
-  if (status_ == TransactionStatus::kIdle && !in_script_) {
+  if (is_one_statement() && env_.frame().depth() == 0) {
     env_.warn(outside_block(command));
   }
 }
 
 void TransactionBlock::require_alone(std::string_view command) const {
+  if (env_.frame().depth() > 0) {
+    throw too_late(fmt::format("{} cannot be executed from a function", command));
+  }
   if (status_ != TransactionStatus::kIdle || in_script_) {
     throw too_late(fmt::format("{} cannot run inside a transaction block", command));
   }

@@ -21,6 +21,21 @@ enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E'
 
 class TransactionBlock {
  public:
+  // A savepoint with no name, for a block with handlers. It is released as it ends.
+  class [[nodiscard]] Subtransaction {
+   public:
+    explicit Subtransaction(TransactionBlock& block) : block_(&block) { block.push_savepoint({}); }
+    Subtransaction(const Subtransaction&) = delete;
+    Subtransaction& operator=(const Subtransaction&) = delete;
+    ~Subtransaction();
+
+    // Also releases it. Returns false if the transaction cannot go on.
+    bool roll_back();
+
+   private:
+    TransactionBlock* block_;
+  };
+
   explicit TransactionBlock(Environment& env);
 
   TransactionStatus status() const { return status_; }
@@ -47,6 +62,10 @@ class TransactionBlock {
   std::string_view run(const ast::Transaction& statement);
   void set_modes(const ast::TransactionModes& modes);
   void commit_if_implicit();
+  // Whether the transaction is only that of the running statement, which may then end it.
+  bool is_one_statement() const { return status_ == TransactionStatus::kIdle && !in_script_; }
+  // For a procedure's COMMIT and ROLLBACK. It starts the next.
+  void end_inside_procedure(bool commits, bool chain);
   void fail();
   // A new transaction_timeout counts from now.
   void follow_settings();
@@ -81,6 +100,8 @@ class TransactionBlock {
   bool is_serializable_writer(const ast::TransactionModes& changes) const;
   void set_isolation(Isolation isolation);
   void set_read_only(bool read_only);
+  bool has_deferred_work() const;
+  void push_savepoint(const std::string& name);
   void add_savepoint(const std::string& name);
   std::vector<Savepoint>::iterator find_savepoint(const std::string& name,
                                                   std::string_view command);

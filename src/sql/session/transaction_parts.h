@@ -7,6 +7,7 @@
 
 #include "catalog/session.h"
 #include "sql/session/portal.h"
+#include "sql/session/routines/triggers.h"
 #include "sql/session/setting_scopes.h"
 #include "txn/transaction.h"
 
@@ -61,6 +62,7 @@ struct ShapesAndChecks {
 };
 
 // In the order of undoing. Portals come first, since their views must end before rows are restored.
-using TransactionParts = PartList<Portals&, RowsAndLocks, ShapesAndChecks, SettingScopes&>;
+using TransactionParts =
+    PartList<Portals&, RowsAndLocks, ShapesAndChecks, routines::Triggers&, SettingScopes&>;
 
 }  // namespace baton::sql

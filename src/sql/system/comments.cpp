@@ -14,7 +14,14 @@ void visit_table(const catalog::Table& table, Visit visit) {
       visit({system_table, object, column, text});
     }
   };
-  offer(kClassTable, table.oid, table.comment);
+  if (table.kind == catalog::TableKind::kComposite) {
+    offer(kTypeTable, raw(types::row_type_of(table.oid)), table.comment);
+  } else {
+    offer(kClassTable, table.oid, table.comment);
+  }
+  for (const catalog::Trigger& trigger : table.triggers) {
+    offer(kTriggerTable, trigger.oid, trigger.comment);
+  }
   int number = 0;
   for (const catalog::Column& column : table.columns) {
     offer(kClassTable, table.oid, column.comment, ++number);
@@ -42,6 +49,11 @@ void for_each_comment(const catalog::Catalog& catalog, Visit visit) {
   for (const types::EnumType& type : catalog.enums()) {
     if (!type.comment.empty()) {
       visit({kTypeTable, type.oid, 0, type.comment});
+    }
+  }
+  for (const catalog::Routine& routine : catalog.routines()) {
+    if (!routine.comment.empty()) {
+      visit({kRoutineTable, routine.oid, 0, routine.comment});
     }
   }
   for (const catalog::TablePtr& table : catalog.tables()) {

@@ -45,7 +45,7 @@ std::vector<NotNull> all_not_nulls(const catalog::Catalog& catalog);
 
 // Tools look for foreign keys only on tables with triggers, which is how PostgreSQL keeps them.
 inline bool has_triggers(const catalog::Table& table) {
-  return !table.foreign_keys.empty() || !table.referenced_by.empty();
+  return !table.triggers.empty() || !table.foreign_keys.empty() || !table.referenced_by.empty();
 }
 
 // "PRIMARY KEY", "UNIQUE", "CHECK" or "FOREIGN KEY".

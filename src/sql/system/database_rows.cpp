@@ -44,7 +44,10 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
                        {"typowner", catalog::kBootstrapRole},
                        {"typlen", type.length},
                        {"typbyval", is_passed_by_value(type)},
-                       {"typtype", pseudo ? 'p' : (types::is_enum(type.id) ? 'e' : 'b')},
+                       {"typtype", pseudo                        ? 'p'
+                                   : types::is_enum(type.id)     ? 'e'
+                                   : types::is_row_type(type.id) ? 'c'
+                                                                 : 'b'},
                        {"typcategory", type.category},
                        {"typispreferred", type.preferred},
                        {"typisdefined", true},
@@ -66,6 +69,20 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
           .set({{"typname", (id == type.id() ? "" : "_") + type.name},
                 {"typnamespace", type.schema},
                 {"typowner", context.catalog.rights().access(type.oid).owner}})
+          .finish();
+    }
+  }
+  for (const catalog::TablePtr& table : context.catalog.tables()) {
+    if (!has_row_type(*table)) {
+      continue;
+    }
+    const types::TypeId row = types::row_type_of(table->oid);
+    for (const types::TypeId id : {row, types::array_of(row)}) {
+      start(types::type_info(id))
+          .set({{"typname", (id == row ? "" : "_") + table->name},
+                {"typnamespace", table->schema},
+                {"typrelid", id == row ? table->oid : 0},
+                {"typowner", context.catalog.rights().access(table->oid).owner}})
           .finish();
     }
   }

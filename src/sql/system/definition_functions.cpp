@@ -87,17 +87,14 @@ void add_with_pretty(types::Registry& registry, std::string_view name,
   registry.add(types::FunctionKind::kScalar, name, params, kText, kernel).stable();
 }
 
-// Baton has no triggers, rules, extended statistics, functions with an OID, or comments
+// Baton has no rules, extended statistics, or comments
 // on databases and roles. So for these, no OID is such an object.
 void add_absent_kinds(types::Registry& registry) {
   const auto nothing = [](Oid /*oid*/) { return Value::null(); };
-  for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
-    add_with_pretty(registry, name, {kOid}, [](Row /*row*/, bool /*pretty*/) { return Text(); });
-  }
-  for (const char* name :
-       {"pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
-        "pg_get_statisticsobjdef_columns", "pg_get_functiondef", "pg_get_function_result",
-        "pg_get_function_arguments", "pg_get_function_identity_arguments"}) {
+  add_with_pretty(registry, "pg_get_ruledef", {kOid},
+                  [](Row /*row*/, bool /*pretty*/) { return Text(); });
+  for (const char* name : {"pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
+                           "pg_get_statisticsobjdef_columns"}) {
     registry.function(name, {kOid}, kText, nothing).stable();
   }
   registry.function("shobj_description", {kOid, kName}, kText, nothing).stable();

@@ -12,6 +12,7 @@ void add_sequence_functions(types::Registry& registry);
 void add_definition_functions(types::Registry& registry);
 void add_publication_functions(types::Registry& registry);
 void add_partition_functions(types::Registry& registry);
+void add_routine_functions(types::Registry& registry);
 void add_object_functions(types::Registry& registry);
 
 }  // namespace baton::sql::system

@@ -7,6 +7,7 @@
 #include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/object_literals.h"
+#include "sql/bind/routine_names.h"
 #include "sql/parse/parse.h"
 #include "sql/system/functions.h"
 #include "sql/system/well_known.h"
@@ -44,6 +45,18 @@ ast::TypeName type_named(std::string_view text) {
   return type;
 }
 
+ast::RoutineName routine_named(std::string_view text) try {
+  const std::vector<ast::Statement> parsed = parse(fmt::format("DROP ROUTINE {}", text));
+  const auto& names = std::get<ast::DropRoutine>(*parsed.at(0).as<ast::Ddl>()).names;
+  if (parsed.size() != 1 || names.size() != 1) {
+    throw SqlError(sqlstate::kInvalidName, "invalid name syntax");
+  }
+  return names.front();
+} catch (SqlError& error) {
+  error.offset = -1;
+  throw;
+}
+
 }  // namespace
 
 // Text means what the statement prints it as. Under READ COMMITTED, a long statement such as COPY
@@ -65,10 +78,21 @@ const types::EnumType* Host::find_enum(TypeId id, types::EnumUse use) {
              : seen;
 }
 
+std::optional<types::RowShape> Host::find_row_shape(TypeId id) {
+  const catalog::Table* table = relation_of_type(id, statement_catalog());
+  return table != nullptr ? std::optional(row_shape_of(*table)) : std::nullopt;
+}
+
 std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
   const catalog::Catalog& catalog = statement_catalog();
-  if (kind == TypeId::kRegType && catalog.find_enum(raw(types::enum_of(TypeId{oid}))) != nullptr) {
+  if (kind == TypeId::kRegType && (catalog.find_enum(raw(types::enum_of(TypeId{oid}))) != nullptr ||
+                                   relation_of_type(TypeId{oid}, catalog) != nullptr)) {
     return type_display_name(TypeId{oid}, catalog, facts().search_path());
+  }
+  if (const catalog::Routine* routine = catalog.find_routine(oid);
+      routine != nullptr && (kind == TypeId::kRegProc || kind == TypeId::kRegProcedure)) {
+    return (kind == TypeId::kRegProc ? routine_name : routine_signature)(*routine, catalog,
+                                                                         facts().search_path());
   }
   if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
     return "array_in";
@@ -101,9 +125,18 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
   if (kind == TypeId::kRegRole) {
     return statement_catalog().rights().get(identifier(name)).role().oid;
   }
-  // Drivers tell array types by this function. No other has an OID.
+  // Drivers tell array types by this function. No other built-in one has an OID.
   if (kind == TypeId::kRegProc && (name == "array_in" || name == "pg_catalog.array_in")) {
     return kArrayInFunction;
+  }
+  if (kind == TypeId::kRegProc || kind == TypeId::kRegProcedure) {
+    const ast::RoutineName wanted = routine_named(name);
+    if (const auto* routine = find_routine(wanted, statement_catalog(), facts().search_path())) {
+      return routine->oid;
+    }
+    if (statement_catalog().functions().overloads(wanted.name.name).empty()) {
+      throw no_such_routine(wanted, statement_catalog(), facts().search_path());
+    }
   }
   throw unsupported(fmt::format("naming a {}", types::format_type(kind)));
 }
@@ -113,6 +146,7 @@ void add_functions(types::Registry& registry) {
   add_definition_functions(registry);
   add_object_functions(registry);
   add_partition_functions(registry);
+  add_routine_functions(registry);
   add_privilege_functions(registry);
   add_publication_functions(registry);
 }

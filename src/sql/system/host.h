@@ -29,6 +29,7 @@ class Host : public types::EnumHost {
   std::optional<std::string> object_name(types::TypeId kind, types::Oid oid) final;
   types::Oid object_oid(types::TypeId kind, std::string_view name) final;
   const types::EnumType* find_enum(types::TypeId id, types::EnumUse use) final;
+  std::optional<types::RowShape> find_row_shape(types::TypeId id) final;
 };
 
 // nextval and its kin, format_type, pg_get_* and the others that describe objects.

@@ -47,7 +47,8 @@ std::optional<Oid> find_object(const Call& call, TypeId kind, std::string_view n
     return host_of(call).object_oid(kind, name);
   } catch (const SqlError& error) {
     if (error.state != sqlstate::kUndefinedTable && error.state != sqlstate::kInvalidSchemaName &&
-        error.state != sqlstate::kUndefinedObject) {
+        error.state != sqlstate::kUndefinedObject && error.state != sqlstate::kUndefinedFunction &&
+        error.state != sqlstate::kAmbiguousFunction) {
       throw;
     }
     return std::nullopt;
@@ -64,15 +65,17 @@ void add_lookups(Registry& registry) {
                 [](const Call& call, Oid oid) {
                   Host& host = host_of(call);
                   const catalog::Catalog& catalog = host.statement_catalog();
+                  if (types::holds_rows(TypeId{oid})) {
+                    return is_visible(call, types::object_of(TypeId{oid})).value_or(true);
+                  }
                   const auto* type = catalog.find_enum(raw(types::enum_of(TypeId{oid})));
                   return type == nullptr ||
                          catalog.find_enum("", type->name, host.facts().search_path()) == type;
                 })
       .stable();
   // Every object of these kinds is in pg_catalog, which is always searched.
-  for (const char* name :
-       {"pg_collation_is_visible", "pg_function_is_visible", "pg_operator_is_visible",
-        "pg_opclass_is_visible", "pg_opfamily_is_visible"}) {
+  for (const char* name : {"pg_collation_is_visible", "pg_operator_is_visible",
+                           "pg_opclass_is_visible", "pg_opfamily_is_visible"}) {
     registry.function(name, {kOid}, kBool, [](Oid /*oid*/) { return true; }).stable();
   }
   const auto by_name = [](const Call& call, std::string_view name) {
@@ -80,6 +83,8 @@ void add_lookups(Registry& registry) {
   };
   registry.function("to_regclass", {kText}, kRegClass, by_name).stable();
   registry.function("to_regnamespace", {kText}, kRegNamespace, by_name).stable();
+  registry.function("to_regproc", {kText}, kRegProc, by_name).stable();
+  registry.function("to_regprocedure", {kText}, kRegProcedure, by_name).stable();
   registry.function("to_regrole", {kText}, kRegRole, by_name).stable();
   registry
       .function("to_regtype", {kText}, kRegType,

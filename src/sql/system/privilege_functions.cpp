@@ -160,6 +160,13 @@ class Inquiry {
                : std::nullopt;
   }
 
+  std::optional<bool> about_function() const {
+    const Oid routine = object(kRegProcedure);
+    return host_.statement_catalog().find_routine(routine) != nullptr
+               ? std::optional(has_any(on(routine, Securable::kRoutine), privileges()))
+               : std::nullopt;
+  }
+
   std::optional<bool> about_database() const {
     const Value given = row_[first_];
     if (is_name(first_) && given.as_bytes() != host_.facts().database_name()) {
@@ -291,6 +298,8 @@ void add_privilege_functions(types::Registry& registry) {
               [](const Inquiry& ask) { return ask.about_any_column(); });
   add_inquiry(registry, "has_schema_privilege", kText,
               [](const Inquiry& ask) { return ask.about_schema(); });
+  add_inquiry(registry, "has_function_privilege", kText,
+              [](const Inquiry& ask) { return ask.about_function(); });
   add_inquiry(registry, "has_database_privilege", kText,
               [](const Inquiry& ask) { return ask.about_database(); });
   add_inquiry(registry, "pg_has_role", kName, [](const Inquiry& ask) { return ask.about_role(); });

@@ -4,9 +4,9 @@
 #include <cmath>
 
 #include "catalog/generated_columns.h"
+#include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "sql/bind/definition.h"
-#include "sql/ddl/enums.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/constraint_list.h"
@@ -42,7 +42,10 @@ char kind_letter(const Table& table) {
   if (table.partitioning || table.is_materialized()) {
     return table.partitioning ? 'p' : 'm';
   }
-  return table.kind == TableKind::kView ? 'v' : table.kind == TableKind::kSequence ? 'S' : 'r';
+  return table.kind == TableKind::kComposite  ? 'c'
+         : table.kind == TableKind::kView     ? 'v'
+         : table.kind == TableKind::kSequence ? 'S'
+                                              : 'r';
 }
 
 char action_letter(catalog::KeyAction action) { return "arcnd"[raw(action)]; }
@@ -109,8 +112,10 @@ class Dependencies {
 
   void add_table(const catalog::Catalog& catalog, const Table& table) {
     add(kClassTable, table.oid, 'n', kNamespaceTable, table.schema);
-    for (const Oid type : ddl::enums_used_by(table)) {
-      add(kClassTable, table.oid, 'n', kTypeTable, type);
+    for (const Oid type : catalog::objects_used_by(table)) {
+      if (catalog.find_enum(type) != nullptr) {
+        add(kClassTable, table.oid, 'n', kTypeTable, type);
+      }
     }
     if (const Table* owner = catalog.find_table(table.sequence.owner_table)) {
       const ColumnPosition column = table.sequence.owner_column;
@@ -177,6 +182,7 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
               {"relpartbound",
                RowBuilder::text_or_null(table->partition_of != catalog::kNoOid ? kPartitionBoundMark
                                                                                : "")},
+              {"reltype", has_row_type(*table) ? types::row_type_of(table->oid) : TypeId::kInvalid},
               {"relhasindex", !table->indexes.empty()},
               {"relkind", kind_letter(*table)},
               {"relnatts", table->columns.size()},
@@ -314,7 +320,7 @@ void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
                 {"confkey", rows.numbers(TypeId::kInt2, 1, key->parent_columns, number_of)}});
     } else if (constraint.check != nullptr) {
       rows.set({{"conbin", constraint.check->sql}});
-    } else {
+    } else if (constraint.index != nullptr) {
       const Index* whole = context.catalog.find_relation(constraint.index->inherits).index;
       rows.set({{"conindid", constraint.index->oid},
                 {"conparentid", whole != nullptr ? whole->constraint_oid : catalog::kNoOid}});
@@ -357,6 +363,7 @@ void pg_sequence_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void pg_depend_rows(const VirtualContext& context, RowSink& sink) {
+  add_routine_dependencies(context, sink);
   Dependencies dependencies(context, sink);
   for (const types::EnumType& type : context.catalog.enums()) {
     dependencies.add(kTypeTable, type.oid, 'n', kNamespaceTable, type.schema);

@@ -142,7 +142,7 @@ void pg_default_acl_rows(const VirtualContext& context, RowSink& sink) {
         rows.add({{"oid", each.oid},
                   {"defaclrole", creator.role().oid},
                   {"defaclnamespace", each.schema},
-                  {"defaclobjtype", "rSn"[raw(each.kind)]},
+                  {"defaclobjtype", "rSn f"[raw(each.kind)]},
                   {"defaclacl", acl_value(each.acl, rights, context.arena)}});
       }
     }

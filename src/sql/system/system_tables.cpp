@@ -103,7 +103,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
     {3394, "pg_init_privs", pg_init_privs_rows,
      "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
-    {2612, "pg_language", no_rows,
+    {2612, "pg_language", pg_language_rows,
      "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
      "laninline:oid lanvalidator:oid lanacl:_aclitem"},
     {2995, "pg_largeobject_metadata", no_rows, "oid:oid lomowner:oid lomacl:_aclitem"},
@@ -130,7 +130,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {3256, "pg_policy", no_rows,
      "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
      "polqual:pg_node_tree polwithcheck:pg_node_tree"},
-    {1255, "pg_proc", no_rows,
+    {1255, "pg_proc", pg_proc_rows,
      "oid:oid proname:name pronamespace:oid proowner:oid prolang:oid procost:float4 "
      "prorows:float4 provariadic:oid prosupport:regproc prokind:char prosecdef:bool "
      "proleakproof:bool proisstrict:bool proretset:bool provolatile:char proparallel:char "
@@ -190,7 +190,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "oid:oid spcname:name spcowner:oid spcacl:_aclitem spcoptions:_text"},
     {3576, "pg_transform", no_rows,
      "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
-    {2620, "pg_trigger", no_rows,
+    {2620, "pg_trigger", pg_trigger_rows,
      "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
      "tgisinternal:bool tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool "
      "tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:pg_node_tree "
@@ -266,6 +266,14 @@ constexpr auto kInformationTables = std::to_array<Definition>({
      "check_option:varchar is_updatable:varchar is_insertable_into:varchar "
      "is_trigger_updatable:varchar is_trigger_deletable:varchar "
      "is_trigger_insertable_into:varchar"},
+    {13020, "routines", routines_rows,
+     "specific_schema:name specific_name:name routine_catalog:name routine_schema:name "
+     "routine_name:name routine_type:varchar data_type:varchar routine_definition:varchar "
+     "external_language:varchar security_type:varchar"},
+    {13021, "triggers", triggers_rows,
+     "trigger_catalog:name trigger_schema:name trigger_name:name event_manipulation:varchar "
+     "event_object_schema:name event_object_table:name action_statement:varchar "
+     "action_orientation:varchar action_timing:varchar"},
     {13006, "table_privileges", table_privileges_rows, kGrantColumns},
     {13007, "role_table_grants", role_table_grants_rows, kGrantColumns},
 });

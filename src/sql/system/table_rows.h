@@ -27,6 +27,14 @@ RowsOf pg_namespace_rows;
 RowsOf pg_tablespace_rows;
 RowsOf pg_type_rows;
 
+// routine_rows.cpp
+RowsOf pg_language_rows;
+RowsOf pg_proc_rows;
+RowsOf pg_trigger_rows;
+RowsOf routines_rows;
+RowsOf triggers_rows;
+RowsOf add_routine_dependencies;  // Part of pg_depend.
+
 // role_rows.cpp
 RowsOf pg_auth_members_rows;
 RowsOf pg_authid_rows;

@@ -1,7 +1,7 @@
 // The OIDs and codes that PostgreSQL gives its built-in objects, which clients have compiled in.
 #pragma once
 
-#include "types/type.h"
+#include "catalog/shape.h"
 
 namespace baton::sql::system {
 
@@ -14,11 +14,17 @@ inline constexpr types::Oid kArrayInFunction = 750;
 inline constexpr int kUtf8Encoding = 6;
 
 inline constexpr types::Oid kTypeTable = 1247;
+inline constexpr types::Oid kRoutineTable = 1255;
+inline constexpr types::Oid kTriggerTable = 2620;
 inline constexpr types::Oid kClassTable = 1259;
 inline constexpr types::Oid kDefaultTable = 2604;
 inline constexpr types::Oid kConstraintTable = 2606;
 inline constexpr types::Oid kNamespaceTable = 2615;
 inline constexpr types::Oid kRuleTable = 2618;
+
+inline bool has_row_type(const catalog::Table& table) {
+  return table.kind != catalog::TableKind::kSequence && table.kind != catalog::TableKind::kSystem;
+}
 
 inline types::Oid collation_of(types::TypeId type) {
   if (type == types::TypeId::kName) {

@@ -5,6 +5,7 @@
 #include "runtime/pace.h"
 #include "types/array.h"
 #include "types/codecs/codecs.h"
+#include "types/record.h"
 
 namespace baton::types::codecs {
 namespace {
@@ -205,7 +206,7 @@ Value read_binary_array(std::string_view bytes, Type type, Context& context) {
   if (dimensions < 0 || flags > 1) {
     throw_invalid_binary("invalid array header");
   }
-  if (raw(array.element_type) >= kFirstEnumOid && is_enum(element_of(type.id))) {
+  if (raw(array.element_type) >= kFirstEnumOid && object_of(type.id) != 0) {
     array.element_type = element_of(type.id);  // The data may come from another database.
   }
   if (array.element_type != element_of(type.id)) {
@@ -262,9 +263,74 @@ void write_vector(Value value, const Context& /*context*/, std::string& out) {
   }
 }
 
-Value read_record(std::string_view /*input*/, Type /*type*/, Context& /*context*/) {
-  throw SqlError(sqlstate::kFeatureNotSupported,
-                 "input of anonymous composite types is not implemented");
+RowShape shape_to_read(Type type, const Context& context) {
+  if (type.id == TypeId::kRecord) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "input of anonymous composite types is not implemented");
+  }
+  return find_row_shape(type.id, context);
+}
+
+// Up to the comma or parenthesis that ends it. Nothing for NULL.
+std::optional<std::string> take_record_item(std::string_view& rest) {
+  std::optional<std::string> item;
+  for (bool quoted = false; !rest.empty() && (quoted || (rest[0] != ',' && rest[0] != ')'));
+       rest.remove_prefix(1)) {
+    item = std::move(item).value_or("");
+    if (rest.size() > 1 && (rest[0] == '\\' || (quoted && rest.starts_with("\"\"")))) {
+      rest.remove_prefix(1);
+      *item += rest[0];
+    } else if (rest[0] == '"') {
+      quoted = !quoted;
+    } else {
+      *item += rest[0];
+    }
+  }
+  return item;
+}
+
+Value read_record(std::string_view input, Type type, Context& context) {
+  const RowShape shape = shape_to_read(type, context);
+  std::string_view rest = trim_spaces(input);
+  const auto require = [&](bool holds) {
+    if (!holds) {
+      throw SqlError(sqlstate::kInvalidTextRepresentation, "malformed record literal: \"{}\"",
+                     input);
+    }
+  };
+  require(rest.starts_with('('));
+  rest.remove_prefix(1);
+  std::vector<Value> values;
+  for (const RowField& field : shape) {
+    if (!values.empty()) {
+      require(rest.starts_with(','));
+      rest.remove_prefix(1);
+    }
+    const std::optional<std::string> item = take_record_item(rest);
+    values.push_back(item ? from_text(context.arena->copy(*item), field.type, context) : Value());
+  }
+  require(rest == ")");
+  return make_record(shape, values, *context.arena);
+}
+
+Value read_binary_record(std::string_view bytes, Type type, Context& context) {
+  const RowShape shape = shape_to_read(type, context);
+  BinaryInput in(bytes);
+  if (in.read<std::uint32_t>() != shape.size()) {
+    throw SqlError(sqlstate::kDatatypeMismatch, "wrong number of columns, expected {}",
+                   shape.size());
+  }
+  std::vector<Value> values;
+  for (const RowField& field : shape) {
+    if (TypeId{in.read<Oid>()} != field.type.id && object_of(field.type.id) == 0) {
+      throw SqlError(sqlstate::kDatatypeMismatch, "binary data has the wrong type for field \"{}\"",
+                     field.name);
+    }
+    const auto length = in.read<std::int32_t>();
+    values.push_back(length == -1 ? Value() : from_binary(in.bytes(length), field.type, context));
+  }
+  in.finish();
+  return make_record(shape, values, *context.arena);
 }
 
 void write_record(Value value, const Context& context, std::string& out) {
@@ -295,7 +361,7 @@ const Codec kArray = {[](std::string_view input, Type type, Context& context) {
                       },
                       write_array, read_binary_array, write_binary_array};
 const Codec kVector = {read_vector, write_vector, read_binary_array, write_binary_array};
-const Codec kRecord = {read_record, write_record, read_record, write_binary_record};
+const Codec kRecord = {read_record, write_record, read_binary_record, write_binary_record};
 
 }  // namespace baton::types::codecs
 

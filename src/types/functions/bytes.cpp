@@ -90,6 +90,22 @@ std::string random_uuid() {
   return bytes;
 }
 
+Int checked_index(Text bytes, Int index) {
+  if (index < 0 || index >= std::ssize(bytes)) {
+    throw SqlError(sqlstate::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
+                   std::ssize(bytes) - 1);
+  }
+  return index;
+}
+
+std::string big_endian_bytes(std::uint64_t number, std::size_t size) {
+  std::string bytes(size, '\0');
+  for (; size > 0; number >>= 8) {
+    bytes[--size] = static_cast<char>(number);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void add_byte_functions(Registry& registry) {
@@ -107,12 +123,18 @@ void add_byte_functions(Registry& registry) {
   registry.function("convert_from", {kBytea, kName}, kText, convert);
   registry.function("convert_to", {kText, kName}, kBytea, convert);
   registry.function("get_byte", {kBytea, kInt4}, kInt4, [](Text bytes, Int index) {
-    if (index < 0 || index >= std::ssize(bytes)) {
-      throw SqlError(sqlstate::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
-                     std::ssize(bytes) - 1);
-    }
-    return static_cast<std::uint8_t>(bytes[index]);
+    return static_cast<std::uint8_t>(bytes[checked_index(bytes, index)]);
   });
+  registry.function("set_byte", {kBytea, kInt4, kInt4}, kBytea,
+                    [](Text bytes, Int index, Int byte) {
+                      std::string changed(bytes);
+                      changed[checked_index(bytes, index)] = static_cast<char>(byte);
+                      return changed;
+                    });
+  registry.function("int2send", {kInt2}, kBytea, [](Int n) { return big_endian_bytes(n, 2); });
+  registry.function("int4send", {kInt4}, kBytea, [](Int n) { return big_endian_bytes(n, 4); });
+  registry.function("int8send", {kInt8}, kBytea, [](Int n) { return big_endian_bytes(n, 8); });
+  registry.function("uuid_send", {kUuid}, kBytea, [](Text bytes) { return bytes; });
   registry.function("to_hex", {kInt4}, kText,
                     [](std::uint32_t n) { return fmt::format("{:x}", n); });
   registry.function("to_hex", {kInt8}, kText,

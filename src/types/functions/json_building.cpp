@@ -55,7 +55,7 @@ struct Collection {
     std::string text;
     if (!items.view().empty()) {
       const TypeId type = row.type(0).id;
-      const bool nested = !kObject && !row[0].is_null() && (type == kRecord || is_array(type));
+      const bool nested = !kObject && !row[0].is_null() && (is_record(type) || is_array(type));
       text = nested ? ", \n " : ", ";
     }
     (kObject ? append_pair : append_argument)(row, 0, text);

@@ -179,7 +179,7 @@ void append_value(Value value, TypeId type, const Context& context, std::string&
     out += "null";
   } else if (type == TypeId::kJson || type == TypeId::kJsonb) {
     out += value.as_bytes();
-  } else if (type == TypeId::kRecord) {
+  } else if (is_record(type)) {
     append_record(value, context, out);
   } else if (is_array(type)) {
     const Array array = Array::unpack(value);
@@ -203,8 +203,7 @@ void append_key(Value value, TypeId type, const Context& context, std::string& o
   if (value.is_null()) {
     throw SqlError(sqlstate::kInvalidParameterValue, "the key of a JSON object must not be null");
   }
-  if (type == TypeId::kJson || type == TypeId::kJsonb || type == TypeId::kRecord ||
-      is_array(type)) {
+  if (type == TypeId::kJson || type == TypeId::kJsonb || is_record(type) || is_array(type)) {
     throw SqlError(sqlstate::kInvalidParameterValue,
                    "key value must be scalar, not array, composite, or json");
   }

@@ -54,9 +54,9 @@ TEST(Parse, TellsTiesFromAPlainLimit) {
 
 TEST(Parse, NamesWhatItCannotCarry) {
   const std::pair<const char*, const char*> cases[] = {
-      {"SELECT 1; /* c */ create or replace function f() returns int as '' language sql",
-       "CREATE OR REPLACE FUNCTION"},
-      {"DROP TRIGGER t ON a", "DROP TRIGGER"},
+      {"SELECT 1; /* c */ create or replace rule r as on insert to t do nothing",
+       "CREATE OR REPLACE RULE"},
+      {"DROP POLICY p ON a", "DROP POLICY"},
       {"LISTEN a", "LISTEN"},
       {"CREATE TEMP TABLE t (a int)", "TEMPORARY"},
       {"CREATE INDEX ON t USING gin (a)", "gin"},

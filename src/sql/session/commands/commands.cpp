@@ -82,6 +82,9 @@ ColumnsPtr result_columns(Environment& env, const Prepared& statement) {
         {.name = "QUERY PLAN",
          .type = asks_for_json(explain->options) ? types::TypeId::kJson : types::TypeId::kText}});
   }
+  if (tree->as<ast::Call>() != nullptr) {
+    return columns_of_call(statement);
+  }
   if (tree->as<ast::WaitForLsn>() != nullptr) {
     return text_columns({"status"});
   }

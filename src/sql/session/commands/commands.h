@@ -53,6 +53,13 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl);
 void start(Environment& env, Portal& portal, const ast::Lock& lock);
 void start(Environment& env, Portal& portal, const ast::Vacuum& vacuum);
 
+// routine_commands.cpp
+ColumnsPtr columns_of_call(const Prepared& statement);
+void start(Environment& env, Portal& portal, const ast::Call& call);
+void start(Environment& env, Portal& portal, const ast::Do& block);
+std::string stored_setting(Environment& env, const ast::RoutineOptions::Setting& setting);
+void check_body_if_asked(Environment& env, const catalog::Routine& routine);
+
 // copy_command.cpp
 void start(Environment& env, Portal& portal, const ast::Copy& copy);
 

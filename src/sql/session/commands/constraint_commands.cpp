@@ -6,9 +6,14 @@
 namespace baton::sql {
 namespace {
 
+struct NamedConstraint {
+  catalog::Oid oid;
+  bool is_deferrable;
+};
+
 // Every constraint of that name in the first schema that has one.
-std::vector<system::Constraint> find_constraints(Environment& env, const catalog::Catalog& catalog,
-                                                 const ast::QualifiedName& name) {
+std::vector<NamedConstraint> find_constraints(Environment& env, const catalog::Catalog& catalog,
+                                              const ast::QualifiedName& name) {
   std::vector<const catalog::Schema*> schemas = catalog.searched_schemas(env.search_path(), false);
   if (!name.schema.empty()) {
     schemas = {catalog.find_schema(name.schema)};
@@ -18,10 +23,20 @@ std::vector<system::Constraint> find_constraints(Environment& env, const catalog
     env.authority().require(*schemas.front(), catalog::kUsage);
   }
   for (const catalog::Schema* schema : schemas) {
-    std::vector<system::Constraint> found = system::all_constraints(catalog);
-    std::erase_if(found, [&](const system::Constraint& each) {
-      return each.name != name.name || each.table->schema != schema->oid;
-    });
+    std::vector<NamedConstraint> found;
+    for (const system::Constraint& each : system::all_constraints(catalog)) {
+      if (each.name == name.name && each.table->schema == schema->oid) {
+        found.push_back({each.oid, each.is_deferrable()});
+      }
+    }
+    for (const catalog::TablePtr& table : catalog.tables()) {
+      for (const catalog::Trigger& each : table->triggers) {
+        if (each.name == name.name && table->schema == schema->oid &&
+            each.constraint_oid != catalog::kNoOid) {
+          found.push_back({each.constraint_oid, each.timing != catalog::Timing::kNotDeferrable});
+        }
+      }
+    }
     if (!found.empty()) {
       return found;
     }
@@ -40,10 +55,7 @@ bool may_see_keys(Environment& env, const catalog::Catalog& catalog, const SqlEr
          });
 }
 
-}  // namespace
-
-void run_deferred_checks(Environment& env, catalog::DeferredChecks::Which which) {
-  env.replies.reveal_contents();
+void check_deferred_keys(Environment& env, catalog::DeferredChecks::Which which) {
   env.use_newest_catalog();
   const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
   exec::ShapeCompiler compiler(*catalog, env.functions);
@@ -57,6 +69,18 @@ void run_deferred_checks(Environment& env, catalog::DeferredChecks::Which which)
   }
 }
 
+}  // namespace
+
+// A trigger may change rows, and so leave more keys to check.
+void run_deferred_checks(Environment& env, catalog::DeferredChecks::Which which) {
+  env.replies.reveal_contents();
+  check_deferred_keys(env, which);
+  if (env.triggers.has_deferred()) {
+    env.triggers.run_deferred(which);
+    check_deferred_keys(env, which);
+  }
+}
+
 void start(Environment& env, Portal& portal, const ast::SetConstraints& set) {
   env.block.warn_unless_block("SET CONSTRAINTS");
   env.refresh_identity();
@@ -66,8 +90,8 @@ void start(Environment& env, Portal& portal, const ast::SetConstraints& set) {
   }
   for (const ast::QualifiedName& name : set.names) {
     const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
-    for (const system::Constraint& constraint : find_constraints(env, *catalog, name)) {
-      if (constraint.is_deferrable()) {
+    for (const NamedConstraint& constraint : find_constraints(env, *catalog, name)) {
+      if (constraint.is_deferrable) {
         checks.set(constraint.oid, set.deferred);
       } else if (set.deferred) {
         throw SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable",
@@ -75,7 +99,7 @@ void start(Environment& env, Portal& portal, const ast::SetConstraints& set) {
       }
     }
   }
-  if (!checks.empty()) {
+  if (!checks.empty() || env.triggers.has_deferred()) {
     run_deferred_checks(env, catalog::DeferredChecks::Which::kImmediate);
   }
   portal.start_command("SET CONSTRAINTS");

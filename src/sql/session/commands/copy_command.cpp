@@ -56,7 +56,7 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
   context.keeps_generated = options.keep_generated;
   context.as_stored = as_stored;
 
-  const StatementFrame::Running running(env.frame(), plan->catalog, view);
+  const StatementFrame::Running running(env.frame(), plan->catalog, view, &plan->written_tables);
   exec::Execution execution(plan);
   const absl::Cleanup finish = [&] { execution.finish(); };
   execution.start(context);

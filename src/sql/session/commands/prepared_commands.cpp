@@ -115,7 +115,8 @@ void start(Environment& env, Portal& portal, const ast::Explain& explain) {
   const PreparedPtr query =
       execute != nullptr ? bind_arguments(env, portal, *execute) : portal.statement()->inner();
   const txn::View view = open_for_explain(env, *query, options.analyze);
-  const StatementFrame::Running running(env.frame(), query->planned()->plan->catalog, view);
+  const StatementFrame::Running running(env.frame(), query->planned()->plan->catalog, view,
+                                        &query->planned()->plan->written_tables);
   auto rows = std::make_unique<StoredRows>(env.engine.workspace, 1);
   try {
     for (const std::string& line : exec::explain(

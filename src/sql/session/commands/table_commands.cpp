@@ -123,6 +123,17 @@ ddl::Context ddl_context(Environment& env) {
                          const StatementFrame::Running running(env.frame(), catalog, view);
                          run();
                        }};
+  context.require_unused = [&env](const catalog::Table& table) {
+    if (env.frame().is_being_written(table.oid)) {
+      throw SqlError(
+          sqlstate::kObjectInUse,
+          "cannot alter \"{}\" because it is being used by active queries in this session",
+          table.name);
+    }
+  };
+  context.stored_setting = [&env](const auto& setting) { return stored_setting(env, setting); };
+  context.check_body = [&env](const auto& routine) { check_body_if_asked(env, routine); };
+  context.variables = env.frame().variables;
   context.is_restoring = is_superuser && env.settings.current()->find("baton.restoring") == "on";
   return context;
 }
@@ -134,6 +145,18 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
     env.block.require_alone(ddl::command_name(ddl) + " CONCURRENTLY");
     env.portals.close_uncommitted();
   }
+  using SchemaChange = StatementFrame::SchemaChange;
+  if (env.frame().outer_change() != SchemaChange::kNone) {
+    throw unsupported("a schema change in a function that another one calls");
+  }
+  env.frame().schema_change =
+      std::holds_alternative<ast::CreateTableAs>(ddl) || std::holds_alternative<ast::Truncate>(ddl)
+          ? SchemaChange::kOfShapes
+          : SchemaChange::kOverRows;
+  const absl::Cleanup end = [&] {
+    env.frame().schema_change = SchemaChange::kNone;
+    env.use_newest_catalog();
+  };
   env.block.mark_as_queried();
   env.use_newest_catalog();
   ddl::Context context = ddl_context(env);

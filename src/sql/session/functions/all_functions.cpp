@@ -3,6 +3,7 @@
 #include "sql/session/functions/check_functions.h"
 #include "sql/session/functions/functions.h"
 #include "sql/session/functions/table_ranges.h"
+#include "sql/session/routines/calls.h"
 #include "sql/session/views/activity_tables.h"
 #include "sql/system/host.h"
 
@@ -15,6 +16,7 @@ struct AllFunctions {
     add_activity_functions(registry);
     add_range_functions(registry);
     add_transaction_functions(registry);
+    routines::add_functions(registry);
     check::add_functions(registry);
     system::add_functions(registry);
   }

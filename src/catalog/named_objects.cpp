@@ -1,0 +1,106 @@
+#include "catalog/named_objects.h"
+
+#include <algorithm>
+
+#include "types/scan.h"
+
+namespace baton::catalog {
+namespace {
+
+void add_objects(std::vector<Oid>& uses, std::string_view sql, types::Type type = {}) {
+  std::ranges::copy(objects_in(sql), std::back_inserter(uses));
+  if (types::object_of(type.id) != kNoOid) {
+    uses.push_back(types::object_of(type.id));
+  }
+}
+
+bool names_routine(std::string_view sql) {
+  return sql.find(kRoutineNamePrefix) != std::string_view::npos;
+}
+
+}  // namespace
+
+Oid stored_oid(std::string_view name, std::string_view prefix) {
+  Oid oid = kNoOid;
+  if (name.starts_with(prefix)) {
+    name.remove_prefix(prefix.size());
+    types::parse_whole(types::take_digits(name), &oid);
+  }
+  return oid;
+}
+
+std::vector<Oid> objects_in(std::string_view sql) {
+  std::vector<Oid> oids;
+  bool in_string = false;
+  bool in_name = false;
+  for (std::size_t at = 0; at < sql.size(); ++at) {
+    in_string ^= sql[at] == '\'' && !in_name;
+    in_name ^= sql[at] == '"' && !in_string;
+    if (!in_name || sql[at] != '"') {
+      continue;
+    }
+    for (const auto prefix : {types::kEnumNamePrefix, types::kRowNamePrefix, kRoutineNamePrefix}) {
+      if (const Oid oid = stored_oid(sql.substr(at + 1), prefix); oid >= kFirstUserOid) {
+        oids.push_back(oid);
+      }
+    }
+  }
+  return oids;
+}
+
+std::vector<Oid> objects_used_by(const Index& index) {
+  std::vector<Oid> uses = objects_in(index.predicate_sql);
+  for (const IndexPart& part : index.parts) {
+    add_objects(uses, part.expression_sql, part.type);
+  }
+  return uses;
+}
+
+std::vector<Oid> objects_used_by(const Trigger& trigger) {
+  std::vector<Oid> uses = objects_in(trigger.when_sql);
+  uses.push_back(trigger.routine);
+  return uses;
+}
+
+std::vector<Oid> objects_used_by(const Table& table) {
+  std::vector<Oid> uses = objects_in(table.view_sql);
+  for (const ColumnPosition position : table.live_columns()) {
+    add_objects(uses, table.columns[position].default_sql, table.columns[position].type);
+    add_objects(uses, table.columns[position].generated_sql);
+  }
+  for (const Check& check : table.checks) {
+    add_objects(uses, check.sql);
+  }
+  for (const Index& index : table.indexes) {
+    std::ranges::copy(objects_used_by(index), std::back_inserter(uses));
+  }
+  for (const Trigger& trigger : table.triggers) {
+    std::ranges::copy(objects_used_by(trigger), std::back_inserter(uses));
+  }
+  return uses;
+}
+
+std::vector<Oid> objects_used_by(const Routine& routine) {
+  std::vector<Oid> uses;
+  add_objects(uses, "", routine.result);
+  for (const RoutineParameter& parameter : routine.parameters) {
+    add_objects(uses, parameter.default_sql, parameter.type);
+  }
+  return uses;
+}
+
+bool calls_routines(const Index& index) {
+  return names_routine(index.predicate_sql) ||
+         std::ranges::any_of(index.parts, names_routine, &IndexPart::expression_sql);
+}
+
+bool calls_routines(const Table& table) {
+  return std::ranges::any_of(table.triggers, &Trigger::before) ||
+         std::ranges::any_of(table.checks, names_routine, &Check::sql) ||
+         std::ranges::any_of(table.columns, names_routine, &Column::default_sql) ||
+         std::ranges::any_of(table.columns, names_routine, &Column::generated_sql) ||
+         std::ranges::any_of(table.indexes,
+                             [](const Index& index) { return calls_routines(index); });
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,27 @@
+// The enums, row types and routines that shapes use. Stored text names each by its OID, in quotes:
+// "enum#16390", "row#16391", "routine#16392".
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "catalog/routine.h"
+
+namespace baton::catalog {
+
+// The OID in such a name, or zero.
+Oid stored_oid(std::string_view name, std::string_view prefix);
+
+// Each may list one more than once. A row type goes by its relation's OID.
+std::vector<Oid> objects_in(std::string_view sql);
+std::vector<Oid> objects_used_by(const Index& index);
+std::vector<Oid> objects_used_by(const Trigger& trigger);
+std::vector<Oid> objects_used_by(const Table& table);
+std::vector<Oid> objects_used_by(const Routine& routine);
+
+// Whether computing its entries, or writing a row of it before its statement ends, can run a user's
+// function.
+bool calls_routines(const Index& index);
+bool calls_routines(const Table& table);
+
+}  // namespace baton::catalog

@@ -1,0 +1,130 @@
+// How a TableWriter changes rows when triggers, or other functions, can run in between.
+#include "catalog/table_writer_impl.h"
+
+namespace baton::catalog {
+
+// A function may look in any index, and take any parent away.
+void TableWriter::Impl::expect_functions() {
+  runs_functions_ = true;
+  is_acted_on_ = !parents_.empty();
+  std::ranges::for_each(parents_, &ParentCheck::contest);
+}
+
+void TableWriter::Impl::refuse_later_change(const txn::View& view, std::string_view key) const {
+  if (view.has_later_change(table_.tree, key)) {
+    throw SqlError(SqlState{"27000"},
+                   "tuple to be updated or deleted was already modified by an operation triggered "
+                   "by the current command")
+        .with_hint(
+            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to "
+            "other rows.");
+  }
+}
+
+void TableWriter::Impl::begin(const WriteContext& context, ChangeKind kind) {
+  if (triggers_) {
+    triggers_->begin(context, kind);
+  }
+}
+
+const types::Value* TableWriter::Impl::written_value(ColumnPosition column) const {
+  const types::Value* generated = generated_.last_value(column);
+  return generated == nullptr && has_triggered_row_ ? &triggers_->new_row()[column] : generated;
+}
+
+bool TableWriter::Impl::fire_before_insert(const WriteContext& context, Row& row) {
+  triggers_->start_insert(row);
+  has_triggered_row_ = true;
+  skipped_ = !triggers_->fire_before(context);
+  row = triggers_->new_row();
+  return !skipped_;
+}
+
+// A BEFORE trigger must see the version that is then changed, and see it only once.
+txn::Outcome TableWriter::Impl::lock_for_triggers(const WriteContext& context, ChangeKind kind,
+                                                  std::string_view key, txn::Basis basis,
+                                                  std::string& newest) {
+  skipped_ = has_triggered_row_ = false;
+  if (context.session.acting_for() == table_.oid) {
+    triggers_->begin(context, kind);  // A foreign key's action has no start of its own.
+  }
+  if (basis == txn::Basis::kNewest) {
+    return is_overtaken(context.view, key) ? txn::Outcome::kSelfModified : txn::Outcome::kDone;
+  }
+  if (!triggers_->runs_before(kind)) {
+    return txn::Outcome::kDone;
+  }
+  require_no_later_change(context.view, key);
+  return context.transaction().lock(
+      context.view, table_.tree, key,
+      kind == kDeleteChange ? txn::LockMode::kUpdate : txn::LockMode::kNoKeyUpdate,
+      txn::WaitPolicy::kWait, basis, newest);
+}
+
+txn::Outcome TableWriter::Impl::update_with_triggers(const WriteContext& context,
+                                                     const txn::Entry& old, Row values,
+                                                     txn::Basis basis, std::string& newest) {
+  txn::Outcome outcome = lock_for_triggers(context, kUpdateChange, old.key, basis, newest);
+  if (outcome != txn::Outcome::kDone || !triggers_->needs_rows(kUpdateChange)) {
+    return outcome == txn::Outcome::kDone ? update_row(context, old, values, basis, newest)
+                                          : outcome;
+  }
+  triggers_->start_update(old, source_for(context, basis), values);
+  has_triggered_row_ = true;
+  skipped_ = !triggers_->fire_before(context);
+  if (skipped_) {
+    return txn::Outcome::kDone;
+  }
+  const std::span<types::Value> row = triggers_->new_row();
+  absl::InlinedVector<types::Value, 16> given;
+  for (const ColumnPosition column : assigned_) {
+    given.push_back(row[column]);
+  }
+  outcome = update_row(context, old, given, basis, newest);
+  if (outcome == txn::Outcome::kDone) {
+    for (const ColumnPosition column : generated_.positions()) {
+      const types::Value* computed = generated_.last_value(column);
+      row[column] = computed != nullptr ? *computed : triggers_->old_row()[column];
+    }
+    triggers_->fire_after(context);
+  }
+  return outcome;
+}
+
+// Every column counts as assigned if a trigger can change it, but a large value that it has left
+// alone must not be written again.
+std::string_view TableWriter::Impl::encode_differences(const WriteContext& context,
+                                                       const txn::Entry& old, Row values) {
+  absl::InlinedVector<ColumnPosition, 16> columns;
+  absl::InlinedVector<types::Value, 16> changed;
+  for (std::size_t i = 0; i < assigned_.size(); ++i) {
+    if (!values[i].identical(triggers_->old_row()[assigned_[i]])) {
+      columns.push_back(assigned_[i]);
+      changed.push_back(values[i]);
+    }
+  }
+  return encoder_.encode_changed(context, old, columns, changed);
+}
+
+txn::Outcome TableWriter::Impl::erase_with_triggers(const WriteContext& context,
+                                                    const txn::Entry& old, txn::Basis basis,
+                                                    std::string& newest, const Move* move) {
+  if (move != nullptr && triggers_->runs_before(kUpdateChange)) {
+    throw unsupported("moving a row out of a partition that has a BEFORE UPDATE trigger");
+  }
+  txn::Outcome outcome = lock_for_triggers(context, kDeleteChange, old.key, basis, newest);
+  const bool fires = outcome == txn::Outcome::kDone && triggers_->needs_rows(kDeleteChange);
+  if (fires) {
+    triggers_->start_erase(old, source_for(context, basis));
+    skipped_ = !triggers_->fire_before(context);
+  }
+  if (outcome == txn::Outcome::kDone && !skipped_) {
+    outcome = erase_row(context, old, basis, newest, nullptr, move);
+    if (outcome == txn::Outcome::kDone && fires) {
+      triggers_->fire_after(context);
+    }
+  }
+  return outcome;
+}
+
+}  // namespace baton::catalog

@@ -1,0 +1,129 @@
+#include "catalog/triggers.h"
+
+#include <algorithm>
+
+#include "catalog/generated_columns.h"
+
+namespace baton::catalog {
+namespace {
+
+bool watches(const Table& table, const Trigger& trigger, ChangeKind kind, Columns assigned) {
+  return trigger.is_enabled() && (trigger.events & kind) != 0 &&
+         (kind != kUpdateChange || trigger.columns.empty() ||
+          overlap(trigger.columns, with_generated(table, assigned)));
+}
+
+}  // namespace
+
+std::vector<ColumnPosition> changeable_columns(const Table& table, Columns assigned) {
+  const bool is_preceded = std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
+    return trigger.is_enabled() && trigger.before && trigger.for_each_row &&
+           (trigger.events & kUpdateChange) != 0;
+  });
+  return is_preceded && !assigned.empty() ? table.live_columns() : with_generated(table, assigned);
+}
+
+void begin_statement_triggers(TriggerHost& host, const Table& table, ChangeKind kind,
+                              Columns assigned, const types::Context& context) {
+  for (const Trigger& trigger : table.triggers) {
+    Arena arena;
+    if (!trigger.for_each_row && watches(table, trigger, kind, assigned) &&
+        (trigger.when_sql.empty() ||
+         host.compile_condition(table, trigger, context)->evaluate({}, arena).is_true())) {
+      host.note_statement(trigger, {table, kind});
+    }
+  }
+}
+
+RowTriggers::RowTriggers(const Table& table, Columns assigned)
+    : table_(table),
+      width_(table.columns.size()),
+      assigned_(assigned.begin(), assigned.end()),
+      reader_(table, table.live_columns()),
+      rows_(2 * width_) {
+  for (const Trigger& trigger : table.triggers) {
+    const ChangeKinds events = trigger.is_enabled() ? trigger.events : 0;
+    if (!trigger.old_table.empty() || !trigger.new_table.empty()) {
+      in_transition_tables_ |= events;
+      after_ |= events;
+    }
+    if (trigger.for_each_row) {
+      candidates_.push_back({&trigger, nullptr});
+      (trigger.before ? before_ : after_) |= events;
+    }
+  }
+}
+
+void RowTriggers::begin(const WriteContext& context, ChangeKind kind) {
+  begin_statement_triggers(context.session.triggers(), table_, kind, assigned_, context.printing);
+}
+
+void RowTriggers::start_insert(std::span<const types::Value> row) {
+  inserted_.reset();
+  repeat_insert(row);
+}
+
+void RowTriggers::repeat_insert(std::span<const types::Value> row) {
+  kind_ = kInsertChange;
+  std::ranges::copy(row, new_row().begin());
+}
+
+void RowTriggers::start_update(const txn::Entry& old, LargeValueSource source,
+                               std::span<const types::Value> values) {
+  start_erase(old, source);
+  kind_ = kUpdateChange;
+  std::ranges::copy(old_row(), new_row().begin());
+  for (std::size_t i = 0; i < assigned_.size(); ++i) {
+    new_row()[assigned_[i]] = values[i];
+  }
+}
+
+void RowTriggers::start_erase(const txn::Entry& old, LargeValueSource source) {
+  kind_ = kDeleteChange;
+  changed_.reset();
+  reader_.read_row(old, source, changed_, std::span(rows_).first(width_));
+}
+
+TriggerEvent RowTriggers::event() {
+  using Row = std::span<const types::Value>;
+  return {table_, kind_, kind_ == kInsertChange ? Row() : old_row(),
+          has_new_row() ? Row(new_row()) : Row()};
+}
+
+bool RowTriggers::applies(Candidate& candidate, bool before, const WriteContext& context) {
+  const Trigger& trigger = *candidate.trigger;
+  if (trigger.before != before || !watches(table_, trigger, kind_, assigned_)) {
+    return false;
+  }
+  if (!candidate.condition && !trigger.when_sql.empty()) {
+    candidate.condition =
+        context.session.triggers().compile_condition(table_, trigger, context.printing);
+  }
+  return !candidate.condition || candidate.condition->evaluate(rows_, context.arena).is_true();
+}
+
+bool RowTriggers::fire_before(const WriteContext& context) {
+  for (std::size_t position = 0; position < width_ && runs_before(kind_); ++position) {
+    if (table_.columns[position].is_generated() && !context.keeps_generated) {
+      new_row()[position] = types::Value::null();
+    }
+  }
+  return std::ranges::all_of(candidates_, [&](Candidate& candidate) {
+    return !applies(candidate, true, context) ||
+           context.session.triggers().run_before(*candidate.trigger, event(), new_row(),
+                                                 kind_ == kInsertChange ? inserted_ : changed_);
+  });
+}
+
+void RowTriggers::fire_after(const WriteContext& context) {
+  if ((in_transition_tables_ & kind_) != 0) {
+    context.session.triggers().add_to_transition_tables(event());
+  }
+  for (Candidate& candidate : candidates_) {
+    if (applies(candidate, false, context)) {
+      context.session.triggers().queue_after(*candidate.trigger, event());
+    }
+  }
+}
+
+}  // namespace baton::catalog

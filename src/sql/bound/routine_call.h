@@ -1,0 +1,32 @@
+// The form of a bound call of a user's function. The session adds the four functions that run one.
+//
+// args[0] is a constant with the routine's OID. args[1] is a constant too: for a function that
+// returns any record, one of NULLs with the fields that its caller expects. The rest are its own.
+#pragma once
+
+#include <string>
+
+#include "catalog/shape.h"
+#include "sql/bound/expr.h"
+
+namespace baton::sql::bound {
+
+inline constexpr std::size_t kHiddenRoutineArguments = 2;
+
+// Added to the OID if the caller wrote the routine's name, and so must be able to use its schema.
+inline constexpr std::int64_t kRoutineIsNamed = std::int64_t{1} << 32;
+
+// No query can spell it.
+inline std::string routine_runner_name() {
+  return catalog::kHiddenNamePrefix + std::string("call");
+}
+
+// Zero unless it is such a call.
+inline catalog::Oid called_routine(const Expr& expr) {
+  const auto* call = expr.as<Call>();
+  return call != nullptr && call->function->name.starts_with(catalog::kHiddenNamePrefix)
+             ? static_cast<catalog::Oid>(expr.args[0]->as<Constant>()->value.as_int())
+             : catalog::kNoOid;
+}
+
+}  // namespace baton::sql::bound

@@ -1,0 +1,115 @@
+#include "sql/ddl/reindex.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "catalog/named_objects.h"
+#include "runtime/task.h"
+#include "sql/ddl/routines.h"
+#include "sql/ddl/table_data.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+// A primary key's entries are the rows themselves.
+void rebuild(Edit& edit, Table table, absl::FunctionRef<bool(const Index&)> is_wanted) {
+  bool has_changed = false;
+  for (Index& index : table.indexes) {
+    if (!index.is_primary() && is_wanted(index)) {
+      if (!index.readable && index.fault == catalog::IndexFault::kNone) {
+        throw unsupported("rebuilding an index whose concurrent build has not ended")
+            .with_hint(fmt::format("Wait for \"{}\", or drop it.", index.name));
+      }
+      edit.require_no_deferred_checks(table, "REINDEX");
+      edit.transaction().drop_tree(index.tree);
+      index.readable = true;
+      index.fault = catalog::IndexFault::kNone;
+      build_index(edit, table, index);
+      has_changed = true;
+    }
+  }
+  if (has_changed) {
+    edit.save(table);
+  }
+}
+
+bool has_word(std::string_view text, std::string_view word) {
+  const auto is_boundary = [&](std::size_t at) {
+    return at >= text.size() || (!absl::ascii_isalnum(text[at]) && text[at] != '_');
+  };
+  for (std::size_t at = text.find(word); at != std::string_view::npos;
+       at = text.find(word, at + 1)) {
+    if (is_boundary(at - 1) && is_boundary(at + word.size())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The routine itself, and all that may call it.
+std::vector<const catalog::Routine*> callers_of(const catalog::Catalog& catalog, Oid changed) {
+  std::vector<const catalog::Routine*> found{catalog.find_routine(changed)};
+  std::vector<std::pair<const catalog::Routine*, std::string>> others;
+  for (const catalog::Routine& routine : catalog.routines()) {
+    if (routine.oid != changed) {
+      others.emplace_back(&routine, absl::AsciiStrToLower(routine.body));
+    }
+  }
+  for (std::size_t next = 0; next < found.size(); ++next, runtime::yield_point()) {
+    const std::string name = absl::AsciiStrToLower(found[next]->name);
+    const Oid oid = found[next]->oid;
+    std::erase_if(others, [&](const auto& other) {
+      const bool calls = has_word(other.second, name) ||
+                         std::ranges::count(catalog::objects_used_by(*other.first), oid) != 0;
+      if (calls) {
+        found.push_back(other.first);
+      }
+      return calls;
+    });
+  }
+  return found;
+}
+
+}  // namespace
+
+void reindex(Edit& edit, const ast::Reindex& statement) {
+  const Locked target = *edit.lock(statement.name, false);
+  require_kind(target, statement.kind);
+  rebuild(edit, target.table, [&](const Index& index) {
+    return target.index == catalog::kNoOid || index.oid == target.index;
+  });
+}
+
+// Locking a caller waits for any index on it that is being made.
+void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed) {
+  const CatalogPtr before = edit.catalog();
+  std::vector<Oid> reached;
+  for (const catalog::Routine* caller : callers_of(*before, changed.oid)) {
+    if (caller->volatility == 'i' || !before->users_of(caller->oid).empty()) {
+      lock_routine(edit, reached.emplace_back(caller->oid));
+    }
+  }
+  const auto is_reached = [&](const Index& index) {
+    const std::vector<Oid> uses = catalog::objects_used_by(index);
+    return std::ranges::find_first_of(uses, reached) != uses.end();
+  };
+  std::set<Oid> tables;
+  const CatalogPtr newest = edit.catalog();
+  for (const Oid routine : reached) {
+    std::ranges::copy_if(
+        newest->users_of(routine), std::inserter(tables, tables.end()), [&](Oid user) {
+          const Table* table = newest->find_table(user);
+          return table != nullptr && std::ranges::any_of(table->indexes, is_reached);
+        });
+  }
+  for (const Oid oid : tables) {
+    if (std::optional<Table> table = edit.lock(oid)) {
+      // Its expressions are its owner's choice, and must not run with another role's rights.
+      const catalog::Session::AsOwner as_owner(edit.context().session, oid);
+      rebuild(edit, *std::move(table), is_reached);
+    }
+  }
+}
+
+}  // namespace baton::sql::ddl

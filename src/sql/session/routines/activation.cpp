@@ -1,0 +1,195 @@
+#include "sql/session/routines/activation.h"
+
+#include <algorithm>
+
+#include "sql/session/routines/interpreter.h"
+
+namespace baton::sql::routines {
+namespace {
+
+// Runs statements in the middle of another, on the session's own stack.
+StatementFrame open_call(Environment& env) {
+  if (!env.is_on_own_task()) {
+    throw unsupported("a user's function in work that several cores share");
+  }
+  env.require_stack_for_call();
+  env.replies.reveal_contents();
+  env.refresh_identity();
+  return env.open_frame();
+}
+
+// An owner answers only for the bodies that it has had.
+void require_same_definer(Environment& env, const catalog::Routine& routine) {
+  const catalog::Routine* newest = env.catalogs.newest_catalog()->find_routine(routine.oid);
+  if ((newest == nullptr || newest->revision != routine.revision) &&
+      env.statement_catalog().rights().access(routine.oid).owner !=
+          env.identity.rights().access(routine.oid).owner) {
+    throw catalog::outdated_shape(routine.name);
+  }
+}
+
+}  // namespace
+
+Activation::Activation(Environment& session, const catalog::Routine& routine, const Usage& usage)
+    : env(session), frame_(open_call(session)) {
+  if (routine.security_definer) {
+    require_same_definer(env, routine);
+    as_definer_.emplace(env, routine.oid);
+  }
+  if (!routine.settings.empty()) {
+    apply_settings(routine);
+  }
+  const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
+  compiled = routine.oid == catalog::kNoOid
+                 ? compile(env, catalog::CatalogPtr(catalog), routine, usage, nullptr)
+                 : env.compiled_routines().get(env, catalog, routine, usage);
+  variables.resize(compiled->variables.size());
+  for (std::size_t id = 0; id < variables.size(); ++id) {
+    variables[id].declare(compiled->variables[id]);
+  }
+  result_type_ = compiled->result;
+}
+
+Activation::~Activation() = default;
+
+// After an error, the rollback that must follow puts them back.
+void Activation::apply_settings(const catalog::Routine& routine) {
+  callers_settings_ = env.settings.mark();
+  own_settings_ = settings_for(routine, callers_settings_->current);
+  env.settings.restore({own_settings_, callers_settings_->after_commit});
+}
+
+// What the body has set stays, unless it is a SET LOCAL of one of the routine's own.
+void Activation::restore_settings() {
+  SettingScopes::State state = env.settings.mark();
+  if (state.current == own_settings_) {
+    return env.settings.restore(*callers_settings_);
+  }
+  for (const std::string& setting : compiled->routine->settings) {
+    const std::string_view name = std::string_view(setting).substr(0, setting.find('='));
+    const bool lasts =
+        state.after_commit->find(name) != callers_settings_->after_commit->find(name);
+    const Settings& source = lasts ? *state.after_commit : *callers_settings_->current;
+    state.current = state.current->with(name, source.find(name).value_or(""));
+  }
+  env.settings.restore(std::move(state));
+}
+
+void Activation::expect(Value record) {
+  if (!record.is_null() && !result_type_.shape) {
+    std::vector<Value> nulls;
+    result_type_.shape = split_record(record, nullptr, nulls);
+  }
+}
+
+// A commit could not put back a role or a setting.
+void Activation::allow_commits() { env.frame().may_commit = !as_definer_ && !callers_settings_; }
+
+// Settings can change at any step.
+types::Context& Activation::context() {
+  if (!context_ || context_settings_ != env.settings.current()) {
+    context_ = env.functions;
+    context_->arena = &scratch;
+    context_settings_ = env.settings.current();
+  }
+  return *context_;
+}
+
+void Activation::run() {
+  if (compiled->routine->returns_set) {
+    rows_ = std::make_unique<StoredRows>(env.engine.workspace,
+                                         result_type_.shape ? result_type_.shape->size() : 1,
+                                         StoredRows::Spill::kIfNeeded);
+  }
+  interpret(*this);
+  if (callers_settings_) {
+    restore_settings();
+  }
+}
+
+std::unique_ptr<StoredRows> Activation::take_rows() {
+  rows_->end_writing();
+  return std::move(rows_);
+}
+
+void Activation::add_row(std::span<const Value> values) {
+  absl::InlinedVector<const Value*, 16> columns;
+  for (const Value& value : values) {
+    columns.push_back(&value);
+  }
+  rows_->add({1, columns.data()});
+}
+
+void Activation::give(TypedValue given) {
+  const auto& [type, shape] = result_type_;
+  if (types::is_record(type.id) && !given.value.is_null() && !types::is_record(given.type.id)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot return non-composite value from function returning composite type");
+  }
+  if (shape && (rows_ || !given.value.is_null())) {
+    std::vector<Value> values(shape->size());
+    const ShapePtr found = given.value.is_null() ? shape : split_record(given.value, shape, values);
+    return give_row(found, values);
+  }
+  result_ = given.type == type ? given.value
+                               : types::convert_loosely(given.value, given.type, type, context());
+  if (rows_) {
+    add_row({&result_, 1});
+  }
+}
+
+void Activation::give_row(const ShapePtr& shape, std::span<const Value> values) {
+  const ShapePtr& wanted = result_type_.shape;
+  if (!types::is_record(result_type_.type.id) && values.size() == 1) {
+    return give({values[0], shape->front().type});
+  }
+  if (!wanted && result_type_.type.id == TypeId::kRecord) {
+    return give({types::make_record(*shape, values, scratch), TypeId::kRecord});
+  }
+  if (!wanted || wanted->size() != values.size()) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "returned record type does not match expected record type")
+        .with_detail(fmt::format(
+            "Number of returned columns ({}) does not match expected column count ({}).",
+            values.size(), wanted ? wanted->size() : 1));
+  }
+  absl::InlinedVector<Value, 16> converted;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    converted.push_back(
+        types::convert_loosely(values[i], (*shape)[i].type, (*wanted)[i].type, context()));
+  }
+  if (rows_) {
+    add_row(converted);
+  } else {
+    result_ = types::make_record(*wanted, converted, scratch);
+  }
+}
+
+void Activation::give_outputs() {
+  absl::InlinedVector<Value, 16> values;
+  for (const pl::VariableId id : compiled->outputs) {
+    values.push_back(variables[id].get(scratch));
+  }
+  if (values.size() == 1 && !compiled->routine->is_procedure) {
+    give({values[0], variables[compiled->outputs[0]].type()});
+  } else {
+    give_row(result_type_.shape, values);
+  }
+}
+
+void Activation::require_result_shape(const types::RowShape& shape) const {
+  if (!result_type_.shape && result_type_.type.id == TypeId::kRecord) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "materialize mode required, but it is not allowed in this context");
+  }
+  const auto id_of = [](const types::RowField& field) { return field.type.id; };
+  if (!std::ranges::equal(
+          shape,
+          result_type_.shape ? *result_type_.shape : types::RowShape{{"", result_type_.type}}, {},
+          id_of, id_of)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "structure of query does not match function result type");
+  }
+}
+
+}  // namespace baton::sql::routines

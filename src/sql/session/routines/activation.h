@@ -1,0 +1,78 @@
+// One call of a routine: its frame, its role and settings, its variables and its result.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/session/routines/compiled.h"
+#include "sql/session/stored_rows.h"
+
+namespace baton::sql::routines {
+
+class Activation {
+ public:
+  // The routine is one of the frame's catalog, or else a DO block's. The caller has checked that
+  // the session may run it.
+  Activation(Environment& session, const catalog::Routine& routine, const Usage& usage);
+  Activation(const Activation&) = delete;
+  Activation& operator=(const Activation&) = delete;
+  ~Activation();
+
+  // The values must last until it ends.
+  void pass(std::size_t position, Value argument) {
+    variables[compiled->passed[position]].borrow(argument, context());
+  }
+  // For one that returns any record: a record with the fields that its caller wants.
+  void expect(Value record);
+  // For a procedure or DO block that nothing else is running around.
+  void allow_commits();
+
+  // Runs the body, and puts the caller's settings back.
+  void run();
+
+  // Its bytes last as long as this does.
+  Value result() { return result_; }
+  // Takes the rows of one that returns a set. They have a column for each field, if those are
+  // known.
+  std::unique_ptr<StoredRows> take_rows();
+
+  // For the interpreter. Each adds a row to a set, or else sets the result.
+  void give(TypedValue value);
+  void give_row(const ShapePtr& shape, std::span<const Value> values);
+  void give_outputs();
+  // Throws 42804 unless a query's rows can be the result's as they are.
+  void require_result_shape(const types::RowShape& shape) const;
+  const VariableType& result_type() const { return result_type_; }
+
+  // Its results go to the scratch arena.
+  types::Context& context();
+  Surroundings surroundings() {
+    return {env, *compiled->program, variables, compiled->transition_tables,
+            compiled->routine->is_volatile()};
+  }
+
+  Environment& env;
+  CompiledPtr compiled;
+  std::vector<Variable> variables;
+  Arena scratch;
+  // A trigger function's result, if RETURN named one of its rows. That spares making a record.
+  const Variable* returned_row = nullptr;
+
+ private:
+  void apply_settings(const catalog::Routine& routine);
+  void restore_settings();
+  void add_row(std::span<const Value> values);
+
+  const StatementFrame frame_;
+  std::optional<Environment::AsDefiner> as_definer_;
+  std::optional<SettingScopes::State> callers_settings_;
+  SettingsPtr own_settings_;
+  std::optional<types::Context> context_;
+  SettingsPtr context_settings_;
+  VariableType result_type_;
+  Value result_;
+  std::unique_ptr<StoredRows> rows_;
+};
+
+}  // namespace baton::sql::routines

@@ -1,0 +1,157 @@
+#include "sql/session/routines/calls.h"
+
+#include <algorithm>
+
+#include "runtime/pace.h"
+#include "sql/bound/routine_call.h"
+#include "sql/session/routines/activation.h"
+
+namespace baton::sql::routines {
+namespace {
+
+using bound::kHiddenRoutineArguments;
+using catalog::Routine;
+
+// The catalog lasts as long as the plan that has the call.
+const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
+  const auto oid = static_cast<catalog::Oid>(oid_and_mark);
+  const catalog::Catalog& catalog = env.statement_catalog();
+  const Routine* routine = catalog.find_routine(oid);
+  if (routine == nullptr) {
+    throw SqlError(sqlstate::kUndefinedFunction, "function with OID {} does not exist", oid);
+  }
+  if (const catalog::Authority& actor = env.authority(); !actor.is_superuser()) {
+    if ((oid_and_mark & bound::kRoutineIsNamed) != 0) {
+      actor.require(*catalog.find_schema(routine->schema), catalog::kUsage);
+    }
+    if ((actor.held(oid, catalog::Securable::kRoutine) & catalog::kExecute) == 0) {
+      throw catalog::permission_denied(routine->kind_name(), routine->name);
+    }
+  }
+  return *routine;
+}
+
+// Nothing for a strict function with a NULL argument.
+template <typename Take>
+void call_for_row(Environment& env, const types::Call& call, std::size_t row, Take take) {
+  env.refresh_identity();
+  const Routine& routine = callable(env, call.args[0][0].as_int());
+  const auto arguments = call.args.subspan(kHiddenRoutineArguments);
+  absl::InlinedVector<Type, 8> types;
+  for (const types::Argument& argument : arguments) {
+    if (routine.strict && argument[row].is_null()) {
+      return;
+    }
+    types.emplace_back(argument.type.id);
+  }
+  Activation activation(env, routine, {types});
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    activation.pass(i, arguments[i][row]);
+  }
+  activation.expect(call.args[1][0]);
+  activation.run();
+  take(activation);
+}
+
+void run_function(const types::Call& call, Value* out) {
+  Environment& env = env_of(call);
+  Arena& arena = call.arena();
+  for (std::size_t row = 0; row < call.rows; ++row) {
+    out[row] = Value::null();
+    call_for_row(env, call, row, [&](Activation& done) {
+      out[row] = done.result();
+      if (out[row].has_bytes()) {
+        types::check_room(out[row].as_bytes().size(), arena);
+        out[row] = out[row].copy_to(arena);
+      }
+    });
+    env.step_between_calls();
+  }
+}
+
+class ReturnedRows final : public types::RowSource {
+ public:
+  explicit ReturnedRows(std::unique_ptr<StoredRows> rows) : rows_(std::move(rows)) {}
+
+  std::size_t next(types::Context& /*context*/, std::span<Value* const> columns,
+                   std::size_t capacity) override {
+    const exec::Batch batch = rows_->next(capacity);
+    for (std::size_t column = 0; column < columns.size() && batch; ++column) {
+      std::copy_n(batch.columns[column], batch.rows, columns[column]);
+    }
+    return batch.rows;
+  }
+
+ private:
+  std::unique_ptr<StoredRows> rows_;
+};
+
+std::unique_ptr<types::RowSource> open_set(const types::Call& call) {
+  std::unique_ptr<types::RowSource> rows;
+  call_for_row(env_of(call), call, 0,
+               [&](Activation& done) { rows = std::make_unique<ReturnedRows>(done.take_rows()); });
+  return rows;
+}
+
+}  // namespace
+
+void add_functions(types::Registry& registry) {
+  using types::Volatility;
+  const std::string name = bound::routine_runner_name();
+  for (const Volatility volatility : {Volatility::kStable, Volatility::kVolatile}) {
+    for (types::Function* runner :
+         {&registry.add(types::FunctionKind::kScalar, name, {}, TypeId::kVoid, run_function),
+          &registry.set_function(name, {}, TypeId::kVoid, open_set)}) {
+      runner->volatility = volatility;
+      runner->strict = false;
+    }
+  }
+  registry
+      .function("pg_trigger_depth", {}, TypeId::kInt4,
+                [](const types::Call& call) { return env_of(call).triggers.depth(); })
+      .stable();
+}
+
+Value run_procedure(Environment& env, catalog::Oid oid, Value arguments, bool may_commit,
+                    Arena& arena) {
+  const catalog::CatalogPtr catalog = env.frame().catalog(env.catalogs);
+  env.use_catalog(catalog);
+  const Routine& routine = callable(env, oid + bound::kRoutineIsNamed);
+  const std::vector<types::Field> fields = types::record_fields(arguments);
+  std::vector<Type> types(fields.size());
+  std::ranges::transform(fields, types.begin(), &types::Field::type);
+  Activation activation(env, routine, {types});
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    activation.pass(i, routine.parameters[i].is_input() ? fields[i].value : Value::null());
+  }
+  if (may_commit) {
+    activation.allow_commits();
+  }
+  activation.run();
+  return activation.result().copy_to(arena);
+}
+
+std::vector<std::size_t> places_of_outputs(const Routine& routine, Value arguments) {
+  std::vector<std::size_t> places;
+  for (std::size_t i = 0; const types::Field& field : types::record_fields(arguments)) {
+    if (routine.parameters[i++].is_output()) {
+      places.push_back(std::stoul(std::string(field.name)));
+    }
+  }
+  return places;
+}
+
+void run_block(Environment& env, const std::string& body, bool may_commit) {
+  const Routine block{.name = "inline_code_block",
+                      .is_procedure = true,
+                      .result = TypeId::kVoid,
+                      .language = Routine::Language::kPlpgsql,
+                      .body = body};
+  Activation activation(env, block, {});
+  if (may_commit) {
+    activation.allow_commits();
+  }
+  activation.run();
+}
+
+}  // namespace baton::sql::routines

@@ -1,0 +1,338 @@
+#include "sql/session/routines/embedded.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "runtime/heap.h"
+#include "sql/bind/variables.h"
+#include "sql/exec/scalar_expression.h"
+#include "sql/session/commands/commands.h"
+
+namespace baton::sql::routines {
+
+struct EmbeddedPlan {
+  // The variable, or field of one, that a parameter stands for, and what it was like then.
+  struct Use {
+    bool operator==(const Use&) const = default;
+
+    pl::VariableId variable;
+    std::optional<std::size_t> field;
+    Type type;
+    ShapePtr shape;
+  };
+
+  std::vector<Use> uses;
+  catalog::CatalogPtr catalog;
+  std::vector<std::string> search_path;
+  std::uint64_t path_version = 0;
+  std::optional<std::int32_t> only_for;  // The session whose clock or zone a literal was read by.
+
+  // Either a simple expression,
+  bound::Statement statement;
+  bound::ExprPtr expr;
+  Type wanted;
+  std::vector<std::unique_ptr<exec::ScalarExpression>> spare;
+  // or a query.
+  PlannedQueryPtr planned;
+  ShapePtr shape;
+};
+
+namespace {
+
+Value value_of(const EmbeddedPlan::Use& use, std::span<const Variable> variables, Arena& arena) {
+  const Variable& variable = variables[use.variable];
+  return use.field ? variable.field(*use.field) : variable.get(arena);
+}
+
+class BodyVariables final : public Variables {
+ public:
+  enum class As : bool { kParameters, kConstants };
+
+  BodyVariables(const Surroundings& around, pl::NameId names, As as = As::kParameters)
+      : around_(around), names_(names), as_(as) {}
+
+  Precedence precedence() const override { return around_.program.precedence; }
+  bool has(std::span<const std::string> path) const override { return find(path).has_value(); }
+
+  Use use(std::span<const std::string> path) override {
+    const auto [id, parts] = *find(path);
+    const Variable& variable = around_.variables[id];
+    EmbeddedPlan::Use used{id, std::nullopt, variable.type(), variable.shape()};
+    Use result{parts, variable.type(), variable.shape().get()};
+    if (parts < path.size()) {
+      used.field = variable.find_field(path[parts - 1], path[parts]);
+      result = {parts + 1, (*variable.shape())[*used.field].type};
+    }
+    if (as_ == As::kConstants) {
+      result.constant = value_of(used, around_.variables, constants_);
+      return result;
+    }
+    result.parameter = std::ranges::find(uses, used) - uses.begin();
+    if (result.parameter == uses.size()) {
+      uses.push_back(std::move(used));
+    }
+    return result;
+  }
+
+  const catalog::Table* find_table(std::string_view name) const override {
+    const auto found = std::ranges::find(around_.transition_tables, name, &catalog::Table::name);
+    return found != around_.transition_tables.end() ? &*found : nullptr;
+  }
+
+  std::vector<EmbeddedPlan::Use> uses;
+
+ private:
+  std::optional<pl::Program::Found> find(std::span<const std::string> path) const {
+    return around_.program.find(
+        names_, path, [&](pl::VariableId id) { return around_.variables[id].has_fields(); });
+  }
+
+  const Surroundings& around_;
+  const pl::NameId names_;
+  const As as_;
+  Arena constants_;
+};
+
+const ast::Statement& statement_of(const pl::Sql& sql) {
+  if (sql.refusal) {
+    throw SqlError(*sql.refusal);
+  }
+  return *sql.statement;
+}
+
+bool still_holds(EmbeddedPlan& plan, const Surroundings& around,
+                 const catalog::CatalogPtr& catalog) {
+  const Environment& env = around.env;
+  if (plan.catalog != catalog || (plan.only_for && plan.only_for != env.activity.report().pid) ||
+      (plan.path_version != env.path_version() &&
+       !std::ranges::equal(plan.search_path, env.search_path()))) {
+    return false;
+  }
+  plan.path_version = env.path_version();
+  return std::ranges::all_of(plan.uses, [&](const EmbeddedPlan::Use& use) {
+    const Variable& variable = around.variables[use.variable];
+    return variable.type() == use.type &&
+           (variable.shape() == use.shape ||
+            (variable.shape() && use.shape && *variable.shape() == *use.shape));
+  });
+}
+
+BindContext context_for(Environment& env, const catalog::Catalog& catalog, Variables& variables) {
+  return {catalog, env.search_path(), env.functions, &variables};
+}
+
+EmbeddedPlanPtr new_plan(const Environment& env, const catalog::CatalogPtr& catalog,
+                         BodyVariables& variables, const bound::Statement& statement) {
+  return std::make_shared<EmbeddedPlan>(
+      EmbeddedPlan{.uses = std::move(variables.uses),
+                   .catalog = catalog,
+                   .search_path = {env.search_path().begin(), env.search_path().end()},
+                   .path_version = env.path_version(),
+                   .only_for = statement.reads_session ? std::optional(env.activity.report().pid)
+                                                       : std::nullopt});
+}
+
+ShapePtr shape_of(const Columns& columns) {
+  auto shape = std::make_shared<types::RowShape>();
+  for (const bound::OutputColumn& column : columns) {
+    shape->push_back({column.name, column.type});
+  }
+  return shape;
+}
+
+EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
+                           const ast::QueryPtr& query, catalog::CatalogPtr catalog,
+                           const txn::View& view) {
+  Environment& env = around.env;
+  env.use_catalog(catalog);
+  BodyVariables variables(around, sql.names);
+  bound::Statement bound = [&] {
+    const runtime::heap::Refusable refusable;
+    return bind_query(*query, context_for(env, *catalog, variables));
+  }();
+  EmbeddedPlanPtr plan = new_plan(env, catalog, variables, bound);
+  plan->shape = bound.returns_rows ? shape_of(bound.output) : nullptr;
+  plan->planned = std::make_shared<PlannedQuery>(PlannedQuery{
+      .plan = plan::make_plan(std::move(bound), std::move(catalog), view, &env.engine.statistics),
+      .sizes_checked = env.functions.statement_start,
+      .query = query});
+  return plan;
+}
+
+// Null if it is not simple.
+EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type wanted,
+                            const catalog::CatalogPtr& catalog) {
+  const auto* query = statement_of(sql).as<ast::QueryPtr>();
+  BodyVariables variables(around, sql.names);
+  const runtime::heap::Refusable refusable;
+  std::optional<BoundScalar> bound =
+      query != nullptr ? bind_scalar(**query, wanted, context_for(around.env, *catalog, variables))
+                       : std::nullopt;
+  if (!bound) {
+    return nullptr;
+  }
+  EmbeddedPlanPtr plan = new_plan(around.env, catalog, variables, bound->statement);
+  plan->statement = std::move(bound->statement);
+  plan->expr = std::move(bound->expr);
+  plan->wanted = wanted;
+  return plan;
+}
+
+Value run_simple(const Surroundings& around, EmbeddedPlan& plan, Arena& arena) {
+  constexpr std::size_t kMostSpare = 4;
+  std::unique_ptr<exec::ScalarExpression> expression;
+  if (plan.spare.empty()) {
+    expression = std::make_unique<exec::ScalarExpression>(plan.expr, plan.statement);
+  } else {
+    expression = std::move(plan.spare.back());
+    plan.spare.pop_back();
+  }
+  for (std::size_t i = 0; i < plan.uses.size(); ++i) {
+    expression->parameters()[i] = value_of(plan.uses[i], around.variables, arena);
+  }
+  const Value value = expression->evaluate(around.env.functions, arena).copy_to(arena);
+  if (plan.spare.size() < kMostSpare) {
+    plan.spare.push_back(std::move(expression));
+  }
+  return value;
+}
+
+template <typename... Kinds>
+bool is_any_of(const ast::Statement& statement) {
+  return ((statement.as<Kinds>() != nullptr) || ...);
+}
+
+SqlError needs_volatile(std::string_view command) {
+  return {sqlstate::kFeatureNotSupported, "{} is not allowed in a non-volatile function", command};
+}
+
+}  // namespace
+
+std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::Sql& sql,
+                                          EmbeddedPlanPtr& kept, Type wanted, Arena& arena) {
+  Environment& env = around.env;
+  if (kept && kept->planned) {
+    return std::nullopt;
+  }
+  const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
+  if (!kept || kept->wanted != wanted || !still_holds(*kept, around, catalog)) [[unlikely]] {
+    EmbeddedPlanPtr made = plan_simple(around, sql, wanted, catalog);
+    if (!made) {
+      return std::nullopt;
+    }
+    kept = std::move(made);
+  }
+  const EmbeddedPlanPtr plan = kept;
+  if (!plan->statement.needs.empty()) {
+    env.refresh_identity();
+    env.identity.require(plan->statement.needs, *plan->catalog, env.identity.assumed());
+  }
+  const Type type = plan->expr->type.id == TypeId::kRecord ? TypeId::kRecord : plan->expr->type;
+  if (!plan->statement.calls_stable_routine || !around.is_volatile) [[likely]] {
+    return TypedValue{run_simple(around, *plan, arena), type};
+  }
+  // A stable function reads through its caller's view, which must have the changes made so far.
+  const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
+  const StatementFrame::Running running(env.frame(), env.catalogs.catalog(view), view);
+  return TypedValue{run_simple(around, *plan, arena), type};
+}
+
+ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql) {
+  BodyVariables variables(around, sql.names);
+  const catalog::CatalogPtr catalog = around.env.frame().catalog(around.env.catalogs);
+  const bound::Statement bound = bind_query(**statement_of(sql).as<ast::QueryPtr>(),
+                                            context_for(around.env, *catalog, variables));
+  return bound.returns_rows ? shape_of(bound.output) : nullptr;
+}
+
+EmbeddedStatement::EmbeddedStatement(const Surroundings& around, const pl::Sql& sql,
+                                     EmbeddedPlanPtr& kept) {
+  const ast::Statement& statement = statement_of(sql);
+  if (const auto* query = statement.as<ast::QueryPtr>()) {
+    start_query(around, sql, *query, kept);
+  } else if (!around.is_volatile && statement.as<ast::Show>() == nullptr) {
+    throw needs_volatile("this statement");
+  } else if (const auto* call = statement.as<ast::Call>()) {
+    start_query(around, sql, call->arguments, kept);
+  } else {
+    start_command(around, sql);
+  }
+}
+
+EmbeddedStatement::~EmbeddedStatement() = default;
+
+void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& sql,
+                                    const ast::QueryPtr& query, EmbeddedPlanPtr& kept) {
+  Environment& env = around.env;
+  plan_ = kept && kept->planned ? kept : nullptr;
+  const auto plan_in = [&](const catalog::CatalogPtr& catalog,
+                           const txn::View& view) -> const plan::Plan& {
+    if (!plan_ || !still_holds(*plan_, around, catalog) ||
+        plan_->planned->is_outgrown(env.functions.statement_start, view)) {
+      kept = plan_ = plan_query(around, sql, query, catalog, view);
+    }
+    const plan::Plan& plan = *plan_->planned->plan;
+    if (!around.is_volatile && !plan.written_tables.empty()) {
+      throw needs_volatile(plan.statement.command == bound::Command::kSelect
+                               ? "SELECT FOR UPDATE"
+                               : command_name(plan.statement.command));
+    }
+    return plan;
+  };
+  // The variables may change while a loop reads its rows.
+  const auto parameters = [&]() -> std::span<const Value> {
+    for (const EmbeddedPlan::Use& use : plan_->uses) {
+      parameters_.push_back(value_of(use, around.variables, arena_).copy_to(arena_));
+    }
+    return parameters_;
+  };
+  if (const txn::View* callers = env.running_view(); callers != nullptr && !around.is_volatile) {
+    env.authorize(plan_in(env.frame().catalog(env.catalogs), *callers));
+    query_.emplace(env, *callers, plan_->planned, parameters());
+  } else {
+    txn::View view = open_statement(
+        env, plan_ ? plan_->planned->plan.get() : nullptr,
+        [&](const txn::View& each) -> auto& { return plan_in(env.catalogs.catalog(each), each); });
+    query_.emplace(env, std::move(view), plan_->planned, parameters());
+  }
+  shape_ = plan_->shape;
+}
+
+void EmbeddedStatement::start_command(const Surroundings& around, const pl::Sql& sql) {
+  Environment& env = around.env;
+  if (is_any_of<ast::Transaction, ast::Copy, ast::DeclareCursor, ast::Fetch, ast::CloseCursor,
+                ast::Prepare, ast::Deallocate, ast::Discard, ast::WaitForLsn>(*sql.statement)) {
+    throw unsupported("this statement inside a function")
+        .with_detail(sql.text.substr(0, sql.text.find(' ')));
+  }
+  BodyVariables variables(around, sql.names, BodyVariables::As::kConstants);
+  Variables* const outer = std::exchange(env.frame().variables, &variables);
+  const absl::Cleanup restore = [&] { env.frame().variables = outer; };
+  const auto prepared = std::make_shared<Prepared>(std::make_shared<const std::string>(sql.text),
+                                                   sql.statement, std::nullopt);
+  portal_ = std::make_unique<Portal>(prepared);
+  start_statement(env, *portal_);
+  portal_->columns = result_columns(env, *prepared);
+  shape_ = portal_->columns ? shape_of(*portal_->columns) : nullptr;
+}
+
+bool EmbeddedStatement::changes_rows() const {
+  return query_ && query_->plan().statement.command != bound::Command::kSelect;
+}
+
+catalog::Oid EmbeddedStatement::called_procedure() const {
+  return query_ ? query_->plan().statement.called_procedure : catalog::kNoOid;
+}
+
+exec::Batch EmbeddedStatement::next(std::size_t limit) {
+  const exec::Batch batch = query_ ? query_->next(limit) : portal_->next(limit);
+  rows_ += batch.rows;
+  return batch;
+}
+
+std::uint64_t EmbeddedStatement::rows_handled() const {
+  return portal_ ? portal_->rows_handled() : changes_rows() ? query_->rows_changed() : rows_;
+}
+
+}  // namespace baton::sql::routines

@@ -1,0 +1,86 @@
+// Runs trigger functions, and keeps the events that wait for a statement's end or for the commit.
+//
+// Invariant: a deferred event is run with the shape that it was queued under, since the
+// transaction's own schema changes are refused while a table has any. A rollback to a savepoint
+// forgets later events, and queues again the earlier ones that have run since.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "catalog/key_queue.h"
+#include "catalog/triggers.h"
+#include "catalog/virtual_table.h"
+
+namespace baton::sql {
+class Environment;
+}
+
+namespace baton::sql::routines {
+
+class Triggers final : public catalog::TriggerHost {
+ public:
+  using Event = catalog::TriggerEvent;
+
+  explicit Triggers(Environment& env) : env_(env) {}
+
+  std::unique_ptr<catalog::RowExpression> compile_condition(const catalog::Table& table,
+                                                            const catalog::Trigger& trigger,
+                                                            const types::Context& context) override;
+  bool run_before(const catalog::Trigger& trigger, const Event& event,
+                  std::span<types::Value> new_row, Arena& arena) override;
+  void queue_after(const catalog::Trigger& trigger, const Event& event) override;
+  void note_statement(const catalog::Trigger& trigger, const Event& event) override;
+  void add_to_transition_tables(const Event& event) override;
+  void end_statement() override;
+  bool awaits(catalog::Oid table) const override;
+
+  bool has_deferred() const { return !deferred_.empty(); }
+  void run_deferred(catalog::DeferredChecks::Which which);
+
+  int depth() const { return depth_; }
+  void read_transition_table(bool is_new, catalog::RowSink& sink);
+
+  // As a TransactionPart.
+  catalog::KeyQueue::Place mark() const { return deferred_.place(); }
+  void rollback_to(catalog::KeyQueue::Place mark);
+  void end_transaction(bool committed);
+
+ private:
+  // What a statement does to one table in one way.
+  struct Change {
+    catalog::Oid table;
+    catalog::ChangeKind kind;
+    std::vector<catalog::Oid> statement_triggers;
+    catalog::KeyQueue rows;  // For transition tables.
+  };
+  struct Statement {
+    catalog::KeyQueue events;
+    std::deque<Change> changes;
+  };
+
+  Statement& running_statement();
+  Change& change_of(const Event& event);
+  std::string_view pack(const Event& event, catalog::Oid trigger);
+  // Returns whether the function gave a row, which is then in `new_row` if that is not empty.
+  bool fire(const catalog::Trigger& trigger, const Event& event,
+            std::span<types::Value> new_row = {}, Arena* arena = nullptr);
+  void fire_after(const catalog::Trigger& trigger, const Event& event);
+  // `should_fire` may queue it again instead.
+  template <typename ShouldFire>
+  void fire_queued(const std::string& packed, ShouldFire should_fire);
+
+  Environment& env_;
+  std::deque<Statement> statements_;  // By the depth of their frames.
+  catalog::KeyQueue deferred_;
+  std::vector<catalog::Oid> deferred_tables_;
+  Change* transition_ = nullptr;  // Of the trigger that is running.
+  std::string packed_;
+  int depth_ = 0;
+};
+
+// The tables that the trigger's function can read its statement's rows from.
+std::vector<catalog::Table> transition_tables_of(const catalog::Table& table,
+                                                 const catalog::Trigger& trigger);
+
+}  // namespace baton::sql::routines

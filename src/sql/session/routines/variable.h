@@ -1,0 +1,88 @@
+// A variable of a running function. One that holds a row has a cell for each field.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "types/record.h"
+
+namespace baton::sql::routines {
+
+using types::Type;
+using types::TypeId;
+using types::Value;
+using ShapePtr = std::shared_ptr<const types::RowShape>;
+
+class Cell {
+ public:
+  Value get() const { return value_; }
+  // The value may lie in this cell.
+  void set(Value value) {
+    if (value.has_bytes()) {
+      bytes_.assign(value.as_bytes());
+      value = Value::of_bytes(bytes_);
+    }
+    value_ = value;
+  }
+  // Its bytes must last as long as the cell has it.
+  void borrow(Value value) { value_ = value; }
+
+ private:
+  Value value_;
+  std::string bytes_;
+};
+
+// What a declaration says.
+struct VariableType {
+  Type type;
+  ShapePtr shape;  // Of a row type.
+};
+
+// It must not move once it has a value. The contexts' arenas are for scratch.
+class Variable {
+ public:
+  // Leaves it NULL.
+  void declare(const VariableType& declared);
+
+  Type type() const { return type_; }
+  bool has_fields() const { return types::is_record(type_.id); }
+  const ShapePtr& shape() const { return shape_; }  // Null for a record that has had no row.
+  bool is_null() const { return has_fields() ? is_null_row_ : whole_.get().is_null(); }
+
+  Value get(Arena& arena) const { return has_fields() ? get_row(arena) : whole_.get(); }
+  Value field(std::size_t index) const { return fields_[index].get(); }
+  // Throws 55000 if it has no shape, and 42703 if it has no such field.
+  std::size_t find_field(std::string_view variable_name, std::string_view name) const;
+
+  void set(Value value, Type from, types::Context& context) {
+    if (from == type_ && !has_fields()) [[likely]] {
+      whole_.set(value);
+    } else {
+      convert_and_set(value, from, context);
+    }
+  }
+  // For a value of its own type, as Cell::borrow().
+  void borrow(Value value, types::Context& context);
+  void borrow_field(std::size_t index, Value value);
+  void set_field(std::size_t index, Value value, Type from, types::Context& context);
+  // A row type takes as many values as it has fields, and NULL for those that are missing.
+  void set_row(const ShapePtr& shape, std::span<const Value> values, types::Context& context);
+
+ private:
+  Value get_row(Arena& arena) const;
+  void convert_and_set(Value value, Type from, types::Context& context);
+  void take_shape(const ShapePtr& shape);
+
+  Type type_;
+  Cell whole_;
+  ShapePtr shape_;
+  std::vector<Cell> fields_;
+  bool is_null_row_ = true;
+};
+
+// The shape and values of a record. `likely` is used if it is that shape.
+ShapePtr split_record(Value record, const ShapePtr& likely, std::vector<Value>& values);
+
+}  // namespace baton::sql::routines
