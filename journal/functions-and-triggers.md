@@ -24,6 +24,20 @@ use none, and without a way round the rule that nothing unsaved reaches a client
 Replacing a body rebuilds the indexes that can reach it. PostgreSQL finds an entry to delete by its row's address, so a stale one only
 gives wrong answers. Baton computes the old key from the old row, and with a changed function it could never remove the entry.
 
+## Cost
+
+Server CPU seconds, the median of three runs on one busy machine, so only rough. PostgreSQL ran without JIT or parallel workers.
+
+| | Baton | PostgreSQL 18 |
+|---|---|---|
+| 2 million calls that add two numbers | 1.41 | 0.78 |
+| 10 million turns of a loop that adds | 0.93 | 0.44 |
+| 300,000 calls that look up a row | 0.36 | 1.14 |
+| 200,000 updates under a BEFORE trigger | 0.55 | 1.73 |
+| The same under an AFTER trigger that inserts | 0.68 | 2.24 |
+
+Pure computation is slower: a simple expression runs through the batch evaluator, one row at a time, and each use copies a shared pointer.
+
 ## Left
 
 SQL functions are not inlined, and a column cannot have a composite type. A deep recursion's stack is not counted in `memory`.
