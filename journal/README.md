@@ -26,6 +26,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [lock-handoff](lock-handoff.md) | A lock hands on the commits that its last holder depended on |
 | [hot-locks](hot-locks.md) | A hot row goes first to waiters on the releasing thread, at the price of strict order |
 | [bulk-row-locks](bulk-row-locks.md) | Past a budget, a transaction's row locks go into Bloom filters |
+| [the-cached-nights-tail](the-cached-nights-tail.md) | Local replicas get cores of their own, and a node's use of its disk follows its syncs |
 | [commit-latency](commit-latency.md) | Batches of log are spaced by the time that one takes to save, and the log's threads get priority |
 
 ## Storage
@@ -128,3 +129,4 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [a-thousand-replicas](a-thousand-replicas.md) | The primary's cost stays level from 12 replicas to 1,000 |
 | [page-servers-at-100-gb](page-servers-at-100-gb.md) | Loads grow in step with the data, and the page servers' CPU limits the night |
 | [runs-for-0.1.0](runs-for-0.1.0.md) | Comparisons with older builds, and figures that no longer hold |
+| [build-time](build-time.md) | A folder's sources are compiled and linted several to a unit |

@@ -12,7 +12,7 @@ FULL_CORES = 32
 FULL = {"accounts": 3_000_000, "replicas": 12, "sessions": 2000, "dump_workers": 64,
         "clients": 64, "rates": [40_000], "seconds": 120, "memory": "4GB", "replica_memory": "2GB"}
 # With --rate, each writer keeps a schedule of its own, so a few would queue behind themselves.
-FULL_TOGETHER = {"clients": 512, "replica_memory": "4GB", "dump_mb_s": 550}
+FULL_TOGETHER = {"clients": 1024, "replica_memory": "4GB", "dump_mb_s": 550}
 SMALL = {"accounts": 100_000, "replicas": 2, "sessions": 8, "dump_workers": 4, "clients": 16,
          "rates": [1000], "seconds": 15, "memory": "512MB", "replica_memory": "512MB"}
 # Each is run on page servers, with one copy of each page, and its data is kept for the next run.
@@ -109,7 +109,7 @@ def split_client_cores(options: Options) -> tuple[list[int], list[int]]:
     cores = options.client_cores
     if len(cores) < 8 or not (options.clients and options.sessions) or options.spread:
         return cores, cores
-    return cores[:len(cores) * 2 // 5], cores[len(cores) * 2 // 5:]
+    return cores[:len(cores) // 2], cores[len(cores) // 2:]
 
 
 def add_server_options(parser: argparse.ArgumentParser) -> None:
@@ -218,9 +218,11 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     if options.checks_in_ranges and options.purge is not None:
         parser.error("--purge needs a size at which every node can check all the books")
     writers_share = 0.8 if only else 0.4
-    options.threads = options.threads or max(1, int(len(options.client_cores) * writers_share))
     if not options.writer_cores:
         options.writer_cores, options.client_cores = split_client_cores(options)
+    if options.writer_cores != options.client_cores:
+        writers_share = 1
+    options.threads = options.threads or max(1, int(len(options.writer_cores) * writers_share))
     if not {*options.primary_cores, *options.replica_cores, *options.client_cores,
             *options.writer_cores} <= set(cores):
         parser.error("a core list names a core that this process may not use")

@@ -1,0 +1,26 @@
+# The build's time
+
+## Problem
+
+`make` took 56 minutes of CPU, and CI made three such builds and ran clang-tidy on every source. A source that only included
+`environment.h` took 8.5 s, so headers were nearly all of it.
+
+## Options
+
+| | CPU |
+|---|---|
+| Each source alone | 56 minutes for the program and two clients |
+| Library headers precompiled | 39 s against 47, for eight sources. Not kept |
+| **Units of about 14 sources of one folder** (kept) | 28 minutes for the program, every test and every benchmark |
+
+CMake's own batches take sources in order, so a new file shifts every later batch, which empties the compiler's cache and brings new
+pairs of private names together. Sources are shared out by a hash of their names instead. Each folder was compiled once as a single unit,
+to find every clash, and about 35 names changed. PostgreSQL's headers define macros that break the standard library's, so their users stay apart.
+
+The price is that one changed source takes 20 to 50 s to compile, where it took 5 to 15.
+
+## clang-tidy
+
+One source of `txn` took 45 s, of which the analyzer had 19. A unit of twelve took 42 s without the analyzer, which skips included
+sources unless the unit's name has `UnifiedSource` in it. It now has. `misc-unused-using-decls` sees only a unit's own file, so it gets a
+second, cheap pass. Checking only changed sources was not chosen: a fresh clone does not know what has passed before.

@@ -1,0 +1,69 @@
+# The cached night's tail and lag
+
+## Problem
+
+The cached night missed p99 and lag in every run, and nobody knew why. So every named wait became a histogram
+(`baton_wait_seconds`, and `run_night.py --waits`), with the kernel's count of time spent ready without a core.
+
+All figures are from 32-core AMD EPYC virtual machines that ran nothing else, one run each, without the first two seconds.
+Hosts differed from run to run, so only large differences mean anything.
+
+## Lag: replay had no core
+
+At 40,000 a second the worst replica's lag had a p99 of 100 ms, and at 60,000 of 312. With the cluster in `/dev/shm` it was still
+65, so it was not the disk. The probe's query waited 0.02 ms for its worker. But replay spent 0.3 to 0.4 of each second ready
+without a core, at nice -17, and `perf` showed it preempted for up to 40 ms. Twelve replicas shared 14 cores. We infer that, woken by
+the same parcel with no core idle, they were put beside their wakers and so beside each other.
+
+Settings were changed on live threads every four seconds, at 60,000 a second, while the primary was overloaded:
+
+| Replicas' threads | Lag, p99, ms |
+|---|---|
+| As they were | 524 |
+| Replay with a slice of 300 us | 356 to 497 |
+| That, with each worker pinned to a core | 1,020 |
+| Replay and the log's threads in `SCHED_FIFO` | 9 to 30 |
+| Workers in `SCHED_IDLE` | 15 |
+| **Each replica on cores of its own, and replay with a slice of 500 us** (kept; five later runs) | **9 to 21** |
+
+The slice was not measured apart from the cores. Real-time priority lost because of its stalls: a thread that spins for a
+preempted one keeps the core until the kernel throttles it. With `SpinLock` as it is, the first try stalled for 945 ms. With
+one that sleeps, runs still stalled for 1.1 and 1.8 s, cause not found. Idle workers would starve beside any other busy program.
+
+On separate machines replicas have their own cores already, so this explains nothing there.
+
+## p99: three causes
+
+| Cause | How we knew | Done |
+|---|---|---|
+| pgbench waited for a core | At 40,000 a second, 0.006% of requests took over 10 ms in the server, but pgbench's p99 was 10 to 14 in every window. It shared ten cores with 2,000 report sessions | Writers have cores of their own: 7 to 12 ms in undisturbed windows |
+| Each client queues behind itself | 512 clients at 60,000 a second are each busy a third of the time | 1,024 clients: 6 to 8 ms at 40,000. That run also had pgbench's logs in memory |
+| The hottest account's queue | With 2,048 clients, lock waits took 448 ms on average. Past 200 ms each waiter searches for a deadlock, which stops every shard of the lock table | A waiter behind a running holder skips the search ([admission](admission.md)) |
+
+The first two are the benchmark's own, and gain the server nothing. Comparisons with older commits must use the same driver.
+
+What is left: the disk sometimes stalls all 13 nodes' syncs for 10 to 130 ms, with no cause seen in the guest. And when the host takes
+three to five cores, the hottest account's queue still forms, and stays.
+
+## The disk
+
+`fio` on such a machine, with three writers syncing 16 kB 1,200 times a second each:
+
+| Beside | A sync's p50, p99, p99.9, ms |
+|---|---|
+| Nothing | 0.23, 0.48, 0.59 |
+| 266 MB/s written in 64 kB | 0.29, 0.86, 1.1 |
+| The same in 256 kB | 0.27, 1.8, 2.2 |
+| The same in 1 MB | 0.24, 5.1, 6.3 |
+| Files of 200 MB being removed | 0.24, 0.51, 14 |
+| 4, 16, 64 and 256 random reads in flight | p99 of 0.63, 0.91, 1.8 and 4.8 |
+| 256 reads in the idle I/O class | 1.07, 2.7, 6.1 |
+
+So a sync waits for whatever is ahead of it, and the kernel's I/O classes do not change that much. Hence `io/disk_budget.h`, which
+lowers each thread's depth while syncs are slow. Its effect on a night beyond memory has not been measured. Writing in smaller
+pieces was not tried.
+
+## Wrong guesses
+
+- That checkpoints made the cached night's lag.
+- That more clients could only help. 2,048 took eight seconds to start, and then overloaded the hottest account.
