@@ -1,0 +1,64 @@
+// What must not cost as much as the whole database, or go wrong as that grows.
+#include "tree/page_map.h"
+#include "txn/core.h"
+#include "txn/harness.h"
+
+namespace baton::txn {
+namespace {
+
+class LargeTreeTest : public StoreTest {
+ protected:
+  tree::Forest& forest() { return primary().core().forest; }
+
+  PageId allocate() {
+    tree::PageChange change(forest());
+    const tree::PageChange::Page page = tree::allocate_page(forest(), change);
+    const PageId id = change.id(page);
+    change.clear(page);
+    change.commit();
+    return id;
+  }
+  void release(PageId page) {
+    tree::PageChange change(forest());
+    tree::free_page(forest(), change, page);
+    change.commit();
+  }
+};
+
+TEST_F(LargeTreeTest, TheSearchForAFreePageReadsNoMapThatItHasFoundFull) {
+  std::vector<PageId> maps{PageId{}};
+  for (int group = 0; group < 5; ++group) {
+    tree::PageChange change(forest());
+    change.set_bytes(change.latch(maps.back()), pages::kPageHeaderBytes + 1,
+                     std::string(pages::kPageBytes - pages::kPageHeaderBytes - 1, '\xFF'));
+    change.commit();
+    maps.push_back(tree::next_map(maps.back()));
+  }
+  const PageId first = allocate();
+  EXPECT_TRUE(tree::in_same_group(first, maps.back()));
+
+  const std::array low{PageId{5000}, PageId{raw(maps[3]) + 9}};
+  std::ranges::for_each(low, [this](PageId page) { release(page); });
+  // A search that looked at this one would wait for ever.
+  const pages::WriteGuard full = forest().pool.write(maps[2]);
+  EXPECT_EQ(allocate(), low[0]);
+  EXPECT_EQ(allocate(), low[1]);
+  EXPECT_EQ(allocate(), successor(first));
+}
+
+TEST_F(LargeTreeTest, ARangeIsEstimatedWellAtEverySizeOfTree) {
+  constexpr std::size_t kPadding = 1000;
+  constexpr std::uint64_t kStep = 170;
+  for (std::uint64_t rows = kStep; rows <= 30 * kStep; rows += kStep) {
+    fill(rows - kStep, rows, kPadding);
+    Client client(primary(), tree_);
+    const View view = client.begin_statement(Intent::kRead);
+    const auto count = static_cast<double>(rows);
+    EXPECT_NEAR(view.estimate_entries(tree_, {}), count, count / 4);
+    const std::string lower = key_of(rows / 2, kPadding);
+    EXPECT_NEAR(view.estimate_entries(tree_, {.lower = lower}), count / 2, count / 8);
+  }
+}
+
+}  // namespace
+}  // namespace baton::txn
