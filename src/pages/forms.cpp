@@ -91,6 +91,9 @@ bool Forms::try_pack(Frame& frame) {
 }
 
 bool Forms::try_make_room(Frame& frame, std::size_t overlay_bytes, std::size_t more_listed_bytes) {
+  if (overlay_bytes > kMostOverlayBytes) {  // Its piece may be larger, but readers' copies are not.
+    return false;
+  }
   const std::size_t listed = frame.listed_bytes.load(std::memory_order_relaxed);
   const std::size_t to_list =
       frame.dirty.load() || listed + more_listed_bytes > kMostListedBytes ? 0 : more_listed_bytes;
@@ -99,8 +102,7 @@ bool Forms::try_make_room(Frame& frame, std::size_t overlay_bytes, std::size_t m
     return true;
   }
   const char* overlay = frame.bytes.data();
-  return overlay_bytes <= kMostOverlayBytes &&
-         frames_.try_reshape(frame, {}, {overlay, format_->overlay_bytes(overlay)}, overlay_bytes,
+  return frames_.try_reshape(frame, {}, {overlay, format_->overlay_bytes(overlay)}, overlay_bytes,
                              to_list);
 }
 

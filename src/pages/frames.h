@@ -151,7 +151,7 @@ class Frames {
     return nullptr;
   }
   // The frame that most likely holds the page, found without reading any frame.
-  Frame* guess(PageId page) const { return bucket(page).load(std::memory_order_relaxed); }
+  Frame* guess(PageId page) const { return bucket(page).load(std::memory_order_acquire); }
   // Never misses.
   Frame* find(PageId page);
   // Returns what `act` does, or false if the page has a frame. It gets none while that runs.

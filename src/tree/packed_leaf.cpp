@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "pages/page_format.h"
 
 namespace baton::tree {
 
@@ -105,7 +106,8 @@ bool PackedLeafView::can_be_narrowed(const Wanted& wanted, TxnId seen_below) con
 }
 
 std::size_t PackedLeafView::repack(std::span<char> out) const {
-  const Wanted heads{.has_stamps = true, .variable_start = 0};
+  // A stamp has no base if its value is empty, so each value keeps at least a byte.
+  const Wanted heads{.has_stamps = true, .fixed_end = 1, .variable_start = 0};
   const std::size_t head = node_.layout().payload_head;
   thread_local const auto page = std::make_unique_for_overwrite<PageBuffer>();
   thread_local std::string entry;
@@ -116,7 +118,8 @@ std::size_t PackedLeafView::repack(std::span<char> out) const {
   }
   Node node(page->bytes);
   const bool keeps_tails = all_rows(page_, [&](Row row, auto key, std::string_view payload) {
-    const std::span<char> its_head(node.payload_data(row.packed_slot), head);
+    const std::span<char> its_head(node.payload_data(row.packed_slot),
+                                   node.payload(row.packed_slot).size());
     if (row.is_pending != 0) {
       LeafChange::decode(payload).apply_in_place(node.key(row.packed_slot), its_head);
       return true;
@@ -206,6 +209,8 @@ bool PackedLeaf::add_pending(const LeafChange& change, std::string_view encoded)
 }
 
 void PackedLeaf::resize(std::size_t offset, std::size_t before, std::size_t after) {
+  CHECK(header().heap + after - before <= pages::kMostOverlayBytes,
+        "an overlay has grown too large");
   std::memmove(bytes_ + offset + after, bytes_ + offset + before, header().heap - offset - before);
   header().heap += after - before;
 }

@@ -86,8 +86,9 @@ struct PackedNode::Cells {
 
 PackedNode::PackedNode(const char* packed)
     : NodeView(packed),
+      header_(load<Header>(packed + kTreeOffset)),
       layout_(load<Layout>(packed + kHeaderBytes)),
-      rows_(NodeView::count()),
+      rows_(header_.count & kSlotMask),
       model_(packed + kHeaderBytes + sizeof(Layout) + layout_.fields * sizeof(Field)) {
   if (layout_.tail_form == TailForm::kLz4) {
     inflated.node = nullptr;
@@ -106,8 +107,8 @@ bool PackedNode::is_sound(std::string_view packed) {
     return column.lies_within(packed.data(), node.rows_, end);
   };
   const std::size_t fences_end = node.model_ - packed.data() + layout.key_head +
-                                 layout.payload_head + node.header().upper_bytes +
-                                 node.header().lower_bytes;
+                                 layout.payload_head + node.header_.upper_bytes +
+                                 node.header_.lower_bytes;
   bool is_sound = fences_end <= end && layout.symbols_at <= layout.tails_at &&
                   layout.tails_at <= layout.tails_end && layout.tails_end <= end &&
                   lies_within(layout.keys.above) && lies_within(layout.payloads.above) &&
@@ -122,9 +123,9 @@ bool PackedNode::is_sound(std::string_view packed) {
 
 Fences PackedNode::fences() const {
   const char* upper = model_ + layout_.key_head + layout_.payload_head;
-  const std::size_t upper_bytes = header().upper_bytes & kOffsetMask;
-  Fences fences{.lower = {upper + upper_bytes, header().lower_bytes & kOffsetMask}};
-  if (header().has_upper != 0) {
+  const std::size_t upper_bytes = header_.upper_bytes & kOffsetMask;
+  Fences fences{.lower = {upper + upper_bytes, header_.lower_bytes & kOffsetMask}};
+  if (header_.has_upper != 0) {
     fences.upper.emplace(upper, upper_bytes);
   }
   return fences;
@@ -386,8 +387,7 @@ bool unpack_node(std::string_view packed, char* page) {
     return PackedNode::is_of_format_3(packed) && unpack_format_3_node(packed, page);
   }
   const PackedNode node(packed.data());
-  return node.unpack(page, 0, node.count()) &&
-         NodeView(page).used_bytes() == NodeView(packed.data()).used_bytes();
+  return node.unpack(page, 0, node.count()) && PackedNode::live_bytes_of(page) == node.live_bytes();
 }
 
 }  // namespace baton::tree

@@ -82,14 +82,16 @@ class PackedNode : NodeView {
   PackedNode(const PackedNode&) = delete;
   PackedNode& operator=(const PackedNode&) = delete;
 
-  using NodeView::is_leaf;
   int count() const { return rows_; }
   Fences fences() const;
   const Layout& layout() const { return layout_; }
   // With their symbols.
   std::string_view packed_tails() const;
   std::size_t tail_end(int slot) const { return layout_.tail_ends.at(page_, rows_, slot); }
-  std::size_t live_bytes() const { return header().live; }
+  std::size_t live_bytes() const { return header_.live; }
+  static std::size_t live_bytes_of(const char* page) {
+    return load<Header>(page + kTreeOffset).live;
+  }
   // The length of what starts at `page`, or zero if that is not a packed node.
   static std::size_t length_if_packed(const char* page) {
     const bool is_packed = load<Header>(page + kTreeOffset).packing == kPacking;
@@ -152,6 +154,7 @@ class PackedNode : NodeView {
                const char* limit) const;
   void measure(int first, int end, const Wanted* wanted, Cells& cells) const;
 
+  const Header header_;  // The bytes may have any alignment.
   const Layout layout_;
   const int rows_;
   const char* const model_;

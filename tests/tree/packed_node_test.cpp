@@ -118,7 +118,8 @@ TEST(PackedNode, EveryShapeOfEntryComesBackWholeAndByItself) {
     forms.insert(tail_form_of(packed));
     PageBuffer copy;
     std::ranges::fill(copy.bytes, 'x');
-    ASSERT_TRUE(unpack_node(packed, copy.bytes));
+    const std::string shifted = "x" + packed;  // As in a log record.
+    ASSERT_TRUE(unpack_node(std::string_view(shifted).substr(1), copy.bytes));
     expect_same(made.page, copy);
 
     const PackedNode node(packed.data());
@@ -233,8 +234,7 @@ TEST(PackedLeaf, TakesChangesAsANodeDoes) {
     ASSERT_GT(page_format().make_overlay(packed, {}, overlay.data()), 0U);
     PackedLeaf leaf(packed.data(), overlay.data());
     Node& node = made.node;
-    while (PackedLeaf::overlay_bytes(overlay.data()) < pages::kMostOverlayBytes &&
-           made.random() % 100 != 0) {
+    while (made.random() % 100 != 0) {
       const std::string key(node.count() > 0 && made.random() % 2 == 0
                                 ? node.key(made.random() % node.count())
                                 : made.any_key());
@@ -246,6 +246,11 @@ TEST(PackedLeaf, TakesChangesAsANodeDoes) {
       ASSERT_EQ(leaf.read(key, entry, pending_bytes), exists);
       ASSERT_TRUE(!exists || entry == key + std::string(node.payload(slot)));
       const std::string payload = made.any_payload();
+      if (PackedLeaf::overlay_bytes(overlay.data()) + (exists ? leaf.bytes_to_reach(slot) : 0) +
+              PackedLeaf::row_bytes(key.size(), payload.size()) >
+          pages::kMostOverlayBytes) {
+        break;
+      }
       if (exists && payload.size() <= node.payload(slot).size() + node.free_bytes()) {
         ASSERT_EQ(leaf.payload(slot), node.payload(slot));
         leaf.replace(slot, payload);
@@ -263,8 +268,9 @@ TEST(PackedLeaf, TakesChangesAsANodeDoes) {
   }
 }
 
-// Most changes flip a byte near the value's start, as an update of a number does.
-std::string make_queued_changes(RandomNode& made, bool keeps_tails) {
+// Most changes flip a byte near the value's start, as an update of a number does. A delete
+// keeps the value.
+std::string make_queued_changes(RandomNode& made, bool keeps_tails, bool keeps_values) {
   std::string list;
   for (std::uint64_t step = 1; step <= 12; ++step) {
     const int slot = made.random() % made.node.count();
@@ -273,7 +279,7 @@ std::string make_queued_changes(RandomNode& made, bool keeps_tails) {
     value[made.random() % (keeps_tails ? 4 : value.size())] ^= 1 << made.random() % 3;
     value.resize(!keeps_tails && made.random() % 8 == 0 ? value.size() - 1 : value.size());
     std::string delta;
-    append_delta(old, value, delta);
+    append_delta(old, keeps_values ? old : value, delta);
     const LeafChange change{
         made.random() % 2 == 0 ? ChangeKind::kUpdate : ChangeKind::kUpdateKeepingBase,
         slot,
@@ -301,7 +307,7 @@ TEST(PackedLeaf, QueuedChangesShowInEveryWayOfReadingIt) {
         std::ranges::any_of(before, [](const auto& entry) { return entry.second.size() < 48; })) {
       continue;
     }
-    const std::string list = make_queued_changes(made, seed % 4 != 3);
+    const std::string list = make_queued_changes(made, seed % 4 != 3, seed % 3 == 0);
     std::string overlay(3 * pages::kPageBytes, 'x');
     if (page_format().make_overlay(packed, list, overlay.data()) == 0) {
       continue;
@@ -323,7 +329,11 @@ TEST(PackedLeaf, QueuedChangesShowInEveryWayOfReadingIt) {
       ASSERT_TRUE(leaf.read(key, entry, pending_bytes));
       PackedLeaf::finish_reading(key.size(), pending_bytes, entry);
       ASSERT_EQ(entry, key + payload);
-      ASSERT_TRUE(pending_bytes == 0 || leaf.payload(slot) == payload);
+      if (pending_bytes > 0 &&
+          PackedLeaf::overlay_bytes(overlay.data()) + leaf.bytes_to_reach(slot) <=
+              pages::kMostOverlayBytes) {
+        ASSERT_EQ(leaf.payload(slot), payload);
+      }
       ++slot;
     }
   }

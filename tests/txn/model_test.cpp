@@ -21,6 +21,20 @@ struct Shape {
   std::size_t memory_bytes = 6 << 20;
 };
 
+std::string differences(const Rows& got, const Rows& expected) {
+  Rows differing;
+  std::ranges::set_symmetric_difference(got, expected, std::inserter(differing, differing.end()));
+  std::string text;
+  for (const auto& [key, value] : differing) {
+    const auto length = [&name = key](const Rows& rows) {
+      return rows.contains(name) ? static_cast<int>(rows.at(name).size()) : -1;
+    };
+    text += fmt::format("{} has {} bytes for {}; ", testing::PrintToString(key.substr(0, 8)),
+                        length(got), length(expected));
+  }
+  return text.substr(0, 2000);
+}
+
 class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
  protected:
   struct Writer {
@@ -135,13 +149,14 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     const View view = client.begin_statement(Intent::kRead);
     const auto direction = static_cast<Direction>(below(2));
     if (below(2) == 0) {
-      ASSERT_TRUE(scan_rows(view, tree_, {}, direction) == expected);
+      ASSERT_EQ(differences(scan_rows(view, tree_, {}, direction), expected), "");
       return;
     }
     const auto [lower, upper] =
         std::pair<std::string, std::string>(std::minmax(any_key(), any_key()));
-    ASSERT_TRUE(scan_rows(view, tree_, {lower, upper}, direction) ==
-                Rows(expected.lower_bound(lower), expected.lower_bound(upper)));
+    ASSERT_EQ(differences(scan_rows(view, tree_, {lower, upper}, direction),
+                          Rows(expected.lower_bound(lower), expected.lower_bound(upper))),
+              "");
     std::vector<std::string_view> keys{lower, upper};
     if (GetParam().packing == pages::Packing::kAlways) {  // The same rows, so that they are cached.
       keys.insert(keys.end(), favourites_.begin(), favourites_.end());
