@@ -1,4 +1,7 @@
 // SET CONSTRAINTS, and the checks that wait for it or for the commit.
+#include <absl/container/flat_hash_set.h>
+
+#include "catalog/partitions.h"
 #include "sql/exec/row_expression.h"
 #include "sql/session/commands/commands.h"
 #include "sql/system/constraint_list.h"
@@ -9,7 +12,33 @@ namespace {
 struct NamedConstraint {
   catalog::Oid oid;
   bool is_deferrable;
+  const catalog::Table* table;
 };
+
+// The constraint's OID, and those of the copies that its table's partitions have.
+std::vector<catalog::Oid> with_copies(const catalog::Catalog& catalog,
+                                      const NamedConstraint& named) {
+  std::vector<catalog::Oid> constraints;
+  absl::flat_hash_set<catalog::Oid> originals;
+  const auto consider = [&](const auto& object, catalog::Oid constraint) {
+    if (constraint == named.oid || originals.contains(object.inherits)) {
+      originals.insert(object.oid);
+      constraints.push_back(constraint);
+    }
+  };
+  for (const catalog::Table* table : catalog::family_of(catalog, *named.table)) {
+    for (const catalog::Index& index : table->indexes) {
+      consider(index, index.constraint_oid);
+    }
+    for (const catalog::ForeignKey& key : table->foreign_keys) {
+      consider(key, key.oid);
+    }
+    for (const catalog::Trigger& trigger : table->triggers) {
+      consider(trigger, trigger.constraint_oid);
+    }
+  }
+  return constraints;
+}
 
 // Every constraint of that name in the first schema that has one.
 std::vector<NamedConstraint> find_constraints(Environment& env, const catalog::Catalog& catalog,
@@ -26,14 +55,15 @@ std::vector<NamedConstraint> find_constraints(Environment& env, const catalog::C
     std::vector<NamedConstraint> found;
     for (const system::Constraint& each : system::all_constraints(catalog)) {
       if (each.name == name.name && each.table->schema == schema->oid) {
-        found.push_back({each.oid, each.is_deferrable()});
+        found.push_back({each.oid, each.is_deferrable(), each.table});
       }
     }
     for (const catalog::TablePtr& table : catalog.tables()) {
       for (const catalog::Trigger& each : table->triggers) {
         if (each.name == name.name && table->schema == schema->oid &&
             each.constraint_oid != catalog::kNoOid) {
-          found.push_back({each.constraint_oid, each.timing != catalog::Timing::kNotDeferrable});
+          found.push_back(
+              {each.constraint_oid, each.timing != catalog::Timing::kNotDeferrable, table.get()});
         }
       }
     }
@@ -92,7 +122,9 @@ void start(Environment& env, Portal& portal, const ast::SetConstraints& set) {
     const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
     for (const NamedConstraint& constraint : find_constraints(env, *catalog, name)) {
       if (constraint.is_deferrable) {
-        checks.set(constraint.oid, set.deferred);
+        for (const catalog::Oid oid : with_copies(*catalog, constraint)) {
+          checks.set(oid, set.deferred);
+        }
       } else if (set.deferred) {
         throw SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable",
                        name.name);
