@@ -25,7 +25,8 @@ PATIENCE_SECONDS = 120
 STORED_BYTES = "SELECT pg_database_size(current_database())"
 CHURNED_ROWS = "SELECT md5(string_agg(n || noise, '' ORDER BY lane, n)) FROM space_churn"
 # Text that neither compresses nor shares bytes with its last version.
-NOISE = " || ".join(["md5(random()::text)"] * (ROW_BYTES // 32))
+DIGESTS = " || ".join(["sha512(random()::text::bytea)"] * (ROW_BYTES * 3 // 4 // 64))
+NOISE = f"replace(encode({DIGESTS}, 'base64'), chr(10), '')"
 
 
 @dataclass(frozen=True)

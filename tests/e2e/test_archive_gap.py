@@ -4,7 +4,7 @@ import contextlib
 
 import test_backup
 from harness import wait_until
-from test_backup import MARKS, mark, recover_from_the_third
+from test_backup import MARKS, filler, mark, recover_from_the_third
 
 restore, vault = test_backup.restore, test_backup.vault
 
@@ -28,8 +28,7 @@ def gap(node, vault):
     (vault.folder / "log" / "head.new").unlink(missing_ok=True)
     (obstacle := vault.folder / "log" / "head.new").mkdir()
     node.start()
-    node.psql("""CREATE TABLE filler AS SELECT repeat(md5(n::text), 30)
-                   FROM generate_series(1, 50000) n;
+    node.psql(f"""{filler(50000)};
                  INSERT INTO marks VALUES (1);
                  CHECKPOINT""")
     wait_until(lambda: slot_is(node, "lost"), "the log is given up")

@@ -21,6 +21,12 @@ IN_OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
 MARKS = "SELECT n FROM marks ORDER BY n"
 
 
+def filler(rows):
+    """Each row takes 960 bytes of log and of pages, since they do not compress."""
+    noise = " || ".join(f"sha512((n * 15 + {part})::text::bytea)" for part in range(15))
+    return f"CREATE TABLE filler AS SELECT {noise} AS noise FROM generate_series(1, {rows}) n"
+
+
 class Vault:
     """A folder of backups and log, and the commands on it."""
 
@@ -223,8 +229,7 @@ def test_a_stalled_archive_is_broken_until_the_next_backup(standalone, vault, re
     standalone.stop()
     (vault.folder / "log" / "head.new").mkdir()  # Its next head cannot be written.
     standalone.start()
-    standalone.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
-                    "FROM generate_series(1, 50000) n")
+    standalone.psql(filler(50000))
     assert standalone.status()[0]["archive_backlog_bytes"] > 32 << 20
     standalone.psql("CHECKPOINT")
     assert standalone.status()[0]["archive_broken"]
@@ -402,8 +407,7 @@ def cannot_archive(node):
 def move_the_slot(node, vault):
     """Writes enough for the archiver to let log go, and waits until it has."""
     (position,), = node.rows("SELECT pg_current_wal_lsn()::text")
-    node.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
-              "FROM generate_series(1, 3000) n; DROP TABLE filler")
+    node.psql(f"{filler(3000)}; DROP TABLE filler")
     if vault:
         wait_until(lambda: node.rows(f"SELECT restart_lsn > '{position}' FROM pg_replication_slots")
                    == [(True,)], "the slot has moved")
@@ -597,8 +601,7 @@ def test_an_empty_target_is_a_mistake(vault, tmp_path, option):
 @pytest.mark.skipif(subprocess.run([*IN_OWN_MOUNTS, "true"], capture_output=True).returncode != 0,
                     reason="needs a mount namespace")
 def test_a_restore_that_fills_its_disk_fails_without_a_crash(archived, vault, build, tmp_path):
-    archived.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
-                  "FROM generate_series(1, 80000) n")
+    archived.psql(filler(80000))
     vault.wait_for(archived)
     bare = tmp_path / "bare"
     vault.run("restore", "--data-dir", bare, "--position", archived.positions[0])
