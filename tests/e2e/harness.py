@@ -18,6 +18,9 @@ from driver.cluster import Cluster, Node
 from driver.processes import run
 
 PATIENCE_SECONDS = 120
+# SQL for a kilobyte that does not compress, as bytes and as text.
+RANDOM_BYTES = " || ".join(["sha512(uuid_send(gen_random_uuid()))"] * 16)
+RANDOM_TEXT = f"left(encode({RANDOM_BYTES}, 'base64'), 1000)"
 BUG_REPORT = re.compile(r"^.*(Sanitizer|runtime error:|baton: fatal:|terminate called).*$", re.M)
 
 

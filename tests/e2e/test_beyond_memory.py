@@ -14,7 +14,7 @@ DAMAGE = {"documents": "UPDATE documents SET revision = 1 WHERE id = md5('7')::u
 
 def test_every_answer_is_right(build):
     subprocess.run([ROOT / "bench" / "run_beyond_memory.py", f"--build={build}", "--engine=baton",
-                    "--no-limit", "--ratio=0.2", "--seconds=1"], check=True, timeout=900)
+                    "--no-limit", "--ratio=0.2", "--seconds=3"], check=True, timeout=900)
 
 
 @pytest.mark.parametrize("name", WORKLOADS)

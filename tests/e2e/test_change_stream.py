@@ -9,7 +9,7 @@ import pytest
 from changes.stress import Stress
 from consumer import Consumer
 from driver.processes import RunError
-from harness import wait_until
+from harness import RANDOM_BYTES, RANDOM_TEXT, wait_until
 from oracle import postgres_session
 from payers import Payers
 
@@ -61,7 +61,7 @@ def wait_for_confirmation(cluster, position):
 
 
 def write_log(cluster, megabytes):
-    cluster.psql(f"""CREATE TABLE bulk AS SELECT repeat('x', 1000) AS filler
+    cluster.psql(f"""CREATE TABLE bulk AS SELECT {RANDOM_BYTES} AS filler
                      FROM generate_series(1, {megabytes * 1000}); DROP TABLE bulk""")
 
 
@@ -206,7 +206,8 @@ def test_a_stalled_consumer_loses_its_slot_at_the_limit_and_is_told(standalone):
     standalone.wait_until_all_serve()
     standalone.psql(f"{TABLE}; {CREATE_SLOT}")
     with consumer_on(standalone).start("s", "p") as stalled:
-        fill = "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series({0}, {0} + 24999) i"
+        fill = (f"INSERT INTO t SELECT i, {RANDOM_TEXT} "
+                "FROM generate_series({0}, {0} + 24999) i")
         assert standalone.status()[0]["detail"] == ""
         standalone.psql(f"{fill.format(0)}; CHECKPOINT")
         assert slot_column(standalone, "wal_status") == "reserved"

@@ -8,7 +8,7 @@ import psutil
 import psycopg
 import pytest
 from consumer import Consumer
-from harness import paused, wait_until
+from harness import RANDOM_BYTES, paused, wait_until
 
 OPTIONS = "NULL, NULL, 'proto_version', '1', 'publication_names'"
 GET = f"pg_logical_slot_get_binary_changes('s', {OPTIONS}, 'p')"
@@ -69,7 +69,7 @@ def test_an_idle_cursor_keeps_no_log(standalone):
     standalone.wait_until_all_serve()
     with standalone.connect() as session:
         session.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM {PEEK}; FETCH 1 FROM c")
-        standalone.psql("CREATE TABLE bulk AS SELECT repeat(md5(n::text), 30) "
+        standalone.psql(f"CREATE TABLE bulk AS SELECT {RANDOM_BYTES} "
                         "FROM generate_series(1, 100000) n")
 
         def is_let_go():
