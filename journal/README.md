@@ -39,7 +39,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [terabytes](terabytes.md) | Neighbouring pages share their queues' memory, maps are amended, and log is kept for absent members |
 | [queued-changes](queued-changes.md) | A page's few changes wait in memory and in a journal, so that the page is not written for each |
 | [asynchronous-reads](asynchronous-reads.md) | Workers read pages in batches from their own loops, through io_uring or AIO, with no threads for it |
-| [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored as columns of bytes with LZ4, in 512-byte sectors |
+| [packed-leaves](packed-leaves.md) | A leaf is cached, read and changed in its stored form, and hot rows are cached apart |
+| [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored packed, in 512-byte sectors |
 | [purging](purging.md) | Large deletes, cleanup and rollback sort their keys, and change each leaf once |
 | [slowing-writers](slowing-writers.md) | A large cache lists its changes too, and writers slow to the pace of checkpoints before they must stop |
 | [giving-space-back](giving-space-back.md) | A freed page is only its log position, and files shrink by moving pages |
