@@ -25,8 +25,9 @@ std::string_view KeyQueue::rest_of_block() {
   if (taken_ < loaded_start_ || taken_ >= loaded_start_ + loaded_.size()) {
     const auto next = std::ranges::upper_bound(blocks_, taken_, {}, &Block::start);
     const Block& block = *std::prev(next);
-    overflow_->read(block.offset, (next != blocks_.end() ? next->start : tail_start_) - block.start,
-                    loaded_);
+    overflow_->read(block.number, loaded_);
+    // Going back may have cut off its last keys.
+    loaded_.resize((next != blocks_.end() ? next->start : tail_start_) - block.start);
     loaded_start_ = block.start;
   }
   return std::string_view(loaded_).substr(taken_ - loaded_start_);

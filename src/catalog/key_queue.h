@@ -18,9 +18,9 @@ class Overflow {
   virtual ~Overflow() = default;
   // Whether its owner may hold this much memory in all.
   virtual bool allows(std::size_t bytes) = 0;
-  // Gives the offset to read the block from.
-  virtual std::uint64_t append(std::string_view block) = 0;
-  virtual void read(std::uint64_t offset, std::size_t bytes, std::string& block) = 0;
+  // Gives the number by which the block is read back, always whole.
+  virtual std::size_t append(std::string_view block) = 0;
+  virtual void read(std::size_t number, std::string& block) = 0;
 };
 using MakeOverflow = std::function<std::unique_ptr<Overflow>()>;
 
@@ -55,7 +55,7 @@ class KeyQueue {
  private:
   struct Block {
     std::uint64_t start;  // It ends where the next block, or the tail, starts.
-    std::uint64_t offset;
+    std::size_t number;
   };
 
   std::string_view rest_of_block();

@@ -1,6 +1,7 @@
 #include "sql/exec/key_overflow.h"
 
 #include <optional>
+#include <vector>
 
 #include "sql/exec/spill_file.h"
 
@@ -13,21 +14,23 @@ class KeyOverflow final : public catalog::Overflow {
 
   bool allows(std::size_t bytes) override { return memory_.allows(bytes); }
 
-  std::uint64_t append(std::string_view block) override {
+  std::size_t append(std::string_view block) override {
     if (!file_) {
       file_.emplace(workspace_);
     }
-    return file_->append(block).offset;
+    blocks_.push_back(file_->append(block));
+    return blocks_.size() - 1;
   }
 
-  void read(std::uint64_t offset, std::size_t bytes, std::string& block) override {
-    file_->read({offset, bytes}, block);
+  void read(std::size_t number, std::string& block) override {
+    file_->read(blocks_[number], block);
   }
 
  private:
   Workspace& workspace_;
   Reservation memory_;
   std::optional<SpillFile> file_;
+  std::vector<Extent> blocks_;
 };
 
 }  // namespace
