@@ -14,6 +14,14 @@ indexes and no JIT. The same query varied by 10 to 30% between runs. Only TPC-H'
 
 These changes landed together, so the last column is read from the plans. The third column also has [the cheaper functions](repeated-work.md).
 
+| The even queries, held out; times as fast as PostgreSQL | Geometric mean | Worst |
+|---|---|---|
+| 0.3.0 at scale 0.3 | 1.0 | 0.02 (Q20) |
+| Now at scale 0.3, with packed leaves | 3.2 | 1.8 (Q6) |
+| Now at scale 0.7 | 2.5 | 1.1 (Q6) |
+
+Only at scale 0.7 did both servers run in the same minute, so trust that row most. Q2, at 13 to 15 times, lifts both means. Every answer equalled PostgreSQL's.
+
 | Kind, on 600,000 to a million rows | Reported for 0.3.0, ms | Now | PostgreSQL |
 |---|---|---|---|
 | A partial index in another spelling | 30 to 80 | 0.2 | 0.2 |
