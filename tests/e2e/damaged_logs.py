@@ -13,8 +13,9 @@ def mark(cluster, note):
 
 
 def fill(cluster, rows):
-    cluster.psql(f"INSERT INTO marks SELECT n, repeat(md5(n::text), 10) "
-                 f"FROM generate_series(1, {rows}) n")
+    """Each takes at least 320 bytes of log, however well it is packed."""
+    digests = " || ".join(f"md5(n || '.{part}')" for part in range(20))
+    cluster.psql(f"INSERT INTO marks SELECT n, {digests} FROM generate_series(1, {rows}) n")
 
 
 def flip(cluster, node, note, copy="log"):
