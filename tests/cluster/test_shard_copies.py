@@ -28,7 +28,7 @@ def has_checkpointed_all(cluster, node):
     return low & 127 | high << 7 >= cluster.status()[cluster.primary()]["saved"]
 
 
-def test_a_shard_that_is_copied_before_the_first_table_has_the_catalog(start_cluster):
+def test_a_shard_that_is_copied_before_the_first_table_has_the_catalog(start_cluster, baton):
     cluster = start(start_cluster, servers=3)
     servers = (3, 4, 5)
     first, second = (node for node in servers if 0 in cluster.status()[node]["shards"])
@@ -42,6 +42,9 @@ def test_a_shard_that_is_copied_before_the_first_table_has_the_catalog(start_clu
     wait_until_placed(cluster, [second, copier])
     wait_until(lambda: not cluster.status()[0]["unprotected"], "every shard has its copies")
     cluster.psql("CREATE TABLE t AS SELECT 7 AS n")
+    # Log is kept for a member that is away.
+    forgotten = baton("forget", "--dir", cluster.folder, "--node", f"node{first}")
+    assert forgotten.returncode == 0, forgotten.stderr
     pass_first_log(cluster)  # Or a new replica would make the first pages itself.
     cluster.kill(second)
     added = add_node(cluster, like=2)
