@@ -70,7 +70,7 @@ bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view ove
 }
 
 bool Forms::try_pack(Frame& frame) {
-  if (!may_pack()) {
+  if (!may_pack() || frame.page.load() >= kFirstScratchPage) {
     return false;
   }
   FormBuffers& mine = form_buffers();

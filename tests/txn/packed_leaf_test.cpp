@@ -1,4 +1,5 @@
 // Changes to a leaf that stays packed meanwhile.
+#include "tree/page_format.h"
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -27,6 +28,19 @@ TEST_F(PackedLeafTest, AScanSeesEveryChangeAsTheOverlayGrowsToItsLimit) {
     }
   }
   EXPECT_GT(primary().storage().tally().pages_unpacked, 0U);
+}
+
+// Such a page has no header. Its number there could pass for the tag of a row that was forgotten.
+TEST(Forms, AScratchPageIsLeftAlone) {
+  pages::Frames frames(64, &tree::page_format());
+  pages::Tally tally;
+  pages::Forms forms(frames, pages::Packing::kAlways, io::system_disk(), tally);
+  pages::Frame& frame = *frames.try_take_free();
+  ASSERT_TRUE(frames.insert(frame, pages::kFirstScratchPage));
+  const std::string before(pages::kPageBytes, 'x');
+  before.copy(frame.bytes.data(), before.size());
+  EXPECT_FALSE(forms.try_pack(frame));
+  EXPECT_TRUE(std::string_view(frame.bytes.data(), before.size()) == before);
 }
 
 }  // namespace
