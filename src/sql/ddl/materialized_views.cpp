@@ -77,10 +77,11 @@ std::uint64_t populate(Edit& edit, Table& table) {
       continue;
     }
     const catalog::Session::AsOwner as_owner(context.session, table);
+    types::Context functions = context.functions;
+    functions.maintained = table.oid;
     exec::Execution execution(plan);
     const absl::Cleanup finish = [&] { execution.finish(); };
-    const exec::Context running{context.session, view, context.facts, context.functions,
-                                context.workspace};
+    const exec::Context running{context.session, view, context.facts, functions, context.workspace};
     std::uint64_t rows = 0;
     context.run_in(catalog, view, [&] {
       execution.start(running);

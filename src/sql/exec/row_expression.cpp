@@ -12,16 +12,19 @@ namespace {
 
 class CompiledExpression final : public catalog::RowExpression {
  public:
-  CompiledExpression(bound::RowExpr source, const types::Context& context, bool for_index)
+  CompiledExpression(bound::RowExpr source, const types::Context& context, bool for_index,
+                     catalog::Oid maintained)
       : source_(std::move(source)),
         context_(context),
         for_index_(for_index),
+        maintained_(maintained),
         layout_(free_columns(*source_.expr).list()),
         columns_(layout_.size()),
         evaluator_(make_evaluator(source_.expr, {state_, layout_})) {}
 
   Value evaluate(std::span<const Value> row, Arena& arena) override {
     state_.functions = context_;
+    state_.functions.maintained = maintained_;
     if (for_index_) {  // No setting may change a key, even if a function that reads it is
                        // immutable.
       state_.functions.extra_float_digits = 1;
@@ -37,6 +40,7 @@ class CompiledExpression final : public catalog::RowExpression {
   const bound::RowExpr source_;
   const types::Context& context_;
   const bool for_index_;
+  const catalog::Oid maintained_;
   State state_;
   const std::vector<ColumnId> layout_;
   std::vector<const Value*> columns_;
@@ -47,19 +51,27 @@ class CompiledExpression final : public catalog::RowExpression {
 
 std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
                                                 const types::Context& context) {
-  return std::make_unique<CompiledExpression>(std::move(expression), context, false);
+  return std::make_unique<CompiledExpression>(std::move(expression), context, false,
+                                              catalog::kNoOid);
+}
+
+// A table that is not in the catalog yet is the caller's own.
+catalog::Oid ShapeCompiler::maintained(const catalog::Table& table) const {
+  return run_as_ == RunAs::kOwner && catalog_.find_table(table.oid) != nullptr ? table.oid
+                                                                               : catalog::kNoOid;
 }
 
 std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile(const catalog::Table& table,
                                                                std::string_view sql,
                                                                types::Type type) {
-  return exec::compile(bind_stored_expression(sql, table, type, catalog_), context_);
+  return std::make_unique<CompiledExpression>(bind_stored_expression(sql, table, type, catalog_),
+                                              context_, false, maintained(table));
 }
 
 std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile_for_index(
     const catalog::Table& table, std::string_view sql, types::Type type) {
   return std::make_unique<CompiledExpression>(bind_stored_expression(sql, table, type, catalog_),
-                                              context_, true);
+                                              context_, true, maintained(table));
 }
 
 bool ShapeCompiler::holds_rows_with_values(const catalog::Table& table, const catalog::Index& index,

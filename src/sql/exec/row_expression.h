@@ -20,8 +20,12 @@ std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
 // Binds the SQL text that shapes hold. Its arguments must outlive what it compiles.
 class ShapeCompiler final : public catalog::ExpressionCompiler {
  public:
-  ShapeCompiler(const catalog::Catalog& catalog, const types::Context& context)
-      : catalog_(catalog), context_(context) {}
+  // Whose rights users' functions get. Only one who writes rows to a table lends them its own.
+  enum class RunAs : bool { kOwner, kCaller };
+
+  ShapeCompiler(const catalog::Catalog& catalog, const types::Context& context,
+                RunAs run_as = RunAs::kOwner)
+      : catalog_(catalog), context_(context), run_as_(run_as) {}
 
   std::unique_ptr<catalog::RowExpression> compile(const catalog::Table& table, std::string_view sql,
                                                   types::Type type) override;
@@ -32,8 +36,11 @@ class ShapeCompiler final : public catalog::ExpressionCompiler {
                               std::span<const catalog::ColumnPosition> columns) override;
 
  private:
+  catalog::Oid maintained(const catalog::Table& table) const;
+
   const catalog::Catalog& catalog_;
   const types::Context& context_;
+  const RunAs run_as_;
 };
 
 }  // namespace baton::sql::exec

@@ -145,6 +145,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   PreparedStatements statements;
   Portals portals;  // After the transaction, so that their views end first.
   routines::Triggers triggers{*this};
+  bool is_in_upkeep = false;  // A function is running for types::Context::maintained.
   TransactionBlock block;
   runtime::Timeout statement_timeout;
   const bool takes_replication_commands;

@@ -62,6 +62,14 @@ void Identity::adopt_newest() {
   catalog_ = newest;
 }
 
+// An object that has been dropped has no owner, and its own OID is that of no role.
+Oid Identity::owner_acted_for() const {
+  const Oid object = catalogs_.acting_for();
+  const bool exists =
+      catalog_->find_table(object) != nullptr || catalog_->find_routine(object) != nullptr;
+  return exists ? rights().access(object).owner : object;
+}
+
 Oid Identity::role_under(AssumedRoles assumed) const {
   if (assumed.role != 0) {
     return assumed.role;

@@ -44,7 +44,7 @@ class Identity {
   catalog::Oid session_role() const { return assumed_.session != 0 ? assumed_.session : login_; }
   bool acts_as_owner() const { return catalogs_.acting_for() != catalog::kNoOid; }
   catalog::Oid current_role() const {
-    return acts_as_owner() ? rights().access(catalogs_.acting_for()).owner : role_under(assumed_);
+    return acts_as_owner() ? owner_acted_for() : role_under(assumed_);
   }
   bool is_superuser() const;
 
@@ -67,6 +67,7 @@ class Identity {
 
  private:
   void adopt_newest();
+  catalog::Oid owner_acted_for() const;
   catalog::Oid role_under(AssumedRoles assumed) const;
 
   catalog::Session& catalogs_;

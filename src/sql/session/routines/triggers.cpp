@@ -170,6 +170,10 @@ bool Triggers::run_before(const Trigger& trigger, const Event& event, std::span<
 void Triggers::queue_after(const Trigger& trigger, const Event& event) {
   catalog::DeferredChecks& checks = env_.catalogs.deferred();
   const bool defers = checks.defers(trigger.constraint_oid, trigger.timing);
+  if (defers && env_.is_in_upkeep) {
+    throw SqlError(sqlstate::kInsufficientPrivilege,
+                   "cannot fire deferred trigger within security-restricted operation");
+  }
   if (defers && std::ranges::count(deferred_tables_, event.table.oid) == 0) {
     deferred_tables_.push_back(event.table.oid);
   }
