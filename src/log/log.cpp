@@ -65,7 +65,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
     mirror_->catch_up(known_saved, end);
   }
   writer_.set_delay(kFollowerDelay);
-  writer_.restart_at(end, end + kTornBytes);
+  writer_.restart_at(writer_.pause(), end, end + kTornBytes);
   forget_epochs_from(end);
   extend_checksums(end);
   is_all_saved_ = control_.get().is_all_saved;
@@ -319,8 +319,9 @@ void Log::cut(Lsn end) {
   }
   writer_.flush();
   io::stop_node_on_failure([&] {
+    const Writer::Pause pause = writer_.pause();
     const std::scoped_lock lock(cut_mutex_);
-    writer_.restart_at(end, appended());
+    writer_.restart_at(pause, end, appended());
     forget_epochs_from(end);
   });
   checksums_.forget_after(end);

@@ -33,8 +33,7 @@ Writer::~Writer() {
   doorbell_.ring();
 }
 
-void Writer::restart_at(Lsn end, Lsn erase_to) {
-  const std::scoped_lock lock(write_mutex_);
+void Writer::restart_at(const Pause& /*pause*/, Lsn end, Lsn erase_to) {
   for (Segments* copy : {mirror_, &segments_}) {
     if (copy != nullptr) {
       erase(*copy, erase_to, erase_to + kSealReachBytes);  // Or it would call a torn cut damage.

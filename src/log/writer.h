@@ -35,9 +35,13 @@ class Writer {
   // Writes nothing more.
   ~Writer();
 
+  // No batch is written while this lives. Take it before any lock that the events take.
+  using Pause = std::unique_lock<std::mutex>;
+  [[nodiscard]] Pause pause() { return Pause(write_mutex_); }
+
   // Erases the segments from `end` up to `erase_to`, and goes on from `end` with an empty ring.
   // Nobody else may be using the ring.
-  void restart_at(Lsn end, Lsn erase_to);
+  void restart_at(const Pause& pause, Lsn end, Lsn erase_to);
 
   Lsn durable() const { return durable_.load(); }
   // Every byte before this is in the ring, and is durable or being written.
