@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/schedule_point.h"
 
 namespace baton::pages {
 namespace {
@@ -39,6 +40,7 @@ std::vector<std::optional<StoredPage>> read_neighbours(const LocalStore& store,
     if (LocalStore::Place place = store.locate(pages[i]);
         place.slice && place.extent.sectors != 0) {
       sorted.push_back({i, std::move(place)});
+      schedule_point("pages.read.located");
     }
   }
   std::ranges::sort(sorted, {}, [&](const Neighbour& each) {
