@@ -195,6 +195,7 @@ def correlated_aggregates(queries: Queries) -> Iterator[Statement]:
     yield Statement.of(random.choice((
         f"SELECT id, {value} FROM {outer.sql}", f"SELECT id, {risky} FROM {outer.sql}",
         f"SELECT id FROM {outer.sql} WHERE id % 40 < {value}",
+        f"SELECT id, (SELECT {result} + r.id FROM {inner.sql} WHERE s.id % 3 > 0) FROM {outer.sql}",
         f"WITH {table.name} AS MATERIALIZED (TABLE {table.name}) "
         f"SELECT id, {random.choice((value, risky))} FROM {outer.sql}",
         f"SELECT r.id, j.id FROM {outer.sql} {random.choice(('', 'LEFT '))}JOIN {other.sql} "

@@ -315,7 +315,7 @@ std::optional<Comparison> as_equality(const Expr& expr, const ColumnSet& others,
 Equalities split_equalities(const ExprPtr& test, const ColumnSet& columns) {
   Conditions parts;
   add_conditions(test, parts);
-  const ColumnSet others = free_columns(*test) - columns;
+  const ColumnSet others = columns_of(parts) - columns;
   Equalities sides;
   for (const ExprPtr& part : parts) {
     const auto equality = as_equality(*part, others, columns);
