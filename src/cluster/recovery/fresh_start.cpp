@@ -149,9 +149,12 @@ void FreshStart::consider() {
       !are_shards_on_two_others(own.shards, peers)) {
     return;
   }
+  // It may have all the log and only lack room to replay it. Then none is ahead until the next
+  // write. Those two others are sound, so they are not counting on this node.
   const txn::Store* spared = nullptr;
-  keeper_.with_store(
-      [&](txn::Store& store) { spared = pages_.may_discard(&store) ? &store : nullptr; });
+  keeper_.with_store([&](txn::Store& store) {
+    spared = pages_.may_discard(&store, PageService::Holders::kLevel) ? &store : nullptr;
+  });
   desk_.update([&] {
     const auto may_forfeit = [&] {
       return keeper_.store() == nullptr

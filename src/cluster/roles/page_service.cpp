@@ -107,7 +107,7 @@ void PageService::set_voters(const Names& voters) {
   voters_ = voters;
 }
 
-bool PageService::may_discard(txn::Store* store) {
+bool PageService::may_discard(txn::Store* store, Holders least) {
   {
     const std::scoped_lock lock(mutex_);
     belongs_ = true;
@@ -115,8 +115,9 @@ bool PageService::may_discard(txn::Store* store) {
   }
   const Lsn durable = store != nullptr ? store->log().durable() : Lsn{};
   const ShardSet held = store != nullptr ? store->storage().holdings().held() : ShardSet::kAll;
+  const Lsn passed = least == Holders::kLevel && store != nullptr ? Lsn{raw(durable) - 1} : durable;
   return keeping_ != Keeping::kShards || durable == log::kLogStart ||
-         held - held_beyond(fetcher_.sightings(), durable) == ShardSet::kNone;
+         held - held_beyond(fetcher_.sightings(), passed) == ShardSet::kNone;
 }
 
 void PageService::serve(replication::Channel& channel) {

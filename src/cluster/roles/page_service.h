@@ -37,9 +37,12 @@ class PageService {
 
   void set_voters(const Names& voters);
   void set_caught_up(bool caught_up) { caught_up_ = caught_up; }
+  // Which other servers count. Two that are level could each count on the other, so kLevel is for a
+  // caller that has ruled that out.
+  enum class Holders : bool { kAhead, kLevel };
   // False for a page server whose folder may be all that is left of some shard. `store` is null
   // if the folder does not open. Call only once a primary has answered.
-  bool may_discard(txn::Store* store);
+  bool may_discard(txn::Store* store, Holders least = Holders::kAhead);
 
   void serve(replication::Channel& channel);
   // Fills in the horizon too, unless that could wait for a page.
