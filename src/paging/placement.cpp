@@ -65,6 +65,7 @@ class Planner {
     Server& server;
     bool present;                  // Fit to be given shards, or away too briefly to lose them.
     std::optional<Report> report;  // Only if it is current.
+    bool is_overfilled;            // Within reach, but stranded with a full disk.
   };
 
   void take_in(Server& server, const Sighting& sighting) {
@@ -83,7 +84,8 @@ class Planner {
     const bool present = current || (server.wanted != ShardSet::kNone && !stranded &&
                                      sighting.silent < kAbsenceLimit);
     server.wanted = present ? server.wanted : ShardSet::kNone;
-    members_.push_back({server, present, current ? std::optional(*report) : std::nullopt});
+    members_.push_back({server, present, current ? std::optional(*report) : std::nullopt,
+                        stranded && sighting.connected && sighting.report->room.full});
   }
 
   unsigned count_wanted(unsigned shard) const {
@@ -224,7 +226,9 @@ class Planner {
         server.spare = server.spare | only(shard);
       }
       const bool hopeless = server.durable + kLongestAbsenceBytes < log_.saved;
-      if (extra && obeyed && !each.present && (is_replaced || hopeless)) {
+      // Its way out is a copy of a voter's folder, which the log kept for it would make too large.
+      const bool starts_afresh = each.is_overfilled && whole && wanted >= 2;
+      if (extra && obeyed && !each.present && (is_replaced || hopeless || starts_afresh)) {
         server.held = server.held - only(shard);
       }
     }

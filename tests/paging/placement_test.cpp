@@ -230,6 +230,32 @@ TEST_F(Placing, AStuckServerIsReplacedHoweverLittleItLacks) {
   EXPECT_EQ(short_of_copies(seen_, copies_, kNow), ShardSet::kNone);
 }
 
+TEST_F(Placing, NoCheckpointWaitsForAServerStuckOnAFullDiskWhileTwoOthersHaveItsShards) {
+  copies_ = 3;
+  for (const char* name : {"a", "b", "c"}) {
+    add(name, name, ShardSet::kAll);
+  }
+  settle();
+  const Lsn stuck_at = report("c").replayed = report("c").durable = Lsn{5 << 20};
+  seen_["c"].stalled = 11s;
+  settle();
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), stuck_at) << "it may only be slow";
+
+  report("c").room = {.capacity = 1 << 30, .full = true};
+  report("a").with_holes = pages::only(5);
+  settle();
+  EXPECT_EQ(placement_.find("c")->held, pages::only(5));
+  report("a").with_holes = ShardSet::kNone;
+  settle();
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), kNow);
+
+  report("b").room = report("c").room;
+  report("b").replayed = report("b").durable = stuck_at;
+  seen_["b"].stalled = 11s;
+  settle();
+  EXPECT_EQ(oldest_needed_log(placement_, seen_), stuck_at) << "one other is not enough";
+}
+
 TEST_F(Placing, LogIsKeptForEverForTheLastCopiesOfAShard) {
   for (const char* name : {"a", "b", "c"}) {
     add(name, name, ShardSet::kAll);
