@@ -7,16 +7,17 @@ import psycopg
 import pytest
 from harness import wait_until
 
-DIGEST = "SELECT sum(n), sum(m), sum(length(filler)), max(filler) FROM big"
+DIGEST = "SELECT sum(n), sum(m), sum(length(filler)), max(filler::text) FROM big"
+# 320 bytes that do not compress, or the table would stay in memory, packed.
+FILLER = " || ".join(f"sha512((n * 5 + {part})::text::bytea)" for part in range(5))
 
 
 @pytest.fixture
 def cluster(start_cluster):
     """Its table is several times larger than a node's memory."""
     cluster = start_cluster(memory="32MB")
-    cluster.psql("CREATE TABLE big (n int PRIMARY KEY, m int, filler text);"
-                 "INSERT INTO big SELECT n, 0, repeat(md5(n::text), 10) "
-                 "FROM generate_series(1, 100000) n")
+    cluster.psql("CREATE TABLE big (n int PRIMARY KEY, m int, filler bytea);"
+                 f"INSERT INTO big SELECT n, 0, {FILLER} FROM generate_series(1, 100000) n")
     cluster.wait_for_replicas()
     for node in range(3):
         cluster.psql("CHECKPOINT", node)
@@ -56,9 +57,10 @@ def test_the_primary_and_a_replica_repair_pages_under_readers_writers_and_replay
     wait_until(lambda: cluster.status()[1]["damaged_pages"] == 0, "none is left")
     cluster.psql("CHECKPOINT", 1)
     # A page that has stayed in memory all along has not been read, nor found damaged.
-    [(unread,)] = sessions[1].execute("SELECT baton_check_pages(0, 1)")
-    assert len(unread) <= 100, "the list is whole"
-    assert not met & {finding.split()[1] for finding in unread}, "each repair is stored"
+    for share in range(32):
+        [(unread,)] = sessions[1].execute(f"SELECT baton_check_pages({share}, 32)")
+        assert len(unread) <= 100, "the list is whole"
+        assert not met & {finding.split()[1] for finding in unread}, "each repair is stored"
     cluster.psql("CHECKPOINT", 1)
     cluster.kill(0, 2)
     assert sessions[1].execute(DIGEST).fetchall() == right, "the repairs are on its own disk"
