@@ -46,6 +46,11 @@ TEST_F(Pool, AnEvictedPageInvalidatesItsReadersAndComesBack) {
   add_to_pages(0, 2);
   const ReadGuard guard = pool.read(PageId{0});
   add_to_pages(2, 2 * kMoreThanThePool);
+  // The evictor's thread may have claimed the page, and then not have run since.
+  EXPECT_TRUE(eventually([&] {
+    add_to_pages(2, kMoreThanThePool);
+    return !pool.is_cached(PageId{0});
+  }));
   EXPECT_FALSE(guard.valid());
   EXPECT_FALSE(pool.read_if_cached(PageId{0}));
   EXPECT_EQ(counters.count(PageId{0}), 1U);
