@@ -45,8 +45,8 @@ void Binder::allow_parameters(std::span<const TypeId> declared) {
 }
 
 ExprPtr Binder::parameter(int number) {
-  if (const std::string name = variables != nullptr ? fmt::format("${}", number) : "";
-      !name.empty()) {
+  if (variables != nullptr) {
+    const std::string name = fmt::format("${}", number);
     if (ExprPtr value = bind_variable(*this, {&name, 1}, false)) {
       return value;
     }
