@@ -111,15 +111,18 @@ TEST_F(OldSnapshotTest, EverySnapshotReadsRightAcrossBasesThatWereRenewedForThei
         readers.emplace_back(std::move(reader), std::move(rows));
       }
     }
+    const bool commits = round % 7 != 0;
     for (int change = 0; change < 40; ++change) {
       writer.set(key_of(random() % (1 + random() % kRows)),
                  fmt::format("{:40}{:6}{:100}", "", random() % 1'000'000, ""));
+      if (commits) {  // One transaction can make several, by changing other bytes.
+        tree::Stamp stamp;
+        std::string value;
+        tree::read_entry(forest, tree_, key_of(0), stamp, value);
+        bases.insert(stamp.base.address);
+      }
     }
-    round % 7 == 0 ? writer.rollback() : void(writer.commit());
-    tree::Stamp stamp;
-    std::string value;
-    tree::read_entry(forest, tree_, key_of(0), stamp, value);
-    bases.insert(stamp.base.address);
+    commits ? void(writer.commit()) : writer.rollback();
   }
   catch_up();
   EXPECT_GT(bases.size(), 6U);
