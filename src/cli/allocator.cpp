@@ -71,6 +71,7 @@ thread_local constinit bool tells_at_exit = false;
   }();
   tells_at_exit = true;
   pthread_setspecific(key, &key);
+  heap::detail::tell();  // The first call makes a thread-local object, too late from a key.
 }
 
 void count(std::int64_t bytes) {

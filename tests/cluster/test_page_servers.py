@@ -9,7 +9,7 @@ import tomllib
 
 import psycopg
 import pytest
-from harness import paused, wait_until
+from harness import RANDOM_BYTES, paused, wait_until
 from payers import Payers
 from psycopg.pq import ExecStatus
 
@@ -43,7 +43,7 @@ def wait_until_placed(cluster, servers, wanted=2):
 def pass_first_log(cluster):
     """Write until no node could start from the log's beginning."""
     def passed():
-        cluster.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
+        cluster.psql(f"CREATE TABLE filler AS SELECT {RANDOM_BYTES} "
                      "FROM generate_series(1, 50000) n; DROP TABLE filler")
         return not any((cluster.folder / f"node{node}/log/{0:016x}").exists() for node in range(3))
     wait_until(passed, "the first log is gone")

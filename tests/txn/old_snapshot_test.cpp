@@ -428,6 +428,7 @@ TEST_F(OldSnapshotTest, WhatOnlyWaitsForCleanupIsNotPutDownToASnapshot) {
   EXPECT_GT(primary().retained_bytes(), 3000U * 400);
   EXPECT_EQ(kept_for_snapshots(), 0U);
   cleaning.resume();
+  cleanup.get();
 }
 
 TEST_F(OldSnapshotTest, CleanupAfterAnOldSnapshotReadsOnlyThePagesOfDeletes) {

@@ -59,6 +59,7 @@ TEST_F(RecoveryTest, ChangesFromBeforeTheCheckpointAndAHalfDoneRollbackAreUndone
     save();
     catch_up();
     halfway.resume();
+    rollback.get();
   }
   ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
   restart_replica();
