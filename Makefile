@@ -71,7 +71,7 @@ lint-cpp: packages-lint build/build.ninja build-lint/build.ninja
 	cmake --build build-lint --target build.ninja
 ifeq ($(TIDY_FILES),)
 	$(TIDY) -p build
-	@$(TIDY) -p build-lint -checks='-*,misc-unused-using-decls' \
+	@$(TIDY) -p build-lint -checks='-*,misc-unused-using-decls' -extra-arg=-Wno-error \
 	  $$(grep -rlE '^ *using [a-z_:]+::\w+;' --include='*.cpp' src tests bench)
 else
 	$(TIDY) -p build-lint $(TIDY_FILES)
