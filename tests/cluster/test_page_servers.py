@@ -9,7 +9,7 @@ import tomllib
 
 import psycopg
 import pytest
-from harness import RANDOM_BYTES, paused, wait_until
+from harness import paused, wait_until
 from payers import Payers
 from psycopg.pq import ExecStatus
 
@@ -42,9 +42,13 @@ def wait_until_placed(cluster, servers, wanted=2):
 
 def pass_first_log(cluster):
     """Write until no node could start from the log's beginning."""
+    cluster.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
+                 "FROM generate_series(1, 50000) n; DROP TABLE filler")
+
     def passed():
-        cluster.psql(f"CREATE TABLE filler AS SELECT {RANDOM_BYTES} "
-                     "FROM generate_series(1, 50000) n; DROP TABLE filler")
+        # A load is packed, which leaves little log and is slow under a sanitizer.
+        cluster.psql("SELECT count(pg_logical_emit_message(true, 'filler', repeat('x', 10000))) "
+                     "FROM generate_series(1, 5000)")
         return not any((cluster.folder / f"node{node}/log/{0:016x}").exists() for node in range(3))
     wait_until(passed, "the first log is gone")
 
