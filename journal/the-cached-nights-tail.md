@@ -42,6 +42,9 @@ On separate machines replicas have their own cores already, so this explains not
 
 The first two are the benchmark's own, and gain the server nothing. Comparisons with older commits must use the same driver.
 
+With that driver 0.3.0 meets the p99 too, and misses only the lag ([figures](../docs/performance.md#with-the-data-in-memory)). The new
+code makes about a fifth fewer reports, probably because the voters' spare cores now serve no queries.
+
 What is left: the disk sometimes stalls all 13 nodes' syncs for 10 to 130 ms, with no cause seen in the guest. And when the host takes
 three to five cores, the hottest account's queue still forms, and stays.
 
