@@ -94,7 +94,7 @@ TEST_F(Relaying, ARelayWithAnotherHistoryPassesNoneOfItOn) {
 
 TEST_F(Relaying, ASnapshotIsKeptWhileItsRelayRestartsAndItsReplicaHasNoParent) {
   Transaction report(*leaf.store);
-  report.begin(Isolation::kRepeatableRead);
+  leaf.begin_report(report);
   ASSERT_EQ(TestNode::read(report, "key"), "first");
   middle.reopen();
   middle.follow(primary);

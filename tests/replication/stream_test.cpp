@@ -200,7 +200,7 @@ TEST_F(Replication, LogIsKeptForMembersWithoutALeaseUntilTheyAreForgotten) {
 TEST_F(Replication, AReplicasSnapshotIsKeptThroughADisconnectionUntilItsLeaseRunsOut) {
   replica.get_at(primary.log().saved(), "key");
   Transaction report(*replica.store);
-  report.begin(Isolation::kRepeatableRead);
+  replica.begin_report(report);
   ASSERT_EQ(TestNode::read(report, "key"), "first");
   const auto churn_while_disconnected = [&](Duration absence) {
     replica.disconnect();
@@ -222,7 +222,7 @@ TEST_F(Replication, AReplicasSnapshotIsKeptThroughADisconnectionUntilItsLeaseRun
 TEST_F(Replication, ANewPrimaryKeepsVersionsForAReplicaThatHasYetToReport) {
   replica.get_at(primary.log().saved(), "key");
   Transaction report(*replica.store);
-  report.begin(Isolation::kRepeatableRead);
+  replica.begin_report(report);
   ASSERT_EQ(TestNode::read(report, "key"), "first");
   primary.reopen();
   voter.lead(Epoch{2}, {"primary"}, {"primary", "replica"});

@@ -126,6 +126,12 @@ class TestNode {
     const txn::View view = transaction.begin_statement(Transaction::Intent::kRead);
     return view.read(kTree, key, value) ? value : "absent";
   }
+  // As a client would. None is let in before the primary has heard of this node, however much log
+  // has come: log comes down while the first report is still on its way up.
+  void begin_report(Transaction& report) {
+    EXPECT_TRUE(eventually([this] { return may_take_clients(); }));
+    report.begin(Isolation::kRepeatableRead);
+  }
   std::string get_at(Lsn position, std::string_view key) const {
     EXPECT_TRUE(store->wait_published(position, soon()));
     Transaction transaction(*store);
