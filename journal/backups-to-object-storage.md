@@ -60,8 +60,11 @@ Wall times there varied fourfold and are left out. The pages' format changed bet
 libcurl signs requests, and pugixml reads the answers. The endpoint has no default, and no credentials are looked for, so nothing is sent to a host that nobody named.
 
 - **The lock** is an object that its holder rewrites every 5 s with `If-Match`. It lapses by the store's own clock. A holder confirms it before it
-  writes a manifest or removes strays. One that is paused for 30 s just between confirming and writing can still leave a manifest whose parts are gone. It then
-  reports failure, `verify` finds that backup damaged, and a restore uses the one before.
+  writes a manifest or removes strays.
+- **Wrong guess:** that a holder who is paused between confirming and writing harms only its own backup. On an idle cluster the next holder's backup ends
+  at the same position, so the late manifest replaced one that had been reported as saved, and named parts that were gone. Now a holder writes a claim to its parts
+  *before* it confirms, and strays are those with neither claim nor manifest. Only a prune past its position removes another's claim, and the late holder then removes its manifest.
+  A conditional write of the manifest would have spared the other backup, but still left one without parts.
 - **A lost answer** to a conditional write comes back, on the retry, as a refusal. The writer reads the object, and knows its own.
 - **Wrong guess:** listing with a delimiter. SeaweedFS goes on showing a folder whose keys are all deleted, so a pruned backup looked like one
   with a lost manifest. Lists now fetch the keys and fold them.

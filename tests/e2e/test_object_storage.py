@@ -201,6 +201,38 @@ def test_an_interrupted_upload_is_never_taken_for_a_backup(standalone, vault, re
     assert len({key.split("/")[-2] for key in vault.keys("parts")}) == len(vault.keys("backups"))
 
 
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_a_late_manifest_costs_no_backup(standalone, vault, restore, build, is_pruned):
+    held, go_on = threading.Event(), threading.Event()
+
+    def hold_the_manifest(request, pass_on):
+        if request.command == "PUT" and request.path.endswith("/manifest"):
+            held.set()
+            go_on.wait()
+        return pass_on()
+
+    standalone.psql("CREATE TABLE marks AS SELECT 1 AS n")
+    ends = [None]
+    wait_until(lambda: ends.append(vault.run("take", "--dir", standalone.folder))
+               or ends[-4:] == ends[-1:] * 4, "backups end in the same place")
+    vault.gateway.handle = hold_the_manifest
+    with subprocess.Popen([build / "baton", "backup", "take", "--dir", standalone.folder,
+                           "-f", vault.folder], stderr=subprocess.PIPE, text=True) as first:
+        try:
+            wait_until(held.is_set, "it has only its manifest to write")
+            vault.gateway.handle = as_if_an_hour_later
+            if is_pruned:
+                standalone.psql("CREATE TABLE later ()")
+            vault.run("take", "--dir", standalone.folder)
+            if is_pruned:
+                vault.run("prune", "--keep=1")
+        finally:
+            go_on.set()
+        assert "has lapsed" in first.stderr.read()
+    vault.run("verify")
+    assert restore().rows(MARKS) == [(1,)]
+
+
 def test_lists_and_deletes_go_on_past_a_thousand_names(standalone, vault, restore):
     vault.receive_from(standalone)
     standalone.psql("CREATE TABLE marks (n int)")

@@ -33,6 +33,15 @@ std::string part_file(const std::string& copy, std::uint64_t number) {
   return inside(inside(kPartsDir, copy), log::numbered_name(number));
 }
 
+// Says that the copy is whole, and that a manifest for it may appear at any time.
+std::string claim_file(const std::string& copy, Lsn backup) {
+  return inside(kPartsDir, fmt::format("{}-{}", copy, log::numbered_name(raw(backup))));
+}
+std::optional<std::uint64_t> backup_claimed_by(const std::string& name) {
+  const std::size_t dash = name.find('-');
+  return dash == std::string::npos ? std::nullopt : log::parse_numbered_name(name.substr(dash + 1));
+}
+
 // A number, or a draft of one. The folder may hold an operator's own files too.
 bool is_named_as_ours(const std::string& name) {
   return log::parse_numbered_name(name.substr(0, name.find(".new"))).has_value();
@@ -232,7 +241,8 @@ void Vault::write_part(const std::string& copy, std::uint64_t number,
   depot_->put(file, put_in_envelope(key_, file, chunks));
 }
 
-// A backup of an idle cluster can end where the last one does, and then takes its place.
+// A backup of an idle cluster can end where the last one does, and then takes its place. The lock
+// can lapse between any two steps, but whoever has it after the confirmation finds the claim.
 void Vault::finish_backup(const BackupManifest& manifest, Depot::Lock& lock) const {
   std::string body;
   ByteWriter out(body);
@@ -240,13 +250,29 @@ void Vault::finish_backup(const BackupManifest& manifest, Depot::Lock& lock) con
   out.varint(manifest.facts.has_archive).varint(manifest.began);
   out.sized(manifest.copy).varint(manifest.parts);
   const std::string file = manifest_file(manifest.facts.end);
-  lock.confirm();  // Another holder would have taken the parts for strays.
+  const std::string claim = claim_file(manifest.copy, manifest.facts.end);
+  depot_->put(claim, put_in_envelope(key_, claim, {}));
+  try {
+    lock.confirm();
+  } catch (const SqlError&) {
+    depot_->remove({claim});
+    throw;
+  }
   depot_->put_with_folder(file, put_in_envelope(key_, file, body));
+  if (!depot_->exists(claim)) {
+    depot_->remove_folder(backup_dir(manifest.facts.end));  // It has been pruned meanwhile.
+  }
+  depot_->remove({claim});
   depot_->remove_folder(old_data_dir(manifest.facts.end));
   remove_strays(lock);
 }
 
 void Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
+  for (const std::string& name : depot_->list(kPartsDir)) {
+    if (backup_claimed_by(name).value_or(raw(oldest)) < raw(oldest)) {
+      depot_->remove({inside(kPartsDir, name)});
+    }
+  }
   for (const Lsn backup : backups()) {
     if (backup < oldest) {
       depot_->remove_folder(backup_dir(backup));
@@ -256,11 +282,17 @@ void Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
   remove_log_before(oldest);
 }
 
-// A manifest that cannot be read may be put back, so then no parts are known to be strays.
+// A manifest that cannot be read may be put back, so then no parts are known to be strays. A
+// claim goes only once its manifest is there, so the claims are read first.
 void Vault::remove_strays(Depot::Lock& lock) const {
   const std::vector<std::string> copies = depot_->list(kPartsDir);
   std::set<std::string> strays;
   std::ranges::copy_if(copies, std::inserter(strays, strays.end()), is_named_as_ours);
+  for (const std::string& name : copies) {
+    if (backup_claimed_by(name)) {
+      strays.erase(name.substr(0, name.find('-')));
+    }
+  }
   for (const Lsn backup : backups()) {
     if (const auto manifest = unless_damaged([&] { return read_manifest(backup); })) {
       strays.erase(manifest->copy);
