@@ -54,7 +54,7 @@ void pad(LocalStore& store, std::uint64_t slices, std::mt19937_64& random) {
                  .checksum = static_cast<std::uint32_t>(bits)},
                 {});
     }
-    store.write(std::move(pages));
+    store.write(pages);
   }
 }
 
@@ -67,7 +67,7 @@ void scatter(LocalStore& store, std::uint64_t slices, std::uint64_t count,
     for (std::uint64_t each = 0; each < count / slices; ++each) {
       pages.add(nullptr, PageId{slice * kSlicePages + random() % kSlicePages}, page.data());
     }
-    store.write(std::move(pages));
+    store.write(pages);
   }
 }
 

@@ -303,7 +303,7 @@ void FolderSink::add_pages(ByteReader& in) {
       const auto extent = from.fixed<Extent>();
       pages.add(page, extent, from.bytes(extent.bytes()));
     }
-    store_.write(std::move(pages));
+    store_.write(pages);
   }));
 }
 

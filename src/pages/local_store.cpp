@@ -304,15 +304,15 @@ void LocalStore::read(PageId page, PackedPages& to) {
 void LocalStore::write(std::span<const PageImage> pages) {
   std::vector<PageImage> sorted(pages.begin(), pages.end());
   std::ranges::sort(sorted, {}, &PageImage::id);
-  PackedPages packed;
-  packed.bytes.reserve(pages.size() * kPageBytes);
+  thread_local PackedPages packed;  // Fresh memory would take two page faults for each page.
+  packed.clear();
   for (const PageImage& page : sorted) {
     packed.add(format_, page.id, page.data);
   }
-  write(std::move(packed));
+  write(packed);
 }
 
-void LocalStore::write(PackedPages pages) {
+void LocalStore::write(PackedPages& pages) {
   tally_.pages_written += pages.ids.size();
   tally_.bytes_written += pages.bytes.size();
   const char* bytes = pages.bytes.data();

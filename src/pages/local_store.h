@@ -43,7 +43,7 @@ class LocalStore : public PageStore {
   Queue queue_for(PageId page, Extent extent, std::string& list) const;
   // For copying a folder. Adds what read() gives, and packs it again only if it has a queue.
   void read(PageId page, PackedPages& to);
-  void write(PackedPages pages);
+  void write(PackedPages& pages);
 
   // For merging. A page is listed as long when its queue becomes so.
   std::vector<std::shared_ptr<Slice>> tree_slices() const;

@@ -42,6 +42,12 @@ void PackedPages::add(const PageFormat* format, PageId id, const char* page) {
   add(id, extent, {packed.data(), extent.bytes()});
 }
 
+void PackedPages::clear() {
+  ids.clear();
+  extents.clear();
+  bytes.clear();
+}
+
 Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot root,
              ChunkPool& chunks)
     : first_(first),

@@ -47,6 +47,7 @@ struct PackedPages {
 
   void add(PageId id, Extent extent, std::string_view packed);
   void add(const PageFormat* format, PageId id, const char* page);
+  void clear();
 };
 
 class Slice {

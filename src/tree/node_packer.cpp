@@ -5,6 +5,7 @@
 #include <cstring>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tree/packed_node.h"
@@ -13,36 +14,21 @@
 namespace baton::tree {
 namespace {
 
-constexpr std::size_t kLongestHead = 255;
 constexpr std::size_t kLongestKeyHead = 64;
 // Keys of one length up to this are wholly in fields, so that a search decodes no tail.
 constexpr std::size_t kLongestKeyInFields = 32;
 // Where a stamp's numbers end.
 constexpr std::array<std::size_t, 5> kStampBreaks{8, 12, 13, 20, 26};
 
-class NodePacker : NodeView {
- public:
-  NodePacker(const char* page, const PackedNode* earlier)
-      : NodeView(page), rows_(count()), earlier_(earlier) {}
-
-  std::size_t pack(std::span<char> out) {
-    mine_.columns.clear();
-    mine_.fields.clear();
-    mine_.model.clear();
-    mine_.tails.clear();
-    mine_.numbers.resize(rows_);
-    if (rows_ > 0) {
-      layout_.key_head = add_part(Part::kKey, layout_.keys);
-      layout_.payload_head = add_part(Part::kPayload, layout_.payloads);
-      earlier_ != nullptr ? add_earlier_tails() : add_tails();
-    }
-    return assemble(out);
-  }
-
- private:
+// Gathers the parts of a packed node, which gets the header of the page or overlay that it is
+// given.
+class PackedParts : protected NodeView {
+ protected:
   using Number = std::uint64_t;
   using Field = PackedNode::Field;
   enum class Part : bool { kPayload, kKey };
+  // A byte is zero if it is the same in every entry.
+  using Differences = std::array<char, kLongestHead>;
 
   struct Buffers {
     std::vector<const char*> sources;
@@ -55,15 +41,127 @@ class NodePacker : NodeView {
     return *mine;
   }
 
+  explicit PackedParts(const char* page) : NodeView(page), rows_(count()) {
+    mine_.columns.clear();
+    mine_.fields.clear();
+    mine_.model.clear();
+    mine_.numbers.resize(rows_);
+  }
+
+  // Of the field that starts at a byte which differs.
+  static std::size_t end_of_field(Part part, const Differences& differences, std::size_t first,
+                                  std::size_t most) {
+    std::size_t end = first + 1;
+    while (end < std::min(most, first + sizeof(Number)) && differences[end] != 0 &&
+           (part == Part::kKey || std::ranges::count(kStampBreaks, end) == 0)) {
+      ++end;
+    }
+    return end;
+  }
+
+  // Each of the numbers is as it was loaded from the field's first byte.
+  void add_field(Part part, std::size_t first, std::size_t bytes, char* model) {
+    const std::span<Number> numbers(mine_.numbers);
+    const std::size_t unused_bits = 64 - 8 * bytes;
+    Number least = ~Number{0};
+    Number greatest = 0;
+    for (Number& number : numbers) {  // minmax() would branch, and mostly guess wrong.
+      number =
+          (part == Part::kKey ? __builtin_bswap64(number) : number << unused_bits) >> unused_bits;
+      least = std::min(least, number);
+      greatest = std::max(greatest, number);
+    }
+    const bool differs = least != greatest;
+    if ((least ^ greatest) >> 63 != 0) {  // It may be a number with both signs.
+      const auto [low, high] = std::ranges::minmax(
+          numbers, {}, [](Number each) { return static_cast<std::int64_t>(each); });
+      least = high - low < greatest - least ? low : least;
+    }
+    const Number stored = part == Part::kKey ? __builtin_bswap64(least << unused_bits) : least;
+    std::memcpy(model + first, &stored, bytes);
+    if (!differs) {
+      return;
+    }
+    Number any = 0;
+    for (Number& number : numbers) {
+      any |= number -= least;
+    }
+    const int shift = std::countr_zero(any);
+    for (Number& number : numbers.first(shift > 0 ? rows_ : 0)) {
+      number >>= shift;
+    }
+    mine_.fields.push_back({part == Part::kKey, static_cast<std::uint8_t>(first),
+                            static_cast<std::uint8_t>(bytes), static_cast<std::uint8_t>(shift),
+                            BitColumn::write(numbers, mine_.columns)});
+  }
+
+  // Until now, offsets were from the start of their part.
+  std::size_t assemble(const Fences& both, std::string_view tails, std::span<char> out) {
+    const std::string_view upper = both.upper.value_or("");
+    const std::size_t columns_at = kSlotsOffset + sizeof layout_ +
+                                   mine_.fields.size() * sizeof(Field) + mine_.model.size() +
+                                   upper.size() + both.lower.size();
+    const std::size_t symbols_at = columns_at + mine_.columns.size();
+    const std::size_t bytes = symbols_at + tails.size() + PackedNode::kPaddingBytes;
+    if (bytes > std::min(out.size(), pages::kPageBytes)) {
+      return 0;
+    }
+    for (BitColumn* column : {&layout_.keys.above, &layout_.payloads.above, &layout_.tail_ends}) {
+      column->offset += columns_at;
+    }
+    layout_.fields = mine_.fields.size();
+    layout_.symbols_at = symbols_at;
+    layout_.tails_at += symbols_at;
+    layout_.tails_end = symbols_at + tails.size();
+    Header packed_header = header();
+    packed_header.packing = PackedNode::kPacking;
+
+    char* to = copy_bytes({page_, kTreeOffset}, out.data());
+    const auto put = [&](const auto& value) {
+      store(to, value);
+      to += sizeof value;
+    };
+    put(packed_header);
+    put(layout_);
+    for (Field field : mine_.fields) {
+      field.column.offset += columns_at;
+      put(field);
+    }
+    for (const std::string_view part : std::initializer_list<std::string_view>{
+             mine_.model, upper, both.lower, mine_.columns, tails}) {
+      to = copy_bytes(part, to);
+    }
+    std::fill_n(to, PackedNode::kPaddingBytes, 0);
+    return bytes;
+  }
+
+  const int rows_;
+  Buffers& mine_ = buffers();
+  PackedNode::Layout layout_{};
+};
+
+class NodePacker : PackedParts {
+ public:
+  explicit NodePacker(const char* page) : PackedParts(page) {}
+
+  std::size_t pack(std::span<char> out) {
+    mine_.tails.clear();
+    if (rows_ > 0) {
+      layout_.key_head = add_part(Part::kKey, layout_.keys);
+      layout_.payload_head = add_part(Part::kPayload, layout_.payloads);
+      add_tails();
+    }
+    return assemble(fences(), mine_.tails, out);
+  }
+
+ private:
   // Returns the length of its head.
   std::size_t add_part(Part part, PackedNode::Lengths& lengths) {
     mine_.sources.resize(rows_);
     for (int row = 0; row < rows_; ++row) {
       const std::string_view bytes = part == Part::kKey ? key(row) : payload(row);
       mine_.sources[row] = bytes.data();
-      mine_.numbers[row] = earlier_ != nullptr && part == Part::kPayload
-                               ? earlier_->payload_bytes(row)
-                               : bytes.size();
+      mine_.numbers[row] = bytes.size();
       if (part == Part::kPayload && is_leaf() && bytes.size() >= sizeof(TxnId)) {
         layout_.newest_writer = std::max(layout_.newest_writer, load<TxnId>(bytes.data()));
       }
@@ -72,11 +170,6 @@ class NodePacker : NodeView {
     std::ranges::for_each(mine_.numbers, [least = shortest](Number& each) { each -= least; });
     lengths = {static_cast<std::uint16_t>(shortest),
                BitColumn::write(mine_.numbers, mine_.columns)};
-    if (earlier_ != nullptr) {
-      const PackedNode::Layout& old = earlier_->layout();
-      const std::size_t head = part == Part::kKey ? old.key_head : old.payload_head;
-      return add_head(part, head, head);
-    }
     if (part == Part::kKey) {
       const bool is_fixed = shortest == longest && shortest <= kLongestKeyInFields;
       return add_head(part, is_fixed ? shortest : 0, std::min(shortest, kLongestKeyHead));
@@ -84,9 +177,8 @@ class NodePacker : NodeView {
     return add_head(part, std::min(shortest, Stamp::kLongBytes), std::min(shortest, kLongestHead));
   }
 
-  // A byte of the result is zero if it is the same in every entry.
-  std::array<char, kLongestHead> find_differences(std::size_t bytes) const {
-    std::array<char, kLongestHead> differences;
+  Differences find_differences(std::size_t bytes) const {
+    Differences differences;
     for (std::size_t next = 0; next < bytes; next += sizeof(Number)) {
       const std::size_t at = std::min(next, bytes - sizeof(Number));
       const auto first = load<Number>(mine_.sources[0] + at);
@@ -116,11 +208,9 @@ class NodePacker : NodeView {
          at < most && (at == best.head || at < std::max(constant_end, sizeof(Number)));) {
       std::size_t end = at + 1;
       if (differences[at] != 0) {
-        while (end < std::min(most, at + sizeof(Number)) && differences[end] != 0 &&
-               (part == Part::kKey || std::ranges::count(kStampBreaks, end) == 0)) {
-          ++end;
-        }
-        add_field(part, at, end - at, most, &mine_.model[model_start]);
+        end = end_of_field(part, differences, at, most);
+        load_numbers(at, most);
+        add_field(part, at, end - at, &mine_.model[model_start]);
       }
       const std::size_t cost = mine_.columns.size() - best.column_bytes +
                                (mine_.fields.size() - best.fields) * sizeof(Field);
@@ -136,36 +226,11 @@ class NodePacker : NodeView {
   }
 
   // Only the first `readable` bytes of each source may be read.
-  void add_field(Part part, std::size_t first, std::size_t bytes, std::size_t readable,
-                 char* model) {
-    const std::span<Number> numbers(mine_.numbers);
-    const char* const* sources = mine_.sources.data();
+  void load_numbers(std::size_t first, std::size_t readable) {
     const std::size_t at = std::min(first, readable - sizeof(Number));
-    const std::size_t unused_bits = 64 - 8 * bytes;
-    for (std::size_t row = 0; row < numbers.size(); ++row) {
-      const Number word = load<Number>(sources[row] + at) >> 8 * (first - at);
-      numbers[row] =
-          (part == Part::kKey ? __builtin_bswap64(word) : word << unused_bits) >> unused_bits;
-    }
-    auto [least, greatest] = std::ranges::minmax(numbers);
-    if (bytes == sizeof(Number)) {  // It may be a number with both signs.
-      const auto [low, high] = std::ranges::minmax(
-          numbers, {}, [](Number each) { return static_cast<std::int64_t>(each); });
-      least = high - low < greatest - least ? low : least;
-    }
-    Number any = 0;
-    for (Number& number : numbers) {
-      any |= number -= least;
-    }
-    const int shift = std::countr_zero(any);
-    for (Number& number : numbers) {
-      number >>= shift;
-    }
-    const Number stored = part == Part::kKey ? __builtin_bswap64(least << unused_bits) : least;
-    std::memcpy(model + first, &stored, bytes);
-    mine_.fields.push_back({part == Part::kKey, static_cast<std::uint8_t>(first),
-                            static_cast<std::uint8_t>(bytes), static_cast<std::uint8_t>(shift),
-                            BitColumn::write(numbers, mine_.columns)});
+    std::ranges::transform(mine_.sources, mine_.numbers.begin(), [=](const char* source) {
+      return load<Number>(source + at) >> 8 * (first - at);
+    });
   }
 
   void add_tails() {
@@ -182,75 +247,96 @@ class NodePacker : NodeView {
     layout_.tails_at = packed.table_bytes;
     layout_.tail_ends = BitColumn::write(mine_.numbers, mine_.columns);
   }
+};
 
-  void add_earlier_tails() {
-    const PackedNode::Layout& old = earlier_->layout();
-    for (int row = 0; row < rows_; ++row) {
-      mine_.numbers[row] = earlier_->tail_end(row);
+// Makes again only the columns in which a byte has changed. It counts on their order: all that is
+// about keys, the payloads' lengths, their fields, and the tails' ends.
+class HeadReplacer : PackedParts {
+ public:
+  HeadReplacer(const char* overlay, const PackedNode& earlier, std::span<const NewHead> heads)
+      : PackedParts(overlay), earlier_(earlier), old_(earlier.layout()), heads_(heads) {}
+
+  std::size_t pack(std::span<char> out) {
+    layout_ = old_;
+    layout_.tails_at -= old_.symbols_at;
+    mine_.model = earlier_.model();
+    const std::size_t start = old_.keys.above.offset;
+    for (; next_ < old_.fields && earlier_.field(next_).in_key != 0; ++next_) {
+      mine_.fields.emplace_back(earlier_.field(next_)).column.offset -= start;
     }
-    mine_.tails = earlier_->packed_tails();
-    layout_.tail_form = old.tail_form;
-    layout_.tails_at = old.tails_at - old.symbols_at;
-    layout_.tail_ends = BitColumn::write(mine_.numbers, mine_.columns);
+    layout_.keys.above = keep(old_.keys.above, column_offset(next_));
+    layout_.payloads.above.offset -= start;
+    add_payload_fields();
+    layout_.tail_ends = keep(old_.tail_ends, old_.symbols_at);
+    return assemble(earlier_.fences(), earlier_.bytes(old_.symbols_at, old_.tails_end), out);
   }
 
-  // Until now, offsets were from the start of their part.
-  std::size_t assemble(std::span<char> out) {
-    const Fences both = fences();
-    const std::string_view upper = both.upper.value_or("");
-    const std::size_t columns_at = kSlotsOffset + sizeof layout_ +
-                                   mine_.fields.size() * sizeof(Field) + mine_.model.size() +
-                                   upper.size() + both.lower.size();
-    const std::size_t symbols_at = columns_at + mine_.columns.size();
-    const std::size_t bytes = symbols_at + mine_.tails.size() + PackedNode::kPaddingBytes;
-    if (bytes > std::min(out.size(), pages::kPageBytes)) {
-      return 0;
-    }
-    for (BitColumn* column : {&layout_.keys.above, &layout_.payloads.above, &layout_.tail_ends}) {
-      column->offset += columns_at;
-    }
-    layout_.fields = mine_.fields.size();
-    layout_.symbols_at = symbols_at;
-    layout_.tails_at += symbols_at;
-    layout_.tails_end = symbols_at + mine_.tails.size();
-    Header packed_header = header();
-    packed_header.packing = PackedNode::kPacking;
-    packed_header.live = earlier_ != nullptr ? earlier_->live_bytes() : packed_header.live;
-
-    char* to = copy_bytes({page_, kTreeOffset}, out.data());
-    const auto put = [&](const auto& value) {
-      store(to, value);
-      to += sizeof value;
-    };
-    put(packed_header);
-    put(layout_);
-    for (Field field : mine_.fields) {
-      field.column.offset += columns_at;
-      put(field);
-    }
-    for (const std::string_view part : std::initializer_list<std::string_view>{
-             mine_.model, upper, both.lower, mine_.columns, mine_.tails}) {
-      to = copy_bytes(part, to);
-    }
-    std::fill_n(to, PackedNode::kPaddingBytes, 0);
-    return bytes;
+ private:
+  std::size_t column_offset(int field) const {
+    return field < old_.fields ? earlier_.field(field).column.offset : old_.tail_ends.offset;
+  }
+  BitColumn keep(BitColumn column, std::size_t end) {
+    mine_.columns += earlier_.bytes(std::exchange(column.offset, mine_.columns.size()), end);
+    return column;
   }
 
-  const int rows_;
-  const PackedNode* const earlier_;
-  Buffers& mine_ = buffers();
-  PackedNode::Layout layout_{};
+  void add_payload_fields() {
+    const std::size_t head = old_.payload_head;
+    Differences changes{};
+    for (const NewHead& each : heads_) {
+      layout_.newest_writer = std::max(layout_.newest_writer, load<TxnId>(each.after.data()));
+      for (std::size_t at = 0; at < head; ++at) {
+        changes[at] = static_cast<char>(changes[at] | (each.before[at] ^ each.after[at]));
+      }
+    }
+    Differences differences = changes;
+    for (int index = next_; index < old_.fields; ++index) {
+      std::fill_n(&differences[earlier_.field(index).first], earlier_.field(index).bytes, 1);
+    }
+    for (std::size_t at = 0, end = 1; at < head; at = end++) {
+      if (differences[at] != 0) {
+        end = end_of_field(Part::kPayload, differences, at, head);
+        const bool is_same = std::all_of(changes.begin() + at, changes.begin() + end,
+                                         [](char byte) { return byte == 0; });
+        if (!is_same || !try_keep_field(at, end - at)) {
+          remake_field(at, end - at);
+        }
+      }
+    }
+  }
+
+  bool try_keep_field(std::size_t first, std::size_t bytes) {
+    for (; next_ < old_.fields && earlier_.field(next_).first <= first; ++next_) {
+      if (Field field = earlier_.field(next_); field.first == first && field.bytes == bytes) {
+        field.column = keep(field.column, column_offset(next_ + 1));
+        mine_.fields.push_back(field);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void remake_field(std::size_t first, std::size_t bytes) {
+    earlier_.read_column({false, first, bytes}, 0, mine_.numbers);
+    for (const NewHead& each : heads_) {
+      mine_.numbers[each.slot] = load<Number>(&each.after[first]);
+    }
+    add_field(Part::kPayload, first, bytes, &mine_.model[old_.key_head]);
+  }
+
+  const PackedNode& earlier_;
+  const PackedNode::Layout& old_;
+  const std::span<const NewHead> heads_;
+  int next_ = 0;  // Of the earlier fields.
 };
 
 }  // namespace
 
-std::size_t pack_node(const char* page, std::span<char> out) {
-  return NodePacker(page, nullptr).pack(out);
-}
+std::size_t pack_node(const char* page, std::span<char> out) { return NodePacker(page).pack(out); }
 
-std::size_t pack_node_with_tails(const char* heads, const PackedNode& earlier,
-                                 std::span<char> out) {
-  return NodePacker(heads, &earlier).pack(out);
+std::size_t replace_heads(const char* overlay, const PackedNode& earlier,
+                          std::span<const NewHead> heads, std::span<char> out) {
+  return HeadReplacer(overlay, earlier, heads).pack(out);
 }
 
 }  // namespace baton::tree

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <cstring>
-#include <memory>
+#include <vector>
 
 #include "base/check.h"
 #include "pages/page_format.h"
@@ -106,31 +106,40 @@ bool PackedLeafView::can_be_narrowed(const Wanted& wanted, TxnId seen_below) con
 }
 
 std::size_t PackedLeafView::repack(std::span<char> out) const {
-  // A stamp has no base if its value is empty, so each value keeps at least a byte.
-  const Wanted heads{.has_stamps = true, .fixed_end = 1, .variable_start = 0};
   const std::size_t head = node_.layout().payload_head;
-  thread_local const auto page = std::make_unique_for_overwrite<PageBuffer>();
-  thread_local std::string entry;
-  if (count() != node_.count() || !node_.fits(heads) ||
-      !can_be_narrowed(heads, TxnId{UINT64_MAX}) ||
-      !node_.unpack(page->bytes, 0, count(), &heads)) {
+  if (count() != node_.count() || head < Stamp::kShortBytes) {
     return 0;
   }
-  Node node(page->bytes);
-  const bool keeps_tails = all_rows(page_, [&](Row row, auto key, std::string_view payload) {
-    const std::span<char> its_head(node.payload_data(row.packed_slot),
-                                   node.payload(row.packed_slot).size());
-    if (row.is_pending != 0) {
-      LeafChange::decode(payload).apply_in_place(node.key(row.packed_slot), its_head);
-      return true;
+  thread_local std::vector<NewHead> heads;
+  thread_local std::string entry;
+  heads.clear();
+  const bool keeps_tails = all_rows(page_, [&](Row row, auto, std::string_view payload) {
+    const std::size_t key_bytes = node_.key_bytes(row.packed_slot);
+    const std::size_t whole = node_.payload_bytes(row.packed_slot);
+    // A stamp has no base if its value is empty, so a value keeps at least a byte.
+    const std::size_t needed =
+        row.is_pending != 0 ? std::min(whole, std::max(head, Stamp::kLongBytes + 1)) : whole;
+    entry.resize(key_bytes + needed);
+    node_.read(row.packed_slot, key_bytes, entry);
+    NewHead& its = heads.emplace_back();
+    its.slot = row.packed_slot;
+    entry.copy(its.before.data(), head, key_bytes);
+    if (row.is_pending == 0) {
+      payload.copy(its.after.data(), head);
+      return payload.size() == whole && entry.ends_with(payload.substr(head));
     }
-    entry.resize(key.size() + node_.payload_bytes(row.packed_slot));
-    node_.read(row.packed_slot, key.size(), entry);
-    payload.copy(its_head.data(), head);
-    return entry.size() == key.size() + payload.size() && entry.ends_with(payload.substr(head));
+    const LeafChange change = LeafChange::decode(payload);
+    std::size_t reach = std::min(whole, Stamp::kLongBytes);
+    for_each_run(change.bytes, [&](std::size_t at, std::string_view run) {
+      reach = Stamp::kLongBytes + at + run.size();
+    });
+    if (reach <= head) {
+      its.after = its.before;
+      change.apply_in_place({entry.data(), key_bytes}, {its.after.data(), needed});
+    }
+    return reach <= head;
   });
-  std::memcpy(page->bytes, page_, kTreeOffset);
-  return keeps_tails ? pack_node_with_tails(page->bytes, node_, out) : 0;
+  return keeps_tails ? replace_heads(page_, node_, heads, out) : 0;
 }
 
 // Entries that shrink go first, since the page may have no room for the others until then.

@@ -224,10 +224,6 @@ void PackedNode::read(int slot, std::size_t key_bytes, std::span<char> entry) co
   }
 }
 
-std::string_view PackedNode::packed_tails() const {
-  return {page_ + layout_.symbols_at, page_ + layout_.tails_end};
-}
-
 std::optional<std::uint8_t> PackedNode::shared_byte(std::size_t offset) const {
   for (int index = 0; index < layout_.fields; ++index) {
     if (const Field next = field(index);

@@ -18,6 +18,7 @@
 // within the slack that the buffer pool keeps, and writes only what it was given to.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -37,10 +38,16 @@ namespace baton::tree {
 std::size_t pack_node(const char* page, std::span<char> out);
 bool unpack_node(std::string_view packed, char* page);
 
+inline constexpr std::size_t kLongestHead = 255;
+// What the model and the fields hold of one payload, with room for a load from its last byte.
+struct NewHead {
+  int slot = 0;
+  std::array<char, kLongestHead + sizeof(std::uint64_t)> before, after;
+};
 class PackedNode;
-// Packs a leaf that has only the heads of `earlier`'s payloads, with the rest of them as they were
-// packed there. That takes a third of the time.
-std::size_t pack_node_with_tails(const char* heads, const PackedNode& earlier, std::span<char> out);
+// As pack_node() of a leaf that differs from `earlier` only in those, and in its overlay's header.
+std::size_t replace_heads(const char* overlay, const PackedNode& earlier,
+                          std::span<const NewHead> heads, std::span<char> out);
 
 // Not thread-safe, and must not be kept across a wait.
 class PackedNode : NodeView {
@@ -85,9 +92,15 @@ class PackedNode : NodeView {
   int count() const { return rows_; }
   Fences fences() const;
   const Layout& layout() const { return layout_; }
-  // With their symbols.
-  std::string_view packed_tails() const;
-  std::size_t tail_end(int slot) const { return layout_.tail_ends.at(page_, rows_, slot); }
+  Field field(int index) const {
+    return load<Field>(page_ + kHeaderBytes + sizeof(Layout) + index * sizeof(Field));
+  }
+  std::string_view model() const {
+    return {model_, model_ + layout_.key_head + layout_.payload_head};
+  }
+  std::string_view bytes(std::size_t first, std::size_t end) const {
+    return {page_ + first, page_ + end};
+  }
   std::size_t live_bytes() const { return header_.live; }
   static std::size_t live_bytes_of(const char* page) {
     return load<Header>(page + kTreeOffset).live;
@@ -140,9 +153,6 @@ class PackedNode : NodeView {
 
   std::size_t length(const Lengths& lengths, std::size_t head, int slot) const {
     return std::max(head, (lengths.least + lengths.above.at(page_, rows_, slot)) & kOffsetMask);
-  }
-  Field field(int index) const {
-    return load<Field>(page_ + kHeaderBytes + sizeof(Layout) + index * sizeof(Field));
   }
   std::size_t head_of_part(const Field& field) const {
     return field.in_key != 0 ? layout_.key_head : layout_.payload_head;

@@ -340,6 +340,54 @@ TEST(PackedLeaf, QueuedChangesShowInEveryWayOfReadingIt) {
   EXPECT_GT(repacked, 10U);
 }
 
+// Every other seed has no values, as an index has none.
+TEST(PackedLeaf, MergingItAgainAndAgainKeepsItRightAndSmall) {
+  for (std::uint64_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto value_with = [&](std::int64_t balance) {
+      std::string value;
+      ByteWriter(value).fixed(std::uint32_t{7}).fixed(balance).bytes("a name and an address");
+      return seed % 2 == 0 ? value : "";
+    };
+    PageBuffer page{};
+    store(page.bytes + sizeof(Lsn), PageId{99});
+    Node node(page.bytes);
+    node.reset(TreeId{9}, 0, {});
+    std::string payload;
+    for (int slot = 0; slot < 70; ++slot) {
+      make_payload({TxnId{5}}, value_with(slot), payload);
+      node.insert(slot, "account " + std::to_string(100 + slot), payload);
+    }
+    std::string packed = pack(page);
+    std::string overlay(pages::kMostOverlayBytes, 'x');
+    for (std::uint64_t position = 1; position < 600;) {
+      std::string list;
+      for (int left = 1 + random() % 8; left > 0; --left) {
+        const int slot = random() % node.count();
+        std::string delta;
+        append_delta(value_of(node.payload(slot)), value_with(random() % 90'000 - 200 * seed),
+                     delta);
+        const Stamp stamp{TxnId{++position * 300}, 1, 0, 0, VersionAddress{position * 4096}};
+        const LeafChange change{ChangeKind::kUpdate, slot, stamp, node.key(slot), delta};
+        std::string encoded;
+        change.encode(encoded);
+        pages::add_change(Lsn{position}, encoded, list);
+        change.apply(page.bytes);
+        store(page.bytes, position);
+      }
+      PageBuffer copy;
+      ASSERT_GT(page_format().make_overlay(packed, list, overlay.data()), 0U);
+      ASSERT_TRUE(page_format().repack(packed, overlay.data(), copy.bytes));
+      packed.assign(copy.bytes, PackedNode::length_if_packed(copy.bytes));
+      ASSERT_TRUE(unpack_node(packed, copy.bytes));
+      expect_same(page, copy);
+      ASSERT_EQ(PackedNode(packed.data()).newest_writer(), TxnId{position * 300});
+    }
+    EXPECT_LE(packed.size(), pack(page).size() * 11 / 10);
+  }
+}
+
 // AddressSanitizer sees any read or write past these buffers. A reader of torn bytes has the pool's
 // slack behind them, and checks nothing first.
 TEST(PackedNode, DamagedBytesStayWithinBounds) {
