@@ -26,6 +26,8 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
       if (slot.start == 0) {  // It starts where the one before it ends.
         wanted.add(slot.offset - sizeof(Slot::kLargeFlag), sizeof(Slot::kLargeFlag));
       }
+      wanted.start_at =
+          slot.start == 0 ? std::min(wanted.start_at, slot.offset - sizeof(Slot::kLargeFlag)) : 0;
       wanted.add_up_to(slot.offset, layout.head_bytes);
     } else if (slot.place == Slot::Place::kKey) {
       wanted.key_end = std::max<std::size_t>(wanted.key_end, slot.offset + sizeof(std::uint64_t));

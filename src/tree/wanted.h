@@ -34,6 +34,9 @@ struct Wanted {
   std::size_t fixed_end = 0;
   std::size_t end_at = 0;  // Zero for none. A later offset never holds an earlier end.
   std::size_t variable_start = SIZE_MAX;
+  // The least offset of the two bytes that say where a wanted variable part starts, or zero if one
+  // starts at `variable_start`.
+  std::size_t start_at = SIZE_MAX;
   std::size_t key_end = 0;  // How much of each key a ColumnRun must give.
 };
 
