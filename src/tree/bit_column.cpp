@@ -75,11 +75,14 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
   return column;
 }
 
-bool BitColumn::lies_within(const char* node, int rows, std::size_t bytes) const {
-  const std::size_t head = is_sparse != 0 ? sparse_head_bytes(rows) : 0;
-  return bits <= 64 && offset + head <= bytes &&
-         offset + head + dense_bytes(is_sparse != 0 ? rank(node + offset, rows) : rows, bits) <=
-             bytes;
+std::size_t BitColumn::bytes(const char* node, int rows) const {
+  return is_sparse != 0 ? sparse_head_bytes(rows) + dense_bytes(rank(node + offset, rows), bits)
+                        : dense_bytes(rows, bits);
+}
+
+bool BitColumn::lies_within(const char* node, int rows, std::size_t end) const {
+  return bits <= 64 && offset + (is_sparse != 0 ? sparse_head_bytes(rows) : 0) <= end &&
+         offset + bytes(node, rows) <= end;
 }
 
 }  // namespace baton::tree

@@ -19,8 +19,9 @@ struct BitColumn {
   // Appends the numbers to `node`.
   static BitColumn write(std::span<const std::uint64_t> numbers, std::string& node);
 
+  std::size_t bytes(const char* node, int rows) const;
   // Whether it ends within so many bytes of the node's start.
-  bool lies_within(const char* node, int rows, std::size_t bytes) const;
+  bool lies_within(const char* node, int rows, std::size_t end) const;
 
   std::uint64_t at(const char* node, int rows, int row) const {
     const char* from = node + offset;

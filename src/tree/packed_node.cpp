@@ -7,6 +7,7 @@
 #include <cstring>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "tree/format_3_node.h"
 #include "tree/stamp.h"
@@ -83,6 +84,11 @@ struct PackedNode::Cells {
   std::array<std::uint16_t, kMostRows> key_bytes, payload_bytes, key_at, payload_at;
   std::array<Number, kMostRows> ends;
 };
+
+PackedNode::Cells& PackedNode::scratch_cells() {
+  thread_local const auto cells = std::make_unique_for_overwrite<Cells>();
+  return *cells;
+}
 
 PackedNode::PackedNode(const char* packed)
     : NodeView(packed),
@@ -320,8 +326,7 @@ void PackedNode::measure(int first, int end, const Wanted* wanted, Cells& cells)
 }
 
 bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) const {
-  thread_local const auto scratch = std::make_unique_for_overwrite<Cells>();
-  Cells& cells = *scratch;
+  Cells& cells = scratch_cells();
   wanted = wanted != nullptr && fits(*wanted) ? wanted : nullptr;
   measure(first, end, wanted, cells);
   const Fences both = fences();
@@ -376,6 +381,89 @@ bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) co
                static_cast<std::uint16_t>(cells.key_at[row] - kLengthBytes), cells.key_bytes[row]};
   }
   return is_whole;
+}
+
+// The tails become plain, and end with what is wanted. Each is put so far back that its unwanted
+// front lies over those before it.
+bool PackedNode::trim_tails(const Wanted& wanted, std::span<Number> ends,
+                            std::string& tails) const {
+  Cells& cells = scratch_cells();
+  measure(0, rows_, &wanted, cells);
+  const std::size_t head = layout_.payload_head;
+  const std::span starts = std::span(cells.ends).first(rows_);
+  std::ranges::fill(starts, 0);
+  if (wanted.start_at != 0 && wanted.start_at < wanted.end_at &&
+      Stamp::kLongBytes + wanted.fixed_end <= head) {
+    read_column({false, Stamp::kLongBytes + wanted.start_at, sizeof(Wanted::kEndMask)}, 0, starts);
+  }
+  thread_local const auto decoded = std::make_unique_for_overwrite<char[]>(2 * kPageBytes);
+  const std::size_t most = layout_.tails_end - layout_.symbols_at;
+  tails.resize(most + kPaddingBytes);
+  std::size_t used = 0;
+  for (int row = 0; row < rows_; ++row) {
+    const std::size_t of_key = cells.key_bytes[row] - layout_.key_head;
+    const std::size_t bytes = of_key + cells.payload_bytes[row] - head;
+    if (bytes == 0) {
+      continue;
+    }
+    const std::size_t start = std::max(Stamp::kLongBytes + (starts[row] & Wanted::kEndMask), head);
+    const std::size_t unwanted = of_key != 0 ? 0 : std::min(start - head, bytes);
+    const std::size_t place = std::max(used, unwanted) - unwanted;
+    used = place + bytes;
+    if (used > most || !read_tail(row, decoded.get(), bytes, &decoded[2 * kPageBytes - 1])) {
+      return false;
+    }
+    copy_short(&tails[place + unwanted], &decoded[unwanted], bytes - unwanted, &tails.back() + 1);
+    ends[row == 0 ? rows_ - 1 : row - 1] = place;  // Only where a tail starts is ever read.
+  }
+  tails.resize(used);
+  return true;
+}
+
+bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
+  struct Parts {
+    std::vector<Number> tail_ends;
+    std::vector<Field> fields;
+    std::string tails;
+  };
+  thread_local Parts parts;
+  auto& [tail_ends, fields, tails] = parts;
+  tail_ends.assign(rows_, 0);
+  if (!fits(wanted) || !trim_tails(wanted, tail_ends, tails)) {
+    return false;
+  }
+  fields.clear();
+  for (int index = 0; index < layout_.fields; ++index) {
+    if (is_wanted(field(index), wanted)) {
+      fields.push_back(field(index));
+    }
+  }
+  const std::size_t start = out.size();
+  const auto here = [&] { return static_cast<std::uint16_t>(out.size() - start); };
+  const auto keep = [&](BitColumn& column) {
+    const std::size_t length = column.bytes(page_, rows_);
+    out.append(page_ + std::exchange(column.offset, here()), length);
+  };
+  Layout layout = layout_;
+  out.append(page_, kHeaderBytes + sizeof layout + fields.size() * sizeof(Field));
+  out.append(model_, model().size() + header_.upper_bytes + header_.lower_bytes);
+  keep(layout.keys.above);
+  keep(layout.payloads.above);
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    keep(fields[index].column);
+    store(&out[start + kHeaderBytes + sizeof layout + index * sizeof(Field)], fields[index]);
+  }
+  const std::uint16_t ends_at = here();
+  layout.tail_ends = BitColumn::write(tail_ends, out);
+  layout.tail_ends.offset = ends_at;
+  layout.symbols_at = layout.tails_at = here();
+  out += tails;
+  layout.tails_end = here();
+  layout.fields = fields.size();
+  layout.tail_form = TailForm::kPlain;
+  out.append(kPaddingBytes, '\0');
+  store(&out[start + kHeaderBytes], layout);
+  return true;
 }
 
 bool unpack_node(std::string_view packed, char* page) {

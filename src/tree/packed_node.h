@@ -147,9 +147,13 @@ class PackedNode : NodeView {
   bool fits(const Wanted& wanted) const;
   // Makes a node of the slots from `first` up to `end`. Returns false if the bytes are malformed.
   bool unpack(char* page, int first, int end, const Wanted* wanted = nullptr) const;
+  // Appends a node that is the same to a reader who wants only that. Returns false, having done
+  // nothing, if too little would be saved. The bytes must not be changing.
+  bool append_trimmed(const Wanted& wanted, std::string& out) const;
 
  private:
   struct Cells;
+  static Cells& scratch_cells();
 
   std::size_t length(const Lengths& lengths, std::size_t head, int slot) const {
     return std::max(head, (lengths.least + lengths.above.at(page_, rows_, slot)) & kOffsetMask);
@@ -162,6 +166,7 @@ class PackedNode : NodeView {
   bool read_tail(int slot, char* to, std::size_t bytes, const char* limit) const;
   bool lay_out(int slot, char* key, std::size_t key_bytes, std::size_t payload_bytes,
                const char* limit) const;
+  bool trim_tails(const Wanted& wanted, std::span<std::uint64_t> ends, std::string& tails) const;
   void measure(int first, int end, const Wanted* wanted, Cells& cells) const;
 
   const Header header_;  // The bytes may have any alignment.

@@ -171,27 +171,73 @@ TEST(PackedNode, NumbersOfBothSignsTakeFewBits) {
 }
 
 // A row here is a lead, two numbers, two ends and two texts.
+constexpr std::size_t kTextAt = 21;
+void fill_with_rows(Node& node, std::uint64_t seed, std::mt19937_64& random) {
+  node.reset(TreeId{20}, 0, {});
+  for (std::string payload; node.free_bytes() > 600;) {
+    std::string value(kTextAt, seed % 9 == 0 && random() % 30 == 0 ? '\2' : '\1');
+    store(&value[1], random() >> seed % 64);
+    store(&value[9], random() >> seed / 3 % 64);
+    for (const std::size_t end_at : {17, 19}) {
+      value += fmt::format("{:{}}", random() % 1000, 1 + random() % (seed % 5 == 0 ? 250 : 30));
+      store<std::uint16_t>(&value[end_at], value.size());
+    }
+    make_payload({.writer = TxnId{5 + random() % 900}, .flags = random() % 9 == 0}, value, payload);
+    const std::string tail(seed % 7 == 0 ? node.count() % 5 : 0, 'k');
+    node.insert(node.count(), fmt::format("{:08}{}", node.count(), tail), payload);
+  }
+}
+
+TEST(PackedNode, ATrimmedOneHasWhatIsWanted) {
+  std::size_t bytes_before = 0;
+  std::size_t bytes_after = 0;
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    PageBuffer page{};
+    Node node(page.bytes);
+    fill_with_rows(node, seed, random);
+    Wanted wanted{.lead = "\1"};
+    wanted.add(9, 8);
+    const std::size_t text = seed % 4 % 3;  // None, the first or the second.
+    if (text != 0) {
+      wanted.add(17, 2);
+      wanted.add_up_to(15 + 2 * text, kTextAt);
+      wanted.start_at = text == 1 ? 0 : 17;
+    }
+    const auto wanted_parts = [&](const PageBuffer& from) {
+      Entries parts = entries_of(from);
+      for (auto& [key, payload] : parts) {
+        const std::string_view value = value_of(payload);
+        const std::size_t start = text == 2 ? load<std::uint16_t>(&value[17]) : kTextAt;
+        const std::size_t end = text != 0 ? load<std::uint16_t>(&value[wanted.end_at]) : 0;
+        payload = fmt::format("{} {} {}", Stamp::of(payload).flags, value.substr(9, 8),
+                              text != 0 ? value.substr(start, end - start) : "");
+      }
+      return parts;
+    };
+    const std::string packed = pack(page);
+    std::string lent = "x";
+    if (PackedNode(packed.data()).append_trimmed(wanted, lent)) {
+      ASSERT_TRUE(PackedNode::is_sound(std::string_view(lent).substr(1)));
+      PageBuffer copy;
+      ASSERT_TRUE(PackedNode(&lent[1]).unpack(copy.bytes, 0, node.count(), &wanted));
+      EXPECT_TRUE(wanted_parts(copy) == wanted_parts(page));
+    }
+    bytes_before += packed.size();
+    bytes_after += lent == "x" ? packed.size() : lent.size();
+  }
+  EXPECT_LT(bytes_after, bytes_before * 0.85);
+}
+
 TEST(PackedNode, ANarrowCopyHasWhatIsWanted) {
-  constexpr std::size_t kTextAt = 21;
   std::size_t cut_short = 0;
   for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     PageBuffer page{};
     Node node(page.bytes);
-    node.reset(TreeId{20}, 0, {});
-    for (std::string payload; node.free_bytes() > 600;) {
-      std::string value(kTextAt, seed % 9 == 0 && random() % 30 == 0 ? '\2' : '\1');
-      store(&value[1], random() >> seed % 64);
-      store(&value[9], random() >> seed / 3 % 64);
-      for (const std::size_t end_at : {17, 19}) {
-        value += fmt::format("{:{}}", random() % 1000, 1 + random() % (seed % 5 == 0 ? 250 : 30));
-        store<std::uint16_t>(&value[end_at], value.size());
-      }
-      make_payload({.writer = TxnId{5 + random() % 900}, .flags = random() % 9 == 0}, value,
-                   payload);
-      node.insert(node.count(), fmt::format("{:08}", node.count()), payload);
-    }
+    fill_with_rows(node, seed, random);
     Wanted wanted{.lead = "\1"};
     const std::size_t number_at = 1 + seed % 2 * 8;
     wanted.add(number_at, 8);
