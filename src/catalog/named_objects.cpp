@@ -14,11 +14,11 @@ void add_objects(std::vector<Oid>& uses, std::string_view sql, types::Type type 
   }
 }
 
+}  // namespace
+
 bool names_routine(std::string_view sql) {
   return sql.find(kRoutineNamePrefix) != std::string_view::npos;
 }
-
-}  // namespace
 
 Oid stored_oid(std::string_view name, std::string_view prefix) {
   Oid oid = kNoOid;

@@ -19,6 +19,7 @@ std::vector<Oid> objects_used_by(const Trigger& trigger);
 std::vector<Oid> objects_used_by(const Table& table);
 std::vector<Oid> objects_used_by(const Routine& routine);
 
+bool names_routine(std::string_view sql);
 // Whether computing its entries, or writing a row of it before its statement ends, can run a user's
 // function.
 bool calls_routines(const Index& index);

@@ -37,8 +37,6 @@ struct Context {
   int extra_float_digits = 1;
   DateStyle date_style;
   Host* host = nullptr;
-  // The relation whose definition is being run for upkeep. Users' functions then act as its owner.
-  Oid maintained = 0;
 };
 
 // The wall clock as a timestamptz.

@@ -105,3 +105,18 @@ def test_an_endless_loop_holds_up_nobody_and_obeys_a_cancel(standalone, body):
         looping.execute("SET statement_timeout = 50")
         loop()
         assert errors == ["57014"] * 2
+
+
+def test_a_restore_runs_a_tables_functions_as_its_owner(standalone, start_cluster, build, tmp_path):
+    standalone.psql("""
+        CREATE ROLE clerk; CREATE SCHEMA s AUTHORIZATION clerk; SET ROLE clerk;
+        CREATE FUNCTION s.own(a int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+            BEGIN ASSERT current_user = 'clerk', 'ran as ' || current_user; RETURN a; END $$;
+        CREATE FUNCTION s.defined(a int) RETURNS int LANGUAGE sql IMMUTABLE SECURITY DEFINER
+            AS 'SELECT s.own(a)';
+        CREATE TABLE s.t (a int CHECK (s.own(a) = s.defined(a)));
+        CREATE INDEX ON s.t (s.own(a)); INSERT INTO s.t VALUES (1)""")
+    copy = start_cluster(replicas=0)
+    standalone.run(build / "baton", "dump", "-f", tmp_path / "dump")
+    copy.run(build / "baton", "restore", "-f", tmp_path / "dump")
+    assert copy.rows("TABLE s.t") == [(1,)]

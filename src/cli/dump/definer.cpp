@@ -192,11 +192,33 @@ void Definer::create_views() {
   }
 }
 
-void Definer::run_last_steps() {
+bool Definer::is_for_hand_over(const Step& privilege) {
+  if (views_.empty()) {
+    for (const Step& step : definitions_.views) {
+      if (const SqlText sql(step.sql);
+          !step.needs.empty() && !sql[1].is_word("index") && !sql[2].is_word("index")) {
+        views_.insert(step.needs.front());
+      }
+    }
+  }
+  return !privilege.needs.empty() && !views_.contains(privilege.needs.front()) &&
+         !privilege.sql.starts_with("ALTER DEFAULT ");
+}
+
+void Definer::hand_over() {
+  Steps steps = definitions_.privileges;
+  std::erase_if(steps, [&](const Step& step) { return !is_for_hand_over(step); });
+  run(steps);
+  require_no_failure();
+}
+
+void Definer::run_last_steps(bool has_handed_over) {
   Steps steps = definitions_.after_views;
   std::erase_if(steps, is_refresh);
   run(steps);
-  run(definitions_.privileges);
+  steps = definitions_.privileges;
+  std::erase_if(steps, [&](const Step& step) { return has_handed_over && is_for_hand_over(step); });
+  run(steps);
   run(definitions_.database_privileges);
 }
 
@@ -232,8 +254,8 @@ void Definer::add_views() {
   require_no_failure();
 }
 
-void Definer::finish() {
-  run_last_steps();
+void Definer::finish(bool has_handed_over) {
+  run_last_steps(has_handed_over);
   std::vector<Steps> refreshes;
   for (const Step& step : definitions_.after_views) {
     if (is_refresh(step)) {

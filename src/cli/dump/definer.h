@@ -25,9 +25,12 @@ class Definer {
   // Creates the roles and the empty tables, and tries all the other steps on those and undoes them.
   // Throws with a list of every step that failed. Only if none did, it sets the sequences.
   void start();
+  // Gives all that start() made its owner and grants, so that no function in a definition runs
+  // with the restorer's rights. Only a superuser could still load the rows after that.
+  void hand_over();
   void add_views();
-  // What follows the keys: comments, publications, owners and grants.
-  void finish();
+  // What follows the keys: comments, publications, and the owners and grants that are left.
+  void finish(bool has_handed_over);
 
   // Runs one step as a restore would. Gives its error if it failed, and it is then undone.
   std::optional<ClientError> attempt_step(const Step& step);
@@ -45,12 +48,14 @@ class Definer {
   void create_roles();
   void set_up_role(const std::string& sql);
   void create_views();
-  void run_last_steps();
+  bool is_for_hand_over(const Step& privilege);
+  void run_last_steps(bool has_handed_over = false);
   void require_no_failure() const;
 
   Connection& connection_;
   const Definitions& definitions_;
   std::vector<std::string> failures_;
+  std::set<Object> views_;
   std::set<Object> missing_;  // Could not be created, so their other steps are not tried.
 };
 

@@ -92,6 +92,12 @@ class Loader {
     for (const Part& part : parts_left()) {
       (naming.contains(part.table) ? last : first).push_back(part);
     }
+    const bool hands_over =
+        record_.was_done("owners") || connection(0).query_row("SHOW is_superuser")[0] == "on";
+    if (hands_over) {
+      RestoreRecord::once(connection(0), "owners",
+                          [&] { Definer(connection(0), definitions).hand_over(); });
+    }
     load_rows(first);
     run_lists("building indexes", definitions.indexes);
     RestoreRecord::once(connection(0), "views",
@@ -105,7 +111,7 @@ class Loader {
     pass_dumped_ids(connection(0), manifest_);
     connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
     RestoreRecord::drop(connection(0));
-    Definer(connection(0), definitions).finish();
+    Definer(connection(0), definitions).finish(hands_over);
     connection(0).query("COMMIT");
     warn_if_no_room();
   }

@@ -3,6 +3,7 @@
 #include "catalog/row_layout.h"
 
 #include "catalog/misfit_index.h"
+#include "catalog/named_objects.h"
 #include "catalog/postponed.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
@@ -39,10 +40,11 @@ bool is_relabelling(Type from, Type to) {
          (to.typmod < 0 || (from.typmod >= 0 && from.typmod <= to.typmod));
 }
 
-// NULL if it has none, or one that may vary or fail.
+// NULL if it has none, or one that may vary or fail. LIKE may have copied another role's function.
 types::Value constant_default(Edit& edit, const Table& table, const Column& column,
                               exec::ShapeCompiler& compiler, Arena& arena) try {
   return column.default_sql.empty() || !column.default_uses.empty() ||
+                 catalog::names_routine(column.default_sql) ||
                  edit.define(*parse_expression(column.default_sql), ExpressionUse::kDefault, table,
                              &column)
                          .volatility == types::Volatility::kVolatile
@@ -196,7 +198,8 @@ void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& defini
 // The rows stay as they are, and the shape says what they hold in the columns that they lack.
 void ColumnChanges::keep_old_rows(Table& table) const {
   const CatalogPtr newest = edit_.catalog();
-  exec::ShapeCompiler compiler(*newest, edit_.context().functions);
+  exec::ShapeCompiler compiler(*newest, edit_.context().functions,
+                               exec::ShapeCompiler::RunAs::kAuthor);
   Arena arena;
   for (std::size_t position = original_.columns.size(); position < table.columns.size();
        ++position) {
@@ -226,7 +229,8 @@ void ColumnChanges::finish() {
     return;
   }
   const CatalogPtr newest = edit_.catalog();
-  exec::ShapeCompiler compiler(*newest, edit_.context().functions);
+  exec::ShapeCompiler compiler(*newest, edit_.context().functions,
+                               exec::ShapeCompiler::RunAs::kAuthor);
   RowSource source{original_};
   std::vector<ColumnPosition> changed;
   for (const auto& [position, sql] : values_) {

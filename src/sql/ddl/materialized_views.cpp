@@ -8,6 +8,7 @@
 #include "sql/ddl/views.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/readable.h"
+#include "sql/exec/row_expression.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -76,16 +77,16 @@ std::uint64_t populate(Edit& edit, Table& table) {
     if (exec::await_readable(edit.transaction(), *plan, awaited)) {
       continue;
     }
-    const catalog::Session::AsOwner as_owner(context.session, table);
-    types::Context functions = context.functions;
-    functions.maintained = table.oid;
     exec::Execution execution(plan);
     const absl::Cleanup finish = [&] { execution.finish(); };
-    const exec::Context running{context.session, view, context.facts, functions, context.workspace};
+    const exec::Context running{context.session, view, context.facts, context.functions,
+                                context.workspace};
     std::uint64_t rows = 0;
     context.run_in(catalog, view, [&] {
-      execution.start(running);
-      rows = store_result(edit, view, execution, table);
+      context.functions.host_as<exec::UpkeepHost>().run_as_owner(table.oid, [&] {
+        execution.start(running);
+        rows = store_result(edit, view, execution, table);
+      });
     });
     table.is_populated = true;
     edit.save(table);

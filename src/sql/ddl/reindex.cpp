@@ -105,8 +105,6 @@ void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed) {
   }
   for (const Oid oid : tables) {
     if (std::optional<Table> table = edit.lock(oid)) {
-      // Its expressions are its owner's choice, and must not run with another role's rights.
-      const catalog::Session::AsOwner as_owner(edit.context().session, oid);
       rebuild(edit, *std::move(table), is_reached);
     }
   }

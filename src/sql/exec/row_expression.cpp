@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "sql/bind/definition.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bound/routine_call.h"
 #include "sql/bound/walk.h"
 #include "sql/exec/evaluator.h"
 #include "sql/plan/implications.h"
@@ -23,8 +25,17 @@ class CompiledExpression final : public catalog::RowExpression {
         evaluator_(make_evaluator(source_.expr, {state_, layout_})) {}
 
   Value evaluate(std::span<const Value> row, Arena& arena) override {
+    if (maintained_ == catalog::kNoOid) [[likely]] {
+      return compute(row, arena);
+    }
+    Value value;
+    context_.host_as<UpkeepHost>().run_as_owner(maintained_, [&] { value = compute(row, arena); });
+    return value;
+  }
+
+ private:
+  Value compute(std::span<const Value> row, Arena& arena) {
     state_.functions = context_;
-    state_.functions.maintained = maintained_;
     if (for_index_) {  // No setting may change a key, even if a function that reads it is
                        // immutable.
       state_.functions.extra_float_digits = 1;
@@ -36,7 +47,6 @@ class CompiledExpression final : public catalog::RowExpression {
     return evaluator_->evaluate(Batch{1, columns_.data()}, arena)[0];
   }
 
- private:
   const bound::RowExpr source_;
   const types::Context& context_;
   const bool for_index_;
@@ -56,22 +66,31 @@ std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
 }
 
 // A table that is not in the catalog yet is the caller's own.
-catalog::Oid ShapeCompiler::maintained(const catalog::Table& table) const {
-  return run_as_ == RunAs::kOwner && catalog_.find_table(table.oid) != nullptr ? table.oid
-                                                                               : catalog::kNoOid;
+std::unique_ptr<catalog::RowExpression> ShapeCompiler::make(const catalog::Table& table,
+                                                            std::string_view sql, types::Type type,
+                                                            bool for_index) const {
+  const auto uses_rights = [&](const bound::Expr& expr) {
+    const auto* call = expr.as<bound::Call>();
+    return bound::called_routine(expr) != catalog::kNoOid ||
+           (run_as_ == RunAs::kOwner && call != nullptr && call->function->needs_session &&
+            call->function->volatility != types::Volatility::kImmutable);
+  };
+  bound::RowExpr bound = bind_stored_expression(sql, table, type, catalog_);
+  const bool as_owner = run_as_ != RunAs::kCaller && catalog_.find_table(table.oid) != nullptr &&
+                        binding::any_node(*bound.expr, uses_rights);
+  return std::make_unique<CompiledExpression>(std::move(bound), context_, for_index,
+                                              as_owner ? table.oid : catalog::kNoOid);
 }
 
 std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile(const catalog::Table& table,
                                                                std::string_view sql,
                                                                types::Type type) {
-  return std::make_unique<CompiledExpression>(bind_stored_expression(sql, table, type, catalog_),
-                                              context_, false, maintained(table));
+  return make(table, sql, type, false);
 }
 
 std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile_for_index(
     const catalog::Table& table, std::string_view sql, types::Type type) {
-  return std::make_unique<CompiledExpression>(bind_stored_expression(sql, table, type, catalog_),
-                                              context_, true, maintained(table));
+  return make(table, sql, type, true);
 }
 
 bool ShapeCompiler::holds_rows_with_values(const catalog::Table& table, const catalog::Index& index,

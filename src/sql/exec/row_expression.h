@@ -2,6 +2,8 @@
 // arguments.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <string_view>
 
@@ -17,11 +19,25 @@ namespace baton::sql::exec {
 std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
                                                 const types::Context& context);
 
+// The session, as upkeep needs it: an index build, a validation, a rewrite, a refresh or a restore.
+class UpkeepHost {
+ public:
+  virtual ~UpkeepHost() = default;
+
+  // Runs what the relation's owner wrote, which gets none of the session's rights: not now, nor
+  // later through anything that it leaves behind.
+  virtual void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) = 0;
+};
+
 // Binds the SQL text that shapes hold. Its arguments must outlive what it compiles.
 class ShapeCompiler final : public catalog::ExpressionCompiler {
  public:
-  // Whose rights users' functions get. Only one who writes rows to a table lends them its own.
-  enum class RunAs : bool { kOwner, kCaller };
+  // Whose rights functions get.
+  enum class RunAs : std::uint8_t {
+    kOwner,
+    kAuthor,  // The caller has just written it, so the owner's are only for users' functions.
+    kCaller,  // Only for one who writes rows to the table.
+  };
 
   ShapeCompiler(const catalog::Catalog& catalog, const types::Context& context,
                 RunAs run_as = RunAs::kOwner)
@@ -36,7 +52,8 @@ class ShapeCompiler final : public catalog::ExpressionCompiler {
                               std::span<const catalog::ColumnPosition> columns) override;
 
  private:
-  catalog::Oid maintained(const catalog::Table& table) const;
+  std::unique_ptr<catalog::RowExpression> make(const catalog::Table& table, std::string_view sql,
+                                               types::Type type, bool for_index) const;
 
   const catalog::Catalog& catalog_;
   const types::Context& context_;

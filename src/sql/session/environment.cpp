@@ -1,5 +1,7 @@
 #include "sql/session/environment.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "catalog/postponed.h"
@@ -106,6 +108,48 @@ Environment::AsDefiner::AsDefiner(Environment& env, catalog::Oid routine)
 Environment::AsDefiner::~AsDefiner() {
   env_.identity.define_by(outer_);
   env_.follow_identity();
+}
+
+// One who replaces a function rebuilds others' indexes, and must not choose what their names mean.
+void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) {
+  if (!is_on_own_task()) {
+    throw unsupported("a user's function in work that several cores share");
+  }
+  refresh_identity();
+  const absl::Cleanup end = [this, before = std::exchange(is_in_upkeep_, true)] {
+    is_in_upkeep_ = before;
+  };
+  run_as(relation,
+         authority().owns(relation) ? settings.current()
+                                    : engine.options.settings->with("search_path", "pg_catalog"),
+         work);
+}
+
+void Environment::run_as(catalog::Oid actor, const SettingsPtr& own_settings,
+                         absl::FunctionRef<void()> work) {
+  const SettingScopes::State before = settings.mark();
+  const absl::Cleanup end = [&] {
+    if (const SettingScopes::State now = settings.mark();
+        now.current != before.current || now.after_commit != before.after_commit) {
+      settings.restore(before);
+    }
+  };
+  const catalog::Session::AsOwner as_owner(catalogs, actor);
+  if (own_settings != before.current) {
+    settings.restore({own_settings, before.after_commit});
+  }
+  work();
+}
+
+void Environment::refuse_in_upkeep(std::string_view action) const {
+  if (is_in_upkeep_) {
+    throw SqlError(sqlstate::kInsufficientPrivilege,
+                   "cannot {} within security-restricted operation", action);
+  }
+}
+
+bool Environment::is_restoring() const {
+  return authority().is_superuser() && settings.current()->find("baton.restoring") == "on";
 }
 
 // The rest of the stack is what one statement may need.

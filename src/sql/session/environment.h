@@ -13,6 +13,7 @@
 #include "runtime/task.h"
 #include "sql/bind/bind.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/row_expression.h"
 #include "sql/session/client.h"
 #include "sql/session/engine.h"
 #include "sql/session/held_replies.h"
@@ -37,7 +38,9 @@ struct Login {
   bool replication = false;  // Whether it takes replication commands too.
 };
 
-class Environment final : public system::Host, public catalog::SessionFacts {
+class Environment final : public system::Host,
+                          public catalog::SessionFacts,
+                          public exec::UpkeepHost {
  public:
   // While it lives, the session acts as the routine's owner.
   class [[nodiscard]] AsDefiner {
@@ -83,6 +86,13 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   void authorize(const plan::Plan& plan) { authorize(plan, identity.assumed()); }
   // Takes the detail from a constraint's error if it could show values that the role cannot read.
   void hide_unreadable(SqlError& error, const plan::Plan& plan) const;
+
+  void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) override;
+  // As the role, or the object's owner, with these settings. It keeps none that the work changes.
+  void run_as(catalog::Oid actor, const SettingsPtr& own_settings, absl::FunctionRef<void()> work);
+  // For whatever would outlast run_as_owner() and then act with the session's rights. Throws 42501.
+  void refuse_in_upkeep(std::string_view action) const;
+  bool is_restoring() const;  // A superuser has set baton.restoring.
 
   // For calls of users' functions. The second throws 54001.
   bool is_on_own_task() const { return &runtime::Task::current() == &task_; }
@@ -145,7 +155,6 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   PreparedStatements statements;
   Portals portals;  // After the transaction, so that their views end first.
   routines::Triggers triggers{*this};
-  bool is_in_upkeep = false;  // A function is running for types::Context::maintained.
   TransactionBlock block;
   runtime::Timeout statement_timeout;
   const bool takes_replication_commands;
@@ -163,6 +172,7 @@ class Environment final : public system::Host, public catalog::SessionFacts {
   runtime::Task& task_ = runtime::Task::current();
   const char* const stack_start_ = static_cast<const char*>(__builtin_frame_address(0));
   runtime::Pace call_pace_;
+  bool is_in_upkeep_ = false;
   routines::CompiledCache* compiled_routines_ = nullptr;
 };
 

@@ -62,7 +62,7 @@ void Identity::adopt_newest() {
   catalog_ = newest;
 }
 
-// An object that has been dropped has no owner, and its own OID is that of no role.
+// A role stands for itself. An object that has been dropped has no owner, and its OID is no role's.
 Oid Identity::owner_acted_for() const {
   const Oid object = catalogs_.acting_for();
   const bool exists =

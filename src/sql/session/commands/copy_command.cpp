@@ -1,6 +1,7 @@
 // COPY: joins the client's data to an insert, or a query's rows to the client.
 #include <absl/cleanup/cleanup.h>
 
+#include "catalog/named_objects.h"
 #include "runtime/heap.h"
 #include "sql/copy/dumper.h"
 #include "sql/copy/loader.h"
@@ -61,9 +62,14 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
   const absl::Cleanup finish = [&] { execution.finish(); };
   execution.start(context);
   env.replies.client().begin_copy_in(wire_format(options), target.columns.size());
-  try {
+  const auto load = [&] {
     while (execution.next()) {
     }
+  };
+  const bool runs_functions =
+      !target.table->checks.empty() || catalog::calls_routines(*target.table);
+  try {
+    runs_functions&& env.is_restoring() ? env.run_as_owner(target.table->oid, load) : load();
   } catch (SqlError& error) {
     env.hide_unreadable(error, *plan);
     loader.locate(error, execution.rows_changed());

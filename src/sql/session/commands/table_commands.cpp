@@ -107,8 +107,6 @@ void check_vacuum_option(const ast::Option& option, std::string_view command) {
 }  // namespace
 
 ddl::Context ddl_context(Environment& env) {
-  // This also checks that the session is still entitled to its role.
-  const bool is_superuser = env.authority().is_superuser();
   ddl::Context context{env.catalogs,
                        env,
                        env.functions,
@@ -134,7 +132,8 @@ ddl::Context ddl_context(Environment& env) {
   context.stored_setting = [&env](const auto& setting) { return stored_setting(env, setting); };
   context.check_body = [&env](const auto& routine) { check_body_if_asked(env, routine); };
   context.variables = env.frame().variables;
-  context.is_restoring = is_superuser && env.settings.current()->find("baton.restoring") == "on";
+  // This also checks that the session is still entitled to its role.
+  context.is_restoring = env.is_restoring();
   return context;
 }
 

@@ -1,7 +1,5 @@
 #include "sql/session/routines/calls.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -36,7 +34,7 @@ const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
 
 // Nothing for a strict function with a NULL argument.
 template <typename Take>
-void activate(Environment& env, const types::Call& call, std::size_t row, Take take) {
+void call_for_row(Environment& env, const types::Call& call, std::size_t row, Take take) {
   env.refresh_identity();
   const Routine& routine = callable(env, call.args[0][0].as_int());
   const auto arguments = call.args.subspan(kHiddenRoutineArguments);
@@ -54,28 +52,6 @@ void activate(Environment& env, const types::Call& call, std::size_t row, Take t
   activation.expect(call.args[1][0]);
   activation.run();
   take(activation);
-}
-
-// Upkeep runs what the relation's owner wrote, so that gets none of the session's rights: not now,
-// nor later through a setting or a deferred trigger.
-template <typename Take>
-void call_for_row(Environment& env, const types::Call& call, std::size_t row, Take take) {
-  if (call.context.maintained == catalog::kNoOid) [[likely]] {
-    return activate(env, call, row, take);
-  }
-  if (!env.is_on_own_task()) {
-    throw unsupported("a user's function in work that several cores share");
-  }
-  const catalog::Session::AsOwner as_owner(env.catalogs, call.context.maintained);
-  const absl::Cleanup end = [&env, before = std::exchange(env.is_in_upkeep, true),
-                             settings = env.settings.mark()] {
-    env.is_in_upkeep = before;
-    if (const SettingScopes::State now = env.settings.mark();
-        now.current != settings.current || now.after_commit != settings.after_commit) {
-      env.settings.restore(settings);
-    }
-  };
-  activate(env, call, row, take);
 }
 
 void run_function(const types::Call& call, Value* out) {

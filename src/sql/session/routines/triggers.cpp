@@ -21,6 +21,7 @@ struct PackedEvent {
     table = in.varint<catalog::Oid>();
     trigger = in.varint<catalog::Oid>();
     kind = in.varint<catalog::ChangeKind>();
+    actor = in.varint();
     for (std::vector<Value>* row : {&old_row, &new_row}) {
       row->resize(in.varint());
       std::ranges::generate(*row, [&] { return types::unpack_value(in); });
@@ -30,6 +31,7 @@ struct PackedEvent {
   catalog::Oid table;
   catalog::Oid trigger;
   catalog::ChangeKind kind;
+  std::size_t actor;
   std::vector<Value> old_row;
   std::vector<Value> new_row;
 };
@@ -87,6 +89,23 @@ std::vector<catalog::Table> transition_tables_of(const catalog::Table& table,
   return tables;
 }
 
+std::size_t Triggers::present_actor() {
+  const catalog::Oid role = env_.current_role();
+  const SettingsPtr& settings = env_.settings.current();
+  const std::size_t number =
+      std::ranges::find_if(actors_,
+                           [&](const Actor& actor) {
+                             return actor.role == role && (actor.settings == settings ||
+                                                           actor.settings->values().search_path ==
+                                                               settings->values().search_path);
+                           }) -
+      actors_.begin();
+  if (number == actors_.size()) {
+    actors_.push_back({role, settings});
+  }
+  return number;
+}
+
 Triggers::Statement& Triggers::running_statement() {
   const auto depth = static_cast<std::size_t>(env_.frame().depth());
   if (statements_.size() <= depth) {
@@ -100,13 +119,18 @@ Triggers::Change& Triggers::change_of(const Event& event) {
   const auto found = std::ranges::find_if(changes, [&](const Change& change) {
     return change.table == event.table.oid && change.kind == event.kind;
   });
-  return found != changes.end() ? *found
-                                : changes.emplace_back(Change{event.table.oid, event.kind});
+  return found != changes.end()
+             ? *found
+             : changes.emplace_back(Change{event.table.oid, event.kind, present_actor()});
 }
 
 std::string_view Triggers::pack(const Event& event, catalog::Oid trigger) {
   packed_.clear();
-  ByteWriter(packed_).varint(event.table.oid).varint(trigger).varint(event.kind);
+  ByteWriter(packed_)
+      .varint(event.table.oid)
+      .varint(trigger)
+      .varint(event.kind)
+      .varint(present_actor());
   for (const std::span<const Value> row : {event.old_row, event.new_row}) {
     ByteWriter(packed_).varint(row.size());
     for (std::size_t position = 0; position < row.size(); ++position) {
@@ -170,9 +194,8 @@ bool Triggers::run_before(const Trigger& trigger, const Event& event, std::span<
 void Triggers::queue_after(const Trigger& trigger, const Event& event) {
   catalog::DeferredChecks& checks = env_.catalogs.deferred();
   const bool defers = checks.defers(trigger.constraint_oid, trigger.timing);
-  if (defers && env_.is_in_upkeep) {
-    throw SqlError(sqlstate::kInsufficientPrivilege,
-                   "cannot fire deferred trigger within security-restricted operation");
+  if (defers) {
+    env_.refuse_in_upkeep("fire deferred trigger");
   }
   if (defers && std::ranges::count(deferred_tables_, event.table.oid) == 0) {
     deferred_tables_.push_back(event.table.oid);
@@ -207,12 +230,18 @@ void Triggers::read_transition_table(bool is_new, catalog::RowSink& sink) {
   }
 }
 
-void Triggers::fire_after(const Trigger& trigger, const Event& event) {
+void Triggers::fire_after(const Trigger& trigger, const Event& event, std::size_t actor) {
   const absl::Cleanup restore = [this, outer = transition_] { transition_ = outer; };
   if (!trigger.old_table.empty() || !trigger.new_table.empty()) {
     transition_ = &change_of(event);
   }
-  fire(trigger, event);
+  const auto run = [&] { fire(trigger, event); };
+  if (const auto& [role, settings] = actors_[actor]; role == env_.current_role()) {
+    run();
+  } else {
+    env_.run_as(role, env_.settings.current()->with("search_path", *settings->find("search_path")),
+                run);
+  }
 }
 
 // Those of a trigger that has been dropped just go.
@@ -224,7 +253,7 @@ void Triggers::fire_queued(const std::string& packed, ShouldFire should_fire) {
   const catalog::Table* table = catalog->find_table(event.table);
   const Trigger* trigger = table != nullptr ? table->find_trigger(event.trigger) : nullptr;
   if (trigger != nullptr && should_fire(*trigger)) {
-    fire_after(*trigger, {*table, event.kind, event.old_row, event.new_row});
+    fire_after(*trigger, {*table, event.kind, event.old_row, event.new_row}, event.actor);
   }
 }
 
@@ -254,7 +283,7 @@ void Triggers::end_statement() {
     for (const catalog::Oid oid : change->statement_triggers) {
       if (const Trigger* trigger = table.find_trigger(oid);
           trigger != nullptr && !trigger->before) {
-        fire_after(*trigger, {table, change->kind});
+        fire_after(*trigger, {table, change->kind}, change->actor);
       }
     }
   }
@@ -293,6 +322,7 @@ void Triggers::end_transaction(bool committed) {
     deferred_.go_back({});
     deferred_tables_.clear();
   }
+  actors_.clear();
   if (!committed) {
     statements_.clear();
   }

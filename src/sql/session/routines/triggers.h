@@ -11,6 +11,7 @@
 #include "catalog/key_queue.h"
 #include "catalog/triggers.h"
 #include "catalog/virtual_table.h"
+#include "sql/session/settings.h"
 
 namespace baton::sql {
 class Environment;
@@ -51,6 +52,7 @@ class Triggers final : public catalog::TriggerHost {
   struct Change {
     catalog::Oid table;
     catalog::ChangeKind kind;
+    std::size_t actor;
     std::vector<catalog::Oid> statement_triggers;
     catalog::KeyQueue rows;  // For transition tables.
   };
@@ -59,19 +61,27 @@ class Triggers final : public catalog::TriggerHost {
     std::deque<Change> changes;
   };
 
+  // Who made a change. Its AFTER triggers run as that role, whoever the session is by then.
+  struct Actor {
+    catalog::Oid role;
+    SettingsPtr settings;
+  };
+
+  std::size_t present_actor();
   Statement& running_statement();
   Change& change_of(const Event& event);
   std::string_view pack(const Event& event, catalog::Oid trigger);
   // Returns whether the function gave a row, which is then in `new_row` if that is not empty.
   bool fire(const catalog::Trigger& trigger, const Event& event,
             std::span<types::Value> new_row = {}, Arena* arena = nullptr);
-  void fire_after(const catalog::Trigger& trigger, const Event& event);
+  void fire_after(const catalog::Trigger& trigger, const Event& event, std::size_t actor);
   // `should_fire` may queue it again instead.
   template <typename ShouldFire>
   void fire_queued(const std::string& packed, ShouldFire should_fire);
 
   Environment& env_;
   std::deque<Statement> statements_;  // By the depth of their frames.
+  std::vector<Actor> actors_;         // Of the transaction's events.
   catalog::KeyQueue deferred_;
   std::vector<catalog::Oid> deferred_tables_;
   Change* transition_ = nullptr;  // Of the trigger that is running.
