@@ -19,24 +19,24 @@ constexpr std::string_view kFunctions =
     "bit bpchar in_range interval jsonb_delete money numeric plpgsql_* time timestamp timestamptz "
     "timetz varchar "
     "abbrev aclcontains aclinsert aclremove acosd amvalidate area array_to_tsvector asind atan2d "
-    "atand bit_count bound_box brin_* broadcast btequalimage btvarstrequalimage cash_words center "
-    "convert cosd cot cotd current_query currtid2 cursor_to_xml cursor_to_xmlschema "
-    "database_to_xml database_to_xml_and_xmlschema database_to_xmlschema datemultirange daterange "
+    "atand bound_box brin_* btequalimage btvarstrequalimage cash_words center "
+    "convert cosd cot cotd currtid2 cursor_to_xml cursor_to_xmlschema "
+    "database_to_xml database_to_xml_and_xmlschema database_to_xmlschema datemultirange "
     "daterange_subdiff dexp diagonal diameter dlog1 dlog10 dround dtrunc "
-    "factorial family get_bit get_current_ts_config getdatabaseencoding getpgusername "
+    "factorial get_current_ts_config getdatabaseencoding getpgusername "
     "gin_* has_foreign_data_wrapper_privilege has_language_privilege "
     "has_parameter_privilege has_server_privilege has_tablespace_privilege has_type_privilege "
-    "height host hostmask inet_client_addr inet_client_port inet_merge inet_same_family "
-    "inet_server_addr inet_server_port int4inc int4multirange int4range int4range_subdiff int8dec "
-    "int8dec_any int8inc int8inc_any int8multirange int8range int8range_subdiff is_normalized "
-    "isclosed isempty ishorizontal isopen isparallel isperp isvertical json_object "
-    "json_populate_record json_populate_recordset json_strip_nulls json_to_record "
+    "height hostmask inet_merge inet_same_family "
+    "inet_server_addr inet_server_port int4inc int4multirange int4range_subdiff int8dec "
+    "int8dec_any int8inc int8inc_any int8multirange int8range_subdiff is_normalized "
+    "isclosed ishorizontal isopen isparallel isperp isvertical json_object "
+    "json_populate_record json_populate_recordset json_to_record "
     "json_to_recordset json_to_tsvector jsonb_object jsonb_path_* jsonb_populate_record "
     "jsonb_populate_recordset jsonb_set_lax jsonb_to_record jsonb_to_recordset jsonb_to_tsvector "
-    "like line lo_* loread lower_inc lower_inf lowrite lseg macaddr8_set7bit makeaclitem masklen "
-    "mode multirange multirange_intersect_agg_transfn mxid_age nameconcatoid netmask network "
+    "like line lo_* loread lowrite lseg macaddr8_set7bit makeaclitem "
+    "mode multirange multirange_intersect_agg_transfn mxid_age nameconcatoid "
     "normalize notlike npoints numeric_div_trunc numeric_exp numeric_inc numeric_ln numeric_log "
-    "numeric_sqrt nummultirange numnode numrange numrange_subdiff oidvectortypes "
+    "numeric_sqrt nummultirange numnode numrange_subdiff oidvectortypes "
     "pclose percentile_cont percentile_disc pg_available_extension_versions "
     "pg_available_extensions pg_backup_start pg_backup_stop pg_client_encoding "
     "pg_collation_actual_version pg_collation_for pg_column_compression pg_column_is_updatable "
@@ -68,18 +68,18 @@ constexpr std::string_view kFunctions =
     "pg_walfile_name pg_walfile_name_offset pg_xact_commit_timestamp "
     "pg_xact_commit_timestamp_origin phraseto_tsquery plainto_tsquery point popen "
     "query_to_xml query_to_xml_and_xmlschema query_to_xmlschema querytree radius range_agg "
-    "range_intersect_agg range_intersect_agg_transfn range_merge row_security_active "
-    "schema_to_xml schema_to_xml_and_xmlschema schema_to_xmlschema set_bit set_masklen "
+    "range_intersect_agg range_intersect_agg_transfn row_security_active "
+    "schema_to_xml schema_to_xml_and_xmlschema schema_to_xmlschema "
     "setseed setweight sind slope spg_poly_quad_compress strip table_to_xml "
     "table_to_xml_and_xmlschema table_to_xmlschema tand text textlen timeofday to_ascii "
     "to_tsquery to_tsvector ts_debug ts_delete ts_filter ts_headline ts_lexize ts_parse ts_rank "
-    "ts_rank_cd ts_rewrite ts_stat ts_token_type tsmultirange tsquery_phrase tsrange "
-    "tsrange_subdiff tstzmultirange tstzrange tstzrange_subdiff unistr upper_inc upper_inf "
+    "ts_rank_cd ts_rewrite ts_stat ts_token_type tsmultirange tsquery_phrase "
+    "tsrange_subdiff tstzmultirange tstzrange_subdiff unistr "
     "websearch_to_tsquery width xml xml_is_well_formed xml_is_well_formed_content "
     "xml_is_well_formed_document xmlagg xmlcomment xmlexists xmlvalidate xpath xpath_exists";
 
 constexpr std::string_view kOperators =
-    R"(!! ## &< &<| &> *< *<= *<> *= *> *>= -|- <-> <<= <<| <^ >>= >^ ?# ?- ?-| ?|| @-@ @? @@ @@@ |&> |>> ~<=~ ~<~ ~= ~>=~ ~>~)";
+    R"(!! ## &< &<| &> *< *<= *<> *= *> *>= <-> <<| <^ >^ ?# ?- ?-| ?|| @-@ @? @@ @@@ |&> |>> ~<=~ ~<~ ~= ~>=~ ~>~)";
 
 // Each is a name and its parameters' types.
 constexpr std::string_view kOverloads =
@@ -90,7 +90,7 @@ constexpr std::string_view kOverloads =
     "overlaps,time,time,time,interval overlay,bytea,bytea,int4 overlay,bytea,bytea,int4,int4 "
     "pg_database_size,oid pg_get_viewdef,oid,int4 pg_relation_size,regclass,text "
     "row_to_json,record,bool rtrim,bytea,bytea width_bucket,anycompatible,anycompatiblearray "
-    "~~,bytea,bytea like_escape,bytea,bytea";
+    "~~,bytea,bytea like_escape,bytea,bytea bit_count,bytea set_bit,bytea,int8,int4";
 
 constexpr std::string_view kSystemTables =
     "pg_aggregate pg_available_extension_versions pg_available_extensions "
@@ -150,6 +150,12 @@ Function read_overload(std::string_view text) {
 bool is_absent_name(std::string_view name) {
   return std::ranges::count(kPostgresFunctions, name) != 0 || is_listed(kFunctions, name) ||
          std::ranges::count(split(kOperators, ' '), name) != 0;
+}
+
+bool lacks_some_functions(TypeId type) {
+  const Category category = type_info(type).category;
+  return category == Category::kBitString || category == Category::kNetwork ||
+         category == Category::kRange || type == TypeId::kTid;
 }
 
 bool is_absent_system_table(std::string_view name) { return is_listed(kSystemTables, name); }

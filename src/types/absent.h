@@ -14,6 +14,8 @@ bool is_absent_name(std::string_view name);
 
 // For a name that Baton does not know.
 bool is_absent_system_table(std::string_view name);
+// Whether a call that finds no function for this type may be one that only Baton lacks.
+bool lacks_some_functions(TypeId type);
 bool is_absent_setting(std::string_view name);
 
 // The forms that are missing of those that it has. They have no kernels.

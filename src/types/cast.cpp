@@ -105,8 +105,9 @@ const Function* to_row_type() {
 // Whether the type's text depends on the session's settings, the clock or the catalog.
 bool has_stable_text(TypeId id) {
   const TypeInfo& info = type_info(id);
-  return info.category == Category::kDateTime || info.category == Category::kArray || is_enum(id) ||
-         is_record(id) || (is_object_id(id) && id != kOid);
+  return info.category == Category::kDateTime || info.category == Category::kArray ||
+         info.category == Category::kRange || is_enum(id) || is_record(id) ||
+         (is_object_id(id) && id != kOid);
 }
 
 // Nothing if it is not allowed, and null if the value needs no change.
@@ -157,8 +158,10 @@ std::optional<CastPlan> find_cast(Type from, Type to, CastContext context) {
   }
   CastPlan plan;
   if (*conversion != nullptr) {
-    // An interval's fields decide what a bare number in its text means.
-    const bool needs_typmod = from.id == kUnknown && to.id == kInterval;
+    // An interval's fields decide what a bare number in its text means, and a bit string's length
+    // which of an integer's bits it takes.
+    const bool needs_typmod =
+        (from.id == kUnknown && to.id == kInterval) || (is_integer(from.id) && to.id == kBit);
     plan.push_back({*conversion, needs_typmod ? to : Type(to.id)});
   }
   if (to.typmod >= 0 && from != to) {

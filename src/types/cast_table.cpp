@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "types/bits.h"
 #include "types/checked.h"
 #include "types/datetime/interval.h"
 #include "types/io.h"
 #include "types/json/json.h"
+#include "types/network.h"
 #include "types/numeric.h"
 
 namespace baton::types {
@@ -26,6 +28,7 @@ class CastTable {
     add_strings();
     add_datetimes();
     add_json();
+    add_bits_and_networks();
   }
 
   const DirectCast* find(TypeId from, TypeId to) const {
@@ -168,6 +171,26 @@ class CastTable {
     add(kTime, kInterval, kImplicit, [](Int time) { return Interval{time}; });
     add(kInterval, kTime, kAssignment,
         [](Interval interval) { return time_of_day(interval.micros % kMicrosPerDay); });
+  }
+
+  void add_bits_and_networks() {
+    relabel(kBit, kVarbit, kImplicit);
+    relabel(kVarbit, kBit, kImplicit);
+    for (const TypeId integer : {kInt4, kInt8}) {
+      add(integer, kBit, kExplicit, [](const Call& call, Int value) {
+        return last_bits(value, std::max(call.result_type.typmod, 1));
+      });
+      add(kBit, integer, kExplicit, [](const Call& call, std::string_view bits) {
+        return bits_as_integer(bits, call.result_type.id);
+      });
+    }
+    relabel(kCidr, kInet, kImplicit);
+    add(kInet, kCidr, kAssignment, [](const Network& host) { return host.network(); });
+    for (const TypeId string : {kText, kVarchar, kBpchar}) {
+      for (const TypeId from : {kInet, kCidr}) {
+        add(from, string, kAssignment, [](const Network& network) { return network.text(); });
+      }
+    }
   }
 
   void add_json() {

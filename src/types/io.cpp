@@ -1,6 +1,7 @@
 #include "types/io.h"
 
 #include "types/codecs/codecs.h"
+#include "types/range.h"
 
 namespace baton::types {
 namespace {
@@ -38,6 +39,12 @@ constexpr std::pair<TypeId, const Codec*> kCodecs[] = {
     {TypeId::kJson, &codecs::kJson},
     {TypeId::kJsonb, &codecs::kJsonb},
     {TypeId::kName, &codecs::kName},
+    {TypeId::kInet, &codecs::kInet},
+    {TypeId::kCidr, &codecs::kCidr},
+    {TypeId::kBit, &codecs::kBits},
+    {TypeId::kVarbit, &codecs::kBits},
+    {TypeId::kRefCursor, &codecs::kText},
+    {TypeId::kTid, &codecs::kTid},
     {TypeId::kChar, &codecs::kChar},
     {TypeId::kOid, &codecs::kOid},
     {TypeId::kXid, &codecs::kOid},
@@ -71,6 +78,9 @@ const Codec& codec_of(TypeId id) {
   }
   if (is_row_type(id)) {
     return codecs::kRecord;
+  }
+  if (is_range(id)) {
+    return codecs::kRange;
   }
   return is_enum(id) ? codecs::kEnum : (is_array(id) ? codecs::kArray : kPseudo);
 }

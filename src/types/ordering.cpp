@@ -10,6 +10,7 @@
 #include "types/datetime/interval.h"
 #include "types/json/json.h"
 #include "types/numeric.h"
+#include "types/range.h"
 #include "types/scan.h"
 
 namespace baton::types {
@@ -91,6 +92,8 @@ std::string record_bytes(Value value) {
   return key;
 }
 
+std::string range_bytes(Value value) { return Range::unpack(value).sort_key(); }
+
 std::string jsonb_bytes(Value value) { return json::sort_key(value.as_bytes()); }
 
 __int128_t span_of(Value value) { return Repr<Interval>::from(value).span(); }
@@ -122,6 +125,7 @@ constexpr Ordering kFloatOrdering = ranked<float_rank>(OrderKind::kOther);
 constexpr Ordering kBytesOrdering = bytewise<own_bytes>(OrderKind::kBytes);
 constexpr Ordering kPaddedOrdering = bytewise<without_padding>(OrderKind::kOther);
 constexpr Ordering kArrayOrdering = bytewise<array_bytes>(OrderKind::kOther);
+constexpr Ordering kRangeOrdering = bytewise<range_bytes>(OrderKind::kOther);
 constexpr Ordering kJsonbOrdering = bytewise<jsonb_bytes>(OrderKind::kOther);
 constexpr Ordering kRecordOrdering = bytewise<record_bytes>(OrderKind::kOther);
 
@@ -161,6 +165,11 @@ const Ordering* find_ordering(TypeId id) {
     case kUnknown:
     case kBytea:
     case kUuid:
+    case kInet:
+    case kCidr:
+    case kBit:
+    case kVarbit:
+    case kTid:
     case kAclItem:
     case kNodeTree:
       return &kBytesOrdering;
@@ -177,6 +186,9 @@ const Ordering* find_ordering(TypeId id) {
     default:
       if (is_enum(id)) {
         return &kBytesOrdering;
+      }
+      if (is_range(id)) {
+        return &kRangeOrdering;
       }
       if (is_row_type(id)) {
         return &kRecordOrdering;

@@ -14,6 +14,9 @@ Registry::Registry() {
   add_string_functions(*this);
   add_like(*this);
   add_byte_functions(*this);
+  add_bit_strings(*this);
+  add_network_functions(*this);
+  add_ranges(*this);
   add_datetime_operators(*this);
   add_array_functions(*this);
   add_series(*this);

@@ -195,10 +195,11 @@ bool is_candidate(const Function& function, Args args, bool is_operator) {
 }
 
 bool has_absent_overload(std::string_view name, Args args, bool is_operator) {
-  return std::ranges::any_of(absent_overloads(), [&](const Function& function) {
-    return function.name == name && is_candidate(function, args, is_operator) &&
-           bind_types(function, args);
-  });
+  return std::ranges::any_of(args, lacks_some_functions) ||
+         std::ranges::any_of(absent_overloads(), [&](const Function& function) {
+           return function.name == name && is_candidate(function, args, is_operator) &&
+                  bind_types(function, args);
+         });
 }
 
 [[noreturn]] void throw_unresolved(std::string_view name, Args args, bool is_operator,

@@ -25,13 +25,16 @@ enum class TypeId : Oid {
   kRegProc = 24,
   kText = 25,
   kOid = 26,
+  kTid = 27,
   kXid = 28,
   kOidVector = 30,
   kJson = 114,
   kNodeTree = 194,
+  kCidr = 650,
   kFloat4 = 700,
   kFloat8 = 701,
   kUnknown = 705,  // A quoted literal, NULL or parameter whose type is not decided. Held as text.
+  kInet = 869,
   kCharArray = 1002,
   kNameArray = 1003,
   kInt2Array = 1005,
@@ -49,7 +52,10 @@ enum class TypeId : Oid {
   kTimestamp = 1114,
   kTimestampTz = 1184,
   kInterval = 1186,
+  kBit = 1560,
+  kVarbit = 1562,
   kNumeric = 1700,
+  kRefCursor = 1790,
   kRegProcedure = 2202,
   kRegOper = 2203,
   kRegOperator = 2204,
@@ -67,6 +73,13 @@ enum class TypeId : Oid {
   kLsn = 3220,
   kAnyEnum = 3500,
   kJsonb = 3802,
+  kEventTrigger = 3838,
+  kInt4Range = 3904,
+  kNumRange = 3906,
+  kTsRange = 3908,
+  kTsTzRange = 3910,
+  kDateRange = 3912,
+  kInt8Range = 3926,
   kRegNamespace = 4089,
   kRegRole = 4096,
   kSnapshot = 5038,
@@ -78,10 +91,13 @@ enum class TypeId : Oid {
 struct Type {
   constexpr Type() = default;
   constexpr Type(TypeId type_id, std::int32_t modifier = -1) : id(type_id), typmod(modifier) {}
-  friend bool operator==(Type, Type) = default;
+  friend constexpr bool operator==(Type a, Type b) { return a.id == b.id && a.typmod == b.typmod; }
 
   TypeId id = TypeId::kInvalid;
   std::int32_t typmod = -1;  // In PostgreSQL's encoding. An array's applies to its elements.
+  // The domain that it was declared as, or an array of. Its values are just the base type's, so
+  // this counts only where one is checked or the type is named.
+  Oid domain = 0;
 };
 
 // The values are pg_type.typcategory.
@@ -91,11 +107,14 @@ enum class Category : char {
   kComposite = 'C',
   kDateTime = 'D',
   kEnum = 'E',
+  kNetwork = 'I',
   kNumeric = 'N',
   kPseudo = 'P',
+  kRange = 'R',
   kString = 'S',
   kTimespan = 'T',
   kUser = 'U',
+  kBitString = 'V',
   kUnknown = 'X',
   kInternal = 'Z',
 };

@@ -130,6 +130,9 @@ Type with_modifiers(TypeId id, std::span<const std::int32_t> modifiers) {
       return {id, length_typmod("char", modifiers)};
     case kVarchar:
       return {id, length_typmod("varchar", modifiers)};
+    case kBit:
+    case kVarbit:
+      return {id, length_typmod("bit", modifiers) - 4};
     case kNumeric:
       return {id, numeric_typmod(modifiers)};
     case kTime:
@@ -164,6 +167,9 @@ std::string format_type(Type type) {
     case kBpchar:
     case kVarchar:
       return fmt::format("{}({})", name, type.typmod - 4);
+    case kBit:
+    case kVarbit:
+      return fmt::format("{}({})", name, type.typmod);
     case kNumeric: {
       const NumericLimits limits = numeric_limits_of(type.typmod);
       return fmt::format("numeric({},{})", limits.precision, limits.scale);

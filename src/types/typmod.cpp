@@ -1,6 +1,7 @@
 #include "types/typmod.h"
 
 #include "types/array.h"
+#include "types/bits.h"
 #include "types/datetime/interval.h"
 #include "types/numeric.h"
 #include "types/utf8.h"
@@ -40,6 +41,9 @@ Value apply_typmod(Value value, Type type, bool truncate, Arena& arena) {
     case kBpchar:
     case kVarchar:
       return fit_string(value.as_bytes(), type, truncate, arena);
+    case kBit:
+    case kVarbit:
+      return fit_bits(value.as_bytes(), type, truncate, arena);
     case kNumeric:
       return numeric::apply_typmod(value, type.typmod, arena);
     case kTime:

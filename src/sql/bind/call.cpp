@@ -5,6 +5,7 @@
 
 #include "sql/bind/coerce.h"
 #include "sql/bind/containers.h"
+#include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/grouping.h"
@@ -209,6 +210,18 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
         return result;
       }
     }
+  }
+  if (call.arguments.size() == 1 && !call.over &&
+      scope.binder.catalog.functions().overloads(name).empty() &&
+      types::is_enum(find_enum_type(call.name, scope.binder.catalog, scope.binder.search_path))) {
+    refuse_aggregate_syntax(call);
+    const Type type = resolve_type({call.name}, scope.binder.catalog, scope.binder.search_path);
+    if (scope.binder.recording != nullptr) {
+      scope.binder.recording->substitutions[&call.arguments] = type_name(type);
+    }
+    return coerce(scope.binder,
+                  written ? written->front() : bind_expr(scope, *call.arguments.front()), type,
+                  CastContext::kExplicit);
   }
   check_schema(scope.binder, call.name);
   if (call.over && (is_window_function(name) || names_aggregate(scope.binder, name))) {

@@ -10,6 +10,7 @@
 #include "sql/bind/syntax_functions.h"
 #include "types/io.h"
 #include "types/ordering.h"
+#include "types/range.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -33,6 +34,9 @@ ExprPtr apply_cast(const types::CastPlan& plan, ExprPtr expr, Type to) {
 // Whether the text could mean something else in another session, or later.
 bool depends_on_session(std::string_view text, TypeId type) {
   const TypeId scalar = types::is_array(type) ? types::element_of(type) : type;
+  if (types::is_range(scalar)) {
+    return depends_on_session(text, types::bound_type_of(scalar));
+  }
   if (scalar == TypeId::kTimestampTz) {
     return true;
   }

@@ -138,7 +138,10 @@ EnumNames enum_names(const Catalog& catalog, catalog::SearchPath search_path) {
             const auto labels = labels_of_stored_literal(cast, catalog);
             return labels ? labels : show_object_literal(cast, catalog, search_path);
           },
-          [&catalog, search_path](const std::string& name) {
+          [&catalog, search_path](const std::string& name) -> std::optional<std::string> {
+            if (const types::EnumType* type = catalog.find_enum(stored_enum_oid(name))) {
+              return type_display_name(type->id(), catalog, search_path);
+            }
             const catalog::Routine* routine =
                 catalog.find_routine(catalog::stored_oid(name, catalog::kRoutineNamePrefix));
             return routine ? std::optional(routine_name(*routine, catalog, search_path))

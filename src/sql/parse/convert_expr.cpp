@@ -30,7 +30,7 @@ ast::Literal convert_constant(const A_Const& constant) {
       }
       return {.kind = Kind::kDecimal, .text = constant.val.fval.fval};
     default:
-      throw unsupported("a bit string").at(constant.location);
+      throw unsupported("this kind of constant").at(constant.location);
   }
 }
 
@@ -231,6 +231,13 @@ ast::ExprPtr convert_grouping_set(const GroupingSet& set, Depth depth) {
 ast::ExprPtr convert_leaf(const void* node, Depth depth) {
   switch (tag(node)) {
     case T_A_Const: {
+      if (const auto& constant = as<A_Const>(node);
+          !constant.isnull && constant.val.node.type == T_BitString) {
+        const ast::Literal bits{.kind = ast::Literal::Kind::kString,
+                                .text = constant.val.bsval.bsval};
+        return make_expr(ast::Cast{make_expr(bits, constant.location), {{"pg_catalog", "bit"}}},
+                         constant.location);
+      }
       ast::Literal literal = convert_constant(as<A_Const>(node));
       literal.is_stored = depth.is_stored();
       return make_expr(std::move(literal), as<A_Const>(node).location);

@@ -22,8 +22,9 @@ const char* word(Enum value, std::initializer_list<const char*> words) {
 
 std::string type_text(const ast::TypeName& type) {
   const types::TypeInfo* info = types::find_type(type.name.name);
-  // The SQL spellings of these two imply modifiers.
+  // The SQL spellings of these imply modifiers.
   const bool needs_catalog_name = info == nullptr || info->id == types::TypeId::kBpchar ||
+                                  (info->id == types::TypeId::kBit && type.modifiers.empty()) ||
                                   (info->id == types::TypeId::kInterval && !type.modifiers.empty());
   std::string text = needs_catalog_name
                          ? quote_identifier(type.name.name)

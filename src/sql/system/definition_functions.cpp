@@ -38,6 +38,9 @@ Text type_name(Row row) {
   if (row[1].as_int() < 0 && (type == kBpchar || types::element_of(type) == kBpchar)) {
     return type == kBpchar ? "bpchar" : "bpchar[]";
   }
+  if (row[1].as_int() < 0 && (type == kBit || types::element_of(type) == kBit)) {
+    return type == kBit ? "\"bit\"" : "\"bit\"[]";
+  }
   return types::format_type({type, static_cast<std::int32_t>(row[1].as_int())});
 }
 

@@ -8,7 +8,7 @@ namespace baton::types::codecs {
 
 extern const Codec kBool, kInt2, kInt4, kInt8, kOid, kLsn, kFloat4, kFloat8, kNumeric;
 extern const Codec kText, kName, kChar, kBytea, kUuid, kVoid, kJson, kJsonb;
-extern const Codec kXid8, kIdSnapshot;
+extern const Codec kXid8, kIdSnapshot, kTid, kInet, kCidr, kBits, kRange;
 extern const Codec kDate, kTime, kTimestamp, kTimestampTz, kInterval;
 extern const Codec kRegProc, kRegProcedure, kRegOper, kRegOperator, kRegClass, kRegType,
     kRegNamespace, kRegRole;

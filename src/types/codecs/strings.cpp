@@ -77,6 +77,19 @@ void write_uuid(Value value, const Context& /*context*/, std::string& out) {
   append_hex(rest, out);
 }
 
+// It holds the row's key, since a row has no fixed place.
+Value read_tid(std::string_view input, Type /*type*/, Context& context) {
+  if (!input.starts_with("(x") || !input.ends_with(')')) {
+    throw unsupported("a ctid of a block and an offset");
+  }
+  return Value::of_bytes(context.arena->copy(decode_hex(input.substr(2, input.size() - 3))));
+}
+
+void write_tid(Value value, const Context& /*context*/, std::string& out) {
+  append_hex(value.as_bytes(), out += "(x");
+  out += ')';
+}
+
 Value read_void(std::string_view /*input*/, Type /*type*/, Context& /*context*/) {
   return Value::of_bytes("");
 }
@@ -141,6 +154,7 @@ const Codec kUuid = {read_uuid, write_uuid,
                        return Value::of_bytes(bytes);
                      },
                      write_bytes};
+const Codec kTid = {read_tid, write_tid, read_checked<read_tid>, write_tid};
 const Codec kVoid = {read_void, write_void, read_void, write_void};
 
 }  // namespace baton::types::codecs

@@ -175,7 +175,7 @@ void add_aggregates(Registry& registry) {
   registry.aggregate("min", {kNumeric}, kNumeric, accumulate<MergedByResult<Extreme<-1, true>>>());
   registry.aggregate("max", {kNumeric}, kNumeric, accumulate<MergedByResult<Extreme<1, true>>>());
   for (const TypeId type :
-       {kFloat4, kFloat8, kLsn, kText, kBpchar, kInterval, kAnyArray, kAnyEnum}) {
+       {kFloat4, kFloat8, kLsn, kText, kBpchar, kInterval, kAnyArray, kAnyEnum, kInet, kTid}) {
     registry.aggregate("min", {type}, type, accumulate<MergedByResult<Extreme<-1>>>());
     registry.aggregate("max", {type}, type, accumulate<MergedByResult<Extreme<1>>>());
   }

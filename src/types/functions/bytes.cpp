@@ -1,6 +1,9 @@
 // Digests, encodings of bytea, and random UUIDs.
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
+
+#include <atomic>
 
 #include "base/check.h"
 #include "base/crypto.h"
@@ -14,17 +17,21 @@ using enum TypeId;
 
 constexpr std::size_t kBase64LineBytes = 57;
 
-// Fetching an algorithm costs more than hashing a short string, so each is fetched once.
-template <const EVP_MD* (*kAlgorithm)()>
-std::string digest(Text bytes) {
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, EVP_MD_name(kAlgorithm()), nullptr);
+std::string digest_by(const EVP_MD* algorithm, Text bytes) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> result;
   unsigned size = 0;
   if (EVP_Digest(bytes.data(), bytes.size(), result.data(), &size, algorithm, nullptr) != 1) {
     throw SqlError(sqlstate::kInternalError, "could not compute {} hash",
-                   EVP_MD_name(kAlgorithm()));
+                   algorithm != nullptr ? EVP_MD_name(algorithm) : "a");
   }
   return {result.begin(), result.begin() + size};
+}
+
+// Fetching an algorithm costs more than hashing a short string, so each is fetched once.
+template <const EVP_MD* (*kAlgorithm)()>
+std::string digest(Text bytes) {
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, EVP_MD_name(kAlgorithm()), nullptr);
+  return digest_by(algorithm, bytes);
 }
 
 template <const EVP_MD* (*kAlgorithm)()>
@@ -90,6 +97,59 @@ std::string random_uuid() {
   return bytes;
 }
 
+// Milliseconds, then twelve bits of their fraction. Each is greater than the node's last.
+std::string ordered_uuid() {
+  constexpr Int kUnixMicrosAtEpoch = 946'684'800'000'000;
+  static std::atomic<Int> last_stamp = 0;
+  const Int micros = current_timestamp() + kUnixMicrosAtEpoch;
+  const Int now = (micros / 1000) << 12 | (micros % 1000 * 4096 / 1000);
+  Int last = last_stamp;
+  while (!last_stamp.compare_exchange_weak(last, std::max(now, last + 1))) {
+  }
+  const Int stamp = std::max(now, last + 1);
+  std::string bytes;
+  append_big_endian<Int>((stamp >> 12) << 16 | 0x7000 | (stamp & 0xFFF), bytes);
+  return bytes + random_uuid().substr(bytes.size());
+}
+
+const EVP_MD* find_algorithm(Text name) {
+  const EVP_MD* algorithm = EVP_get_digestbyname(std::string(name).c_str());
+  if (algorithm == nullptr) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "Cannot use \"{}\": No such hash algorithm",
+                   name);
+  }
+  return algorithm;
+}
+
+// What the functions of CREATE EXTENSION pgcrypto call.
+void add_cryptography(Registry& registry) {
+  for (const TypeId type : {kText, kBytea}) {
+    registry.function("baton_digest", {type, kText}, kBytea,
+                      [](Text bytes, Text name) { return digest_by(find_algorithm(name), bytes); });
+    registry.function(
+        "baton_hmac", {type, type, kText}, kBytea, [](Text bytes, Text key, Text name) {
+          std::array<unsigned char, EVP_MAX_MD_SIZE> result;
+          unsigned size = 0;
+          if (HMAC(find_algorithm(name), key.empty() ? "" : key.begin(),
+                   static_cast<int>(key.size()),
+                   reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                   result.data(), &size) == nullptr) {
+            throw SqlError(sqlstate::kInvalidParameterValue, "Cannot use \"{}\" for an HMAC", name);
+          }
+          return std::string(result.begin(), result.begin() + size);
+        });
+  }
+  registry
+      .function("baton_gen_random_bytes", {kInt4}, kBytea,
+                [](Int count) {
+                  if (count < 1 || count > 1024) {
+                    throw SqlError(SqlState{"39000"}, "Length not in range");
+                  }
+                  return random_bytes(count);
+                })
+      .varying();
+}
+
 Int checked_index(Text bytes, Int index) {
   if (index < 0 || index >= std::ssize(bytes)) {
     throw SqlError(sqlstate::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
@@ -140,6 +200,9 @@ void add_byte_functions(Registry& registry) {
   registry.function("to_hex", {kInt8}, kText,
                     [](std::uint64_t n) { return fmt::format("{:x}", n); });
   registry.function("gen_random_uuid", {}, kUuid, [] { return random_uuid(); }).varying();
+  registry.function("uuidv4", {}, kUuid, [] { return random_uuid(); }).varying();
+  registry.function("uuidv7", {}, kUuid, [] { return ordered_uuid(); }).varying();
+  add_cryptography(registry);
   add_hashes(registry);
 }
 

@@ -1,6 +1,7 @@
 #include "types/functions/builtins.h"
 #include "types/numeric.h"
 #include "types/ordering.h"
+#include "types/range.h"
 
 namespace baton::types {
 namespace {
@@ -107,11 +108,14 @@ void add_comparisons(Registry& registry) {
        {kBool, kChar, kOid, kXid, kXid8, kDate, kTime, kTimestamp, kTimestampTz}) {
     add_family<IntegerOrder>(registry, {type});
   }
-  for (const TypeId type : {kBytea, kUuid, kAclItem, kAnyEnum}) {
+  for (const TypeId type : {kBytea, kUuid, kAclItem, kAnyEnum, kInet, kBit, kVarbit, kTid}) {
     add_family<BytesOrder>(registry, {type});
   }
   for (const TypeId type : {kLsn, kInterval, kJsonb, kAnyArray, kRecord}) {
     add_family<AnyOrder>(registry, {type});
+  }
+  for (const RangeType type : kRangeTypes) {
+    add_family<AnyOrder>(registry, {type.range});
   }
   add_enum_functions(registry);
   registry.function("num_nulls", {kAny}, kInt4, kCountArguments<true>).repeat_last();

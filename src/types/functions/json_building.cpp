@@ -204,7 +204,34 @@ void strip_nulls(Node& node) {
   std::ranges::for_each(node.children, strip_nulls);
 }
 
+// Without spaces, and otherwise as it was written.
+void append_compact(const Node& node, std::string& out) {
+  if (node.is_scalar()) {
+    return node.kind == Kind::kString ? json::append_string(node.text, out)
+                                      : void(out += node.source);
+  }
+  out += node.kind == Kind::kObject ? '{' : '[';
+  for (const Node& child : node.children) {
+    out += &child != node.children.data() ? "," : "";
+    if (node.kind == Kind::kObject) {
+      json::append_string(child.key, out);
+      out += ':';
+    }
+    append_compact(child, out);
+  }
+  out += node.kind == Kind::kObject ? '}' : ']';
+}
+
 void add_changes(Registry& registry) {
+  registry.function("json_strip_nulls", {kJson}, kJson, [](Text document) {
+    Node root = json::parse(document);
+    strip_nulls(root);
+    std::string text;
+    append_compact(root, text);
+    return text;
+  });
+  registry.function("jsonb_concat", {kJsonb, kJsonb}, kJsonb,
+                    [](Text a, Text b) { return concatenate(a, b); });
   registry.op("||", {kJsonb, kJsonb}, kJsonb, [](Text a, Text b) { return concatenate(a, b); });
   registry.op("-", {kJsonb, kText}, kJsonb,
               [](Text document, Value name) { return without_names(document, {&name, 1}); });

@@ -6,6 +6,7 @@
 #include "sql/session/environment.h"
 #include "sql/session/replication.h"
 #include "types/array.h"
+#include "types/io.h"
 
 namespace baton::sql {
 namespace {
@@ -20,6 +21,18 @@ Value void_value() { return Value::of_bytes(""); }
 
 std::string version(const Call& /*call*/) {
   return fmt::format("PostgreSQL {}, 64-bit", find_setting("server_version")->initial);
+}
+
+Value client_host(const Call& call) {
+  const std::string& host = env_of(call).activity.report().client.host;
+  return types::from_text(host.substr(0, host.find('%')), kInet, call.context);
+}
+
+int client_port(const Call& call) { return env_of(call).activity.report().client.port; }
+
+std::optional<std::string> current_query(const Call& call) {
+  const SqlText& text = env_of(call).activity.report().query;
+  return text ? std::optional(*text) : std::nullopt;
 }
 
 template <catalog::Oid (Identity::*kRole)() const>
@@ -152,6 +165,9 @@ void add_session_functions(types::Registry& registry) {
   add<first_schema>(registry, "current_schema", {}, kName).stable();
   add<all_schemas>(registry, "current_schemas", {kBool}, kNameArray).stable();
   add<pid>(registry, "pg_backend_pid", {}, kInt4).stable();
+  add<client_host>(registry, "inet_client_addr", {}, kInet).stable();
+  add<client_port>(registry, "inet_client_port", {}, kInt4).stable();
+  add<current_query>(registry, "current_query", {}, kText);
   add<start_time>(registry, "pg_postmaster_start_time", {}, kTimestampTz).stable();
   add<database_size>(registry, "pg_database_size", {kName}, kInt8);
 
