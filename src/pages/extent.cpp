@@ -17,8 +17,20 @@ using Length = std::uint16_t;
 constexpr Length kByFormat = 0x8000;
 constexpr std::size_t kMostPackedBytes = kPageBytes - kSectorBytes - sizeof(Length);
 
+// The library leaves the upper halves of the vector registers in use. Until they are cleared,
+// Intel's cores stall for about 100 ns whenever the thread turns between old and new encodings.
+void clear_wide_registers() {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) {
+    []() __attribute__((target("avx"))) { __builtin_ia32_vzeroupper(); }();
+  }
+#endif
+}
+
 std::uint32_t checksum(PageId id, std::string_view packed) {
-  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(packed.data(), packed.size(), raw(id)));
+  const XXH64_hash_t hash = XXH3_64bits_withSeed(packed.data(), packed.size(), raw(id));
+  clear_wide_registers();
+  return static_cast<std::uint32_t>(hash);
 }
 
 bool is_blank(PageId id, const char* page) {
