@@ -1,12 +1,13 @@
 #include "pages/change_queues.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
 
 #include "base/bytes.h"
 
-// An item of a group is one change: a byte with its page's place in the group and its length, and
+// An item of a chain is one change: a byte with its page's place in the group and its length, and
 // then its position and its bytes. A length that does not fit in that byte comes after it.
 
 namespace baton::pages {
@@ -16,6 +17,8 @@ constexpr std::size_t kChunkBytes = sizeof(Chunk::bytes);
 constexpr std::size_t kPlaces = ChangeQueues::kGroupPages;
 constexpr std::size_t kShortestItem = 16;  // Of those whose length fits.
 constexpr std::size_t kLengthFollows = 256 / kPlaces - 1;
+// A chain wastes half a chunk, so the usual one should be no shorter than this.
+constexpr std::size_t kShortestChainBytes = 3 * kChunkBytes;
 
 std::size_t chunks_for(std::size_t bytes) { return (bytes + kChunkBytes - 1) / kChunkBytes; }
 
@@ -48,46 +51,90 @@ struct QueueItem {
   }
   void add_to(std::string& list) const {
     ByteReader from(body);
-    const auto position = from.varint();
-    ByteWriter(list).varint(position).sized(from.rest());
+    from.varint();
+    const std::string_view change = from.rest();
+    ByteWriter(list).bytes(body.substr(0, body.size() - change.size())).sized(change);
   }
 };
 
 }  // namespace
 
 ChangeQueues::~ChangeQueues() {
-  for (Group& group : groups_) {
-    chunks_.free(group.newest, chunks_for(group.bytes));
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    for (std::size_t number = 0; number <= groups_[group].last_chain; ++number) {
+      Chain& each = chain(group, number);
+      chunks_.free(each.newest, chunks_for(each.bytes));
+    }
   }
+}
+
+std::size_t ChangeQueues::best_last_chain() const {
+  const std::size_t chains = chunks_.bytes_for_a_page() * kGroupPages / kShortestChainBytes;
+  return std::bit_floor(std::clamp<std::size_t>(chains, 1, kGroupPages)) - 1;
 }
 
 // Gives each chunk's part of the bytes from `first` on: its memory, its distance from `first` and
 // its length.
 template <typename Visit>
-void ChangeQueues::visit_backwards(const Group& group, std::size_t first,
+void ChangeQueues::visit_backwards(const Chain& chain, std::size_t first,
                                    const Visit& visit) const {
-  ChunkId id = group.newest;
-  for (std::size_t end = group.bytes; end > first; id = chunks_[id].older) {
+  ChunkId id = chain.newest;
+  for (std::size_t end = chain.bytes; end > first; id = chunks_[id].older) {
     const std::size_t start = std::max((end - 1) / kChunkBytes * kChunkBytes, first);
     visit(&chunks_[id].bytes[start % kChunkBytes], start - first, end - start);
     end = start;
   }
 }
 
-std::string_view ChangeQueues::read(const Group& group, std::size_t first) const {
+std::string_view ChangeQueues::read(const Chain& chain, std::size_t first) const {
   thread_local std::string items;
-  items.resize(std::max(items.size(), group.bytes - first));
-  visit_backwards(group, first, [](const char* chunk, std::size_t to, std::size_t length) {
+  items.resize(std::max(items.size(), chain.bytes - first));
+  visit_backwards(chain, first, [](const char* chunk, std::size_t to, std::size_t length) {
     std::memcpy(&items[to], chunk, length);
   });
-  return {items.data(), group.bytes - first};
+  return {items.data(), chain.bytes - first};
 }
 
-void ChangeQueues::write(const Group& group, std::string_view last_bytes) {
-  visit_backwards(group, group.bytes - last_bytes.size(),
+void ChangeQueues::write(const Chain& chain, std::string_view last_bytes) {
+  visit_backwards(chain, chain.bytes - last_bytes.size(),
                   [&](char* chunk, std::size_t from, std::size_t length) {
                     std::memcpy(chunk, &last_bytes[from], length);
                   });
+}
+
+bool ChangeQueues::append(Chain& chain, std::string_view items, ChunkPool::Force force) {
+  const std::size_t more = chunks_for(chain.bytes + items.size()) - chunks_for(chain.bytes);
+  if (more > 0 && !chunks_.grow(chain.newest, more, force)) {
+    return false;
+  }
+  chain.bytes += items.size();
+  write(chain, items);
+  return true;
+}
+
+// In each new chain, too, the stored items come first.
+void ChangeQueues::share_out(std::size_t group, std::size_t last_chain) {
+  struct Share {
+    std::string stored, fresh;
+  };
+  std::array<Share, kGroupPages> shares;
+  for (std::size_t number = 0; number <= groups_[group].last_chain; ++number) {
+    Chain old = std::exchange(chain(group, number), {});
+    const std::string_view items = read(old, 0);
+    for (ByteReader from(items); !from.done();) {
+      const std::size_t start = items.size() - from.remaining();
+      Share& share = shares[QueueItem::read(from).place & last_chain];
+      (start < old.stored_bytes ? share.stored : share.fresh) +=
+          items.substr(start, items.size() - from.remaining() - start);
+    }
+    chunks_.free(old.newest, chunks_for(old.bytes));
+  }
+  groups_[group].last_chain = last_chain;
+  for (std::size_t number = 0; number <= last_chain; ++number) {
+    Chain& made = chain(group, number);
+    append(made, shares[number].stored + shares[number].fresh, ChunkPool::Force::kYes);
+    made.stored_bytes = shares[number].stored.size();
+  }
 }
 
 bool ChangeQueues::add(std::size_t page, std::string_view list, ChunkPool::Force force) {
@@ -97,26 +144,26 @@ bool ChangeQueues::add(std::size_t page, std::string_view list, ChunkPool::Force
   groups_.grow_to(page / kGroupPages + 1);
   has_news_.resize(groups_.size());
   Group& group = groups_[page / kGroupPages];
+  if (const std::size_t best = best_last_chain(); best != group.last_chain) [[unlikely]] {
+    share_out(page / kGroupPages, best);
+  }
   std::uint16_t& list_bytes = group.list_bytes[page % kGroupPages];
-  const std::size_t more = chunks_for(group.bytes + items.size()) - chunks_for(group.bytes);
-  if (list_bytes + list.size() > kMostBytes ||
-      (more > 0 && !chunks_.grow(group.newest, more, force))) {
+  if (list_bytes + list.size() > kMostBytes || !append(chain_of(page), items, force)) {
     return false;
   }
   count_ += list_bytes == 0 && !list.empty() ? 1 : 0;
   list_bytes += list.size();
   total_bytes_ += list.size();
-  group.bytes += items.size();
   has_news_[page / kGroupPages] = true;
-  write(group, items);
   return true;
 }
 
 void ChangeQueues::copy(std::size_t page, std::string& out) const {
+  __builtin_prefetch(&chain(page / kGroupPages, page & best_last_chain()));
   if (bytes(page) == 0) {
     return;
   }
-  for (ByteReader from(read(groups_[page / kGroupPages], 0)); !from.done();) {
+  for (ByteReader from(read(chain_of(page), 0)); !from.done();) {
     if (const QueueItem item = QueueItem::read(from); item.place == page % kGroupPages) {
       item.add_to(out);
     }
@@ -127,24 +174,24 @@ void ChangeQueues::clear(std::size_t page) {
   if (bytes(page) == 0) {
     return;
   }
-  Group& group = groups_[page / kGroupPages];
-  total_bytes_ -= std::exchange(group.list_bytes[page % kGroupPages], 0);
+  total_bytes_ -= std::exchange(groups_[page / kGroupPages].list_bytes[page % kGroupPages], 0);
   --count_;
+  Chain& shared = chain_of(page);
   thread_local std::string kept;
   kept.clear();
   std::size_t stored_bytes = 0;
-  const std::string_view items = read(group, 0);
+  const std::string_view items = read(shared, 0);
   for (ByteReader from(items); !from.done();) {
     const std::size_t start = items.size() - from.remaining();
     if (QueueItem::read(from).place != page % kGroupPages) {
       kept += items.substr(start, items.size() - from.remaining() - start);
-      stored_bytes = start < group.stored_bytes ? kept.size() : stored_bytes;
+      stored_bytes = start < shared.stored_bytes ? kept.size() : stored_bytes;
     }
   }
-  chunks_.free(group.newest, chunks_for(group.bytes) - chunks_for(kept.size()));
-  group.bytes = kept.size();
-  group.stored_bytes = stored_bytes;
-  write(group, kept);
+  chunks_.free(shared.newest, chunks_for(shared.bytes) - chunks_for(kept.size()));
+  shared.bytes = kept.size();
+  shared.stored_bytes = stored_bytes;
+  write(shared, kept);
 }
 
 void ChangeQueues::store(std::size_t first, Part part, Store to) {
@@ -152,14 +199,17 @@ void ChangeQueues::store(std::size_t first, Part part, Store to) {
     return;
   }
   has_news_[first / kGroupPages] = false;
-  Group& group = groups_[first / kGroupPages];
+  const Group& group = groups_[first / kGroupPages];
   thread_local std::array<std::string, kGroupPages> lists;
   std::ranges::for_each(lists, &std::string::clear);
-  for (ByteReader from(read(group, part == Part::kAll ? 0 : group.stored_bytes)); !from.done();) {
-    const QueueItem item = QueueItem::read(from);
-    item.add_to(lists[item.place]);
+  for (std::size_t number = 0; number <= group.last_chain; ++number) {
+    Chain& each = chain(first / kGroupPages, number);
+    for (ByteReader from(read(each, part == Part::kAll ? 0 : each.stored_bytes)); !from.done();) {
+      const QueueItem item = QueueItem::read(from);
+      item.add_to(lists[item.place]);
+    }
+    each.stored_bytes = each.bytes;
   }
-  group.stored_bytes = group.bytes;
   for (std::size_t place = 0; place < kGroupPages; ++place) {
     if (!lists[place].empty()) {
       to(first + place, group.list_bytes[place] - lists[place].size(), lists[place]);
@@ -169,10 +219,11 @@ void ChangeQueues::store(std::size_t first, Part part, Store to) {
 
 void ChangeQueues::mark_all_stored() {
   for (std::size_t group = 0; group < groups_.size(); ++group) {
-    if (has_news_[group]) {
-      groups_[group].stored_bytes = groups_[group].bytes;
-      has_news_[group] = false;
+    for (std::size_t number = 0; has_news_[group] && number <= groups_[group].last_chain;
+         ++number) {
+      chain(group, number).stored_bytes = chain(group, number).bytes;
     }
+    has_news_[group] = false;
   }
 }
 

@@ -2,7 +2,8 @@
 // index in the slice. Not thread-safe.
 //
 // When data is fifty times the memory, a page has room for two or three changes. So neighbours form
-// a group, whose changes lie one after another in shared chunks, in the order that they came.
+// a group, whose changes lie one after another in a shared chain of chunks, in the order that they
+// came. Each chunk costs a reader a cache miss, so with more room a group has several chains.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -26,7 +27,7 @@ class ChangeQueues {
   static constexpr std::size_t kGroupPages = 8;
 
   ChangeQueues(ChunkPool& chunks, std::size_t pages)
-      : chunks_(chunks), groups_(pages / kGroupPages) {}
+      : chunks_(chunks), most_groups_(pages / kGroupPages), groups_(most_groups_), chains_(pages) {}
   ChangeQueues(const ChangeQueues&) = delete;
   ChangeQueues& operator=(const ChangeQueues&) = delete;
   ~ChangeQueues();
@@ -55,21 +56,35 @@ class ChangeQueues {
 
  private:
   // Every chunk but the newest is full.
-  struct Group {
+  struct Chain {
     ChunkId newest = ChunkId::kNone;
     std::uint32_t bytes = 0;
     std::uint32_t stored_bytes = 0;
+  };
+  struct Group {
     std::array<std::uint16_t, kGroupPages> list_bytes{};
+    std::uint8_t last_chain = 0;  // One less than a power of two.
   };
 
+  Chain& chain(std::size_t group, std::size_t number) const {
+    return chains_[number * most_groups_ + group];
+  }
+  Chain& chain_of(std::size_t page) const {
+    return chain(page / kGroupPages, page & groups_[page / kGroupPages].last_chain);
+  }
+  std::size_t best_last_chain() const;
   template <typename Visit>
-  void visit_backwards(const Group& group, std::size_t first, const Visit& visit) const;
+  void visit_backwards(const Chain& chain, std::size_t first, const Visit& visit) const;
   // Valid until the thread's next call.
-  std::string_view read(const Group& group, std::size_t first) const;
-  void write(const Group& group, std::string_view last_bytes);
+  std::string_view read(const Chain& chain, std::size_t first) const;
+  bool append(Chain& chain, std::string_view items, ChunkPool::Force force);
+  void write(const Chain& chain, std::string_view last_bytes);
+  void share_out(std::size_t group, std::size_t last_chain);
 
   ChunkPool& chunks_;
+  const std::size_t most_groups_;
   PageArray<Group> groups_;
+  PageArray<Chain> chains_;  // Every group's first, then every second, so unused ones cost nothing.
   std::vector<bool> has_news_;  // For each group, so that a checkpoint need not look at them all.
   std::uint64_t total_bytes_ = 0;
   std::size_t count_ = 0;  // Of queues that are not empty.

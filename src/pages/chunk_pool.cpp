@@ -25,6 +25,7 @@ ChunkPool::ChunkPool(Frames* frames)
 void ChunkPool::fit_to(std::uint64_t stored_pages) {
   allowed_slabs_ = std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes,
                                            most_slabs_ / 2, most_slabs_);
+  bytes_for_a_page_ = stored_pages == 0 ? 0 : allowed_slabs_ * kPageBytes / stored_pages;
 }
 
 double ChunkPool::fullness() const {

@@ -43,6 +43,8 @@ class ChunkPool {
   // Sets the limit, between a quarter and a half of the pool. The more pages share the queues, the
   // more often each is written, and the less the cache is worth.
   void fit_to(std::uint64_t stored_pages);
+  // Each page's share of that limit, or zero if there were none.
+  std::size_t bytes_for_a_page() const { return bytes_for_a_page_.load(std::memory_order_relaxed); }
   std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed) * sizeof(Chunk); }
   // The share of the limit that is in use.
   double fullness() const;
@@ -59,13 +61,14 @@ class ChunkPool {
 
   bool add_slab(Force force);
 
-  Frames* const frames_;
+  alignas(kCacheLineBytes) Frames* const frames_;
   const std::size_t most_slabs_;
   std::atomic<std::size_t> allowed_slabs_;
+  std::atomic<std::size_t> bytes_for_a_page_ = 0;
   const io::Mapping slab_memory_;
   Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.
 
-  SpinLock lock_;  // Guards the rest.
+  alignas(kCacheLineBytes) SpinLock lock_;  // Guards the rest.
   std::deque<Frame*> borrowed_;
   std::deque<Slab> forced_;
   ChunkId free_ = ChunkId::kNone;
