@@ -1,17 +1,20 @@
 #include "tree/packed_leaf.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstring>
 #include <vector>
 
 #include "base/check.h"
+#include "pages/changes.h"
 #include "pages/page_format.h"
 
 namespace baton::tree {
 
 template <typename Order>
-PackedLeafView::Place PackedLeafView::search(const Order& order) const {
-  Place place;
+PackedLeafView::Place PackedLeafView::search(const Order& order, Place from) const {
+  Place place{from.offset, from.new_before};
   for (const std::size_t end = overlay_bytes(page_); place.offset < end;) {
     const Row row = row_at(page_, place.offset);
     if (const int sign = order(row, place.offset, row.packed_slot + place.new_before); sign >= 0) {
@@ -39,15 +42,17 @@ bool PackedLeafView::all_rows(const char* overlay, const Visit& visit) {
 
 PackedLeafView::Place PackedLeafView::search(std::string_view key,
                                              PackedNode::Found in_node) const {
-  return search([&](Row row, std::size_t offset, int) {
-    if (row.packed_slot != in_node.slot) {
-      return row.packed_slot - in_node.slot;
-    }
-    return row.is_new != 0
-               ? std::string_view(page_ + offset + sizeof row, row.key_bytes).compare(key)
-           : in_node.exists ? 0
-                            : 1;
-  });
+  return search(
+      [&](Row row, std::size_t offset, int) {
+        if (row.packed_slot != in_node.slot) {
+          return row.packed_slot - in_node.slot;
+        }
+        return row.is_new != 0
+                   ? std::string_view(page_ + offset + sizeof row, row.key_bytes).compare(key)
+               : in_node.exists ? 0
+                                : 1;
+      },
+      {});
 }
 
 PackedNode::Found PackedLeafView::find(std::string_view key) const {
@@ -187,8 +192,9 @@ void PackedLeaf::start_overlay(const char* packed, char* overlay) {
 
 const PackedLeaf::Place& PackedLeaf::locate(int slot) {
   if (located_ != slot) {
+    place_ = search([slot](Row, std::size_t, int its_slot) { return its_slot - slot; },
+                    located_ < slot ? place_ : Place());
     located_ = slot;
-    place_ = search([slot](Row, std::size_t, int its_slot) { return its_slot - slot; });
   }
   return place_;
 }
@@ -215,6 +221,81 @@ bool PackedLeaf::add_pending(const LeafChange& change, std::string_view encoded)
   copy_bytes(encoded, bytes_ + place_.offset + sizeof row);
   place_.is_here = true;
   return true;
+}
+
+bool PackedLeaf::apply_queued(const LeafChange& change, std::string_view encoded) {
+  const auto has_room = [this](std::size_t more) {
+    return overlay_bytes(bytes_) + more <= pages::kMostOverlayBytes;
+  };
+  if (has_room(row_bytes(0, encoded.size())) && add_pending(change, encoded)) {
+    return true;
+  }
+  if (!has_room(change.most_growth_of(*this))) {
+    return false;
+  }
+  change.apply(*this);
+  return true;
+}
+
+// Gathers inserts, and updates that keep their length, and applies them in the order of the slots
+// that their entries end up in. Each then goes at the overlay's end, with no search and no move.
+class PackedLeaf::SlotOrder {
+ public:
+  explicit SlotOrder(PackedLeaf& leaf) : leaf_(leaf), runs_(leaf.header()) {}
+
+  bool add(const LeafChange& change, std::string_view encoded) {
+    const int shift = change.kind == ChangeKind::kInsert ? 1 : 0;
+    if (shift != 0) {
+      extend_run(runs_, change.slot);
+    }
+    std::size_t at = changes_.size();
+    for (; at > 0 && turns_[at - 1].slot + shift > change.slot; --at) {
+      turns_[at] = {turns_[at - 1].slot + shift, turns_[at - 1].index};
+    }
+    turns_[at] = {change.slot, static_cast<int>(changes_.size())};
+    changes_.emplace_back(change, encoded);
+    return changes_.size() < kMostChanges || apply();
+  }
+
+  bool apply() {
+    for (const Turn turn : std::span(turns_).first(changes_.size())) {
+      auto& [change, encoded] = changes_[turn.index];
+      change.slot = turn.slot;
+      if (!leaf_.apply_queued(change, encoded)) {
+        return false;
+      }
+    }
+    changes_.clear();
+    leaf_.header().run_next = runs_.run_next;
+    leaf_.header().run_length = runs_.run_length;
+    return true;
+  }
+
+ private:
+  static constexpr std::size_t kMostChanges = 48;
+  struct Turn {
+    int slot;
+    int index;
+  };
+
+  PackedLeaf& leaf_;
+  Header runs_;  // As the inserts leave them in their own order.
+  absl::InlinedVector<std::pair<LeafChange, std::string_view>, kMostChanges> changes_;
+  std::array<Turn, kMostChanges> turns_;
+};
+
+bool PackedLeaf::apply_queue(std::string_view list) {
+  SlotOrder order(*this);
+  const auto take = [&](std::string_view encoded) {
+    if (ByteReader(encoded).fixed<ChangeKind>() == ChangeKind::kEdits) {
+      return false;
+    }
+    const LeafChange change = LeafChange::decode(encoded);
+    return change.kind == ChangeKind::kInsert || change.is_in_place()
+               ? order.add(change, encoded)
+               : order.apply() && apply_queued(change, encoded);
+  };
+  return pages::apply_changes_while(list, bytes_, take) && order.apply();
 }
 
 void PackedLeaf::resize(std::size_t offset, std::size_t before, std::size_t after) {

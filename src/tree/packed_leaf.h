@@ -80,7 +80,7 @@ class PackedLeafView : protected NodeView {
   }
   // `order` compares a row, at its offset and with its slot, to the one that is looked for.
   template <typename Order>
-  Place search(const Order& order) const;
+  Place search(const Order& order, Place from) const;
   Place search(std::string_view key, PackedNode::Found in_node) const;
   // Stops, and returns false, once `visit` has for a row, its key and its payload.
   template <typename Visit>
@@ -104,9 +104,9 @@ class PackedLeaf : public PackedLeafView {
   using NodeView::count;
   using NodeView::tree;
 
-  // Returns false, having done nothing, if the change cannot be left pending.
-  bool add_pending(const LeafChange& change, std::string_view encoded);
-  static constexpr std::size_t kLongestPending = 96;
+  // Applies a list (pages/changes.h) to an overlay with the most room that one can have. Returns
+  // false, and leaves it useless, if they need a whole page.
+  bool apply_queue(std::string_view list);
 
   // By at most how much the overlay grows when the entry is first asked for.
   std::size_t bytes_to_reach(int slot);
@@ -118,6 +118,12 @@ class PackedLeaf : public PackedLeafView {
   void replace(int slot, std::string_view payload);
 
  private:
+  class SlotOrder;
+  static constexpr std::size_t kLongestPending = 96;
+
+  bool apply_queued(const LeafChange& change, std::string_view encoded);
+  // Returns false, having done nothing, if the change cannot be left pending.
+  bool add_pending(const LeafChange& change, std::string_view encoded);
   Header& header() { return *reinterpret_cast<Header*>(bytes_ + kTreeOffset); }
   const Place& locate(int slot);
   // Brings the entry into the overlay, and returns its offset.

@@ -37,24 +37,7 @@ std::size_t make_overlay(std::string_view packed, std::string_view list, char* o
   if (!can_stay_packed(overlay)) {
     return 0;
   }
-  PackedLeaf leaf(packed.data(), overlay);
-  const bool is_made = pages::apply_changes_while(list, overlay, [&](std::string_view bytes) {
-    if (ByteReader(bytes).fixed<ChangeKind>() == ChangeKind::kEdits) {
-      return false;
-    }
-    const LeafChange change = LeafChange::decode(bytes);
-    const auto has_room = [&](std::size_t more) {
-      return PackedLeaf::overlay_bytes(overlay) + more <= pages::kMostOverlayBytes;
-    };
-    if (has_room(PackedLeaf::row_bytes(0, bytes.size())) && leaf.add_pending(change, bytes)) {
-      return true;
-    }
-    if (!has_room(change.most_growth_of(leaf))) {
-      return false;
-    }
-    change.apply(leaf);
-    return true;
-  });
+  const bool is_made = PackedLeaf(packed.data(), overlay).apply_queue(list);
   return is_made ? PackedLeaf::overlay_bytes(overlay) : 0;
 }
 
