@@ -71,14 +71,15 @@ Visit visit(Frame& frame) {
 
 }  // namespace
 
-Evictor::Evictor(Frames& frames, PageStore& store, log::Log& log, const io::Disk& disk,
-                 Tally& tally, Packing packing)
+Evictor::Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& log,
+                 const io::Disk& disk, Tally& tally, Packing packing)
     : frames_(frames),
       store_(store),
       log_(log),
       disk_(disk),
       tally_(tally),
       forms_(frames, packing, disk, tally),
+      offers_(chunks),
       reserve_(std::clamp<std::size_t>(frames.capacity() / 16, 2, 1024)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
@@ -198,6 +199,7 @@ void Evictor::welcome(Frame& frame) const {
   frame.lists_changes.store(has_evicted() || frames_.used() > kFramesInLargePool,
                             std::memory_order_relaxed);
   frame.uses.store(0, std::memory_order_relaxed);
+  frame.queue_units.store(0, std::memory_order_relaxed);
   frame.credit.store(kNewcomer, std::memory_order_relaxed);
 }
 
@@ -234,6 +236,20 @@ bool Evictor::try_pack(Frame& frame) {
   return is_packed;
 }
 
+// A page is offered once, and then stays for two more turns.
+bool Evictor::offer_to_merger(Frame& frame) {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  const std::size_t queued = frame.queue_units.load(kRelaxed) * Frame::kListUnitBytes;
+  const PageId page = frame.page.load(kRelaxed);
+  if (queued == 0 || page == kNoPage || frame.dirty.load(kRelaxed) ||
+      !offers_.offer(page, queued + frame.listed_bytes.load(kRelaxed))) {
+    return false;
+  }
+  frame.queue_units.store(0, kRelaxed);
+  frame.credit.store(1, kRelaxed);
+  return true;
+}
+
 // Returns about how many blocks it freed, and not zero if it freed anything. It gives up two turns
 // after the last credit was spent, since those reach every page that is not in use.
 std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
@@ -266,7 +282,8 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
       end = outcome == Visit::kSpentCredit ? std::min(steps + 2 * count, most_steps) : end;
       continue;
     }
-    if (Frame::is_latched(frame.version.load(std::memory_order_relaxed))) {
+    if (Frame::is_latched(frame.version.load(std::memory_order_relaxed)) ||
+        offer_to_merger(frame)) {
       continue;
     }
     const std::size_t its_parts = kParts / frame.density.load(std::memory_order_relaxed);

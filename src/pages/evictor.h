@@ -16,6 +16,7 @@
 #include "log/log.h"
 #include "pages/forms.h"
 #include "pages/frames.h"
+#include "pages/merge_offers.h"
 #include "pages/page_store.h"
 #include "pages/tally.h"
 #include "pages/write_batch.h"
@@ -24,11 +25,12 @@ namespace baton::pages {
 
 class Evictor {
  public:
-  Evictor(Frames& frames, PageStore& store, log::Log& log, const io::Disk& disk, Tally& tally,
-          Packing packing);
+  Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& log, const io::Disk& disk,
+          Tally& tally, Packing packing);
   ~Evictor();
 
   Forms& forms() { return forms_; }
+  MergeOffers& offers() { return offers_; }
 
   // Returns a latched frame with no page. Evicts one itself if it has to, or waits until it can.
   // It can be interrupted only once it has waited unusually long.
@@ -68,6 +70,7 @@ class Evictor {
   void evict_or_wait();
   bool free_any_clean();
   bool try_pack(Frame& frame);
+  bool offer_to_merger(Frame& frame);
   bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
   Lsn limit() const { return spilled_.load() ? kAnyPosition : log_.saved(); }
   std::size_t evict(WriteBatch& batch, std::size_t wanted);
@@ -78,6 +81,7 @@ class Evictor {
   const io::Disk& disk_;
   Tally& tally_;
   Forms forms_;
+  MergeOffers offers_;
   const std::size_t reserve_;  // Free frames to keep.
   std::atomic<bool> has_evicted_ = false;
   alignas(kCacheLineBytes) std::atomic<std::size_t> hand_ = 0;

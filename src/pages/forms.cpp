@@ -12,6 +12,8 @@ namespace {
 
 // Any larger, and it would gain too little over a whole page.
 constexpr std::size_t kMostHeldBytes = kPageBytes * 7 / 8;
+// A page with a queue is likely to be changed again, and this much room spares it a move for that.
+constexpr std::size_t kSpareShareDivisor = 28;
 
 struct FormBuffers {
   std::array<char, kMostOverlayBytes> overlay;
@@ -36,11 +38,14 @@ Forms::Forms(Frames& frames, Packing packing, const io::Disk& disk, Tally& tally
 
 bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stored,
                  std::string_view list, Form form) {
+  frame.queue_units.store(std::min<std::size_t>(list.size() / Frame::kListUnitBytes, UINT8_MAX),
+                          std::memory_order_relaxed);
   if (keeps_packed(form)) {
     const std::string_view packed = packed_by_format(stored);
     char* overlay = form_buffers().overlay.data();
+    const std::size_t spare = list.empty() ? 0 : packed.size() / kSpareShareDivisor;
     if (const std::size_t bytes = format_->make_overlay(packed, list, overlay);
-        bytes > 0 && try_hold(frame, packed, {overlay, bytes})) {
+        bytes > 0 && try_hold(frame, packed, {overlay, bytes}, spare)) {
       return true;
     }
   }
@@ -59,9 +64,10 @@ void Forms::fill(Frame& frame, std::string_view packed, std::string_view overlay
   }
 }
 
-bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view overlay) {
+bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view overlay,
+                     std::size_t spare_bytes) {
   if (packed.size() > kMostHeldBytes ||
-      !frames_.try_reshape(frame, packed, overlay, overlay.size(), 0)) {
+      !frames_.try_reshape(frame, packed, overlay, overlay.size() + spare_bytes, spare_bytes / 4)) {
     return false;
   }
   frame.lists_changes.store(true, std::memory_order_relaxed);

@@ -51,7 +51,8 @@ class Forms {
   bool keeps_packed(Form form) const {
     return form != Form::kWhole && is_short_.load(std::memory_order_relaxed) && may_pack();
   }
-  bool try_hold(Frame& frame, std::string_view packed, std::string_view overlay);
+  bool try_hold(Frame& frame, std::string_view packed, std::string_view overlay,
+                std::size_t spare_bytes = 0);
 
   Frames& frames_;
   const PageFormat* const format_;

@@ -68,6 +68,7 @@ struct alignas(kCacheLineBytes) Frame {
   // Call before setting `dirty` for a change, and not for a write that came to nothing.
   void count_if_clean() {
     if (!dirty.load(std::memory_order_relaxed)) {
+      queue_units.store(0, std::memory_order_relaxed);
       shared->dirtied.fetch_add(1, std::memory_order_relaxed);
     }
   }
@@ -109,11 +110,12 @@ struct alignas(kCacheLineBytes) Frame {
   std::atomic<std::uint8_t> credit = 0;         // Turns of the clock that it may yet go unused.
   // Of a packed page, halved at each turn. A whole one has one if it was used in a later turn.
   std::atomic<std::uint8_t> uses = 0;
-  std::atomic<bool> referenced = false;     // Since the clock last passed.
-  std::atomic<bool> changed = false;        // The same.
-  std::atomic<bool> lists_changes = false;  // Only once it is likely to be evicted.
-  std::atomic<bool> cleared = false;        // Emptied since the checkpointer last looked.
-  std::atomic<bool> dirty = false;          // To be written whole.
+  std::atomic<std::uint8_t> queue_units = 0;  // How long its queue was when it was loaded.
+  std::atomic<bool> referenced = false;       // Since the clock last passed.
+  std::atomic<bool> changed = false;          // The same.
+  std::atomic<bool> lists_changes = false;    // Only once it is likely to be evicted.
+  std::atomic<bool> cleared = false;          // Emptied since the checkpointer last looked.
+  std::atomic<bool> dirty = false;            // To be written whole.
   std::atomic<bool> claimed = false;
   std::atomic<bool> held_still = false;  // No new latches, so that a checkpoint gets its copy.
 };

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kBatchPages = 32;
+constexpr std::size_t kBatchPages = MergeOffers::kBatchPages;
 // A file keeps a page's old blocks until the next checkpoint. So that none grows by much, the hand
 // takes one stripe from each slice in turn.
 constexpr std::size_t kStripePages = 512;
@@ -19,6 +19,7 @@ constexpr std::size_t kStripesInSlice = pages_in_slice(PageId{}) / kStripePages;
 // The hand takes this share of the queues. With less, a batch's pages would lie far apart.
 constexpr std::size_t kMergedShareDivisor = 8;
 constexpr std::size_t kSamples = 1024;
+constexpr Duration kSurveyTime = 500ms;
 // A node that has logged and queued so little in this time merges the rest, gently, to get its
 // cache back.
 constexpr std::uint64_t kQuietBytes = 32 << 10;
@@ -38,9 +39,10 @@ constexpr std::size_t kFramesForAHelper = 16 * kBatchPages;
 
 }  // namespace
 
-Merger::Merger(Frames& frames, BufferPool& pool, LocalStore& local, PageStore& store,
-               ChunkPool& chunks, log::Log& log, Tally& tally)
+Merger::Merger(Frames& frames, MergeOffers& offers, BufferPool& pool, LocalStore& local,
+               PageStore& store, ChunkPool& chunks, log::Log& log, Tally& tally)
     : frames_(frames),
+      offers_(offers),
       pool_(pool),
       local_(local),
       store_(store),
@@ -133,8 +135,21 @@ bool Merger::is_quiet() {
   return is_quiet_;
 }
 
+void Merger::add_offered(std::size_t most, std::vector<PageId>& pages) {
+  if (offers_.are_wanted() && Clock::now() >= next_survey_) {
+    next_survey_ = after(kSurveyTime);
+    const std::scoped_lock lock(hand_mutex_);
+    survey();
+  }
+  std::ranges::copy_if(offers_.take(most - pages.size()), std::back_inserter(pages),
+                       [this](PageId page) { return pool_.is_cached(page); });
+}
+
 std::vector<PageId> Merger::choose(std::size_t most, std::size_t rank) {
   std::vector<PageId> pages = local_.take_long_queues(most);
+  if (rank == 0) {
+    add_offered(most, pages);
+  }
   const bool is_full = is_due(rank);
   if (!is_full && (rank != 0 || chunks_.used_bytes() == 0 || !is_quiet())) {
     return pages;
@@ -160,11 +175,17 @@ void Merger::begin_stripe() {
   stripe_ = (stripe_ + 1) % kStripesInSlice;
   index_ = stripe_ * kStripePages;
   slice_ = 0;
+  survey();
+}
+
+// Slices are only ever added, so the hand stays valid.
+void Merger::survey() {
   slices_ = local_.tree_slices();
   const Slice::Queued total = measure();
   if (const std::uint64_t merged = tally_.merges; stripe_ == 0 || merged != merged_at_sample_) {
     merged_at_sample_ = merged;
     least_bytes_ = total.pages == 0 ? 1 : std::max(total.bytes / total.pages, sample_long_queue());
+    offers_.want_at_least(least_bytes_);
   }
 }
 

@@ -4,6 +4,7 @@
 // It goes round the pages in order, and takes the eighth whose queues are longest. So under
 // even traffic a page is written once it has about twice its share of the queues' memory. It only
 // loads pages and has them written whole, as any task may, and so adds no rule of its own.
+// Where writers load pages, the evictor offers it enough of those, and it need not go round.
 #pragma once
 
 #include <atomic>
@@ -20,8 +21,8 @@ namespace baton::pages {
 
 class Merger {
  public:
-  Merger(Frames& frames, BufferPool& pool, LocalStore& local, PageStore& store, ChunkPool& chunks,
-         log::Log& log, Tally& tally);
+  Merger(Frames& frames, MergeOffers& offers, BufferPool& pool, LocalStore& local, PageStore& store,
+         ChunkPool& chunks, log::Log& log, Tally& tally);
   ~Merger();
 
   // Call once the store may be written to.
@@ -35,11 +36,14 @@ class Merger {
   std::size_t sample_long_queue();
   bool is_quiet();
   std::vector<PageId> choose(std::size_t most, std::size_t rank);
+  void add_offered(std::size_t most, std::vector<PageId>& pages);
   void begin_stripe();
+  void survey();
   void mark_for_writing(PageId page);
   void write(std::span<const PageId> pages, WriteBatch& batch);
 
   Frames& frames_;
+  MergeOffers& offers_;
   BufferPool& pool_;
   LocalStore& local_;
   PageStore& store_;
@@ -59,6 +63,7 @@ class Merger {
   // The first thread's own.
   std::uint64_t queued_before_ = 0;
   Deadline period_end_;
+  Deadline next_survey_;
   bool is_quiet_ = false;
 
   std::atomic<bool> stopping_ = false;

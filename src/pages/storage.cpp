@@ -41,11 +41,11 @@ Storage::Storage(const StorageOptions& options)
       local_(folder_, chunks_, tally_),
       store_(folder_, local_),
       log_(folder_.log_options(), store_.last_checkpoint().redo),
-      evictor_(frames_, store_, log_, *options.disk, tally_, packing_of(options)),
+      evictor_(frames_, store_, chunks_, log_, *options.disk, tally_, packing_of(options)),
       room_(options, frames_, evictor_, chunks_, log_, tally_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
-      merger_(frames_, pool_, local_, store_, chunks_, log_, tally_),
+      merger_(frames_, evictor_.offers(), pool_, local_, store_, chunks_, log_, tally_),
       warmer_(frames_, pool_, local_, tally_),
       checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
   store_.prepare();
