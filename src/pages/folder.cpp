@@ -60,14 +60,16 @@ Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(option
     throw SqlError(sqlstate::kObjectInUse, "data folder \"{}\" is in use by a running node",
                    options_.dir.string());
   }
-  purpose == Purpose::kOpen ? check_can_open() : empty();
+  if (purpose != Purpose::kFill) {
+    purpose == Purpose::kOpen ? check_can_open() : empty();
+  }
 }
 
 void Folder::check_can_open() const {
   if (inspect_folder(options_) == FolderState::kPartialCopy) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "data folder \"{}\" holds an unfinished copy", options_.dir.string())
-        .with_hint("Start the node in its cluster, and it copies the folder again.");
+        .with_hint("Start the node in its cluster, and it finishes the copy.");
   }
   // The log is created first, so a checkpoint or a mirror without one is not a creation that was
   // cut short.
@@ -90,12 +92,26 @@ void Folder::check_can_open() const {
   }
 }
 
-void Folder::empty() const {
-  kCopyingFormat.replace(disk(), options_.dir / kCopyingFile, {});
-  for (const char* name : {kCheckpointFile, kPagesDir, kMirrorDir, kLogDir}) {
-    disk().remove(options_.dir / name);
-  }
+void Folder::mark_unfinished(std::string_view note) const {
+  kCopyingFormat.replace(disk(), options_.dir / kCopyingFile, note);
+}
+
+std::string Folder::read_copy_note() const {
+  const std::filesystem::path file = options_.dir / kCopyingFile;
+  return disk().exists(file) ? kCopyingFormat.read(disk(), file) : "";
+}
+
+void Folder::remove_log() const {
+  disk().remove(options_.dir / kMirrorDir);
+  disk().remove(options_.dir / kLogDir);
   disk().sync_folder(options_.dir);
+}
+
+void Folder::empty() const {
+  mark_unfinished({});
+  disk().remove(checkpoint_file());
+  disk().remove(pages_dir());
+  remove_log();
   disk().set_forfeit(false);
 }
 

@@ -50,9 +50,10 @@ FolderBytes measure_folder(const std::filesystem::path& dir);
 
 class Folder {
  public:
-  enum class Purpose : bool {
+  enum class Purpose : std::uint8_t {
     kOpen,     // Refuses a partial copy, and a folder that has lost its log.
     kReplace,  // Marks the folder as a partial copy, then empties it.
+    kFill,     // Takes it as it is, for a copy.
   };
 
   // Creates the folder if it is missing. Throws SqlError if another process has it.
@@ -67,12 +68,16 @@ class Folder {
   std::filesystem::path checkpoint_file() const;
   std::filesystem::path pages_dir() const;
 
+  // For a copy (unfinished_copy.h). Reading throws SqlError if the mark has no sound note.
+  void mark_unfinished(std::string_view note) const;
+  std::string read_copy_note() const;
+  void remove_log() const;
+  void empty() const;
   // Call once everything in a replaced folder is durable.
   void mark_whole() const;
 
  private:
   void check_can_open() const;
-  void empty() const;
 
   StorageOptions options_;
   std::unique_ptr<io::File> lock_;

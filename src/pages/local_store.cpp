@@ -43,7 +43,7 @@ void require_known_format(const std::filesystem::path& dir) {
   }
 }
 
-LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally)
+LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally, DamagedSlices damaged)
     : disk_(folder.disk()),
       checkpoint_file_(folder.checkpoint_file()),
       dir_(folder.pages_dir()),
@@ -67,7 +67,16 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally)
   }
   for_slices(roots.size(), [&](std::size_t index) {
     auto& [first, root] = roots[index];
-    auto slice = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root), chunks_);
+    std::shared_ptr<Slice> slice;
+    try {
+      slice = std::make_shared<Slice>(disk_, path_of(first), first, std::move(root), chunks_);
+    } catch (const SqlError& error) {
+      if (damaged == DamagedSlices::kRefuse || error.state == sqlstate::kObjectInUse) {
+        throw;
+      }
+      needs_mending_ = has_left_slices_out_ = true;
+      return;
+    }
     if (slice->wants_renewal()) {
       needs_mending_ = true;
     }
@@ -81,6 +90,13 @@ std::shared_ptr<Slice> LocalStore::add(PageId first, std::shared_ptr<Slice> slic
     quick_slices_[number] = slice.get();
   }
   return slices_[first] = std::move(slice);
+}
+
+void LocalStore::forget_versions() {
+  const std::scoped_lock lock(mutex_);
+  slices_.erase(slices_.lower_bound(kFirstVersionPage), slices_.end());
+  versions_start_ = kFirstVersionPage;
+  needs_mending_ = true;
 }
 
 void LocalStore::prepare() {
@@ -197,6 +213,27 @@ std::optional<PageId> LocalStore::first_stored_from(PageId page) const {
     }
   }
   return std::nullopt;
+}
+
+std::vector<Slice::Stored> LocalStore::list_in_file_order(PageId first) const {
+  const auto slice = [&] {
+    const std::scoped_lock lock(mutex_);
+    return slices_.contains(first) ? slices_.at(first) : nullptr;
+  }();
+  std::vector<Slice::Stored> pages = slice ? slice->list_stored() : std::vector<Slice::Stored>();
+  const PageId kept = first_stored_from(first).value_or(slice_end(first));
+  std::erase_if(pages, [&](const Slice::Stored& each) { return each.page < kept; });
+  std::ranges::sort(pages, {}, [](const Slice::Stored& each) { return each.extent.first_block(); });
+  return pages;
+}
+
+std::uint64_t LocalStore::bytes_from(PageId first) const {
+  const std::scoped_lock lock(mutex_);
+  std::uint64_t bytes = 0;
+  for (auto each = slices_.lower_bound(first); each != slices_.end(); ++each) {
+    bytes += each->second->live_bytes();
+  }
+  return bytes;
 }
 
 Checkpoint LocalStore::last_checkpoint() const {

@@ -25,7 +25,12 @@ void require_known_format(const std::filesystem::path& dir);
 class LocalStore : public PageStore {
  public:
   // Changes nothing on disk, so that a folder that is refused stays untouched.
-  LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally);
+  enum class DamagedSlices : bool { kRefuse, kLeaveOut };
+  LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally,
+             DamagedSlices damaged = DamagedSlices::kRefuse);
+  // These two are for a copy that keeps what it can, and come before prepare().
+  bool has_left_slices_out() const { return has_left_slices_out_; }
+  void forget_versions();
   // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
   // One of an earlier format is given today's.
   void prepare();
@@ -44,6 +49,10 @@ class LocalStore : public PageStore {
   // For copying a folder. Adds what read() gives, and packs it again only if it has a queue.
   void read(PageId page, PackedPages& to);
   void write(PackedPages& pages);
+  // The pages of the slice that starts there.
+  std::vector<Slice::Stored> list_in_file_order(PageId first) const;
+  // That the slices from that one on take in their files.
+  std::uint64_t bytes_from(PageId first) const;
 
   // For merging. A page is listed as long when its queue becomes so.
   std::vector<std::shared_ptr<Slice>> tree_slices() const;
@@ -99,6 +108,7 @@ class LocalStore : public PageStore {
   std::mutex chains_mutex_;  // Held from making a chain's file until its queue names it.
   bool is_of_earlier_format_ = false;
   std::atomic<bool> needs_mending_ = false;
+  std::atomic<bool> has_left_slices_out_ = false;
 
   // The first tree slices again, by number. They are never removed, so finding one takes no lock.
   static constexpr std::size_t kQuickSlices = 1 << 20;

@@ -2,9 +2,10 @@
 // file. Blocks.
 #pragma once
 
-#include <optional>
+#include <absl/functional/function_ref.h>
+
 #include <span>
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include "pages/local_store.h"
@@ -12,14 +13,18 @@
 namespace baton::pages {
 
 struct StoredPage {
+  PageId id;
   Extent extent;
-  std::string bytes;
-  std::string queue;
+  std::string_view bytes;
+  std::string_view queue;
+
+  // With its queue. Returns false if it is malformed.
+  bool unpack(const PageFormat* format, char* out) const;
 };
 
-// Gives nothing for a page that has moved meanwhile, has a queue in files or does not read well.
-// Those are for LocalStore::read().
-std::vector<std::optional<StoredPage>> read_neighbours(const LocalStore& store,
-                                                       std::span<const PageId> pages);
+// Returns the pages that it passed over: those that are blank, have moved meanwhile, have a queue
+// in files or do not read well. They are for LocalStore::read().
+std::vector<PageId> read_neighbours(const LocalStore& store, std::span<const PageId> pages,
+                                    absl::FunctionRef<void(const StoredPage&)> visit);
 
 }  // namespace baton::pages

@@ -47,6 +47,10 @@ struct PageFormat {
   // If that is quick, gives the page packed instead. It starts as a page does, and is good only for
   // pack(), which copies it.
   bool (*repack)(std::string_view packed, const char* overlay, char* page) = nullptr;
+
+  // Writes what a page means, however its bytes lie, in at most as many. Returns how many, or zero
+  // if the page itself is that.
+  std::size_t (*spell_out)(const char* page, char* out) = nullptr;
 };
 
 }  // namespace baton::pages

@@ -87,6 +87,24 @@ std::optional<PageId> Slice::first_stored_from(PageId page) const {
   return std::nullopt;
 }
 
+std::vector<Slice::Stored> Slice::list_stored() const {
+  std::vector<Stored> stored;
+  stored.reserve(pages_in_slice(first_));
+  for (std::size_t index = 0, end = 0; index == end;) {
+    end += kEntriesPerMapPage;
+    for (const std::scoped_lock lock(mutex_); index < std::min(end, map_.size()); ++index) {
+      if (!map_[index].is_absent()) {
+        stored.push_back({PageId{raw(first_) + index}, map_[index]});
+      }
+    }
+  }
+  return stored;
+}
+
+std::uint64_t Slice::live_bytes() const {
+  return std::uint64_t{count_live(file_)} * io::kBlockBytes;
+}
+
 bool Slice::copy_queue(PageId page, Extent extent, std::string& list) const {
   const std::size_t index = index_of(page);
   const std::scoped_lock lock(mutex_);

@@ -38,6 +38,9 @@ constexpr std::uint64_t pages_in_slice(PageId page) {
 constexpr PageId slice_start(PageId page) {
   return PageId{raw(page) / pages_in_slice(page) * pages_in_slice(page)};
 }
+constexpr PageId slice_end(PageId page) {
+  return PageId{raw(slice_start(page)) + pages_in_slice(page)};
+}
 
 // Pages as they are stored. Their bytes lie one after another.
 struct PackedPages {
@@ -60,6 +63,12 @@ class Slice {
 
   Extent find(PageId page) const;
   std::optional<PageId> first_stored_from(PageId page) const;
+  struct Stored {
+    PageId page;
+    Extent extent;
+  };
+  std::vector<Stored> list_stored() const;
+  std::uint64_t live_bytes() const;
   // Appends the page's queue. Returns false if the page is no longer at that extent.
   bool copy_queue(PageId page, Extent extent, std::string& list) const;
   // Returns the queue's new length, or zero if it had those changes already. Gives nothing if the

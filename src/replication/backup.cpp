@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "log/file_format.h"
-#include "pages/folder_copy.h"
+#include "pages/folder_source.h"
 #include "replication/messages.h"
 #include "txn/slots.h"
 

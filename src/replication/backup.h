@@ -1,4 +1,4 @@
-// The chunks of a copy of a node's folder (pages/folder_copy.h), for one who stores them as they
+// The chunks of a copy of a node's folder (pages/copy_chunks.h), for one who stores them as they
 // are, followed by what a restore must know of it. Both ends block.
 #pragma once
 

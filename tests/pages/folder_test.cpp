@@ -1,6 +1,7 @@
 #include "log/file_format.h"
 #include "pages/counters.h"
-#include "pages/folder_copy.h"
+#include "pages/folder_sink.h"
+#include "pages/folder_source.h"
 #include "runtime/thread.h"
 #include "support/temp_dir.h"
 
@@ -183,6 +184,45 @@ class Copy : public testing::Test {
     EXPECT_TRUE(whole);
   }
 
+  struct Talk {
+    bool is_whole = false;
+    bool has_resumed = false;
+    std::uint64_t tree_bytes = 0;  // Of the pages that were sent, without old versions.
+  };
+  // Breaks off after so many slices.
+  static Talk talk(Storage& storage, const StorageOptions& target, int slices = INT32_MAX) {
+    std::deque<std::string> told;
+    FolderSink to(target, [&](std::string_view message) { told.emplace_back(message); });
+    FolderSource from(storage,
+                      [&, heard = 0]() mutable { return std::string_view(told.at(heard++)); });
+    Talk outcome;
+    bool is_in_trees = true;
+    for (std::string chunk; slices > 0 && from.next(chunk);) {
+      outcome.is_whole = to.accept(chunk);
+      ByteReader in(std::string_view(chunk).substr(1));
+      const auto kind = in.fixed<CopyChunk>();
+      slices -= kind == CopyChunk::kMark ? 1 : 0;
+      outcome.has_resumed |= kind == CopyChunk::kResume;
+      is_in_trees &= kind != CopyChunk::kSlice || !is_version_page(in.varint<PageId>());
+      outcome.tree_bytes = is_in_trees ? to.progress().bytes_sent : outcome.tree_bytes;
+    }
+    EXPECT_TRUE(!outcome.is_whole || to.progress().bytes_left == 0);
+    return outcome;
+  }
+  Talk talk(SimDisk& target, int slices = INT32_MAX) {
+    return talk(source->storage, tiny_storage(target), slices);
+  }
+  void work(int records) {
+    for (int count = 0; count < records; ++count) {
+      workloads[0].add(*source);
+    }
+    EXPECT_TRUE(source->storage.checkpoint_now(kNever));
+  }
+  void expect_whole(SimDisk& target) {
+    Counters copy(tiny_storage(target));
+    expect_counts(copy, workloads, source->storage.log().appended());
+  }
+
   SimDisk disk;
   StorageOptions options = tiny_storage(disk);
   std::array<Workload, 1> workloads{Workload(1)};
@@ -257,6 +297,72 @@ TEST_F(Copy, ReplacesAnOldFolder) {
   Counters copy(tiny_storage(target));
   EXPECT_EQ(copy.count(PageId{1}), 0U);
   expect_counts(copy, workloads, source->storage.log().appended());
+}
+
+TEST_F(Copy, GoesOnAfterEachInterruption) {
+  const auto hold = source->storage.log().hold(source->storage.log().appended());
+  SimDisk target;
+  EXPECT_FALSE(talk(target, 1).has_resumed);
+  for (int tries = 1; tries <= 4; ++tries) {  // There are four slices.
+    work(100);
+    const Talk outcome = talk(target, 1);
+    EXPECT_TRUE(outcome.has_resumed);
+    EXPECT_EQ(outcome.is_whole, tries == 4);
+  }
+  expect_whole(target);
+}
+
+TEST_F(Copy, DoesNotGoOnFromAnotherHistory) {
+  SimDisk other_disk;
+  copy_to(other_disk);
+  Counters other(tiny_storage(other_disk));
+  other.lead();
+  for (std::uint64_t page = 0; page < 30'000; page += 1500) {
+    other.add(PageId{page}, PageId{page + 1});
+  }
+  other.add(PageId{200'000}, PageId{200'001});
+  ASSERT_TRUE(other.storage.checkpoint_now(kNever));
+  const auto hold = source->storage.log().hold(source->storage.log().appended());
+  work(30);
+  SimDisk target;
+  talk(other.storage, tiny_storage(target), 3);
+  EXPECT_FALSE(talk(target).has_resumed);
+  expect_whole(target);
+  Counters copy(tiny_storage(target));
+  EXPECT_EQ(copy.count(PageId{1}) + copy.count(PageId{200'000}), 0U);
+}
+
+TEST_F(Copy, SendsOnlyPagesThatDifferOrAreDamaged) {
+  SimDisk target;
+  const std::uint64_t all = talk(target).tree_bytes;
+  EXPECT_LT(talk(target).tree_bytes, 100U);
+  work(5);
+  target.tamper("/node/pages/" + log::numbered_name(0), [](std::string& bytes) { ++bytes[4100]; });
+  EXPECT_LT(talk(target).tree_bytes, all / 5);
+  expect_whole(target);
+
+  target.remove("/node/pages/" + log::numbered_name(pages_in_slice(PageId{})));
+  EXPECT_LT(talk(target).tree_bytes, all / 2);
+  expect_whole(target);
+}
+
+TEST_F(Copy, OverAnOldFolderIsFinishedAfterAnyPowerCut) {
+  SimDisk old;
+  talk(old);
+  work(20);
+  int resumed = 0;
+  for (int changes = 0; !HasFailure(); changes += 5) {
+    const auto target = old.after_power_cut(0);
+    target->plan_power_cut(changes, changes);
+    talk(*target);
+    if (!target->power_was_cut()) {
+      break;
+    }
+    const auto after_cut = target->take_power_cut();
+    resumed += talk(*after_cut).has_resumed ? 1 : 0;
+    expect_whole(*after_cut);
+  }
+  EXPECT_GT(resumed, 3);
 }
 
 // Until it has replayed its log, a new copy believes that a slot needs more than it was given.

@@ -5,8 +5,9 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "io/memory.h"
-#include "pages/folder_copy.h"
+#include "pages/folder_sink.h"
 #include "server/backup/backup_parts.h"
+#include "tree/page_format.h"
 
 namespace baton::cli {
 namespace {
@@ -71,7 +72,7 @@ void check_backup(const server::Vault& vault, const server::BackupManifest& back
   if (target.empty()) {
     return server::read_backup_chunks(vault, backup, kFilesAtOnce, [](std::string_view) {});
   }
-  pages::FolderSink sink({.dir = target});
+  pages::FolderSink sink({.dir = target, .format = &tree::page_format()});
   bool is_whole = false;
   server::read_backup_chunks(vault, backup, kFilesAtOnce,
                              [&](std::string_view chunk) { is_whole = sink.accept(chunk); });

@@ -18,14 +18,11 @@ std::vector<PageId> damaged_in_run(pages::Storage& storage, std::uint64_t run) {
   for (std::uint64_t page = run * kRunPages; page < (run + 1) * kRunPages; ++page) {
     pages.push_back(PageId{page});
   }
-  const auto intact = pages::read_neighbours(storage.local(), pages);
   const auto buffer = std::make_unique_for_overwrite<tree::PageBuffer>();
   std::vector<PageId> damaged;
-  for (const PageId page : pages) {
+  for (const PageId page : pages::read_neighbours(storage.local(), pages, [](const auto&) {})) {
     try {
-      if (!intact[raw(page) % kRunPages]) {
-        storage.holdings().read(page, buffer->bytes);
-      }
+      storage.holdings().read(page, buffer->bytes);
     } catch (const SqlError& error) {
       if (error.state != sqlstate::kDataCorrupted) {
         throw;

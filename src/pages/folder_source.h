@@ -1,0 +1,71 @@
+// The sending end of a copy of a live node's data folder (copy_chunks.h). In a cluster with page
+// servers the copy has no pages. It blocks on the disk, so use it from a plain thread.
+//
+// It holds the log that it has yet to send, and all after that, for as long as it lives.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/work_line.h"
+#include "pages/copy_chunks.h"
+#include "pages/storage.h"
+
+namespace baton::pages {
+
+class FolderSource {
+ public:
+  // Waits for the sink's next message. Without it, everything is sent.
+  using Hear = std::function<std::string_view()>;
+  explicit FolderSource(Storage& storage, Hear hear = {});
+
+  // Replaces `chunk` with the next one. Returns false when there are no more.
+  bool next(std::string& chunk);
+  // Of the copy's log, once there are no more.
+  Lsn end() const { return next_position_; }
+
+ private:
+  enum class Stage { kSlice, kPages, kMark, kEnd, kDone };
+  using Chunks = std::deque<std::string>;
+
+  std::string_view hear();
+  bool try_resume(const CopyOffer::Unfinished& copy);
+  void start();
+  ByteWriter add_chunk(CopyChunk kind);
+  void add_more();
+  void begin_slice();
+  void add_pages();
+  void start_reading();
+  Chunks read(std::span<const PageId> pages, std::uint64_t bytes_left);
+  PackedPages read_page(PageId page);
+  void add_log(Lsn limit);
+  void end_with_log(Stage stage);
+
+  Storage& storage_;
+  const Hear hear_;
+  std::set<PageId> offered_;
+  std::optional<log::Hold> hold_;
+  Stage stage_ = Stage::kSlice;
+  Chunks ready_;
+  std::uint64_t chunks_ = 0;
+  PageId next_page_{};  // After the slice that is being sent.
+  Lsn next_position_{};
+  Lsn due_position_{};
+  std::optional<SqlError> damage_;
+
+  // Of that slice. The readers use them, and so none is running when they change.
+  std::vector<Slice::Stored> pages_;
+  std::string fingerprints_;
+  std::uint64_t total_bytes_ = 0;
+
+  std::size_t pages_started_ = 0;
+  std::uint64_t bytes_left_ = 0;
+  WorkLine<Chunks> reading_;  // Last, so that it ends first.
+};
+
+}  // namespace baton::pages
