@@ -15,47 +15,61 @@ constexpr std::size_t kUsualListedBytes = 56;
 // Decoding so many whole entries costs about as much as one lookup.
 constexpr int kEntriesInUse = 16;
 
+// What has been taken from a packed node, before the overlay is applied to it.
+struct Unpacked {
+  bool is_sound = false;
+  int first = 0;
+  KeyBounds bounds;
+  int whole_entries = 0;
+};
+
+// The packed bytes may be changing.
+Unpacked unpack_needed(const char* packed, const char* overlay, const Need& need,
+                       PageBuffer& copy) {
+  Unpacked made;
+  const PackedLeafView view(packed, overlay);
+  const PackedNode& node = view.node();
+  const Fences fences = node.fences();
+  int end = node.count();
+  if (need.lower > fences.lower) {
+    made.first = node.find(made.bounds.lower = need.lower).slot;
+  }
+  if (need.upper && (!fences.upper || *need.upper < *fences.upper)) {
+    end = std::max(made.first, node.find(*(made.bounds.upper = need.upper)).slot);
+  }
+  const bool is_narrow =
+      need.wanted != nullptr && view.can_be_narrowed(*need.wanted, need.seen_below);
+  const Wanted* wanted = is_narrow ? need.wanted : nullptr;
+  const bool is_unchanged = PackedLeafView::overlay_bytes(overlay) == PackedNode::kHeaderBytes;
+  if (need.columns != nullptr && is_narrow && is_unchanged &&
+      need.columns->try_copy(packed, made.first, end, *wanted, need.seen_below)) {
+    end = made.first;
+  }
+  made.is_sound = node.unpack(copy.bytes, made.first, end, wanted);
+  made.whole_entries = is_narrow ? 0 : end - made.first;
+  return made;
+}
+
 bool copy_packed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& copy) {
   thread_local const auto overlay =
       std::make_unique_for_overwrite<std::array<char, pages::kMostOverlayBytes>>();
-  int first = 0;
-  bool is_sound = false;
-  KeyBounds bounds;
+  Unpacked made;
   {
     const pages::RacyReads racy;
     copy_bytes(leaf.overlay(), overlay->data());
     if (!leaf.valid()) {
       return false;
     }
-    const PackedLeafView view(leaf.packed(), overlay->data());
-    const PackedNode& node = view.node();
-    const Fences fences = node.fences();
-    int end = node.count();
-    if (need.lower > fences.lower) {
-      first = node.find(bounds.lower = need.lower).slot;
-    }
-    if (need.upper && (!fences.upper || *need.upper < *fences.upper)) {
-      end = std::max(first, node.find(*(bounds.upper = need.upper)).slot);
-    }
-    const bool is_narrow =
-        need.wanted != nullptr && view.can_be_narrowed(*need.wanted, need.seen_below);
-    const Wanted* wanted = is_narrow ? need.wanted : nullptr;
-    const bool is_unchanged =
-        PackedLeafView::overlay_bytes(overlay->data()) == PackedNode::kHeaderBytes;
-    if (need.columns != nullptr && is_narrow && is_unchanged &&
-        need.columns->try_copy(leaf.packed(), first, end, *wanted, need.seen_below)) {
-      end = first;
-    }
-    is_sound = node.unpack(copy.bytes, first, end, wanted);
-    pages::BufferPool::note_uses(leaf, wanted != nullptr ? 0 : (end - first) / kEntriesInUse);
+    made = unpack_needed(leaf.packed(), overlay->data(), need, copy);
+    pages::BufferPool::note_uses(leaf, made.whole_entries / kEntriesInUse);
   }
   if (!leaf.valid()) {
     return false;
   }
-  if (!is_sound) {
+  if (!made.is_sound) {
     throw SqlError(sqlstate::kDataCorrupted, "page {} is malformed", raw(leaf.id()));
   }
-  PackedLeafView::apply_overlay(overlay->data(), first, bounds, copy.bytes);
+  PackedLeafView::apply_overlay(overlay->data(), made.first, made.bounds, copy.bytes);
   return true;
 }
 
@@ -103,6 +117,14 @@ bool copy_needed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& cop
     need.columns->clear();
   }
   return leaf.is_packed() ? copy_packed(leaf, need, copy) : leaf.copy_page(copy.bytes);
+}
+
+bool copy_needed(const char* packed, const char* overlay, const Need& need, PageBuffer& copy) {
+  const Unpacked made = unpack_needed(packed, overlay, need, copy);
+  if (made.is_sound) {
+    PackedLeafView::apply_overlay(overlay, made.first, made.bounds, copy.bytes);
+  }
+  return made.is_sound;
 }
 
 void prefetch_packed(const pages::ReadGuard& leaf) {
