@@ -42,12 +42,4 @@ Neither later run came to slow a writer, so that gain is from listing changes. O
 At a tenth of the size, 20,000 transactions a second for 30 s beside reports and the dump, the page files grew to 1.14 times.
 The stall was not run again at 100 GB.
 
-## Left: files that are rewritten at random
-
-Rewriting most pages of 951 MB, some twice, left 1,345 MB. A page takes 1.7 blocks and shares both ends, so a lone one frees less than
-a block, and the next needs two. Commits do not help that.
-
-| Option | By arithmetic |
-|---|---|
-| Pad rewritten pages to whole blocks | 1.19 times for accounts, and far worse for index leaves |
-| Reuse single sectors, by writing a shared block again with its neighbours' bytes unchanged | Near 1.06. It is safe for the same reason as the log's last block, but needs two reads and a lock. Try this first |
+Files that are rewritten at random still grew by two fifths, until [their gaps were filled](filling-gaps.md).

@@ -70,6 +70,12 @@ class SystemFile final : public File {
   void bypass_cache() const { fcntl(descriptor_, F_SETFL, O_DIRECT); }
 
   int descriptor() const override { return descriptor_; }
+  // Linux says so from 6.1 on.
+  bool can_write_sectors() const override {
+    struct statx status{};
+    return statx(descriptor_, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
+           status.stx_dio_offset_align == kSectorBytes;
+  }
   void read(std::uint64_t offset, std::span<char> blocks) override {
     while (!blocks.empty()) {
       const auto count = checked(

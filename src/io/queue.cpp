@@ -152,7 +152,8 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
   const std::vector<Request>& requests = batch->requests;
   const std::size_t first = batch->started;
   const Request& request = requests[first];
-  const std::uint64_t start = round_down_to_block(request.offset);
+  const bool writes = request.to_write != nullptr;
+  const std::uint64_t start = writes ? request.offset : round_down_to_block(request.offset);
   const auto joins_next = [&](std::size_t next, std::size_t room) {
     return next < requests.size() && joins(requests[next - 1], requests[next], start, room);
   };
@@ -163,14 +164,14 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
   for (++batch->started; joins_next(batch->started, slot.buffer.size()); ++batch->started) {
     end = std::max(end, requests[batch->started].offset + requests[batch->started].bytes);
   }
-  slot = {slot.buffer, batch, first, batch->started, start, round_up_to_block(end) - start};
+  end = writes ? end : round_up_to_block(end);
+  slot = {slot.buffer, batch, first, batch->started, start, end - start};
 
   const int descriptor = request.file->descriptor();
   if (!device_ || descriptor < 0) {
     without_device_.push_back(index);
     return;
   }
-  const bool writes = request.to_write != nullptr;
   char* memory = writes ? const_cast<char*>(request.to_write) : slot.buffer.data();
   device_->add({index, descriptor, start, {memory, slot.bytes}, writes});
 }

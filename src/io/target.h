@@ -8,6 +8,7 @@ namespace baton::io {
 
 // Direct I/O needs addresses, offsets and lengths that are multiples of this.
 inline constexpr std::size_t kBlockBytes = 4096;
+inline constexpr std::uint32_t kSectorBytes = 512;
 
 constexpr std::uint64_t round_down_to_block(std::uint64_t bytes) {
   return bytes / kBlockBytes * kBlockBytes;
@@ -24,6 +25,9 @@ class Target {
   // These block, and throw SqlError. Whatever lies past the end of the file reads as zeros.
   virtual void read(std::uint64_t offset, std::span<char> blocks) = 0;
   virtual void write(std::uint64_t offset, std::span<const char> blocks) = 0;
+
+  // Whether a write's offset and length need only be whole sectors.
+  virtual bool can_write_sectors() const { return false; }
 
   // For the kernel's queues. A simulated file has none, and gives -1.
   virtual int descriptor() const { return -1; }

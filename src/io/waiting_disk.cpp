@@ -133,6 +133,7 @@ class WaitingDisk::WaitingFile final : public File {
       : disk_(disk), file_(std::move(file)) {}
 
   int descriptor() const override { return file_->descriptor(); }
+  bool can_write_sectors() const override { return file_->can_write_sectors(); }
   void read(std::uint64_t offset, std::span<char> blocks) override { file_->read(offset, blocks); }
   void write(std::uint64_t offset, std::span<const char> blocks) override {
     disk_.write_when_room([&] { file_->write(offset, blocks); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace baton::pages {
 namespace {
@@ -11,6 +12,18 @@ constexpr Extent kFileHeader{.first_sector = 0, .sectors = kSectorsInBlock};
 // A file grows until this share of it is free, since a full one has only scattered holes.
 constexpr std::uint32_t kSlackDivisor = 16;
 constexpr std::uint32_t kMostGrowthBlocks = 2048;
+// Gaps are filled once more than the slack is not live. A file that only grows stays below that.
+constexpr std::uint32_t kLeastWastedSectors = 128 * kSectorsInBlock;
+// So far past a gap that fits, the search for a better one ends.
+constexpr std::uint32_t kBlocksCompared = 2048;
+constexpr std::uint32_t kLongestGapSectors = 64 * kSectorsInBlock;
+
+static_assert(kSectorsInBlock == 8);
+std::uint8_t sectors_of(Extent extent, std::uint32_t block) {
+  const std::uint64_t all = ((std::uint64_t{1} << extent.sectors) - 1)
+                            << extent.first_sector % kSectorsInBlock;
+  return all >> (block - extent.first_block()) * kSectorsInBlock;
+}
 
 }  // namespace
 
@@ -33,10 +46,10 @@ std::uint32_t BlockAllocator::size() const {
 void BlockAllocator::raise_limit(std::uint32_t blocks) {
   const std::size_t words = (std::max(blocks, limit_) + kWordBits - 1) / kWordBits;
   limit_ = words * kWordBits;
-  for (Bits* bits : {&live_, &pinned_, &newest_checkpoint_}) {
+  for (Bits* bits : {&live_, &pinned_, &newest_checkpoint_, &vacated_since_newest_, &vacated_}) {
     bits->resize(std::max(bits->size(), words));
   }
-  pages_.resize(live_.size() * kWordBits);
+  sectors_.resize(live_.size() * kWordBits);
 }
 
 void BlockAllocator::lower_limit(Slack slack) {
@@ -81,14 +94,62 @@ BlockAllocator::Run BlockAllocator::find_run(std::uint32_t least, std::uint32_t 
     found = seek_free_run(least);
   }
   for (; !found; found = seek_free_run(least)) {
-    raise_limit(limit_ + std::clamp(limit_ / kSlackDivisor, kWordBits, kMostGrowthBlocks));
+    raise_limit(limit_ + std::clamp(limit_ / kSlackDivisor / 2, kWordBits, kMostGrowthBlocks));
   }
-  Run run{cursor_, least};
-  while (run.blocks < most && run.first + run.blocks < limit_ &&
-         !is_taken(run.first + run.blocks)) {
-    ++run.blocks;
+  std::uint32_t end = cursor_ + least;
+  while (end < std::min(cursor_ + most, limit_) && !is_taken(end)) {
+    ++end;
   }
-  return run;
+  return {cursor_ * kSectorsInBlock, end * kSectorsInBlock};
+}
+
+std::uint8_t BlockAllocator::free_sectors_in(std::uint32_t block) const {
+  const std::uint8_t free = ~sectors_[block];
+  return free == 0 || is_set(sectors_[block] == 0 ? pinned_ : vacated_, block) ? 0 : free;
+}
+
+std::optional<BlockAllocator::Run> BlockAllocator::find_gap_from(std::uint32_t first_block,
+                                                                 std::uint32_t sectors) const {
+  std::optional<Run> best;
+  std::uint32_t end_block = limit_;
+  Run gap{0, 0};
+  const auto consider_gap = [&] {
+    const std::uint32_t length = gap.end_sector - gap.first_sector;
+    if (length >= sectors && (!best || length < best->end_sector - best->first_sector)) {
+      best = gap;
+      end_block = std::min(
+          end_block, gap.end_sector / kSectorsInBlock + (length > sectors ? kBlocksCompared : 0));
+    }
+  };
+  for (std::uint32_t block = first_block; block < end_block; ++block) {
+    for (unsigned free = free_sectors_in(block); free != 0; free &= free + (free & -free)) {
+      const int skipped = std::countr_zero(free);
+      const std::uint32_t start = block * kSectorsInBlock + skipped;
+      if (start != gap.end_sector || start - gap.first_sector >= kLongestGapSectors) {
+        consider_gap();
+        gap.first_sector = start;
+      }
+      gap.end_sector = start + std::countr_one(free >> skipped);
+    }
+  }
+  consider_gap();
+  return best;
+}
+
+std::optional<BlockAllocator::Run> BlockAllocator::find_gap(std::uint32_t sectors) {
+  const std::uint32_t all = limit_ * kSectorsInBlock;
+  if (sectors >= no_gap_fits_ ||
+      all < live_sectors_ + std::max(all / kSlackDivisor, kLeastWastedSectors)) {
+    return std::nullopt;
+  }
+  std::optional<Run> gap = find_gap_from(gap_cursor_, sectors);
+  gap = gap ? gap : find_gap_from(0, sectors);
+  if (gap) {
+    gap_cursor_ = gap->end_sector / kSectorsInBlock;
+  } else {
+    no_gap_fits_ = sectors;
+  }
+  return gap;
 }
 
 void BlockAllocator::mark_live(Extent extent) {
@@ -96,22 +157,28 @@ void BlockAllocator::mark_live(Extent extent) {
     raise_limit(extent.end_block());
   }
   for (std::uint32_t block = extent.first_block(); block < extent.end_block(); ++block) {
-    live_count_ += pages_[block]++ == 0 ? 1 : 0;
-    assign(live_, block, true);
+    set_live(block, sectors_[block] | sectors_of(extent, block));
   }
 }
 
 void BlockAllocator::free(Extent extent) {
   for (std::uint32_t block = extent.first_block(); block < extent.end_block(); ++block) {
-    if (--pages_[block] == 0) {
-      assign(live_, block, false);
-      --live_count_;
-    }
+    set_live(block, sectors_[block] & ~sectors_of(extent, block));
+    assign(vacated_, block, true);
+    assign(vacated_since_newest_, block, true);
   }
+}
+
+void BlockAllocator::set_live(std::uint32_t block, std::uint8_t sectors) {
+  const std::uint8_t before = std::exchange(sectors_[block], sectors);
+  live_sectors_ += std::popcount(sectors) - std::popcount(before);
+  live_count_ += (sectors != 0 ? 1 : 0) - (before != 0 ? 1 : 0);
+  assign(live_, block, sectors != 0);
 }
 
 void BlockAllocator::begin_checkpoint() {
   newest_checkpoint_ = live_;
+  std::ranges::fill(vacated_since_newest_, 0);
   std::ranges::transform(pinned_, live_, pinned_.begin(), std::bit_or());
 }
 
@@ -120,11 +187,16 @@ void BlockAllocator::pin(Extent extent) {
     raise_limit(extent.end_block());
   }
   for (std::uint32_t block = extent.first_block(); block < extent.end_block(); ++block) {
-    assign(pinned_, block, true);
-    assign(newest_checkpoint_, block, true);
+    for (Bits* bits : {&pinned_, &newest_checkpoint_, &vacated_, &vacated_since_newest_}) {
+      assign(*bits, block, true);
+    }
   }
 }
 
-void BlockAllocator::end_checkpoint() { pinned_ = newest_checkpoint_; }
+void BlockAllocator::end_checkpoint() {
+  pinned_ = newest_checkpoint_;
+  vacated_ = vacated_since_newest_;
+  no_gap_fits_ = UINT32_MAX;
+}
 
 }  // namespace baton::pages

@@ -3,9 +3,13 @@
 // Invariant: a block that the last checkpoint names, or the one being committed, is never handed
 // out. So no write can tear anything that recovery needs. Pages that are written together share
 // blocks, and a block is free only once all of its pages are gone.
+//
+// A page that is rewritten alone frees less than it needs again in whole blocks. So the *gaps* that
+// such pages leave, to the sector, can be handed out too.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "pages/extent.h"
@@ -19,6 +23,7 @@ class BlockAllocator {
   // The file must have this many blocks before anything is written to what find_run() returned.
   std::uint32_t size() const;
   std::uint32_t count_live() const { return live_count_; }
+  std::uint64_t live_bytes() const { return std::uint64_t{live_sectors_} * kSectorBytes; }
 
   // New blocks come from below the limit, which rises when there are too few. Lowering it to fit
   // the live blocks lets size() fall, once those above it have been freed and no longer are pinned.
@@ -31,10 +36,12 @@ class BlockAllocator {
   // Free blocks in a row, from `least` to `most` of them. It goes on from the last run where it
   // can. Mark what is put there as live before the next call.
   struct Run {
-    std::uint32_t first;
-    std::uint32_t blocks;
+    std::uint32_t first_sector;
+    std::uint32_t end_sector;
   };
   Run find_run(std::uint32_t least, std::uint32_t most);
+  // A gap that fits so many sectors well, if the file is wasteful enough to look for one.
+  std::optional<Run> find_gap(std::uint32_t sectors);
   void mark_live(Extent extent);
   void free(Extent extent);
 
@@ -50,18 +57,30 @@ class BlockAllocator {
 
   static void assign(Bits& bits, std::uint32_t block, bool value);
   std::uint64_t taken(std::size_t word) const { return live_[word] | pinned_[word]; }
+  static bool is_set(const Bits& bits, std::uint32_t block) {
+    return (bits[block / kWordBits] >> block % kWordBits & 1) != 0;
+  }
   bool is_taken(std::uint32_t block) const {
     return (taken(block / kWordBits) >> block % kWordBits & 1) != 0;
   }
   bool seek_free_run(std::uint32_t blocks);
+  std::uint8_t free_sectors_in(std::uint32_t block) const;
+  std::optional<Run> find_gap_from(std::uint32_t first_block, std::uint32_t sectors) const;
   std::uint32_t count_free() const;
+  void set_live(std::uint32_t block, std::uint8_t sectors);
   void raise_limit(std::uint32_t blocks);
 
-  std::vector<std::uint8_t> pages_;  // How many live ones touch each block.
+  std::vector<std::uint8_t> sectors_;  // For each block, a bit for each that is live.
   Bits live_;
   Bits pinned_;
   Bits newest_checkpoint_;
+  // Blocks with a sector that is not live, but that the newest checkpoint, or any, may name.
+  Bits vacated_since_newest_;
+  Bits vacated_;
   std::uint32_t cursor_ = 0;
+  std::uint32_t gap_cursor_ = 0;
+  std::uint32_t no_gap_fits_ = UINT32_MAX;  // So many sectors, until the next checkpoint.
+  std::uint32_t live_sectors_ = 0;
   std::uint32_t limit_ = 0;  // Whole words.
   std::uint32_t live_count_ = 0;
 };

@@ -13,7 +13,7 @@
 
 namespace baton::pages {
 
-inline constexpr std::uint32_t kSectorBytes = 512;
+using io::kSectorBytes;
 inline constexpr std::uint32_t kSectorsInBlock = io::kBlockBytes / kSectorBytes;
 
 // Where a stored page is. The checksum is kept here, away from the page, and is seeded with the

@@ -111,7 +111,7 @@ std::string Slice::read_own_pages(std::uint64_t kind, std::span<const Twins> pag
 std::vector<Twins> Slice::write_own_pages(PackedPages pages) {
   std::vector<Twins> written(pages.extents.size());
   for (std::size_t copy = 0; copy < Twins().size(); ++copy) {
-    file_.write(pages.extents, pages.bytes.data());
+    file_.write(pages.extents, pages.bytes.data(), SliceFile::Placing::kOwnBlocks);
     for (std::size_t index = 0; index < written.size(); ++index) {
       written[index][copy] = pages.extents[index];
     }

@@ -30,30 +30,39 @@ std::uint32_t blocks_for(std::uint32_t sectors) {
   return (sectors + kSectorsInBlock - 1) / kSectorsInBlock;
 }
 
-// Puts the extents side by side in runs of free blocks, and returns those runs.
-std::vector<BlockAllocator::Run> place(std::span<Extent> extents, BlockAllocator& blocks) {
+using Run = BlockAllocator::Run;
+
+struct Placed {
+  std::vector<Run> runs;  // Each is one write.
+  // What fills a run up to a whole block. It is live until that is written, or a page could be put
+  // there first.
+  std::vector<Extent> padding;
+};
+
+// Puts the extents side by side, in gaps or in runs of free blocks.
+Placed place(std::span<Extent> extents, bool may_fill_gaps, BlockAllocator& blocks) {
   std::uint32_t left = 0;
   std::ranges::for_each(extents, [&](Extent extent) { left += extent.sectors; });
-  std::vector<BlockAllocator::Run> runs;
-  std::uint32_t next = 0;
-  std::uint32_t end = 0;
-  for (Extent& extent : extents) {
-    if (extent.sectors == 0) {
-      continue;
+  Placed placed;
+  for (auto next = extents.begin(); left > 0;) {
+    next = std::find_if(next, extents.end(), [](Extent extent) { return extent.sectors > 0; });
+    const std::optional<Run> gap = may_fill_gaps ? blocks.find_gap(next->sectors) : std::nullopt;
+    const Run room = gap ? *gap : blocks.find_run(blocks_for(next->sectors), blocks_for(left));
+    std::uint32_t end = room.first_sector;
+    for (; next != extents.end() && end + next->sectors <= room.end_sector; ++next) {
+      if (next->sectors > 0) {
+        next->first_sector = end;
+        blocks.mark_live(*next);
+        end += next->sectors;
+        left -= next->sectors;
+      }
     }
-    if (next + extent.sectors > end) {
-      const auto& run =
-          runs.emplace_back(blocks.find_run(blocks_for(extent.sectors), blocks_for(left)));
-      next = run.first * kSectorsInBlock;
-      end = next + run.blocks * kSectorsInBlock;
-    }
-    extent.first_sector = next;
-    blocks.mark_live(extent);
-    runs.back().blocks = extent.end_block() - runs.back().first;
-    next += extent.sectors;
-    left -= extent.sectors;
+    const Extent padding{.first_sector = end,
+                         .sectors = gap ? 0 : blocks_for(end) * kSectorsInBlock - end};
+    blocks.mark_live(placed.padding.emplace_back(padding));
+    placed.runs.push_back({room.first_sector, end + padding.sectors});
   }
-  return runs;
+  return placed;
 }
 
 // A queued write outlives a process that is killed, and the folder's lock does not. This lock does,
@@ -85,6 +94,7 @@ SliceFile::SliceFile(io::Disk& disk, std::filesystem::path path, Age age)
     file_ = open_alone(disk_, path_, io::Disk::Create::kNo);
     kSliceFormat.require_known(*file_, path_);
     bytes_ = file_->size();
+    can_fill_gaps_ = file_->can_write_sectors();
   }
 }
 
@@ -113,6 +123,7 @@ void SliceFile::grow_to(std::uint32_t blocks) {
     std::unique_ptr<io::File> made = open_alone(disk_, path_, io::Disk::Create::kIfMissing);
     kSliceFormat.write(*made, {});
     file_ = std::move(made);
+    can_fill_gaps_ = file_->can_write_sectors();
   }
   if (const std::uint64_t bytes = std::uint64_t{blocks} * kBlockBytes; bytes > bytes_) {
     file_->resize(bytes);
@@ -120,30 +131,37 @@ void SliceFile::grow_to(std::uint32_t blocks) {
   }
 }
 
-void SliceFile::write(std::span<Extent> extents, const char* packed) {
+void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing) {
+  const bool may_fill_gaps = placing == Placing::kAnywhere && can_fill_gaps_;
   std::size_t placed = 0;
   absl::Cleanup frees = [&] {
-    with_blocks([&](BlockAllocator& blocks) {
-      std::ranges::for_each(extents.first(placed), [&](Extent extent) { blocks.free(extent); });
-      blocks.retreat();
-    });
+    free(extents.first(placed));
+    with_blocks([](BlockAllocator& blocks) { blocks.retreat(); });
   };
   while (placed < extents.size()) {
     const std::span<Extent> part =
         extents.subspan(placed, std::min(extents.size() - placed, kMostPagesInOneWrite));
-    const auto [runs, limit] = with_blocks([&](BlockAllocator& blocks) {
-      auto chosen = place(part, blocks);
-      return std::pair(std::move(chosen), blocks.limit());
+    Placed chosen;
+    const std::uint32_t limit = with_blocks([&](BlockAllocator& blocks) {
+      chosen = place(part, may_fill_gaps, blocks);
+      return blocks.limit();
     });
+    const absl::Cleanup frees_padding = [&] { free(chosen.padding); };
     placed += part.size();
     std::uint32_t end = disk_.is_full() ? 0 : limit;  // Only with room to spare does it grow ahead.
-    for (const BlockAllocator::Run& run : runs) {
-      end = std::max(end, run.first + run.blocks);
+    for (const Run& run : chosen.runs) {
+      end = std::max(end, blocks_for(run.end_sector));
     }
     grow_to(end);
-    write_runs(runs, part, packed);
+    write_runs(chosen.runs, part, packed);
   }
   std::move(frees).Cancel();
+}
+
+void SliceFile::free(std::span<const Extent> extents) {
+  with_blocks([&](BlockAllocator& blocks) {
+    std::ranges::for_each(extents, [&](Extent extent) { blocks.free(extent); });
+  });
 }
 
 void SliceFile::write_runs(std::span<const BlockAllocator::Run> runs,
@@ -153,8 +171,8 @@ void SliceFile::write_runs(std::span<const BlockAllocator::Run> runs,
   char* to = aligned.data();
   auto next = extents.begin();
   for (const BlockAllocator::Run& run : runs) {
-    const std::uint32_t bytes = run.blocks * kBlockBytes;
-    const std::uint64_t offset = std::uint64_t{run.first} * kBlockBytes;
+    const std::uint32_t bytes = (run.end_sector - run.first_sector) * kSectorBytes;
+    const std::uint64_t offset = std::uint64_t{run.first_sector} * kSectorBytes;
     std::uint32_t used = 0;
     for (; next != extents.end() && (next->sectors == 0 || next->offset() == offset + used) &&
            used + next->bytes() <= bytes;
@@ -165,7 +183,7 @@ void SliceFile::write_runs(std::span<const BlockAllocator::Run> runs,
     std::memset(to + used, 0, bytes - used);
     writes.push_back({file_.get(), offset, bytes, to});
     packed += used;
-    to += bytes;
+    to += io::round_up_to_block(bytes);
   }
   io::write_all(writes);
 }

@@ -1,6 +1,7 @@
 // One slice's file: room for packed pages, which are never overwritten. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -29,8 +30,9 @@ class SliceFile {
 
   std::string read(Extent extent) const;
   // Chooses each extent's first sector and marks it live. They lie one after another in `packed`.
-  // If it throws, none is live.
-  void write(std::span<Extent> extents, const char* packed);
+  // If it throws, none is live. With kOwnBlocks they share no block with what was written before.
+  enum class Placing : bool { kAnywhere, kOwnBlocks };
+  void write(std::span<Extent> extents, const char* packed, Placing placing = Placing::kAnywhere);
   // Cuts a few megabytes of free blocks off the end. Returns false if there are none.
   bool cut();
 
@@ -42,6 +44,7 @@ class SliceFile {
   }
 
  private:
+  void free(std::span<const Extent> extents);
   void grow_to(std::uint32_t blocks);
   void write_runs(std::span<const BlockAllocator::Run> runs, std::span<const Extent> extents,
                   const char*& packed);
@@ -54,7 +57,8 @@ class SliceFile {
 
   mutable std::mutex growth_mutex_;
   std::unique_ptr<io::File> file_;  // Set before any extent is handed out.
-  std::uint64_t bytes_ = 0;         // Guarded by growth_mutex_.
+  std::atomic<bool> can_fill_gaps_ = false;
+  std::uint64_t bytes_ = 0;  // Guarded by growth_mutex_.
 };
 
 }  // namespace baton::pages

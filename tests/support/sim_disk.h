@@ -194,8 +194,9 @@ class SimDisk final : public io::Disk {
       next_read_fails = ready && random && (*random)() % disk_.one_read_fails_in_ == 0;
       return ready;
     }
+    bool can_write_sectors() const override { return true; }
     void write(std::uint64_t offset, std::span<const char> blocks) override {
-      check_aligned(offset, blocks);
+      check_aligned(offset, blocks, kSectorBytes);
       if (disk_.failing_.load()) {
         throw SqlError(sqlstate::kIoError, "simulated write failure");
       }
@@ -244,9 +245,10 @@ class SimDisk final : public io::Disk {
     }
 
    private:
-    static void check_aligned(std::uint64_t offset, std::span<const char> blocks) {
+    static void check_aligned(std::uint64_t offset, std::span<const char> blocks,
+                              std::size_t unit = io::kBlockBytes) {
       const auto address = reinterpret_cast<std::uintptr_t>(blocks.data());
-      CHECK((offset | address | blocks.size()) % io::kBlockBytes == 0, "unaligned direct I/O");
+      CHECK((offset | address | blocks.size()) % unit == 0, "unaligned direct I/O");
     }
 
     static inline thread_local bool next_read_fails = false;

@@ -1,0 +1,33 @@
+# Filling the gaps in page files
+
+## Problem
+
+Rewriting most pages of 951 MB at random left 1,345 MB. A packed leaf takes 1.7 blocks and shares both ends with its neighbours. So one that is
+rewritten alone frees less than a block, and needs two. The night at 100 GB has no room for that.
+
+## Options
+
+| Option | Files against live pages | Verdict |
+|---|---|---|
+| Pad every page to whole blocks | 1.22 with the slack, by arithmetic, and far more for index leaves | Not built |
+| Move the pages that lie between gaps | Any, at about five pages moved for each written at 1.1 | Not built |
+| Read a shared block, and write it again with the new page in it | As the last | Not built. It adds a read to each write, and a wrong read would become a neighbour's lasting damage |
+| **Write single sectors, where the kernel allows it** | Below | Kept |
+
+The guess had been that such writes are slow. On a virtual disk with 512-byte logical and 4 KiB physical sectors, under ext4, eight threads made 43,000 to 49,000
+random writes of 7 KiB a second at any sector, and 45,000 to 56,000 of 8 KiB at whole blocks, in three turns each. Older kernels make such a write take its file's lock
+alone. That was not measured, and is one reason why only a file that wastes a sixteenth gets them.
+
+The test `Gaps` with 30,000 pages, of which 2% are rewritten one by one between checkpoints, a hundred times:
+
+| | Whole blocks | Gaps |
+|---|---|---|
+| Pages of 6.4 to 7.5 kB | 1.35 | 1.125 |
+| A third of them 0.9 to 2 kB | 1.50 | 1.133 |
+
+Of what is left, 0.02 is the last checkpoint's pages and up to 0.03 the file's last growth. The rest is slivers that no page fits. The goal of 1.05 would need pages to be moved as well.
+
+## Memory
+
+A bit for each sector, for the live pages and for two checkpoints, would take 1.1 GB at 1.5 TB of pages. So only live sectors have bits, in the byte that used to count
+a block's pages. A block from which anything has been freed is closed until a checkpoint no longer names that. It adds 90 MB.
