@@ -20,18 +20,6 @@ void for_each_relation(const Table& table, Visit visit) {
   }
 }
 
-std::vector<Oid> dependencies_of(const Table& table) {
-  std::vector<Oid> relations(table.sequence.owner_table != kNoOid ? 1 : 0,
-                             table.sequence.owner_table);
-  for (const Dependency& use : table.view_uses) {
-    relations.push_back(use.relation);
-  }
-  for (const Column& column : table.columns) {
-    relations.insert(relations.end(), column.default_uses.begin(), column.default_uses.end());
-  }
-  return relations;
-}
-
 template <typename Pointer>
 auto pointee_or_null(const Pointer* found) {
   return found != nullptr ? std::to_address(*found) : nullptr;
@@ -196,7 +184,8 @@ const types::Registry& Catalog::functions() const {
 const Schema* Catalog::find_schema(Oid oid) const { return pointee_or_null(schemas_.find(oid)); }
 
 const Schema* Catalog::find_schema(std::string_view name) const {
-  return pointee_or_null(schema_names_.find(std::string(name)));
+  return pointee_or_null(
+      schema_names_.find(std::string(names_temporary_schema(name) ? kTemporarySchemaName : name)));
 }
 
 const Publication* Catalog::find_publication(std::string_view name) const {
@@ -311,6 +300,9 @@ std::vector<const Schema*> Catalog::searched_schemas(SearchPath path, bool inclu
       searched.push_back(schema);
     }
   };
+  if (include_implicit && std::ranges::none_of(path, names_temporary_schema)) {
+    add(kTemporarySchemaName);
+  }
   if (include_implicit && std::ranges::find(path, kSystemSchemaName) == path.end()) {
     add(kSystemSchemaName);
   }

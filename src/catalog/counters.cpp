@@ -123,6 +123,15 @@ void Counter::set(txn::Transaction& transaction, CounterState state) {
   transaction.depend_on(logged_at_);
 }
 
+void Counter::skip_through(txn::Transaction& transaction, std::int64_t last) {
+  const std::scoped_lock lock(mutex_);
+  if (state_.value().last < last) {
+    log(transaction, {last, true});
+    state_ = CounterState{last, true};
+    reserved_steps_ = 0;
+  }
+}
+
 CounterState Counter::read(txn::Transaction& transaction, const Sequence& sequence) {
   const std::scoped_lock lock(mutex_);
   transaction.depend_on(logged_at_);
@@ -130,8 +139,8 @@ CounterState Counter::read(txn::Transaction& transaction, const Sequence& sequen
 }
 
 CounterState Counter::state(const txn::Transaction& transaction, const Sequence& sequence) const {
-  if (state_) [[likely]] {
-    return *state_;
+  if (state_ || is_temporary(raw(id_))) [[likely]] {
+    return state_.value_or(CounterState{sequence.first_value});
   }
   std::string stored;
   if (!transaction.read_counter(key_of(id_), stored)) {
@@ -152,6 +161,9 @@ CounterState Counter::state(const txn::Transaction& transaction, const Sequence&
 }
 
 void Counter::log(txn::Transaction& transaction, CounterState state) {
+  if (is_temporary(raw(id_))) {
+    return;
+  }
   const Use use = state.called ? Use::kCalled : Use::kNotCalled;
   logged_at_ = transaction.write_counter(
       key_of(id_), encode_row(state.last, use, losses_of(transaction).size()));
@@ -182,6 +194,10 @@ Oid Counters::new_oid(txn::Transaction& transaction) {
   if (!oid) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "all object identifiers have been used");
   }
+  if (is_temporary(*oid)) {
+    find(kOidCounter).skip_through(transaction, txn::kLastPrivateTable);
+    return new_oid(transaction);
+  }
   return static_cast<Oid>(*oid);
 }
 
@@ -195,7 +211,9 @@ CounterId Counters::new_counter(txn::Transaction& transaction) {
 }
 
 void drop_counter(txn::Transaction& transaction, CounterId id) {
-  transaction.drop_counter(key_of(id));
+  if (!is_temporary(raw(id))) {
+    transaction.drop_counter(key_of(id));
+  }
 }
 
 std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter) {

@@ -32,6 +32,7 @@ class Counter {
   // Nothing if the sequence has reached its end. Only on the primary.
   std::optional<std::int64_t> next(txn::Transaction& transaction, const Sequence& sequence);
   void set(txn::Transaction& transaction, CounterState state);
+  void skip_through(txn::Transaction& transaction, std::int64_t last);  // Only after next().
 
   // On a replica this is the end of the primary's reserve.
   CounterState read(txn::Transaction& transaction, const Sequence& sequence);

@@ -228,7 +228,7 @@ void RowEncoder::change_side_tree(const WriteContext& context) {
 
 std::uint64_t RowEncoder::next_number(const WriteContext& context) {
   if (row_counter_ == nullptr) {
-    row_counter_ = &context.session.manager().counters().find(table_.row_counter);
+    row_counter_ = &context.session.counter(table_.row_counter);
   }
   return next_row_number(context.transaction(), *row_counter_);
 }

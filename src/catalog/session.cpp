@@ -54,6 +54,7 @@ void Session::refresh(const txn::View& view) {
   for (const auto& [oid, adopted] : adopted_) {
     catalog_ = catalog_->with(adopted.shape);
   }
+  catalog_ = temporary_.laid_over(catalog_);
   version_ = view.schema_version();
   transaction_.depend_on(version_);
   if (newest_version_ < version_) {
@@ -67,7 +68,8 @@ const CatalogPtr& Session::newest_catalog() {
     const bool sees_own = wrote_catalog_ && !transaction_.is_doomed();
     const txn::View view =
         sees_own ? transaction_.newest_view() : transaction_.newest_committed_view();
-    newest_ = sees_own ? with_own_changes(view, own_newest_) : manager_.committed(view);
+    newest_ = temporary_.laid_over(sees_own ? with_own_changes(view, own_newest_)
+                                            : manager_.committed(view));
     newest_version_ = view.schema_version();
     transaction_.depend_on(newest_version_);
   }
@@ -144,6 +146,7 @@ void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog
 
 void Session::end_transaction() {
   deferred_.clear();
+  temporary_.forget_unused_counters();
   rolled_back_to_savepoint();
   wrote_catalog_ = false;
   if (!adopted_.empty()) {
@@ -153,7 +156,7 @@ void Session::end_transaction() {
 }
 
 void Session::rolled_back_to_savepoint() {
-  if (wrote_catalog_) {
+  if (wrote_catalog_ || temporary_.has_been_undone()) {
     own_ = own_newest_ = {};
     forget_catalogs();
   }
@@ -191,7 +194,7 @@ Session::SequenceUse& Session::use_of(const Table& sequence) {
   SequenceUse& use = sequences_[sequence.oid];
   if (use.counter == nullptr || use.id != sequence.sequence.counter) {
     use.id = sequence.sequence.counter;
-    use.counter = &manager_.counters().find(use.id);
+    use.counter = &counter(use.id);
   }
   return use;
 }
@@ -245,7 +248,7 @@ void Session::set_value(const Table& sequence, std::int64_t value, bool called) 
 }
 
 CounterState Session::read_sequence(const Table& sequence) {
-  return manager_.counters().find(sequence.sequence.counter).read(transaction_, sequence.sequence);
+  return counter(sequence.sequence.counter).read(transaction_, sequence.sequence);
 }
 
 void Session::discard_sequences() {

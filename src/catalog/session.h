@@ -21,6 +21,7 @@
 #include "catalog/catalog.h"
 #include "catalog/deferred_checks.h"
 #include "catalog/manager.h"
+#include "catalog/temporary_shapes.h"
 #include "txn/transaction.h"
 
 namespace baton::catalog {
@@ -50,6 +51,15 @@ class Session {
   Manager& manager() const { return manager_; }
   txn::Transaction& transaction() const { return transaction_; }
   DeferredChecks& deferred() { return deferred_; }
+  TemporaryShapes& temporary() { return temporary_; }
+  // The same, for a change to its shapes.
+  TemporaryShapes& change_temporary() {
+    forget_catalogs();
+    return temporary_;
+  }
+  Counter& counter(CounterId id) {
+    return is_temporary(raw(id)) ? temporary_.counter(id) : manager_.counters().find(id);
+  }
   // Needed only once a table has a trigger.
   void set_triggers(TriggerHost& host) { triggers_ = &host; }
   bool has_triggers() const { return triggers_ != nullptr; }
@@ -133,6 +143,7 @@ class Session {
   Manager& manager_;
   txn::Transaction& transaction_;
   DeferredChecks deferred_;
+  TemporaryShapes temporary_{transaction_};
   TriggerHost* triggers_ = nullptr;
   Oid acting_for_ = kNoOid;
   bool wrote_catalog_ = false;

@@ -55,4 +55,16 @@ std::vector<ColumnPosition> Table::live_columns() const {
   return live;
 }
 
+std::vector<Oid> dependencies_of(const Table& table) {
+  std::vector<Oid> relations(table.sequence.owner_table != kNoOid ? 1 : 0,
+                             table.sequence.owner_table);
+  for (const Dependency& use : table.view_uses) {
+    relations.push_back(use.relation);
+  }
+  for (const Column& column : table.columns) {
+    relations.insert(relations.end(), column.default_uses.begin(), column.default_uses.end());
+  }
+  return relations;
+}
+
 }  // namespace baton::catalog

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "txn/types.h"
 #include "types/type.h"
 
 namespace baton::catalog {
@@ -30,6 +31,14 @@ inline constexpr Oid kSystemSchema = 11;
 inline constexpr Oid kPublicSchema = 2200;
 inline constexpr Oid kInformationSchema = 13000;
 inline constexpr Oid kFirstUserOid = 16384;
+// Each session numbers its temporary objects from here, so these mean nothing to another.
+inline constexpr Oid kTemporarySchema = txn::kFirstPrivateTable;
+inline constexpr std::string_view kTemporarySchemaName = "pg_temp_1";
+
+constexpr bool is_temporary(Oid object) { return txn::is_private_table(object); }
+constexpr bool names_temporary_schema(std::string_view name) {
+  return name == "pg_temp" || name == kTemporarySchemaName;
+}
 
 // Rises when a stored shape gains a field, and with each release that adds to
 // sql/ddl/corrections.cpp.
@@ -271,6 +280,8 @@ inline constexpr char kHiddenNamePrefix = '\0';
 
 enum class TableKind : std::uint8_t { kTable, kView, kSequence, kSystem, kComposite };
 
+enum class OnCommit : std::uint8_t { kPreserveRows, kDeleteRows, kDrop };
+
 struct VirtualContext;
 class RowSink;
 using VirtualRows = void (*)(const VirtualContext& context, RowSink& sink);
@@ -318,9 +329,13 @@ struct Table {
 
   std::uint32_t format = kShapeFormat;  // Of the stored form.
 
+  OnCommit on_commit = OnCommit::kPreserveRows;  // Of a temporary table, which is never stored.
+
+  bool is_temporary() const { return schema == kTemporarySchema; }
   bool is_materialized() const { return kind == TableKind::kTable && !view_sql.empty(); }
   // One that statements can write to.
   bool is_base_table() const { return kind == TableKind::kTable && view_sql.empty(); }
+  bool is_publishable() const { return is_base_table() && !is_temporary(); }
   // Null if rows are keyed by a hidden row number.
   const Index* primary_key() const;
   const Index* declared_primary_key() const;
@@ -334,5 +349,8 @@ struct Table {
   std::optional<ColumnPosition> find_column(std::string_view column) const;
   std::vector<ColumnPosition> live_columns() const;
 };
+
+// The relations that a view reads, that owns a sequence, or that a table's defaults name.
+std::vector<Oid> dependencies_of(const Table& table);
 
 }  // namespace baton::catalog

@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "catalog/change_notes.h"
 #include "catalog/keys.h"
+#include "catalog/named_objects.h"
 #include "catalog/virtual_table.h"
 #include "txn/scan.h"
 
@@ -262,6 +263,13 @@ std::string piece_key(std::uint64_t oid, std::uint64_t piece) {
   return key;
 }
 
+void require_none_temporary(const std::vector<Oid>& used, std::string_view user) {
+  if (std::ranges::any_of(used, is_temporary)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "\"{}\" is not temporary, so it cannot depend on a temporary relation", user);
+  }
+}
+
 // Replaces whatever is stored under the OID. No bytes leave no row.
 void replace_pieces(Session& session, std::uint64_t oid, std::string_view bytes) {
   session.will_write(oid);
@@ -346,6 +354,13 @@ void write_shape(Session& session, const Schema& schema) {
 }
 
 void write_shape(Session& session, const Table& table) {
+  if (table.is_temporary()) {
+    const auto shape = std::make_shared<Table>(table);
+    shape->virtual_rows = table.kind == TableKind::kSequence ? sequence_row : nullptr;
+    return session.change_temporary().set(table.oid, shape);
+  }
+  require_none_temporary(dependencies_of(table), table.name);
+  require_none_temporary(objects_used_by(table), table.name);
   std::string marks;
   for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
   const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
@@ -367,18 +382,28 @@ void write_shape(Session& session, const types::EnumType& type) {
 }
 
 void write_shape(Session& session, const Routine& routine) {
+  require_none_temporary(objects_used_by(routine), routine.name);
   replace_pieces(session, routine.oid, encode(ShapeKind::kRoutine, routine));
 }
 
 void write_access(Session& session, const Access& access) {
+  if (is_temporary(access.object)) {
+    return session.change_temporary().set(access_key(access.object),
+                                          std::make_shared<const Access>(access));
+  }
   replace_pieces(session, access_key(access.object), encode(ShapeKind::kAccess, access));
 }
 
-void erase_access(Session& session, Oid object) { replace_pieces(session, access_key(object), {}); }
+void erase_access(Session& session, Oid object) {
+  is_temporary(object) ? session.change_temporary().set(access_key(object), {})
+                       : replace_pieces(session, access_key(object), {});
+}
 
 void erase_shape(Session& session, Oid oid) {
   if (oid == kPublicSchema) {
     write_shape(session, Schema{kPublicSchema, ""});
+  } else if (is_temporary(oid)) {
+    session.change_temporary().set(oid, {});
   } else {
     replace_pieces(session, oid, {});
   }

@@ -28,7 +28,8 @@ class TemporaryFile {
 
   // Throws 53100 if this much more would leave the node's own data too little of the disk.
   void require_room(std::size_t bytes) const;
-  // Stores the blocks one after another. A place is written again only after a write to it failed.
+  // Stores the blocks one after another. Whoever writes a place again must tell the new block
+  // from the old one, which the kernel may give instead.
   void write(std::uint64_t offset, std::span<const std::string_view> blocks) const;
   // Reads neighbouring blocks of these lengths. `room` is as long as they are with their checksums,
   // and their bytes end up at its front. Throws XX001 if one is not what was written.

@@ -27,6 +27,9 @@ Scan::Scan(const View& view, TreeId tree, const KeyRange& range, Direction direc
 }
 
 void Scan::restart(const KeyRange& range) {
+  if (is_private(tree_)) [[unlikely]] {
+    return private_scan_.restart(*view_, tree_, range);
+  }
   lower_ = range.lower;
   upper_ = range.upper;
   more_leaves_ = true;
@@ -42,6 +45,9 @@ std::span<const Entry> Scan::next(std::size_t limit) {
   entries_.clear();
   if (columns_ != nullptr) {
     columns_->clear();
+  }
+  if (is_private(tree_)) [[unlikely]] {
+    return private_scan_.next(*view_, tree_, direction_, limit, entries_);
   }
   while (entries_.empty() && limit > 0) {
     walks_.clear();

@@ -10,6 +10,7 @@
 #include "base/arena.h"
 #include "tree/descent.h"
 #include "tree/read_ahead.h"
+#include "txn/private_scan.h"
 #include "txn/types.h"
 #include "txn/view.h"
 
@@ -74,6 +75,7 @@ class Scan {
   int slot_ = 0;  // The next to look at.
   int slots_left_ = 0;
 
+  PrivateScan private_scan_;
   std::vector<Entry> entries_;
   std::vector<Walk> walks_;
   Arena old_values_;

@@ -7,6 +7,7 @@
 #include "base/schedule_point.h"
 #include "txn/core.h"
 #include "txn/orphans.h"
+#include "txn/private_trees.h"
 #include "txn/token.h"
 #include "txn/write_room.h"
 
@@ -89,7 +90,16 @@ View Transaction::make_view() {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "cannot have more than 2^32-1 commands in a transaction");
   }
-  return {core_, self_.id, dependencies_, ++statements_};
+  View view(core_, self_.id, dependencies_, ++statements_);
+  view.private_trees_ = &private_;
+  if (private_) [[unlikely]] {
+    view.private_state_ = private_->mark();
+  }
+  return view;
+}
+
+void Transaction::open_private_trees(std::unique_ptr<PrivateSpace> space) {
+  private_ = std::make_unique<PrivateTrees>(std::move(space));
 }
 
 View Transaction::begin_statement(Intent intent) {
@@ -317,6 +327,9 @@ bool Transaction::lock_advisory(const AdvisoryLock& lock, AdvisoryScope scope, W
 }
 
 bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy) {
+  if (is_private_table(table)) [[unlikely]] {
+    return true;
+  }
   require_primary();
   reads_appended_ = true;
   const bool granted = core_.participants.lock_table(self_, table, mode,
@@ -367,8 +380,13 @@ bool Transaction::await_readable(std::uint64_t table) {
 
 Savepoint Transaction::savepoint() {
   const std::scoped_lock guard(self_.tables_lock);
-  return {undo_.mark(),    row_locks_.size(), self_.tables.size(),
-          changes_.size(), next_bulk_lock_,   advisory_.count_for_transaction()};
+  return {undo_.mark(),
+          row_locks_.size(),
+          self_.tables.size(),
+          changes_.size(),
+          next_bulk_lock_,
+          advisory_.count_for_transaction(),
+          private_ ? private_->mark() : nullptr};
 }
 
 // Returns false if a page or room is not to be had, or chores are paused, now or in an earlier
@@ -390,6 +408,9 @@ bool Transaction::undo_after(const UndoList::Mark& kept, Undo undo) {
 }
 
 void Transaction::rollback_to(const Savepoint& savepoint) {
+  if (private_) {
+    private_->rollback_to(savepoint.private_state);
+  }
   if (!undo_after(savepoint.last_versions, Undo::kPart)) {
     return;
   }
@@ -425,6 +446,9 @@ void Transaction::finish() {
 }
 
 void Transaction::rollback() {
+  if (private_) {
+    private_->rollback_to(nullptr);
+  }
   if (id() != TxnId{} && !undo_after({}, Undo::kAll)) {
     core_.orphans->adopt(
         self_, {self_.first_version_page, tree::page_number_of(std::ranges::max(undo_.mark())),
@@ -436,6 +460,14 @@ void Transaction::rollback() {
 }
 
 Lsn Transaction::commit() {
+  const Lsn position = commit_logged();
+  if (private_) [[unlikely]] {
+    private_->commit();
+  }
+  return position;
+}
+
+Lsn Transaction::commit_logged() {
   if (failed_undo_) {
     const SqlError cause = *failed_undo_;
     rollback();

@@ -26,6 +26,9 @@
 namespace baton::txn {
 
 class Store;
+class PrivateSpace;
+
+enum class TreeKind : bool { kLogged, kPrivate };
 
 struct Savepoint {
   UndoList::Mark last_versions{};
@@ -34,6 +37,7 @@ struct Savepoint {
   std::uint64_t change_bytes = 0;
   std::uint64_t bulk_locks = 0;
   std::size_t advisory_locks = 0;
+  PrivateStatePtr private_state;
 };
 
 class Transaction {
@@ -145,11 +149,17 @@ class Transaction {
   bool lock_advisory(const AdvisoryLock& lock, AdvisoryScope scope, WaitPolicy policy);
   AdvisoryLocks& advisory_locks() { return advisory_; }
 
+  // Needed once, before the first private tree.
+  void open_private_trees(std::unique_ptr<PrivateSpace> space);
+  bool has_private_trees() const { return private_ != nullptr; }
+  PrivateTrees& private_trees() const { return *private_; }
+
   // A rollback frees the new tree.
-  TreeId create_tree();
+  TreeId create_tree(TreeKind kind = TreeKind::kLogged);
   // Fills a new tree page by page from entries in strictly rising key order. Any view that can
   // reach the tree sees them. An entry must stay valid until the next call.
-  TreeId build_tree(absl::FunctionRef<std::optional<Entry>()> next);
+  TreeId build_tree(absl::FunctionRef<std::optional<Entry>()> next,
+                    TreeKind kind = TreeKind::kLogged);
   // The tree is freed once this commits and no snapshot can reach it.
   void drop_tree(TreeId tree);
 
@@ -190,6 +200,7 @@ class Transaction {
   void release_locks_after(const Savepoint& kept, runtime::WakeBatch& wakes);
   enum class Undo : bool { kPart, kAll };  // The second also appends the abort record.
   bool undo_after(const UndoList::Mark& kept, Undo undo);
+  Lsn commit_logged();
   void finish();
   void await_commit(Lsn position);
 
@@ -216,6 +227,7 @@ class Transaction {
   UndoList undo_;
   std::unique_ptr<SqlError> failed_undo_;  // Then the transaction can only be rolled back.
   ChangeBuffer changes_;
+  std::unique_ptr<PrivateTrees> private_;
 };
 
 }  // namespace baton::txn

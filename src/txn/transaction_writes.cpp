@@ -4,6 +4,7 @@
 #include "tree/structure.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
+#include "txn/private_trees.h"
 #include "txn/row_access.h"
 #include "txn/transaction.h"
 #include "txn/tree_build.h"
@@ -15,11 +16,18 @@ using tree::LatchedEntry;
 
 bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
                          std::string_view value) {
+  if (is_private(tree)) [[unlikely]] {
+    const Entry entry{key, value};
+    return private_->insert_run(view, tree, {&entry, 1}) != 0;
+  }
   require_room(core_, tree, id());
   return RowAccess(*this, view, tree, key).insert(value);
 }
 
 std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
+  if (is_private(tree)) [[unlikely]] {
+    return private_->insert_run(view, tree, rising);
+  }
   require_room(core_, tree, id());
   return RowAccess(*this, view, tree, rising.front().key).insert_run(rising);
 }
@@ -27,23 +35,35 @@ std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<con
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
                             std::string_view value, Basis basis, std::string& newest,
                             LockMode mode) {
+  if (is_private(tree)) [[unlikely]] {
+    return private_->update(view, tree, {key, value}, basis);
+  }
   require_room(core_, tree, id());
   return RowAccess(*this, view, tree, key).update(value, mode, basis, newest);
 }
 
 Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,
                            std::string& newest, std::optional<std::string_view> moved_to) {
+  if (is_private(tree)) [[unlikely]] {
+    return private_->erase(view, tree, key, basis);
+  }
   require_room(core_, tree, id());
   return RowAccess(*this, view, tree, key).erase(moved_to, basis, newest);
 }
 
 Outcome Transaction::lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
                           WaitPolicy policy, Basis basis, std::string& newest) {
+  if (is_private(tree)) [[unlikely]] {
+    return private_->lock(view, tree, key, basis, &newest);
+  }
   return RowAccess(*this, view, tree, key).lock(mode, policy, basis, newest);
 }
 
 Outcome Transaction::follow(const View& view, TreeId tree, std::string& key, LockMode mode,
                             WaitPolicy policy, std::string& newest) {
+  if (is_private(tree)) [[unlikely]] {
+    return private_->lock(view, tree, key, Basis::kView, &newest);
+  }
   for (std::optional<tree::Stamp> move;; key = newest) {
     RowAccess access(*this, view, tree, key, move);
     const Outcome outcome = access.lock(mode, policy, Basis::kView, newest);
@@ -60,7 +80,10 @@ std::string Transaction::next_grave_key() {
   return grave_key(writer_id(), raw(core_.log.appended()));
 }
 
-TreeId Transaction::create_tree() {
+TreeId Transaction::create_tree(TreeKind kind) {
+  if (kind == TreeKind::kPrivate) {
+    return private_->create();
+  }
   require_primary();
   const View view = newest_view();
   const std::string key = next_grave_key();
@@ -70,13 +93,16 @@ TreeId Transaction::create_tree() {
   return tree;
 }
 
-TreeId Transaction::build_tree(absl::FunctionRef<std::optional<Entry>()> next) {
-  const TreeBuild build(*this, {});
+TreeId Transaction::build_tree(absl::FunctionRef<std::optional<Entry>()> next, TreeKind kind) {
+  TreeBuild build(*this, {}, kind);
   build.fill(0, next);
-  return build.tree();
+  return build.finish();
 }
 
 void Transaction::drop_tree(TreeId tree) {
+  if (is_private(tree)) [[unlikely]] {
+    return private_->drop(tree);
+  }
   require_primary();
   const std::uint64_t bytes = tree::estimate_pages(core_.forest, tree) * pages::kPageBytes;
   insert(newest_view(), kGraveyardTree, next_grave_key(), grave_value(tree, bytes));

@@ -2,23 +2,36 @@
 
 #include "tree/builder.h"
 #include "txn/core.h"
+#include "txn/private_trees.h"
 #include "txn/row_access.h"
 #include "txn/store.h"
 #include "txn/write_room.h"
 
 namespace baton::txn {
 
-TreeBuild::TreeBuild(Transaction& transaction, std::vector<std::string> cuts)
-    : core_(transaction.store().core()),
-      tree_(transaction.create_tree()),
+TreeBuild::TreeBuild(Transaction& transaction, std::vector<std::string> cuts, TreeKind kind)
+    : transaction_(transaction),
+      core_(transaction.store().core()),
+      tree_(transaction.create_tree(kind)),
       writer_(transaction.id()),
       cuts_(std::move(cuts)) {
+  if (is_private(tree_)) {
+    private_runs_.assign(cuts_.size() + 1, PrivateTree::Run(transaction.private_trees().pages()));
+    return;
+  }
   for (const std::string& cut : cuts_) {
     tree::add_empty_leaf(core_.forest, tree_, {cut});
   }
 }
 
-void TreeBuild::fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next) const {
+void TreeBuild::fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next) {
+  if (is_private(tree_)) {
+    while (const std::optional<Entry> entry = next()) {
+      RowAccess::check_sizes(entry->key, entry->value.size());
+      private_runs_[range].add(*entry);
+    }
+    return;
+  }
   tree::Builder builder(
       core_.forest, tree_,
       {range > 0 ? cuts_[range - 1] : std::string_view(),
@@ -31,6 +44,13 @@ void TreeBuild::fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()
     builder.add(entry->key, entry->value);
   }
   builder.finish();
+}
+
+TreeId TreeBuild::finish() {
+  if (is_private(tree_)) {
+    transaction_.private_trees().replace(tree_, PrivateTree(std::move(private_runs_)));
+  }
+  return tree_;
 }
 
 }  // namespace baton::txn

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "txn/private_tree.h"
 #include "txn/transaction.h"
 
 namespace baton::txn {
@@ -16,18 +17,21 @@ namespace baton::txn {
 class TreeBuild {
  public:
   // Each cut is the least key of the next range. They rise strictly, and none is empty or too long.
-  TreeBuild(Transaction& transaction, std::vector<std::string> cuts);
+  TreeBuild(Transaction& transaction, std::vector<std::string> cuts,
+            TreeKind kind = TreeKind::kLogged);
 
-  TreeId tree() const { return tree_; }
   // Once for each range, on any fiber. The keys rise strictly, and an entry must stay valid until
   // the next call.
-  void fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next) const;
+  void fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next);
+  TreeId finish();
 
  private:
+  Transaction& transaction_;
   Core& core_;
   const TreeId tree_;
   const TxnId writer_;
   const std::vector<std::string> cuts_;
+  std::vector<PrivateTree::Run> private_runs_;
 };
 
 }  // namespace baton::txn

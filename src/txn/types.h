@@ -19,6 +19,17 @@ using tree::kMaxValueBytes;
 inline constexpr TreeId kCatalogTree{1};
 inline constexpr TreeId kCounterTree{2};  // Unversioned: see Transaction::write_counter.
 
+// These and those above are a session's own (private_trees.h).
+inline constexpr TreeId kFirstPrivateTree{std::uint64_t{1} << 63 | 1};
+constexpr bool is_private(TreeId tree) { return tree >= kFirstPrivateTree; }
+
+// The tables that only one session knows have these numbers, and take no locks.
+inline constexpr std::uint32_t kFirstPrivateTable = (1 << 30) - (1 << 27);
+inline constexpr std::uint32_t kLastPrivateTable = (1 << 30) - 1;
+constexpr bool is_private_table(std::uint64_t table) {
+  return table >= kFirstPrivateTable && table <= kLastPrivateTable;
+}
+
 using tree::Entry;
 
 struct KeyRange {

@@ -11,6 +11,7 @@
 #include "tree/delta.h"
 #include "tree/descent.h"
 #include "txn/core.h"
+#include "txn/private_trees.h"
 #include "txn/undo_debts.h"
 
 namespace baton::txn {
@@ -117,7 +118,14 @@ bool View::resolve(Stamp stamp, std::string& value) const {
   return !stamp.deleted();
 }
 
+const PrivateTree& View::private_tree(TreeId tree) const {
+  return (*private_trees_)->seen_by(*this, tree);
+}
+
 bool View::read(TreeId tree, std::string_view key, std::string& value) const {
+  if (is_private(tree)) [[unlikely]] {
+    return private_tree(tree).find(key, &value).has_value();
+  }
   Stamp stamp;
   const bool found = tree::read_entry(core_->forest, tree, key, stamp, value);
   pin().check();
@@ -125,12 +133,18 @@ bool View::read(TreeId tree, std::string_view key, std::string& value) const {
 }
 
 bool View::has_changed(TreeId tree, std::string_view key) const {
+  if (is_private(tree)) [[unlikely]] {
+    return (*private_trees_)->has_changed(*this, tree, key);
+  }
   Stamp stamp;
   std::string unused;
   return tree::read_entry(core_->forest, tree, key, stamp, unused) && is_own(stamp) && !sees(stamp);
 }
 
 bool View::has_later_change(TreeId tree, std::string_view key) const {
+  if (is_private(tree)) [[unlikely]] {
+    return (*private_trees_)->has_later_change(*this, tree, key);
+  }
   Stamp stamp;
   std::string unused;
   return tree::read_entry(core_->forest, tree, key, stamp, unused) && is_own(stamp) &&
@@ -138,12 +152,18 @@ bool View::has_later_change(TreeId tree, std::string_view key) const {
 }
 
 bool View::has_written(TreeId tree, std::string_view key) const {
+  if (is_private(tree)) [[unlikely]] {
+    return (*private_trees_)->has_written(tree, key);
+  }
   Stamp stamp;
   std::string unused;
   return tree::read_entry(core_->forest, tree, key, stamp, unused) && is_own(stamp);
 }
 
 bool View::misses_key_change(TreeId tree, std::string_view key) const {
+  if (is_private(tree)) [[unlikely]] {
+    return has_changed(tree, key);
+  }
   Stamp stamp;
   std::string value;
   const bool found = tree::read_entry(core_->forest, tree, key, stamp, value);
@@ -164,6 +184,12 @@ void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena&
   const auto give = [&](std::size_t index, bool found) {
     values[index] = found ? std::optional(arena.copy(value)) : std::nullopt;
   };
+  if (is_private(tree)) [[unlikely]] {
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      give(i, read(tree, keys[i], value));
+    }
+    return;
+  }
   for (std::size_t first = 0; first < keys.size(); first += kLookupsInFlight) {
     const auto group = keys.subspan(first, std::min(kLookupsInFlight, keys.size() - first));
     const bool may_be_cached = rows.is_in_use();
@@ -201,19 +227,35 @@ void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena&
 }
 
 void View::fetch_near(TreeId tree, std::span<const double> fractions) const {
+  if (is_private(tree)) [[unlikely]] {
+    return;
+  }
   tree::fetch_near(core_->forest, tree, fractions);
 }
 
 std::string View::key_near(TreeId tree, double fraction) const {
+  if (is_private(tree)) [[unlikely]] {
+    const PrivateTree& seen = private_tree(tree);
+    return seen.size() == 0 ? ""
+                            : seen.key_at(static_cast<std::size_t>(std::clamp(fraction, 0.0, 1.0) *
+                                                                   (seen.size() - 1)));
+  }
   return tree::key_near(core_->forest, tree, fraction);
 }
 
 std::vector<std::string> View::cut_range(TreeId tree, const KeyRange& range,
                                          std::size_t pieces) const {
+  if (is_private(tree)) [[unlikely]] {
+    return private_tree(tree).cut_range(range, pieces);
+  }
   return tree::cut_range(core_->forest, tree, range.lower, range.upper, pieces);
 }
 
 double View::estimate_entries(TreeId tree, const KeyRange& range) const {
+  if (is_private(tree)) [[unlikely]] {
+    const auto [first, end] = private_tree(tree).ranks(range);
+    return end - first;
+  }
   const tree::Target upper =
       range.upper ? tree::Target{*range.upper} : tree::Target{.side = tree::Target::Side::kPastAll};
   return tree::estimate_between(core_->forest, tree, {range.lower}, upper);

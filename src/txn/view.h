@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,6 +21,10 @@
 namespace baton::txn {
 
 struct Core;
+class PrivateTree;
+class PrivateTrees;
+struct PrivateState;
+using PrivateStatePtr = std::shared_ptr<const PrivateState>;
 
 class [[nodiscard]] View {
  public:
@@ -64,6 +69,8 @@ class [[nodiscard]] View {
   friend class Scan;
   friend class Transaction;
   friend class RowAccess;
+  friend class PrivateScan;
+  friend class PrivateTrees;
 
   View(Core& core, const TxnId& own_id, Dependencies& dependencies, std::uint32_t statement)
       : core_(&core), own_id_(&own_id), dependencies_(&dependencies), statement_(statement) {}
@@ -88,6 +95,8 @@ class [[nodiscard]] View {
   // One step of such a walk. The stamp must have a previous version.
   void step_back(tree::Stamp& stamp, std::string& value, bool may_skip) const;
 
+  const PrivateTree& private_tree(TreeId tree) const;
+
   Core* core_;
   const TxnId* own_id_;  // The transaction may get its ID after the view is made.
   Dependencies* dependencies_;
@@ -95,6 +104,9 @@ class [[nodiscard]] View {
   std::optional<Pin> own_pin_;
   const Pin* transaction_pin_ = nullptr;
   std::optional<Snapshot> appended_;
+  // The first is the transaction's, which may get them after the view is made.
+  const std::unique_ptr<PrivateTrees>* private_trees_ = nullptr;
+  PrivateStatePtr private_state_;
   mutable bool met_newer_version_ = false;
 };
 

@@ -99,6 +99,9 @@ struct PartitionOf {
   PartitionBound bound;
 };
 
+enum class OnCommit { kUnstated, kPreserveRows, kDeleteRows, kDrop };
+
+// TEMPORARY arrives as the schema pg_temp, here and in the other statements.
 struct CreateTable {
   QualifiedName name;
   bool if_not_exists = false;
@@ -109,6 +112,7 @@ struct CreateTable {
   std::optional<PartitionKey> partition_by;
   std::optional<PartitionOf>
       partition_of;  // Its `columns` then have no types, and only add options.
+  OnCommit on_commit = OnCommit::kUnstated;
 };
 
 // Also SELECT ... INTO.
@@ -119,6 +123,7 @@ struct CreateTableAs {
   QueryPtr query;
   bool with_data = true;
   Options storage;
+  OnCommit on_commit = OnCommit::kUnstated;
 };
 
 struct CreateMaterializedView {

@@ -252,7 +252,11 @@ class FromBinder {
       const ast::Query& syntax = *binder_.view_queries.emplace_back(parse_query(view.view_sql));
       return separate_columns(binder_, bind_query(binder_, nullptr, syntax, {.lock = lock}));
     });
-    if (query.columns.size() != view.columns.size()) {
+    // Others may alter the tables of a temporary view.
+    const auto has_type = [&](const NamedValue& read, const catalog::Column& column) {
+      return !view.is_temporary() || read.expr->type.id == column.type.id;
+    };
+    if (!std::ranges::equal(query.columns, view.columns, has_type)) {
       throw SqlError(sqlstate::kInvalidObjectDefinition,
                      "the query of view \"{}\" no longer matches its columns", view.name);
     }

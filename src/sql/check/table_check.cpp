@@ -135,6 +135,9 @@ bool check_rows(const Subject& subject, const Table& table, std::deque<IndexChec
 }  // namespace
 
 bool check_structure(const Subject& subject, TreeId tree, std::string_view name) {
+  if (txn::is_private(tree)) {
+    return true;  // Only its leaves reach a disk, and reading the rows checks those.
+  }
   const std::size_t before = subject.findings.count();
   tree::check_tree(subject.store.core().forest, tree, [&](const std::string& damage) {
     // A read throws if the pin has been revoked, in which case the tree may simply be gone.

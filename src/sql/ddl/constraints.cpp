@@ -296,6 +296,11 @@ KeyAction action_of(ast::Constraint::Action action) {
 void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   Table other = edit.lock_table(constraint.referenced_table, Demand::kReferences);
   Table& parent = other.oid == table.oid ? table : other;
+  if (parent.is_temporary() != table.is_temporary()) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "constraints on {0} tables may reference only {0} tables",
+                   table.is_temporary() ? "temporary" : "permanent");
+  }
   if (table.partitioning && constraint.not_valid) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "cannot add NOT VALID foreign key on partitioned table \"{}\"", table.name);

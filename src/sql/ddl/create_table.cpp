@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/schedule_point.h"
 #include "sql/ddl/column_changes.h"
@@ -48,6 +49,15 @@ bound::Statement bind_with_parameters(const Edit& edit, const ast::Query& query,
   BindContext context = edit.binding(catalog);
   context.variables = edit.context().variables;
   return types.empty() ? bind_query(query, context) : bind_query(query, context, types);
+}
+
+void set_on_commit(Table& table, ast::OnCommit action) {
+  using enum catalog::OnCommit;
+  if (action != ast::OnCommit::kUnstated && !table.is_temporary()) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "ON COMMIT can only be used on temporary tables");
+  }
+  table.on_commit = std::array{kPreserveRows, kPreserveRows, kDeleteRows, kDrop}.at(raw(action));
 }
 
 bool has_columns(const bound::Statement& query, std::span<const bound::OutputColumn> columns) {
@@ -100,7 +110,7 @@ std::optional<Table> start_table(Edit& edit, const ast::QualifiedName& name, boo
   }
   set_options(table.options, options);
   table.oid = edit.new_oid();
-  table.row_counter = edit.new_counter();
+  table.row_counter = edit.new_counter(table);
   return table;
 }
 
@@ -110,6 +120,7 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
   if (!table) {
     return;
   }
+  set_on_commit(*table, statement.on_commit);
   publish_new_table(edit, *table);
   ExpandedTable expanded = expand_likes(edit, statement);
   std::optional<Table> parent;
@@ -174,6 +185,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
   if (!table) {
     return std::nullopt;
   }
+  set_on_commit(*table, statement.on_commit);
   publish_new_table(edit, *table);
   const CatalogPtr catalog =
       edit.context().session.catalog(edit.transaction().begin_statement(Intent::kWrite));

@@ -21,6 +21,7 @@
 #include "sql/ddl/routines.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/temporary.h"
 #include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 
@@ -67,7 +68,8 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
                  },
                  [&](const ast::Refresh& each) { refresh(edit, each); },
                  [&](const ast::CreateIndex& each) {
-                   (each.concurrently ? create_index_concurrently : create_index)(edit, each);
+                   (each.concurrently && !edit.is_temporary() ? create_index_concurrently
+                                                              : create_index)(edit, each);
                  },
                  [&](const ast::CreateSequence& each) { create_sequence(edit, each); },
                  [&](const ast::AlterSequence& each) { alter_sequence(edit, each); },
@@ -106,7 +108,8 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
 std::string execute(const ast::Ddl& statement, const Context& context) try {
   txn::Transaction& transaction = context.session.transaction();
   for (const txn::Savepoint start = transaction.savepoint();;) {
-    Edit edit(context);
+    Edit edit(context,
+              is_temporary(statement, context) ? Edit::Of::kTemporary : Edit::Of::kAnything);
     try {
       std::string completed = run(edit, statement);
       edit.confirm_names();

@@ -11,6 +11,8 @@
 #include "runtime/task.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/temporary.h"
+#include "sql/exec/temporary_space.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -237,13 +239,19 @@ void Edit::require_no_deferred_checks(const Table& table, std::string_view comma
   }
 }
 
+void Edit::hold(std::uint64_t object) {
+  if (!is_temporary()) {
+    transaction().lock_table(object, TableLock::kWrite);
+  }
+}
+
 void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
   const Table* table = seen.find_relation(relation).table;
   if (table == nullptr || table->kind == TableKind::kSystem) {
     return;
   }
   authority(*catalog()).require(*seen.find_schema(table->schema), catalog::kUsage);
-  transaction().lock_table(table->oid, TableLock::kWrite);
+  hold(table->oid);
   const CatalogPtr newest = catalog();
   const Table* now = newest->find_table(table->oid);
   if (now == nullptr || now->revision != table->revision) {
@@ -252,7 +260,29 @@ void Edit::rely_on(Oid relation, const catalog::Catalog& seen) {
   require_same_in_snapshot(*table);
 }
 
+Oid Edit::open_temporary_schema() {
+  const CatalogPtr newest = catalog();
+  if ((authority(*newest).held(catalog::kDatabase, catalog::Securable::kDatabase) &
+       catalog::kTemporary) == 0) {
+    throw SqlError(sqlstate::kInsufficientPrivilege,
+                   "permission denied to create temporary tables in database \"{}\"",
+                   context_.facts.database_name());
+  }
+  if (!transaction().has_private_trees()) {
+    transaction().open_private_trees(exec::temporary_space_in(context_.workspace));
+  }
+  context_.session.change_temporary().open();
+  return catalog::kTemporarySchema;
+}
+
 Oid Edit::schema_for(const ast::QualifiedName& name) {
+  if (is_temporary()) {
+    return open_temporary_schema();
+  }
+  if (is_made_temporary(name, context_)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "only new tables, views and sequences can go into a temporary schema");
+  }
   for (Oid locked = catalog::kNoOid;;) {
     const CatalogPtr newest = catalog();
     const catalog::Schema* schema = newest->find_schema(name.schema);
@@ -287,7 +317,8 @@ std::optional<catalog::Schema> Edit::lock_schema(std::string_view name) {
     if (schema == nullptr) {
       return std::nullopt;
     }
-    if (schema->oid < catalog::kFirstUserOid && schema->oid != catalog::kPublicSchema) {
+    if ((schema->oid < catalog::kFirstUserOid && schema->oid != catalog::kPublicSchema) ||
+        schema->oid == catalog::kTemporarySchema) {
       throw SqlError(sqlstate::kInsufficientPrivilege,
                      "permission denied: \"{}\" is a system schema", name);
     }
@@ -309,7 +340,9 @@ std::optional<catalog::Schema> Edit::lock_schema(std::string_view name) {
 }
 
 void Edit::lock_name(Oid schema, std::string_view name) {
-  transaction().lock_table(absl::HashOf(schema, name) | kNameLockBit, TableLock::kExclusive);
+  if (schema != catalog::kTemporarySchema) {
+    transaction().lock_table(absl::HashOf(schema, name) | kNameLockBit, TableLock::kExclusive);
+  }
 }
 
 bool Edit::try_claim(Oid schema, const std::string& name) {
@@ -356,13 +389,20 @@ bool Edit::try_claim_schema_name(std::string_view name) {
   return true;
 }
 
-Oid Edit::new_oid() { return context_.session.manager().counters().new_oid(transaction()); }
+Oid Edit::new_oid() {
+  return is_temporary() ? context_.session.temporary().new_oid()
+                        : context_.session.manager().counters().new_oid(transaction());
+}
 
-catalog::CounterId Edit::new_counter() {
-  return context_.session.manager().counters().new_counter(transaction());
+catalog::CounterId Edit::new_counter(const Table& user) {
+  return user.is_temporary() ? catalog::CounterId{context_.session.temporary().new_oid()}
+                             : context_.session.manager().counters().new_counter(transaction());
 }
 
 void Edit::save(Table& table) {
+  if (is_temporary() && !table.is_temporary()) {
+    throw Outdated(table.name);  // It has just come to hide the temporary one of that name.
+  }
   if (context_.require_unused) {
     context_.require_unused(table);
   }

@@ -48,8 +48,11 @@ struct Outdated : SqlError {
 
 class Edit {
  public:
-  explicit Edit(const Context& context) : context_(context) {}
+  // A statement that changes only temporary relations takes no lock and writes no log.
+  enum class Of : bool { kAnything, kTemporary };
+  explicit Edit(const Context& context, Of of = Of::kAnything) : context_(context), of_(of) {}
 
+  bool is_temporary() const { return of_ == Of::kTemporary; }
   const Context& context() const { return context_; }
   txn::Transaction& transaction() const { return context_.session.transaction(); }
   BindContext binding(const catalog::Catalog& catalog) const;
@@ -95,6 +98,8 @@ class Edit {
   // Throws 55006 if this transaction has deferred checks of its changes to the table.
   void require_no_deferred_checks(const Table& table, std::string_view command) const;
 
+  // Keeps others from locking an object to change it, unless only temporary relations will use it.
+  void hold(std::uint64_t object);
   // Keeps a relation from changing or being dropped, as it was in `seen`, or throws Outdated.
   void rely_on(Oid relation, const catalog::Catalog& seen);
 
@@ -114,7 +119,7 @@ class Edit {
   bool try_claim_schema_name(std::string_view name);
 
   Oid new_oid();
-  catalog::CounterId new_counter();
+  catalog::CounterId new_counter(const Table& user);
   void save(Table& table);
   void save(const catalog::Schema& schema);
   void erase(Oid oid);
@@ -138,11 +143,13 @@ class Edit {
   void require_schema_in_snapshot(Oid schema);
 
  private:
+  Oid open_temporary_schema();
   void lock_lineage(Oid table);
   CatalogPtr snapshot_catalog();
   void require_same_in_snapshot(const Table& table);
 
   const Context& context_;
+  const Of of_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
   std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;
 };

@@ -271,7 +271,7 @@ void rely_on_objects(Edit& edit, const Table& table) {
 
 void rely_on_objects(Edit& edit, const std::vector<Oid>& objects, const std::vector<Oid>& known) {
   for (const Oid oid : objects) {
-    edit.transaction().lock_table(oid, txn::TableLock::kWrite);
+    edit.hold(oid);
     const CatalogPtr newest = edit.catalog();
     if (const EnumType* type = newest->find_enum(oid)) {
       require_in_snapshot(edit, *type);

@@ -91,7 +91,7 @@ Oid find_role(const Edit& edit, const ast::RoleSpec& role) {
 
 Oid rely_on_role(Edit& edit, Oid role) {
   if (role >= catalog::kFirstUserOid) {
-    edit.transaction().lock_table(role, txn::TableLock::kWrite);
+    edit.hold(role);
     if (edit.catalog()->rights().find(role) == nullptr) {
       throw SqlError(sqlstate::kUndefinedObject, "role {} was concurrently dropped", role);
     }
@@ -116,7 +116,9 @@ void require_create_on_database(const Edit& edit) {
 }
 
 Access lock_access(Edit& edit, Oid object) {
-  edit.transaction().lock_table(catalog::access_key(object), txn::TableLock::kExclusive);
+  if (!catalog::is_temporary(object)) {
+    edit.transaction().lock_table(catalog::access_key(object), txn::TableLock::kExclusive);
+  }
   Access access = edit.catalog()->rights().access(object);
   access.object = object;
   return access;
@@ -151,6 +153,9 @@ void create_access(Edit& edit, const catalog::Routine& routine) {
 }
 
 void retire_access(Edit& edit, Oid object) {
+  if (catalog::is_temporary(object)) {
+    return catalog::erase_access(edit.context().session, object);
+  }
   Access access = lock_access(edit, object);
   if (access.owner != catalog::kBootstrapRole || access.acl || !access.columns.empty()) {
     access.dropped_by = edit.transaction().id();

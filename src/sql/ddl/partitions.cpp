@@ -296,6 +296,11 @@ void attach_partition(Edit& edit, const ast::QualifiedName& parent_name, Oid oid
   const auto with_partition = [&](Table parent) {
     require_partitioned(parent);
     const CatalogPtr newest = edit.catalog();
+    if (parent.is_temporary() != partition.is_temporary()) {
+      throw SqlError(sqlstate::kWrongObjectType,
+                     R"(cannot attach "{}" to "{}", since only one of them is temporary)",
+                     partition.name, parent.name);
+    }
     require_attachable(*newest, parent, partition);
     partition.bound = define_bound(edit, parent, bound);
     list_partition(*edit.catalog(), *parent.partitioning, partition);

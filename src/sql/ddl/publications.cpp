@@ -76,7 +76,7 @@ bool is_listed(const Table& table, const Publication& publication) {
 
 Oids members_of(Edit& edit, const Publication& publication) {
   return relations_where(*edit.catalog(), [&](const Table& table) {
-    return table.is_base_table() && (publication.all_tables || is_listed(table, publication));
+    return table.is_publishable() && (publication.all_tables || is_listed(table, publication));
   });
 }
 
@@ -87,7 +87,7 @@ Oids resolve_tables(Edit& edit, std::span<const ast::QualifiedName> names,
   Oids tables;
   for (const ast::QualifiedName& name : names) {
     const Table& table = edit.resolve_table(*newest, name);
-    if (!table.is_base_table()) {
+    if (!table.is_publishable()) {
       throw SqlError(sqlstate::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
                      table.name)
           .with_detail("Only tables can be published.");
@@ -235,6 +235,9 @@ void drop_publications(Edit& edit, const ast::DropPublication& statement) {
 }
 
 void publish_new_table(Edit& edit, Table& table) {
+  if (table.is_temporary()) {
+    return;
+  }
   edit.transaction().lock_table(kPublicationsLock, txn::TableLock::kWrite);
   const CatalogPtr newest = edit.catalog();
   for (const Publication& publication : newest->publications()) {

@@ -195,6 +195,9 @@ void set_schema(Edit& edit, const ast::SetSchema& statement) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "cannot move an owned sequence into another schema");
   }
+  if (target->table.is_temporary()) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot move objects out of a temporary schema");
+  }
   const Oid schema = edit.schema_for({statement.schema, target->table.name});
   if (schema != target->table.schema) {
     move_to_schema(edit, target->table, schema);

@@ -84,21 +84,23 @@ void apply_options(Sequence& sequence, const ast::SequenceOptions& options, bool
   require_within(sequence, "START", sequence.start);
 }
 
-void restart(Edit& edit, Sequence& sequence, std::optional<std::int64_t> value) {
+void restart(Edit& edit, Table& shape, std::optional<std::int64_t> value) {
+  Sequence& sequence = shape.sequence;
   sequence.first_value = value.value_or(sequence.start);
   require_within(sequence, "RESTART", sequence.first_value);
-  sequence.counter = edit.new_counter();
+  sequence.counter = edit.new_counter(shape);
 }
 
 // On a copy of the counter, so that a rollback also takes back what was drawn under the new
 // options.
-void carry_on(Edit& edit, Sequence& sequence) {
-  catalog::Counters& counters = edit.context().session.manager().counters();
+void carry_on(Edit& edit, Table& shape) {
+  Sequence& sequence = shape.sequence;
+  catalog::Session& session = edit.context().session;
   const catalog::CounterState state =
-      counters.find(sequence.counter).read(edit.transaction(), sequence);
+      session.counter(sequence.counter).read(edit.transaction(), sequence);
   require_within(sequence, "RESTART", state.last);
-  sequence.counter = edit.new_counter();
-  counters.find(sequence.counter).set(edit.transaction(), state);
+  sequence.counter = edit.new_counter(shape);
+  session.counter(sequence.counter).set(edit.transaction(), state);
 }
 
 void set_owner(Edit& edit, Table& shape, const ast::Names& owner) {
@@ -143,7 +145,7 @@ Table new_sequence(Edit& edit, Oid schema, std::string name, types::Type type,
                           {"is_called", TypeId::kBool, true}},
               .sequence = {.type = type}};
   apply_options(shape.sequence, options, true);
-  restart(edit, shape.sequence, options.restart.value_or(std::nullopt));
+  restart(edit, shape, options.restart.value_or(std::nullopt));
   return shape;
 }
 
@@ -187,7 +189,7 @@ void change_sequence(Edit& edit, Oid oid, const ast::SequenceOptions& options,
   if (type || options.type || options.increment || options.min_value || options.max_value ||
       options.start || options.restart || options.cache || options.cycle) {
     catalog::drop_counter(edit.transaction(), sequence.counter);
-    options.restart ? restart(edit, sequence, *options.restart) : carry_on(edit, sequence);
+    options.restart ? restart(edit, *shape, *options.restart) : carry_on(edit, *shape);
   }
   if (options.owned_by) {
     set_owner(edit, *shape, *options.owned_by);

@@ -28,6 +28,10 @@ namespace {
 using catalog::Violations;
 using types::Value;
 
+txn::TreeKind tree_kind_of(const Table& table) {
+  return table.is_temporary() ? txn::TreeKind::kPrivate : txn::TreeKind::kLogged;
+}
+
 SqlError rows_changed(const Table& table) {
   return SqlError(sqlstate::kSerializationFailure,
                   "could not serialize access due to concurrent update")
@@ -198,13 +202,14 @@ std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, cons
 
 // There are sorters for each range between the cuts. `duplicate` makes the error for an entry whose
 // key has been seen already. That can need the session, which the ranges' fibers must not use.
-TreeId build_sorted(Edit& edit, const std::vector<std::string>& cuts, std::span<Sorters> sorters,
-                    const Index& index, absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
+TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::string>& cuts,
+                    std::span<Sorters> sorters, const Index& index,
+                    absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
   struct Duplicate : std::exception {
     explicit Duplicate(const txn::Entry& entry) : key(entry.key), value(entry.value) {}
     std::string key, value;
   };
-  const txn::TreeBuild build(edit.transaction(), cuts);
+  txn::TreeBuild build(edit.transaction(), cuts, tree_kind_of(table));
   const auto fill = [&](std::size_t range) {
     Merged merged(sorters[range]);
     std::string previous;
@@ -230,7 +235,7 @@ TreeId build_sorted(Edit& edit, const std::vector<std::string>& cuts, std::span<
   } catch (const Duplicate& found) {
     throw duplicate({found.key, found.value});
   }
-  return build.tree();
+  return build.finish();
 }
 
 SqlError duplicate_error(Edit& edit, const Table& table, const Index& index,
@@ -318,7 +323,7 @@ class NewRows {
 TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, const Table& table) {
   NewRows rows(edit, view, source, table);
   if (keeps_order(view, source, table)) {
-    return edit.transaction().build_tree([&] { return rows.next(); });
+    return edit.transaction().build_tree([&] { return rows.next(); }, tree_kind_of(table));
   }
   std::vector<Sorters> sorters(1);
   exec::Sorter& sorter = sorters.front().emplace_back(edit.context().workspace);
@@ -326,7 +331,7 @@ TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, con
     sorter.add(entry->key, entry->value);
   }
   sorter.finish();
-  return build_sorted(edit, {}, sorters, *table.primary_key(), [&](const txn::Entry& entry) {
+  return build_sorted(edit, table, {}, sorters, *table.primary_key(), [&](const txn::Entry& entry) {
     return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
   });
 }
@@ -346,10 +351,11 @@ void forget_old_layouts(Table& table) {
 void renew_storage(Edit& edit, Table& table) {
   drop_storage(edit, table);
   forget_old_layouts(table);
-  table.tree = edit.transaction().create_tree();
-  table.large_value_tree = edit.transaction().create_tree();
+  table.tree = edit.transaction().create_tree(tree_kind_of(table));
+  table.large_value_tree = edit.transaction().create_tree(tree_kind_of(table));
   for (Index& index : table.indexes) {
-    index.tree = index.is_primary() ? table.tree : edit.transaction().create_tree();
+    index.tree =
+        index.is_primary() ? table.tree : edit.transaction().create_tree(tree_kind_of(table));
     clear_fault(index);
   }
   for (Column& column : table.columns) {
@@ -386,7 +392,7 @@ void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   catalog::IndexEntries entries(table, index, compiler);
-  index.tree = edit.transaction().create_tree();
+  index.tree = edit.transaction().create_tree(tree_kind_of(table));
   catalog::MisfitIndex misfits(edit.transaction(), index.tree);
   const txn::View view = view_for_build(edit);
   bool has_duplicate = false;
@@ -432,7 +438,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
     std::ranges::for_each(sorters, [&](Sorters& of_range) { of_range[piece].finish(); });
   });
   schedule_point("ddl.index.scanned");
-  index.tree = build_sorted(edit, cuts, sorters, index, [&](const txn::Entry& entry) {
+  index.tree = build_sorted(edit, table, cuts, sorters, index, [&](const txn::Entry& entry) {
     std::string buffer;
     const bool found = view.read(table.tree, entry.value, buffer);
     CHECK(found, "a row of table {} vanished from a view", table.oid);
@@ -449,7 +455,7 @@ void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& 
     return;
   }
   forget_old_layouts(table);
-  table.large_value_tree = edit.transaction().create_tree();
+  table.large_value_tree = edit.transaction().create_tree(tree_kind_of(table));
   build_from_newest_rows(edit, table, [&](const txn::View& view) {
     table.tree = copy_rows(edit, view, source, table);
   });

@@ -66,6 +66,11 @@ void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::N
   const CatalogPtr newest = edit.catalog();
   ViewDefinition definition = define_view(query, edit.binding(*newest));
   for (const catalog::Dependency& use : definition.uses) {
+    if (catalog::is_temporary(use.relation) && view.kind == TableKind::kView &&
+        !view.is_temporary()) {
+      throw SqlError(sqlstate::kInvalidTableDefinition,
+                     "cannot create temporary relation in non-temporary schema");
+    }
     edit.rely_on(use.relation, *newest);
   }
   if (columns.size() > definition.columns.size()) {

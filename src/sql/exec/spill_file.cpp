@@ -29,6 +29,14 @@ OpenFiles& open_files() {
 
 std::atomic<std::uint64_t> bytes_being_written = 0;
 
+std::size_t stored_bytes_of(std::span<const std::string_view> blocks) {
+  std::size_t bytes = 0;
+  for (const std::string_view block : blocks) {
+    bytes += SpillFile::stored_bytes(1, block.size());
+  }
+  return bytes;
+}
+
 // Thousands of queries can reach a limit together.
 [[noreturn]] void log_and_throw(SqlError error) {
   static std::atomic<Deadline> quiet_until;
@@ -57,45 +65,56 @@ SpillFile::~SpillFile() {
 }
 
 std::uint64_t SpillFile::append(std::span<const std::string_view> blocks) {
-  std::size_t bytes = 0;
-  for (const std::string_view block : blocks) {
-    bytes += stored_bytes(1, block.size());
-  }
-  const Extent extent{size_.fetch_add(bytes), bytes};
-  workspace_.file_bytes_written_.fetch_add(bytes, std::memory_order_relaxed);
+  const std::uint64_t offset = extend(stored_bytes_of(blocks));
+  write(offset, blocks);
+  return offset;
+}
+
+std::uint64_t SpillFile::extend(std::size_t bytes) {
   if (workspace_.files_used_.fetch_add(bytes, std::memory_order_relaxed) + bytes >
       workspace_.file_limit_) {
+    workspace_.files_used_.fetch_sub(bytes, std::memory_order_relaxed);
     log_and_throw({sqlstate::kConfigurationLimitExceeded,
                    "temporary files exceed this node's temp_file_limit of {} bytes",
                    workspace_.file_limit_});
   }
+  return size_.fetch_add(bytes);
+}
+
+void SpillFile::write(std::uint64_t offset, std::span<const std::string_view> blocks) {
+  const std::size_t bytes = stored_bytes_of(blocks);
+  workspace_.file_bytes_written_.fetch_add(bytes, std::memory_order_relaxed);
   const runtime::Waiting waiting(kWrite);
   runtime::run_blocking([&] {
     const absl::Cleanup written = [&] { bytes_being_written -= bytes; };
     require_room(bytes_being_written += bytes);
     require_whole();
-    file_.write(extent.offset, blocks);
-    write_behind(extent);
+    file_.write(offset, blocks);
+    write_behind({offset, bytes});
   });
   runtime::Task::current().check_interrupt();
-  return extent.offset;
 }
 
 void SpillFile::read(std::uint64_t offset, std::span<const std::size_t> lengths,
                      std::string& joined) const {
   const std::size_t bytes = std::reduce(lengths.begin(), lengths.end());
   joined.resize(stored_bytes(lengths.size(), bytes));
+  read(offset, lengths, std::span(joined));
+  joined.resize(bytes);
+}
+
+void SpillFile::read(std::uint64_t offset, std::span<const std::size_t> lengths,
+                     std::span<char> room) const {
   const runtime::Waiting waiting(kRead);
   runtime::run_blocking([&] {
     try {
-      file_.read(offset, lengths, joined);
+      file_.read(offset, lengths, room);
     } catch (const SqlError&) {
       require_whole();
       throw;
     }
     require_whole();
   });
-  joined.resize(bytes);
 }
 
 void SpillFile::require_room(std::size_t bytes) const {

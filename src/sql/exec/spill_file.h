@@ -18,7 +18,7 @@ struct Extent {
   std::size_t bytes = 0;
 };
 
-// An append-only file with no name, which only this object ever reads. Thread-safe.
+// A file with no name, which only this object ever reads. Thread-safe.
 class SpillFile {
  public:
   // Throws 53000 if the node is short of descriptors.
@@ -31,6 +31,9 @@ class SpillFile {
   Extent append(std::string_view block) { return {append({&block, 1}), block.size()}; }
   // Gives the offset of the first.
   std::uint64_t append(std::span<const std::string_view> blocks);
+  // The two halves of that, for a caller that writes its places again (see TemporaryFile::write).
+  std::uint64_t extend(std::size_t bytes);
+  void write(std::uint64_t offset, std::span<const std::string_view> blocks);
   // How far the offset moves over this many blocks, with this many bytes among them.
   static std::size_t stored_bytes(std::size_t blocks, std::size_t bytes) {
     return bytes + blocks * io::TemporaryFile::kChecksumBytes;
@@ -42,6 +45,7 @@ class SpillFile {
   }
   // Joins blocks that were appended together.
   void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::string& joined) const;
+  void read(std::uint64_t offset, std::span<const std::size_t> lengths, std::span<char> room) const;
 
   // Empties the process's largest file, whose query then fails with 53100 if it uses it again.
   // Returns false if there was none. It blocks the thread.

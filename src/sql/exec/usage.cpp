@@ -18,7 +18,7 @@ void add_to(Sums& sums, const Counts& counts) {
 Usage::Shard& Usage::own_shard() { return shards_[runtime::thread_index() % shards_.size()]; }
 
 Usage::UsesPtr Usage::uses_of(Usage* usage, Relation relation, const catalog::Catalog& catalog) {
-  if (usage == nullptr) {
+  if (usage == nullptr || catalog::is_temporary(relation.first)) {
     return std::make_shared<Counters<kUses>>();
   }
   Shard& shard = usage->own_shard();

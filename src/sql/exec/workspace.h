@@ -30,10 +30,12 @@ class Workspace {
  private:
   friend class Reservation;
   friend class SpillFile;
+  friend class TemporarySpace;
 
   const WorkspaceOptions options_;
   const std::uint64_t file_limit_;
   std::atomic<std::size_t> memory_used_ = 0;
+  std::atomic<std::size_t> temporary_table_bytes_ = 0;  // A part of that.
   std::atomic<std::uint64_t> files_used_ = 0;
   std::atomic<std::uint64_t> files_made_ = 0;
   std::atomic<std::uint64_t> file_bytes_written_ = 0;

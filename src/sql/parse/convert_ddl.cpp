@@ -47,14 +47,15 @@ ast::Names owner_column(const DefElem& option) {
 }
 
 ast::CreateTableAs convert_into(const IntoClause& into, ast::QueryPtr query, bool if_not_exists) {
-  refuse_if(into.onCommit != ONCOMMIT_NOOP, "ON COMMIT");
+  static_assert(ONCOMMIT_DROP == static_cast<int>(ast::OnCommit::kDrop));
   check_placement(into.accessMethod, into.tableSpaceName);
   return {.name = convert_new_relation(*into.rel),
           .if_not_exists = if_not_exists,
           .columns = names(into.colNames),
           .query = std::move(query),
           .with_data = !into.skipData,
-          .storage = convert_options(into.options)};
+          .storage = convert_options(into.options),
+          .on_commit = static_cast<ast::OnCommit>(into.onCommit)};
 }
 
 ast::Ddl convert_table_as(const CreateTableAsStmt& statement) {
@@ -246,9 +247,16 @@ ast::SequenceOptions convert_sequence_options(const List* list) {
 }
 
 ast::QualifiedName convert_new_relation(const RangeVar& relation) {
-  refuse_if(relation.relpersistence == 't', "TEMPORARY", relation.location);
   refuse_if(relation.relpersistence == 'u', "UNLOGGED", relation.location);
-  return convert_name(relation);
+  ast::QualifiedName name = convert_name(relation);
+  if (relation.relpersistence == 't' && name.schema.empty()) {
+    name.schema = "pg_temp";
+  } else if (relation.relpersistence == 't' && !name.schema.starts_with("pg_temp")) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "cannot create temporary relation in non-temporary schema")
+        .at(relation.location);
+  }
+  return name;
 }
 
 void check_placement(const char* access_method, const char* tablespace) {

@@ -298,11 +298,11 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
 ast::CreateTable convert_create_table(const CreateStmt& statement) {
   refuse_if(statement.inhRelations && !statement.partbound, "INHERITS");
   refuse_if(statement.ofTypename, "a typed table");
-  refuse_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
   check_placement(statement.accessMethod, statement.tablespacename);
   ast::CreateTable result{.name = convert_new_relation(*statement.relation),
                           .if_not_exists = statement.if_not_exists,
-                          .storage = convert_options(statement.options)};
+                          .storage = convert_options(statement.options),
+                          .on_commit = static_cast<ast::OnCommit>(statement.oncommit)};
   if (statement.partspec != nullptr) {
     result.partition_by = convert_partition_key(*statement.partspec);
   }

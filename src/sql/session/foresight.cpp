@@ -52,7 +52,7 @@ bool Foresight::is_wanted(const txn::Store& store) {
 
 // Parts that are not known are taken to rise, as a sequence or the time does.
 void Foresight::add_key(const catalog::Index& index, std::span<const types::Value> parts) {
-  if (parts.empty() || keys_.size() == kMostKeys) {
+  if (parts.empty() || keys_.size() == kMostKeys || txn::is_private(index.tree)) {
     return;
   }
   txn::KeyInTree& added = keys_.emplace_back(index.tree);

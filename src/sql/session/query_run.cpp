@@ -13,6 +13,10 @@ namespace {
 
 // The change has read its rows already, or would miss these.
 void refuse_tables_being_altered(Environment& env, const plan::Plan& plan) {
+  if (std::ranges::any_of(plan.written_tables, catalog::is_temporary)) {  // No lock tells which.
+    throw SqlError(sqlstate::kObjectInUse,
+                   "cannot change a temporary table from a function that a schema change calls");
+  }
   for (const txn::Participant::Table& held : env.transaction.table_locks()) {
     if (held.mode == txn::TableLock::kExclusive &&
         std::ranges::count(plan.written_tables, held.table) != 0) {
@@ -46,8 +50,10 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
     const bool writes = plan != nullptr && !plan->written_tables.empty();
     if (writes) {
       const bound::Command command = plan->statement.command;
-      env.block.require_writable(command == bound::Command::kSelect ? "SELECT FOR UPDATE"
-                                                                    : command_name(command));
+      if (!std::ranges::all_of(plan->written_tables, catalog::is_temporary)) {
+        env.block.require_writable(command == bound::Command::kSelect ? "SELECT FOR UPDATE"
+                                                                      : command_name(command));
+      }
       if (env.frame().outer_change() == StatementFrame::SchemaChange::kOverRows) [[unlikely]] {
         refuse_tables_being_altered(env, *plan);
       }

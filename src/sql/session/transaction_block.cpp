@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/temporary.h"
 #include "sql/session/commands/commands.h"
 
 namespace baton::sql {
@@ -84,6 +85,12 @@ void TransactionBlock::commit() {
   env_.portals.prepare_to_commit();
   if (has_deferred_work()) {  // A held cursor's functions may have added some.
     run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
+  }
+  if (!env_.catalogs.temporary().empty()) [[unlikely]] {
+    if (ddl::has_commit_actions(*env_.catalogs.newest_catalog())) {
+      ddl::run_commit_actions(ddl_context(env_));
+    }
+    env_.catalogs.temporary().close_if_unused();
   }
   runtime::Task& task = runtime::Task::current();
   const absl::Cleanup resume = [&] { task.resume_interrupts(); };

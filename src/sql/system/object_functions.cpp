@@ -109,10 +109,17 @@ void add_lookups(Registry& registry) {
       .function("pg_relation_is_publishable", {kRegClass}, kBool,
                 [](const Call& call, Oid oid) {
                   const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
-                  return table != nullptr && table->is_base_table();
+                  return table != nullptr && table->is_publishable();
                 })
       .stable();
-  registry.function("pg_my_temp_schema", {}, kOid, [] { return Oid{}; }).stable();
+  registry
+      .function("pg_my_temp_schema", {}, kOid,
+                [](const Call& call) {
+                  return host_of(call).catalog_session().temporary().empty()
+                             ? catalog::kNoOid
+                             : catalog::kTemporarySchema;
+                })
+      .stable();
   registry.function("pg_is_other_temp_schema", {kOid}, kBool, [](Oid /*schema*/) { return false; })
       .stable();
 }

@@ -64,7 +64,7 @@ RowBuilder& start_class(RowBuilder& rows, const VirtualContext& context, catalog
        {"relfilenode", static_cast<Oid>(tree)},
        {"relpages", static_cast<std::int32_t>(std::ceil(size.bytes / kBlockBytes))},
        {"reltuples", Value::of_double(static_cast<float>(std::round(size.entries)))},
-       {"relpersistence", 'p'},
+       {"relpersistence", relation.table->is_temporary() ? 't' : 'p'},
        {"relispopulated", relation.index != nullptr || relation.table->is_populated},
        {"relhassubclass", !catalog::partitions_of(*relation.table).empty()},
        {"relreplident", 'n'}});

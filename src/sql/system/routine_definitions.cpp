@@ -163,8 +163,10 @@ std::string trigger_definition(const catalog::Table& table, const catalog::Trigg
   }
   std::vector<std::string> arguments = trigger.arguments;
   std::ranges::transform(arguments, arguments.begin(), types::quote_literal);
+  // A temporary table's may have been dropped.
+  const catalog::Routine* routine = catalog.find_routine(trigger.routine);
   return fmt::format("{}EXECUTE FUNCTION {}({})", text,
-                     routine_name(*catalog.find_routine(trigger.routine), catalog, path),
+                     routine != nullptr ? routine_name(*routine, catalog, path) : "???",
                      fmt::join(arguments, ", "));
 }
 

@@ -44,23 +44,30 @@ const Table& sequence_to_read(Host& host, Oid oid) {
   return permitted_sequence(host, oid, catalog::kUsage | catalog::kSelect);
 }
 
+const Table& writable(Host& host, const Table* sequence, std::string_view command) {
+  if (!sequence->is_temporary()) {
+    host.require_writable(command);
+  }
+  return *sequence;
+}
+
 // A kernel of its own, so that a load finds the session once for each batch.
 template <const Table& (*kFind)(Host&, Oid)>
 void next_values(const Call& call, Value* out) {
   Host& host = host_of(call);
-  host.require_writable("nextval()");
   catalog::Session& session = host.catalog_session();
   for (std::size_t row = 0; row < call.rows; ++row) {
     const Value oid = call.args[0][row];
     out[row] = oid.is_null() ? Value::null()
-                             : Value::of_int(session.next_value(kFind(host, oid.as_int())));
+                             : Value::of_int(session.next_value(
+                                   writable(host, &kFind(host, oid.as_int()), "nextval()")));
   }
 }
 
 std::int64_t set_value(const Call& call, Oid oid, std::int64_t value, bool called) {
   Host& host = host_of(call);
-  host.require_writable("setval()");
-  host.catalog_session().set_value(sequence_to_change(host, oid, catalog::kUpdate), value, called);
+  host.catalog_session().set_value(
+      writable(host, &sequence_to_change(host, oid, catalog::kUpdate), "setval()"), value, called);
   host.note_irreversible();
   return value;
 }

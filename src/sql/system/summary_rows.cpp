@@ -241,7 +241,9 @@ void tables_rows(const VirtualContext& context, RowSink& sink) {
       continue;
     }
     start_with_table(rows, context, *table)
-        .set({{"table_type", table->kind == TableKind::kView ? "VIEW" : "BASE TABLE"},
+        .set({{"table_type", table->is_temporary()             ? "LOCAL TEMPORARY"
+                             : table->kind == TableKind::kView ? "VIEW"
+                                                               : "BASE TABLE"},
               {"is_insertable_into", table->kind == TableKind::kView ? "NO" : "YES"},
               {"is_typed", "NO"}})
         .finish();

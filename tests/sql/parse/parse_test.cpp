@@ -58,7 +58,7 @@ TEST(Parse, NamesWhatItCannotCarry) {
        "CREATE OR REPLACE RULE"},
       {"DROP POLICY p ON a", "DROP POLICY"},
       {"LISTEN a", "LISTEN"},
-      {"CREATE TEMP TABLE t (a int)", "TEMPORARY"},
+      {"CREATE UNLOGGED TABLE t (a int)", "UNLOGGED"},
       {"CREATE INDEX ON t USING gin (a)", "gin"},
       {"ALTER TABLE t SET TABLESPACE fast", "TABLESPACE"},
       {"UPDATE t SET a[1] = 1", "element"},

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <variant>
+#include "sql/ddl/temporary.h"
 
 namespace baton::sql {
 namespace {
@@ -39,7 +40,7 @@ void start(Environment& /*env*/, Portal& portal, const ast::Unlisten& /*unlisten
   portal.start_command("UNLISTEN");
 }
 
-// No plan goes stale and there are no temporary tables, so PLANS and TEMP have nothing to do.
+// No plan goes stale, so PLANS has nothing to do.
 void start(Environment& env, Portal& portal, const ast::Discard& discard) {
   using Kind = ast::Discard::Kind;
   if (discard.kind == Kind::kAll) {
@@ -51,6 +52,10 @@ void start(Environment& env, Portal& portal, const ast::Discard& discard) {
   }
   if (discard.kind == Kind::kAll || discard.kind == Kind::kSequences) {
     env.catalogs.discard_sequences();
+  }
+  if ((discard.kind == Kind::kAll || discard.kind == Kind::kTemp) &&
+      !env.catalogs.temporary().empty()) {
+    ddl::drop_temporary_relations(ddl_context(env));
   }
   constexpr std::array kTags{"DISCARD ALL", "DISCARD PLANS", "DISCARD SEQUENCES", "DISCARD TEMP"};
   portal.start_command(kTags.at(raw(discard.kind)));

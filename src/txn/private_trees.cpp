@@ -1,0 +1,118 @@
+#include "txn/private_trees.h"
+
+#include <atomic>
+
+#include "txn/row_access.h"
+
+namespace baton::txn {
+
+void PrivateTrees::rollback_to(const PrivateStatePtr& mark) {
+  newest_ = mark ? mark : committed_;
+  pages_.give_back();
+}
+
+void PrivateTrees::commit() {
+  if (has_changes()) {
+    transaction_ += PrivateStamp{1} << 32;
+    committed_ = newest_;
+  }
+  pages_.give_back();
+}
+
+PrivateState& PrivateTrees::own_state() {
+  if (transaction_ >> 32 == UINT32_MAX) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "cannot change temporary tables in more than 2^32-1 transactions of a session");
+  }
+  if (newest_.use_count() > 1) {
+    newest_ = std::make_shared<PrivateState>(*newest_);
+  }
+  return const_cast<PrivateState&>(*newest_);
+}
+
+const PrivateState::Tree& PrivateTrees::newest(TreeId tree) const {
+  const auto found = newest_->trees.find(tree);
+  if (found == newest_->trees.end()) {
+    throw SqlError(sqlstate::kObjectInUse,
+                   "a temporary table was dropped or rewritten while a query was using it");
+  }
+  return found->second;
+}
+
+PrivateState::Tree& PrivateTrees::own_tree(TreeId tree) {
+  own_state();
+  return const_cast<PrivateState::Tree&>(newest(tree));
+}
+
+// The planner's samples are the node's, and go by this number.
+TreeId PrivateTrees::create() {
+  static std::atomic<std::uint64_t> next = raw(kFirstPrivateTree);
+  const TreeId tree{next++};
+  own_state().trees.try_emplace(tree);
+  return tree;
+}
+
+// As with other trees, one that was built after the view shows its entries to that too.
+const PrivateTree& PrivateTrees::seen_by(const View& view, TreeId tree) const {
+  if (const PrivateState* seen = view.private_state_.get()) {
+    if (const auto found = seen->trees.find(tree); found != seen->trees.end()) {
+      return found->second.entries;
+    }
+  }
+  return newest(tree).entries;
+}
+
+bool PrivateTrees::has_changed(const View& view, TreeId tree, std::string_view key) const {
+  return lock(view, tree, key, Basis::kView, nullptr) == Outcome::kSelfModified;
+}
+
+// An erased entry leaves no stamp, so it is put down to the last statement that erased any.
+bool PrivateTrees::has_later_change(const View& view, TreeId tree, std::string_view key) const {
+  const PrivateState::Tree& now = newest(tree);
+  const std::optional<PrivateStamp> stamp = now.entries.find(key);
+  return stamp.value_or(now.last_erase) > stamp_of(view) &&
+         (stamp || seen_by(view, tree).find(key));
+}
+
+bool PrivateTrees::has_written(TreeId tree, std::string_view key) const {
+  return newest(tree).entries.find(key).value_or(0) > transaction_;
+}
+
+std::size_t PrivateTrees::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
+  RowAccess::check_sizes(rising.front().key, rising.front().value.size());
+  const auto too_large = std::ranges::find_if(rising, [](const Entry& entry) {
+    return entry.key.size() > kMaxKeyBytes || entry.value.size() > kMaxValueBytes;
+  });
+  return own_tree(tree).entries.insert_run(pages_, {rising.begin(), too_large}, stamp_of(view));
+}
+
+Outcome PrivateTrees::lock(const View& view, TreeId tree, std::string_view key, Basis basis,
+                           std::string* value) const {
+  if (const std::optional<PrivateStamp> stamp = newest(tree).entries.find(key, value)) {
+    return basis == Basis::kView && *stamp >= stamp_of(view) ? Outcome::kSelfModified
+                                                             : Outcome::kDone;
+  }
+  return basis == Basis::kView && seen_by(view, tree).find(key) ? Outcome::kSelfModified
+                                                                : Outcome::kGone;
+}
+
+Outcome PrivateTrees::update(const View& view, TreeId tree, const Entry& entry, Basis basis) {
+  RowAccess::check_sizes(entry.key, entry.value.size());
+  const Outcome outcome = lock(view, tree, entry.key, basis, nullptr);
+  if (outcome == Outcome::kDone) {
+    own_tree(tree).entries.replace(pages_, entry, stamp_of(view));
+  }
+  return outcome;
+}
+
+Outcome PrivateTrees::erase(const View& view, TreeId tree, std::string_view key, Basis basis) {
+  const Outcome outcome = lock(view, tree, key, basis, nullptr);
+  if (outcome == Outcome::kDone) {
+    PrivateState::Tree& changed = own_tree(tree);
+    changed.entries.erase(pages_, key);
+    changed.last_erase = std::max(changed.last_erase, stamp_of(view));
+  }
+  return outcome;
+}
+
+}  // namespace baton::txn
