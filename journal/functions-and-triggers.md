@@ -26,17 +26,42 @@ gives wrong answers. Baton computes the old key from the old row, and with a cha
 
 ## Cost
 
-Server CPU seconds, the median of three runs on one busy machine, so only rough. PostgreSQL ran without JIT or parallel workers.
+`bench/time_functions.py`: server CPU seconds, the least of three runs on a busy machine, so only rough. PostgreSQL 18's own figures moved
+by half between runs, and these are its best.
 
-| | Baton | PostgreSQL 18 |
-|---|---|---|
-| 2 million calls that add two numbers | 1.41 | 0.78 |
-| 10 million turns of a loop that adds | 0.93 | 0.44 |
-| 300,000 calls that look up a row | 0.36 | 1.14 |
-| 200,000 updates under a BEFORE trigger | 0.55 | 1.73 |
-| The same under an AFTER trigger that inserts | 0.68 | 2.24 |
+| | At first | With 1 | With 2 | PostgreSQL |
+|---|---|---|---|---|
+| 2 million calls that add | 1.24 | 0.93 | 0.13 | 0.63 |
+| 2 million calls of SQL | 0.59 | 0.14 | 0.09 | 0.24 |
+| 10 million turns of a loop | 0.91 | 0.67 | 0.35 | 0.38 |
+| 1.7 million recursive calls | 1.14 | 0.57 | 0.49 | 1.84 |
+| 500,000 fees, in `numeric` and text | 0.91 | 0.74 | 0.27 | 0.45 |
+| 200,000 lookups | 0.27 | 0.44 | 0.16 | 0.61 |
+| 50,000 payments | 0.37 | 0.45 | 0.30 | 0.84 |
+| 200,000 BEFORE triggers | 1.15 | 1.03 | 0.62 | 0.91 |
+| 200,000 AFTER triggers | 0.77 | 0.86 | 0.59 | 1.29 |
 
-Pure computation is slower: a simple expression runs through the batch evaluator, one row at a time, and each use copies a shared pointer.
+1. A simple expression had run through the batch evaluator, with one row. It now has a tree of its own that keeps no state, so recursion needs
+   no pool. The rows of a batch share one activation, and pointers that stay on a worker count without atomics.
+2. That gained little where it was expected to. A volatile call made its whole plan go a row at a time, which a lone call under a total
+   does not need: that is most of the first and fifth rows. In the loop, half of the evaluator's time was clearing 96 bytes with `rep stos`,
+   and loading a value and its type as 16-byte words just after storing them as smaller ones.
+
+## Whose rights
+
+The first rule switched roles at the call of a user's function during upkeep. A review of every path found five ways round that, each of
+which `roles/maintenance.case` or `test_routines.py` showed:
+
+| Way | Now |
+|---|---|
+| A built-in such as `set_config` in a check or a materialized view | The switch is around the whole expression or query, in `Environment::run_as_owner` |
+| An AFTER trigger of a cascade ran as whoever deleted the parent | Each event has the role and path that made it |
+| A deferred trigger ran inside a `SECURITY DEFINER` function's `SET CONSTRAINTS` | The same |
+| Replacing a function of the same name as one in a stranger's index rebuilt it under the replacer's search path | `pg_catalog` alone |
+| A restore loaded rows and built indexes before it set owners | Owners and grants come first, and COPY runs as the owner |
+
+`ShapeCompiler` takes the owner's rights unless told otherwise, so new upkeep is safe by default. `OPEN` runs its query at once for the same
+reason: a lazy cursor would run with the rights of whoever fetched.
 
 ## Left
 

@@ -115,6 +115,7 @@ struct OverIntegers {
 struct OverRows {
   std::vector<Target> targets;
   Source source;
+  std::vector<Assign> arguments;  // Of a cursor.
 };
 struct OverArray {
   std::vector<Target> targets;
@@ -186,9 +187,25 @@ struct EndTransaction {
   bool chain = false;
 };
 
+struct OpenCursor {
+  VariableId cursor;
+  Source source;
+  std::vector<Assign> arguments;
+};
+// Also FETCH.
+struct MoveCursor {
+  VariableId cursor = kNone;
+  Fetch fetch;
+  SqlId count = kNone;  // In place of that one's.
+  std::vector<Target> into;
+};
+struct CloseCursor {
+  VariableId cursor;
+};
+
 struct Step {
   std::variant<Block, Assign, Choice, Loop, Exit, Return, ReturnQuery, Result, Raise, Assert, Run,
-               GetDiagnostics, EndTransaction>
+               GetDiagnostics, EndTransaction, OpenCursor, MoveCursor, CloseCursor>
       node;
   int line = 0;
   std::string_view title;  // As an error's context names it.

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "runtime/task.h"
 #include "sql/parse/body_reader.h"
 #include "sql/parse/conditions.h"
 #include "sql/parse/parse.h"
+#include "types/io.h"
 
 namespace baton::sql {
 namespace {
@@ -60,6 +62,11 @@ class PlpgsqlParser {
 
  private:
   static constexpr std::size_t kDeepestNesting = 100;
+
+  struct BoundCursor {
+    std::vector<pl::VariableId> parameters;
+    pl::SqlId query = pl::kNone;
+  };
 
   void read_option() {
     using enum pl::Program::Precedence;
@@ -181,11 +188,11 @@ class PlpgsqlParser {
       add_name(variable.name, find_variable(in_.take_path()).variable);
       return in_.expect(";");
     }
-    if (in_.is_any({"cursor", "scroll", "no", "refcursor"})) {
-      throw unsupported("a cursor variable").with_hint("Use FOR ... IN with the query.");
+    if (take_scroll_option() || in_.is("cursor")) {
+      return declare_cursor(block, std::move(variable));
     }
     variable.constant = in_.take("constant");
-    read_type(variable);
+    read_type(variable, {";", "collate", "not", ":=", "=", "default"});
     if (in_.take("collate")) {
       parse_expression("'' COLLATE " + in_.take_until({";", "not", ":=", "=", "default"}));
     }
@@ -204,7 +211,100 @@ class PlpgsqlParser {
     block.variables.push_back(declare(std::move(variable)));
   }
 
-  void read_type(pl::Variable& variable) {
+  // Every cursor can go backward.
+  bool take_scroll_option() {
+    in_.take("no");
+    return in_.take("scroll");
+  }
+
+  // Its parameters are variables that only its query can name.
+  void declare_cursor(pl::Block& block, pl::Variable variable) {
+    in_.expect("cursor");
+    BoundCursor cursor;
+    if (in_.take("(")) {
+      do {
+        pl::Variable parameter{.name = in_.take_name(), .names = names_};
+        read_type(parameter, {",", ")"});
+        cursor.parameters.push_back(declare(std::move(parameter)));
+      } while (in_.take(","));
+      in_.expect(")");
+    }
+    in_.expect(in_.is("is") ? "is" : "for");
+    cursor.query = add_statement(in_.take_until({";"}));
+    in_.expect(";");
+    names_ = variable.names;
+    variable.kind = pl::Variable::Kind::kNamed;
+    variable.type = {{"pg_catalog", "refcursor"}};
+    variable.initial = add_expression(types::quote_literal(variable.name));
+    cursors_[block.variables.emplace_back(declare(std::move(variable)))] = std::move(cursor);
+  }
+
+  std::vector<pl::Assign> read_cursor_arguments(const BoundCursor& cursor) {
+    std::vector<pl::Assign> arguments;
+    for (std::vector<pl::VariableId> left = cursor.parameters; !left.empty();) {
+      in_.expect(arguments.empty() ? "(" : ",");
+      auto parameter = left.begin();
+      if (in_.is(":=", 1) || in_.is("=>", 1)) {
+        parameter = std::ranges::find(
+            left, in_.take_name(), [&](pl::VariableId id) { return program_.variables[id].name; });
+        in_.go_to(in_.place() + 1);
+      }
+      if (parameter == left.end()) {
+        throw in_.syntax_error("the cursor has no such argument");
+      }
+      arguments.push_back({{*parameter}, read_expression({",", ")"})});
+      left.erase(parameter);
+    }
+    if (!arguments.empty()) {
+      in_.expect(")");
+    }
+    return arguments;
+  }
+
+  pl::VariableId read_cursor() { return find_variable(in_.take_path()).variable; }
+
+  pl::OpenCursor read_open() {
+    const pl::VariableId id = read_cursor();
+    if (const auto bound = cursors_.find(id); bound != cursors_.end()) {
+      return {id, {bound->second.query}, read_cursor_arguments(bound->second)};
+    }
+    take_scroll_option();
+    in_.expect("for");
+    return {id, read_source(";")};
+  }
+
+  pl::MoveCursor read_move(bool fetches) {
+    using enum ast::Fetch::Direction;
+    pl::MoveCursor step;
+    const bool goes_back = in_.is_any({"prior", "last"});
+    const bool is_absolute = in_.is_any({"first", "last", "absolute"});
+    step.fetch.direction = is_absolute          ? kAbsolute
+                           : in_.is("relative") ? kRelative
+                           : in_.is("backward") ? kBackward
+                                                : kForward;
+    step.fetch.count = goes_back ? -1 : 1;
+    if (goes_back || step.fetch.direction != kForward || in_.is_any({"next", "forward"})) {
+      in_.take_name();
+    }
+    const bool is_counted = !in_.is_any({"from", "in"}) && !in_.is(fetches ? "into" : ";", 1);
+    if (in_.take("all")) {
+      step.fetch.count.reset();
+    } else if (is_counted) {
+      step.count = read_expression({"from", "in"});
+    }
+    if (fetches && is_counted && !is_absolute && step.fetch.direction != kRelative) {
+      throw SqlError(sqlstate::kFeatureNotSupported, "FETCH statement cannot return multiple rows");
+    }
+    in_.take(in_.is("in") ? "in" : "from");
+    step.cursor = read_cursor();
+    if (fetches) {
+      in_.expect("into");
+      step.into = read_targets();
+    }
+    return step;
+  }
+
+  void read_type(pl::Variable& variable, BodyReader::Marks ends) {
     using Kind = pl::Variable::Kind;
     const std::size_t start = in_.place();
     variable.path = in_.take_path();
@@ -214,7 +314,7 @@ class PlpgsqlParser {
     }
     in_.go_to(start);
     variable.kind = Kind::kNamed;
-    variable.type = parse_type(in_.take_until({";", "collate", "not", ":=", "=", "default"}));
+    variable.type = parse_type(in_.take_until(ends));
   }
 
   std::string read_code() {
@@ -324,8 +424,15 @@ class PlpgsqlParser {
       const char* title = in_.is("commit") ? "COMMIT" : "ROLLBACK";
       return step(title, read_transaction_end());
     }
-    if (in_.is_any({"open", "fetch", "move", "close"})) {
-      throw unsupported("a cursor in PL/pgSQL").with_hint("Use FOR ... IN with the query.");
+    if (in_.take("open")) {
+      return step("OPEN", read_open());
+    }
+    if (in_.is_any({"fetch", "move"})) {
+      const bool fetches = in_.take_name() == "fetch";
+      return step(fetches ? "FETCH" : "MOVE", read_move(fetches));
+    }
+    if (in_.take("close")) {
+      return step("CLOSE", pl::CloseCursor{read_cursor()});
     }
     const char* title = in_.is("call") ? "CALL" : "SQL statement";
     return step(title, read_statement());
@@ -451,6 +558,23 @@ class PlpgsqlParser {
     in_.take_until({"loop", ".."});
     const bool counts = in_.is("..");
     in_.go_to(start);
+    if (!counts && in_.is("in", 1)) {
+      std::string row = in_.take_name();
+      in_.expect("in");
+      const auto named = in_.is_name() ? program_.find(names_, in_.take_path(),
+                                                       [](pl::VariableId) { return false; })
+                                       : std::nullopt;
+      if (named && cursors_.contains(named->variable)) {
+        const BoundCursor& cursor = cursors_.at(named->variable);
+        pl::OverRows over{{}, {cursor.query}, read_cursor_arguments(cursor)};
+        over.targets.push_back({declare({.name = std::move(row),
+                                         .kind = pl::Variable::Kind::kNamed,
+                                         .type = {{"pg_catalog", "record"}}})});
+        loop.kind = std::move(over);
+        return;
+      }
+      in_.go_to(start);
+    }
     if (!counts) {
       pl::OverRows over{read_targets()};
       in_.expect("in");
@@ -653,6 +777,7 @@ class PlpgsqlParser {
   }
 
   BodyReader in_;
+  std::map<pl::VariableId, BoundCursor> cursors_;
   const BodySignature& signature_;
   pl::Program program_;
   pl::NameId names_;

@@ -89,12 +89,31 @@ NodePtr paced(const NodePtr& node, const Plan& plan) {
   return make_node(std::move(result));
 }
 
+// Then every row gets to the calls, and no change or lock of the statement comes between two.
+bool only_feeds_a_total(const Plan& plan) {
+  const Node* node = plan.root.get();
+  const auto skip_projections = [&] {
+    while (node->as<Project>() != nullptr) {
+      node = &node->input(0);
+    }
+  };
+  skip_projections();
+  const auto* total = node->as<Aggregate>();
+  if (total == nullptr || !total->keys.empty() || !plan.written_tables.empty() ||
+      !plan.subqueries.empty()) {
+    return false;
+  }
+  node = &node->input(0);
+  skip_projections();
+  return !Effects(*node, plan).any();
+}
+
 }  // namespace
 
 void keep_calls_in_order(Plan& plan) {
-  plan.has_calls_in_order =
-      plan.statement.calls_volatile_routine || Effects(*plan.root, plan).interact();
-  if (plan.has_calls_in_order) {
+  const bool interact = Effects(*plan.root, plan).interact();
+  plan.has_calls_in_order = plan.statement.calls_volatile_routine || interact;
+  if (plan.has_calls_in_order && (interact || !only_feeds_a_total(plan))) {
     plan.root = paced(plan.root, plan);
     for (auto& [query, subquery] : plan.subqueries) {
       subquery.root = paced(subquery.root, plan);

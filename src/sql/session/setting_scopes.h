@@ -26,6 +26,8 @@ class SettingScopes {
   const SettingsPtr& current() const { return state_.current; }
   const SettingValues& values() const { return state_.current->values(); }
 
+  std::uint64_t version() const { return version_; }  // Rises with each change.
+
   // No text means the value at login.
   void set(std::string_view name, std::optional<std::string_view> text, bool local) {
     const std::string_view value = text.value_or(at_login_->find(name).value_or(""));
@@ -50,6 +52,7 @@ class SettingScopes {
       after_rollback_ = state_.current;
     }
     state_ = std::move(state);
+    ++version_;
     on_change_();
   }
 
@@ -64,6 +67,7 @@ class SettingScopes {
  private:
   SettingsPtr at_login_;
   State state_;
+  std::uint64_t version_ = 0;
   SettingsPtr after_rollback_;  // Null until the transaction changes something.
   std::function<void()> on_change_;
 };

@@ -65,6 +65,9 @@ class [[nodiscard]] StatementFrame {
   const catalog::CatalogPtr& catalog(catalog::Session& catalogs) {
     return catalog_ != nullptr ? *catalog_ : own_catalog_ = catalogs.newest_catalog();
   }
+  const catalog::Catalog* chosen_catalog() const {
+    return (catalog_ != nullptr ? catalog_->get() : nullptr);
+  }
   void use_newest_catalog() { catalog_ = nullptr; }
   // Copies the pointer only if it must, since all cores share its count.
   void use_catalog(const catalog::CatalogPtr& catalog) {

@@ -1,5 +1,7 @@
 // DECLARE, FETCH, MOVE and CLOSE. A cursor runs its query as rows are fetched, and only goes
 // forward. A SCROLL cursor runs it at once and keeps the rows.
+#include "sql/session/commands/cursor_commands.h"
+
 #include <algorithm>
 #include <limits>
 
@@ -61,8 +63,23 @@ std::unique_ptr<exec::RowSource> advance(const PortalPtr& cursor, const ast::Fet
   return std::make_unique<NextRows>(cursor, taken);
 }
 
+void check_declaration(Environment& env, const ast::DeclareCursor& declare) {
+  if (!declare.hold) {
+    env.block.require_block("DECLARE CURSOR");
+  }
+  if (changes_rows(*declare.query)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "DECLARE CURSOR must not contain data-modifying statements in WITH");
+  }
+  if ((declare.hold || declare.scroll) && !declare.query->locking.empty()) {
+    throw unsupported("a WITH HOLD or SCROLL cursor that locks rows");
+  }
+}
+
+}  // namespace
+
 // Rows are numbered from one, and a cursor can also stand before the first or after the last.
-std::unique_ptr<exec::RowSource> scroll(Environment& env, Portal& cursor, const ast::Fetch& fetch) {
+std::unique_ptr<StoredRows> scroll(Environment& env, Portal& cursor, const ast::Fetch& fetch) {
   StoredRows& all = *cursor.scrollable_rows;
   const auto end = static_cast<std::int64_t>(all.size()) + 1;
   const std::int64_t count = count_of(fetch);
@@ -83,21 +100,6 @@ std::unique_ptr<exec::RowSource> scroll(Environment& env, Portal& cursor, const 
   cursor.scroll_position = to;
   return rows;
 }
-
-void check_declaration(Environment& env, const ast::DeclareCursor& declare) {
-  if (!declare.hold) {
-    env.block.require_block("DECLARE CURSOR");
-  }
-  if (changes_rows(*declare.query)) {
-    throw SqlError(sqlstate::kFeatureNotSupported,
-                   "DECLARE CURSOR must not contain data-modifying statements in WITH");
-  }
-  if ((declare.hold || declare.scroll) && !declare.query->locking.empty()) {
-    throw unsupported("a WITH HOLD or SCROLL cursor that locks rows");
-  }
-}
-
-}  // namespace
 
 void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare) {
   check_declaration(env, declare);

@@ -43,14 +43,44 @@ Activation::Activation(Environment& session, const catalog::Routine& routine, co
   compiled = routine.oid == catalog::kNoOid
                  ? compile(env, catalog::CatalogPtr(catalog), routine, usage, nullptr)
                  : env.compiled_routines().get(env, catalog, routine, usage);
-  variables.resize(compiled->variables.size());
-  for (std::size_t id = 0; id < variables.size(); ++id) {
-    variables[id].declare(compiled->variables[id]);
+  if (compiled->spare_variables.empty()) {
+    variables.resize(compiled->variables.size());
+  } else {
+    variables = std::move(compiled->spare_variables.back());
+    compiled->spare_variables.pop_back();
   }
+  declare_variables();
+  refresh_context();
   result_type_ = compiled->result;
 }
 
-Activation::~Activation() = default;
+Activation::~Activation() {
+  constexpr std::size_t kMostKeptBytes = 32 << 10;
+  auto& spare = compiled->spare_variables;
+  std::size_t bytes = sizeof(Variable);
+  for (const Variable& variable : variables) {
+    bytes += sizeof(Variable) + variable.kept_bytes();
+  }
+  if (bytes * (spare.size() + 1) <= kMostKeptBytes) {
+    spare.push_back(std::move(variables));
+  }
+}
+
+void Activation::declare_variables() {
+  for (const VariableType* declared = compiled->variables.data(); Variable & variable : variables) {
+    variable.declare(*declared++);
+  }
+}
+
+bool Activation::start_again() {
+  if (first_settings_version_ != env.settings.version() ||
+      frame_.chosen_catalog() != compiled->catalog.get()) {
+    return false;
+  }
+  declare_variables();
+  result_ = {};
+  return true;
+}
 
 // After an error, the rollback that must follow puts them back.
 void Activation::apply_settings(const catalog::Routine& routine) {
@@ -85,14 +115,10 @@ void Activation::expect(Value record) {
 // A commit could not put back a role or a setting.
 void Activation::allow_commits() { env.frame().may_commit = !as_definer_ && !callers_settings_; }
 
-// Settings can change at any step.
-types::Context& Activation::context() {
-  if (!context_ || context_settings_ != env.settings.current()) {
-    context_ = env.functions;
-    context_->arena = &scratch;
-    context_settings_ = env.settings.current();
-  }
-  return *context_;
+void Activation::refresh_context() {
+  context_ = env.functions;
+  context_.arena = &scratch;
+  settings_version_ = env.settings.version();
 }
 
 void Activation::run() {
@@ -101,7 +127,7 @@ void Activation::run() {
                                          result_type_.shape ? result_type_.shape->size() : 1,
                                          StoredRows::Spill::kIfNeeded);
   }
-  interpret(*this);
+  Interpreter(*this).run();
   if (callers_settings_) {
     restore_settings();
   }

@@ -31,7 +31,10 @@ class Activation {
   // Runs the body, and puts the caller's settings back.
   void run();
 
-  // Its bytes last as long as this does.
+  // For the next row's call, which is cheaper than a new one. False if it takes a new one.
+  bool start_again();
+
+  // Its bytes last as long as this call does.
   Value result() { return result_; }
   // Takes the rows of one that returns a set. They have a column for each field, if those are
   // known.
@@ -41,12 +44,19 @@ class Activation {
   void give(TypedValue value);
   void give_row(const ShapePtr& shape, std::span<const Value> values);
   void give_outputs();
+  void set_result(Value value) { result_ = value; }  // It has the result's type, which is no set.
   // Throws 42804 unless a query's rows can be the result's as they are.
   void require_result_shape(const types::RowShape& shape) const;
   const VariableType& result_type() const { return result_type_; }
 
-  // Its results go to the scratch arena.
-  types::Context& context();
+  // Its results go to the scratch arena. Any step can change a setting, or end the transaction.
+  types::Context& context() {
+    if (settings_version_ != env.settings.version() ||
+        context_.transaction_start != env.functions.transaction_start) [[unlikely]] {
+      refresh_context();
+    }
+    return context_;
+  }
   Surroundings surroundings() {
     return {env, *compiled->program, variables, compiled->transition_tables,
             compiled->routine->is_volatile()};
@@ -60,6 +70,8 @@ class Activation {
   const Variable* returned_row = nullptr;
 
  private:
+  void declare_variables();
+  void refresh_context();
   void apply_settings(const catalog::Routine& routine);
   void restore_settings();
   void add_row(std::span<const Value> values);
@@ -68,8 +80,9 @@ class Activation {
   std::optional<Environment::AsDefiner> as_definer_;
   std::optional<SettingScopes::State> callers_settings_;
   SettingsPtr own_settings_;
-  std::optional<types::Context> context_;
-  SettingsPtr context_settings_;
+  types::Context context_;
+  std::uint64_t settings_version_ = 0;
+  std::uint64_t first_settings_version_ = env.settings.version();
   VariableType result_type_;
   Value result_;
   std::unique_ptr<StoredRows> rows_;

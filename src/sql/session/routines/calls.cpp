@@ -32,40 +32,51 @@ const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
   return *routine;
 }
 
-// Nothing for a strict function with a NULL argument.
-template <typename Take>
-void call_for_row(Environment& env, const types::Call& call, std::size_t row, Take take) {
-  env.refresh_identity();
-  const Routine& routine = callable(env, call.args[0][0].as_int());
+// False for a strict function with a NULL argument. `activation` may be left from the last row.
+bool call_for_row(Environment& env, const Routine& routine, const types::Call& call,
+                  std::size_t row, std::optional<Activation>& activation) {
   const auto arguments = call.args.subspan(kHiddenRoutineArguments);
-  absl::InlinedVector<Type, 8> types;
-  for (const types::Argument& argument : arguments) {
-    if (routine.strict && argument[row].is_null()) {
-      return;
+  if (routine.strict && std::ranges::any_of(arguments, [&](const types::Argument& each) {
+        return each[row].is_null();
+      })) {
+    return false;
+  }
+  if (activation && !activation->start_again()) {
+    activation.reset();
+    callable(env, call.args[0][0].as_int());  // The last call may have set another role.
+  }
+  if (!activation) {
+    absl::InlinedVector<Type, 8> types;
+    for (const types::Argument& argument : arguments) {
+      types.emplace_back(argument.type.id);
     }
-    types.emplace_back(argument.type.id);
+    activation.emplace(env, routine, Usage{types});
+    activation->expect(call.args[1][0]);
   }
-  Activation activation(env, routine, {types});
   for (std::size_t i = 0; i < arguments.size(); ++i) {
-    activation.pass(i, arguments[i][row]);
+    activation->pass(i, arguments[i][row]);
   }
-  activation.expect(call.args[1][0]);
-  activation.run();
-  take(activation);
+  activation->run();
+  return true;
+}
+
+const Routine& routine_of(Environment& env, const types::Call& call) {
+  env.refresh_identity();
+  return callable(env, call.args[0][0].as_int());
 }
 
 void run_function(const types::Call& call, Value* out) {
   Environment& env = env_of(call);
+  const Routine& routine = routine_of(env, call);
   Arena& arena = call.arena();
+  std::optional<Activation> activation;
   for (std::size_t row = 0; row < call.rows; ++row) {
-    out[row] = Value::null();
-    call_for_row(env, call, row, [&](Activation& done) {
-      out[row] = done.result();
-      if (out[row].has_bytes()) {
-        types::check_room(out[row].as_bytes().size(), arena);
-        out[row] = out[row].copy_to(arena);
-      }
-    });
+    out[row] =
+        call_for_row(env, routine, call, row, activation) ? activation->result() : Value::null();
+    if (out[row].has_bytes()) {
+      types::check_room(out[row].as_bytes().size(), arena);
+      out[row] = out[row].copy_to(arena);
+    }
     env.step_between_calls();
   }
 }
@@ -88,10 +99,11 @@ class ReturnedRows final : public types::RowSource {
 };
 
 std::unique_ptr<types::RowSource> open_set(const types::Call& call) {
-  std::unique_ptr<types::RowSource> rows;
-  call_for_row(env_of(call), call, 0,
-               [&](Activation& done) { rows = std::make_unique<ReturnedRows>(done.take_rows()); });
-  return rows;
+  Environment& env = env_of(call);
+  std::optional<Activation> activation;
+  return call_for_row(env, routine_of(env, call), call, 0, activation)
+             ? std::make_unique<ReturnedRows>(activation->take_rows())
+             : nullptr;
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "runtime/heap_sizes.h"
 #include "sql/bind/enum_names.h"
@@ -162,7 +163,7 @@ VariableType variable_type(Type type, const catalog::Catalog& catalog) {
 
 CompiledPtr compile(Environment& env, const catalog::CatalogPtr& catalog, const Routine& routine,
                     const Usage& usage, const Compiled* like) {
-  auto compiled = std::make_shared<Compiled>(
+  auto compiled = boost::make_local_shared<Compiled>(
       Compiled{.catalog = catalog,
                .routine = &routine,
                .search_path = {env.search_path().begin(), env.search_path().end()},
@@ -244,7 +245,9 @@ CompiledPtr CompiledCache::get(Environment& env, const catalog::CatalogPtr& cata
     for (const CompiledPtr& each : found->second) {
       if (each->catalog == catalog &&
           std::ranges::equal(each->argument_types, usage.arguments, {}, {}, &Type::id) &&
-          std::ranges::equal(each->search_path, env.search_path())) [[likely]] {
+          (each->path_version == env.path_version() ||
+           std::ranges::equal(each->search_path, env.search_path()))) [[likely]] {
+        each->path_version = env.path_version();
         return each;
       }
       like = each;

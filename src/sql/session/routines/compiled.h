@@ -37,6 +37,7 @@ struct Compiled {
   catalog::CatalogPtr catalog;
   const catalog::Routine* routine = nullptr;  // In that catalog, unless it is a DO block's.
   std::vector<std::string> search_path;
+  std::uint64_t path_version = 0;  // The last that was found to be that path.
   std::vector<TypeId> argument_types;
   catalog::Oid trigger = catalog::kNoOid;
 
@@ -51,8 +52,9 @@ struct Compiled {
   bool reads_trigger_variables = false;
   bool may_reach_commit = false;
   std::vector<EmbeddedPlanPtr> plans;
+  std::vector<std::vector<Variable>> spare_variables;  // Left by earlier calls.
 };
-using CompiledPtr = std::shared_ptr<Compiled>;
+using CompiledPtr = boost::local_shared_ptr<Compiled>;
 
 VariableType variable_type(Type type, const catalog::Catalog& catalog);
 

@@ -3,47 +3,15 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "runtime/heap.h"
 #include "sql/bind/variables.h"
-#include "sql/exec/scalar_expression.h"
 #include "sql/session/commands/commands.h"
 
 namespace baton::sql::routines {
 
-struct EmbeddedPlan {
-  // The variable, or field of one, that a parameter stands for, and what it was like then.
-  struct Use {
-    bool operator==(const Use&) const = default;
-
-    pl::VariableId variable;
-    std::optional<std::size_t> field;
-    Type type;
-    ShapePtr shape;
-  };
-
-  std::vector<Use> uses;
-  catalog::CatalogPtr catalog;
-  std::vector<std::string> search_path;
-  std::uint64_t path_version = 0;
-  std::optional<std::int32_t> only_for;  // The session whose clock or zone a literal was read by.
-
-  // Either a simple expression,
-  bound::Statement statement;
-  bound::ExprPtr expr;
-  Type wanted;
-  std::vector<std::unique_ptr<exec::ScalarExpression>> spare;
-  // or a query.
-  PlannedQueryPtr planned;
-  ShapePtr shape;
-};
-
 namespace {
-
-Value value_of(const EmbeddedPlan::Use& use, std::span<const Variable> variables, Arena& arena) {
-  const Variable& variable = variables[use.variable];
-  return use.field ? variable.field(*use.field) : variable.get(arena);
-}
 
 class BodyVariables final : public Variables {
  public:
@@ -65,7 +33,7 @@ class BodyVariables final : public Variables {
       result = {parts + 1, (*variable.shape())[*used.field].type};
     }
     if (as_ == As::kConstants) {
-      result.constant = value_of(used, around_.variables, constants_);
+      result.constant = used.value_in(variable, constants_);
       return result;
     }
     result.parameter = std::ranges::find(uses, used) - uses.begin();
@@ -111,10 +79,7 @@ bool still_holds(EmbeddedPlan& plan, const Surroundings& around,
   }
   plan.path_version = env.path_version();
   return std::ranges::all_of(plan.uses, [&](const EmbeddedPlan::Use& use) {
-    const Variable& variable = around.variables[use.variable];
-    return variable.type() == use.type &&
-           (variable.shape() == use.shape ||
-            (variable.shape() && use.shape && *variable.shape() == *use.shape));
+    return use.still_holds(around.variables[use.variable]);
   });
 }
 
@@ -124,21 +89,13 @@ BindContext context_for(Environment& env, const catalog::Catalog& catalog, Varia
 
 EmbeddedPlanPtr new_plan(const Environment& env, const catalog::CatalogPtr& catalog,
                          BodyVariables& variables, const bound::Statement& statement) {
-  return std::make_shared<EmbeddedPlan>(
+  return boost::make_local_shared<EmbeddedPlan>(
       EmbeddedPlan{.uses = std::move(variables.uses),
                    .catalog = catalog,
                    .search_path = {env.search_path().begin(), env.search_path().end()},
                    .path_version = env.path_version(),
                    .only_for = statement.reads_session ? std::optional(env.activity.report().pid)
                                                        : std::nullopt});
-}
-
-ShapePtr shape_of(const Columns& columns) {
-  auto shape = std::make_shared<types::RowShape>();
-  for (const bound::OutputColumn& column : columns) {
-    shape->push_back({column.name, column.type});
-  }
-  return shape;
 }
 
 EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
@@ -174,28 +131,21 @@ EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type
   }
   EmbeddedPlanPtr plan = new_plan(around.env, catalog, variables, bound->statement);
   plan->statement = std::move(bound->statement);
-  plan->expr = std::move(bound->expr);
+  plan->expression.emplace(*bound->expr);
+  plan->type = bound->expr->type.id == TypeId::kRecord ? TypeId::kRecord : bound->expr->type;
+  plan->is_plain = plan->statement.needs.empty() && !plan->only_for &&
+                   plan->uses.size() <= kMostPlainUses &&
+                   !(plan->statement.calls_stable_routine && around.is_volatile);
   plan->wanted = wanted;
   return plan;
 }
 
-Value run_simple(const Surroundings& around, EmbeddedPlan& plan, Arena& arena) {
-  constexpr std::size_t kMostSpare = 4;
-  std::unique_ptr<exec::ScalarExpression> expression;
-  if (plan.spare.empty()) {
-    expression = std::make_unique<exec::ScalarExpression>(plan.expr, plan.statement);
-  } else {
-    expression = std::move(plan.spare.back());
-    plan.spare.pop_back();
+Value run_simple(const Surroundings& around, const EmbeddedPlan& plan, types::Context& context) {
+  absl::InlinedVector<Value, kMostPlainUses> parameters;
+  for (const EmbeddedPlan::Use& use : plan.uses) {
+    parameters.push_back(use.value_in(around.variables[use.variable], *context.arena));
   }
-  for (std::size_t i = 0; i < plan.uses.size(); ++i) {
-    expression->parameters()[i] = value_of(plan.uses[i], around.variables, arena);
-  }
-  const Value value = expression->evaluate(around.env.functions, arena).copy_to(arena);
-  if (plan.spare.size() < kMostSpare) {
-    plan.spare.push_back(std::move(expression));
-  }
-  return value;
+  return plan.expression->evaluate(parameters.data(), context).copy_to(*context.arena);
 }
 
 template <typename... Kinds>
@@ -210,7 +160,8 @@ SqlError needs_volatile(std::string_view command) {
 }  // namespace
 
 std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::Sql& sql,
-                                          EmbeddedPlanPtr& kept, Type wanted, Arena& arena) {
+                                          EmbeddedPlanPtr& kept, Type wanted,
+                                          types::Context& context) {
   Environment& env = around.env;
   if (kept && kept->planned) {
     return std::nullopt;
@@ -224,18 +175,26 @@ std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::
     kept = std::move(made);
   }
   const EmbeddedPlanPtr plan = kept;
+  env.use_catalog(plan->catalog);  // Until the next statement.
   if (!plan->statement.needs.empty()) {
     env.refresh_identity();
     env.identity.require(plan->statement.needs, *plan->catalog, env.identity.assumed());
   }
-  const Type type = plan->expr->type.id == TypeId::kRecord ? TypeId::kRecord : plan->expr->type;
   if (!plan->statement.calls_stable_routine || !around.is_volatile) [[likely]] {
-    return TypedValue{run_simple(around, *plan, arena), type};
+    return TypedValue{run_simple(around, *plan, context), plan->type};
   }
   // A stable function reads through its caller's view, which must have the changes made so far.
   const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
   const StatementFrame::Running running(env.frame(), env.catalogs.catalog(view), view);
-  return TypedValue{run_simple(around, *plan, arena), type};
+  return TypedValue{run_simple(around, *plan, context), plan->type};
+}
+
+ShapePtr shape_of(const Columns& columns) {
+  auto shape = std::make_shared<types::RowShape>();
+  for (const bound::OutputColumn& column : columns) {
+    shape->push_back({column.name, column.type});
+  }
+  return shape;
 }
 
 ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql) {
@@ -247,7 +206,8 @@ ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql) {
 }
 
 EmbeddedStatement::EmbeddedStatement(const Surroundings& around, const pl::Sql& sql,
-                                     EmbeddedPlanPtr& kept) {
+                                     EmbeddedPlanPtr& kept)
+    : sql_(sql) {
   const ast::Statement& statement = statement_of(sql);
   if (const auto* query = statement.as<ast::QueryPtr>()) {
     start_query(around, sql, *query, kept);
@@ -283,7 +243,7 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
   // The variables may change while a loop reads its rows.
   const auto parameters = [&]() -> std::span<const Value> {
     for (const EmbeddedPlan::Use& use : plan_->uses) {
-      parameters_.push_back(value_of(use, around.variables, arena_).copy_to(arena_));
+      parameters_.push_back(use.value_in(around.variables[use.variable], arena_).copy_to(arena_));
     }
     return parameters_;
   };

@@ -3,11 +3,13 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/smart_ptr/local_shared_ptr.hpp>
 #include <memory>
 #include <optional>
 #include <span>
 
 #include "sql/ast/procedural.h"
+#include "sql/exec/scalar_expression.h"
 #include "sql/session/environment.h"
 #include "sql/session/routines/variable.h"
 
@@ -16,8 +18,42 @@ namespace baton::sql::routines {
 namespace pl = ast::procedural;
 
 // What is kept of one between runs.
-struct EmbeddedPlan;
-using EmbeddedPlanPtr = std::shared_ptr<EmbeddedPlan>;
+struct EmbeddedPlan {
+  // The variable, or field of one, that a parameter stands for, and what it was like then.
+  struct Use {
+    bool operator==(const Use&) const = default;
+    bool still_holds(const Variable& now) const {
+      return now.type() == type &&
+             (now.shape() == shape || (now.shape() && shape && *now.shape() == *shape));
+    }
+    Value value_in(const Variable& now, Arena& arena) const {
+      return field ? now.field(*field) : now.get(arena);
+    }
+
+    pl::VariableId variable;
+    std::optional<std::size_t> field;
+    Type type;
+    ShapePtr shape;
+  };
+
+  std::vector<Use> uses;
+  catalog::CatalogPtr catalog;
+  std::vector<std::string> search_path;
+  std::uint64_t path_version = 0;
+  std::optional<std::int32_t> only_for;  // The session whose clock or zone a literal was read by.
+
+  // Either a simple expression,
+  std::optional<exec::ScalarExpression> expression;
+  Type type;
+  Type wanted;
+  bool is_plain = false;  // It needs no privilege, no view and no one session, and has few uses.
+  bound::Statement statement;
+  // or a query.
+  PlannedQueryPtr planned;
+  ShapePtr shape;
+};
+using EmbeddedPlanPtr = boost::local_shared_ptr<EmbeddedPlan>;  // It stays on one worker.
+inline constexpr std::size_t kMostPlainUses = 6;
 
 // What it runs in.
 struct Surroundings {
@@ -34,9 +70,41 @@ struct TypedValue {
 };
 
 // Nothing if it needs a query: if it is more than the SELECT of one plain expression. It may
-// already have the `wanted` type, if that is set. Its bytes are in the arena.
+// already have the `wanted` type, if that is set. Its bytes are in the context's arena.
 std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::Sql& sql,
-                                          EmbeddedPlanPtr& kept, Type wanted, Arena& arena);
+                                          EmbeddedPlanPtr& kept, Type wanted,
+                                          types::Context& context);
+
+// These two are the short way to that, for a plain plan that plainly still holds.
+inline bool holds_plainly(const Surroundings& around, const EmbeddedPlan* plan,
+                          const Type& wanted) {
+  Environment& env = around.env;
+  if (plan == nullptr || !plan->is_plain || plan->wanted != wanted ||
+      plan->path_version != env.path_version() ||
+      plan->catalog.get() != env.frame().chosen_catalog()) [[unlikely]] {
+    return false;
+  }
+  bool holds = true;
+  for (const EmbeddedPlan::Use& use : plan->uses) {
+    const Variable& variable = around.variables[use.variable];
+    holds &= variable.type() == use.type && variable.shape() == use.shape;
+  }
+  return holds;
+}
+
+// It takes its own pointer, since a call may replace the plan.
+// NOLINTNEXTLINE(performance-unnecessary-value-param)
+inline Value evaluate_plain(const Surroundings& around, EmbeddedPlanPtr plan,
+                            types::Context& context) {
+  alignas(Value) std::array<std::byte, sizeof(Value) * kMostPlainUses> room;  // Not cleared.
+  auto* const parameters = reinterpret_cast<Value*>(room.data());
+  for (Value* next = parameters; const EmbeddedPlan::Use& use : plan->uses) {
+    *next++ = use.value_in(around.variables[use.variable], *context.arena);
+  }
+  return plan->expression->evaluate(parameters, context).copy_to(*context.arena);
+}
+
+ShapePtr shape_of(const Columns& columns);
 
 // Binds a query and runs nothing. Gives the shape of its rows, or null if it has none.
 ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql);
@@ -48,6 +116,7 @@ class EmbeddedStatement final : public exec::RowSource {
   ~EmbeddedStatement() override;
 
   const ShapePtr& shape() const { return shape_; }  // Null if it returns no rows.
+  const pl::Sql& sql() const { return sql_; }
   bool is_query() const { return !portal_; }
   bool changes_rows() const;
   catalog::Oid called_procedure() const;
@@ -61,6 +130,7 @@ class EmbeddedStatement final : public exec::RowSource {
                    EmbeddedPlanPtr& kept);
   void start_command(const Surroundings& around, const pl::Sql& sql);
 
+  const pl::Sql& sql_;
   EmbeddedPlanPtr plan_;
   ShapePtr shape_;
   absl::InlinedVector<Value, 8> parameters_;

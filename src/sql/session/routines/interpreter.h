@@ -1,10 +1,141 @@
+// Runs a body's steps, and gives the activation its result.
 #pragma once
 
+#include "runtime/pace.h"
 #include "sql/session/routines/activation.h"
 
 namespace baton::sql::routines {
 
-// Runs the body's steps, and gives the activation its result.
-void interpret(Activation& call);
+class Interpreter {
+ public:
+  explicit Interpreter(Activation& call)
+      : call_(call),
+        env_(call.env),
+        compiled_(*call.compiled),
+        program_(*compiled_.program),
+        variables_(call.variables),
+        around_(call.surroundings()) {}
+
+  void run();
+
+ private:
+  enum class Flow : std::uint8_t { kNext, kExit, kContinue, kReturn };
+  using Routine = catalog::Routine;
+  using Row = absl::InlinedVector<Value, 16>;
+  using Visit = absl::FunctionRef<void(EmbeddedStatement&)>;
+  using Round = absl::FunctionRef<bool()>;
+
+  // interpreter.cpp
+  void clear_scratch() {
+    if (call_.scratch.reserved_bytes() != 0) {
+      call_.scratch.reset();
+    }
+  }
+  bool give_plainly(pl::SqlId id);
+  std::string place() const;
+  void add_context(SqlError& error);
+  Flow run(const pl::Steps& steps);
+  Flow run(const pl::Block& block);
+  Flow run_with_handlers(const pl::Block& block);
+  Flow run(const pl::Choice& choice);
+  const Variable* returned_row(pl::SqlId id) const;
+  Flow run(const pl::Return& step);
+  void give_rows(EmbeddedStatement& statement, bool may_be_whole);
+  Flow run(const pl::ReturnQuery& step);
+  Flow run(const pl::Result& step);
+  const SqlError& handled(std::string_view command) const;
+  Flow run(const pl::Raise& step);
+  Flow run(const pl::Assert& step);
+  Flow run(const pl::GetDiagnostics& step);
+
+  // assignments.cpp
+  TypedValue evaluate(pl::SqlId id, const Type& wanted = {}) {
+    const EmbeddedPlanPtr& plan = compiled_.plans[id];
+    if (!holds_plainly(around_, plan.get(), wanted)) {
+      return evaluate_slowly(id, wanted);
+    }
+    const Type type = plan->type;
+    return {evaluate_plain(around_, plan, call_.context()), type};
+  }
+  TypedValue evaluate_slowly(pl::SqlId id, Type wanted);
+  TypedValue evaluate_query(pl::SqlId id);
+  Value evaluate_as(pl::SqlId id, const Type& type) {
+    if (const EmbeddedPlanPtr& plan = compiled_.plans[id];
+        holds_plainly(around_, plan.get(), type) && plan->type == type) [[likely]] {
+      return evaluate_plain(around_, plan, call_.context());
+    }
+    const TypedValue result = evaluate(id, type);
+    return result.type == type
+               ? result.value
+               : types::convert_loosely(result.value, result.type, type, call_.context());
+  }
+  bool is_true(pl::SqlId id) { return evaluate_as(id, TypeId::kBool).is_true(); }
+  std::int64_t evaluate_integer(pl::SqlId id, std::string_view what);
+  std::optional<std::string> evaluate_text(pl::SqlId id);
+  void set_found(bool found) { set(program_.found, {Value::of_bool(found), TypeId::kBool}); }
+  void set(pl::VariableId id, TypedValue given) {
+    if (given.value.is_null() && program_.variables[id].not_null) {
+      throw SqlError(sqlstate::kNullValueNotAllowed,
+                     "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                     program_.variables[id].name);
+    }
+    variables_[id].set(given.value, given.type, call_.context());
+  }
+  std::size_t field_of(const pl::Target& target) const;
+  Type type_of(const pl::Target& target) const {
+    const Variable& variable = variables_[target.variable];
+    return target.fields.empty() ? variable.type() : (*variable.shape())[field_of(target)].type;
+  }
+  // It leaves subscripts aside.
+  void set(const pl::Target& target, TypedValue given) {
+    target.fields.empty() ? set(target.variable, given)
+                          : variables_[target.variable].set_field(field_of(target), given.value,
+                                                                  given.type, call_.context());
+  }
+  void set(std::span<const pl::Target> targets, const ShapePtr& shape, std::span<const Value> row);
+  Value with_element(const pl::Assign& step, Type type);
+  Flow run(const pl::Assign& step);
+
+  // loops.cpp
+  Flow run(const pl::Exit& step);
+  Flow run(const pl::Loop& loop);
+  void repeat(const pl::While& loop, Round go_round);
+  void repeat(const pl::OverIntegers& loop, Round go_round);
+  void repeat(const pl::OverRows& loop, Round go_round);
+  void repeat(const pl::OverArray& loop, Round go_round);
+
+  // statements.cpp
+  Row row_of(const exec::Batch& batch, std::size_t row, std::size_t width);
+  std::optional<Row> take_row(EmbeddedStatement& statement);
+  static const ShapePtr& require_rows(const EmbeddedStatement& statement);
+  static void run_to_end(EmbeddedStatement& statement);
+  void open(const pl::Source& source, Visit visit);
+  void open_dynamic(const pl::Source& source, Visit visit);
+  Value call_procedure(std::optional<EmbeddedStatement>& statement,
+                       std::vector<std::size_t>* output_places = nullptr);
+  Value run_call(pl::SqlId id);
+  void take_into(const pl::Run& step, EmbeddedStatement& statement);
+  Flow run(const pl::Run& step);
+  Flow run(const pl::EndTransaction& step);
+
+  // cursors.cpp
+  std::string name_of_open_cursor(pl::VariableId id);
+  Flow run(const pl::OpenCursor& step);
+  Flow run(const pl::MoveCursor& step);
+  Flow run(const pl::CloseCursor& step);
+
+  Activation& call_;
+  Environment& env_;
+  Compiled& compiled_;
+  const pl::Program& program_;
+  std::vector<Variable>& variables_;
+  const Surroundings around_;
+  const pl::Step* step_ = nullptr;
+  pl::NameId label_ = pl::kNone;  // That the EXIT or CONTINUE in progress names.
+  const SqlError* handled_ = nullptr;
+  bool has_added_context_ = false;  // To the error in flight, when it was first caught.
+  std::uint64_t row_count_ = 0;
+  runtime::Pace pace_;
+};
 
 }  // namespace baton::sql::routines

@@ -6,14 +6,10 @@
 
 namespace baton::sql::routines {
 
-void Variable::declare(const VariableType& declared) {
-  type_ = declared.type;
-  whole_.borrow(Value::null());
-  if (has_fields()) {
-    take_shape(declared.shape);
-    std::ranges::for_each(fields_, [](Cell& cell) { cell.borrow(Value::null()); });
-    is_null_row_ = true;
-  }
+void Variable::declare_fields(const ShapePtr& shape) {
+  take_shape(shape);
+  std::ranges::for_each(fields_, [](Cell& cell) { cell.borrow(Value::null()); });
+  is_null_row_ = true;
 }
 
 // The caller gives every field a new value, since cells may have moved.
@@ -61,10 +57,6 @@ void Variable::convert_and_set(Value value, Type from, types::Context& context) 
     const ShapePtr shape = split_record(value, shape_, values);
     set_row(shape, values, context);
   }
-}
-
-void Variable::borrow(Value value, types::Context& context) {
-  has_fields() ? convert_and_set(value, type_, context) : whole_.borrow(value);
 }
 
 void Variable::borrow_field(std::size_t index, Value value) {

@@ -1,7 +1,9 @@
 // A variable of a running function. One that holds a row has a cell for each field.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <numeric>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,6 +30,7 @@ class Cell {
   }
   // Its bytes must last as long as the cell has it.
   void borrow(Value value) { value_ = value; }
+  std::size_t kept_bytes() const { return sizeof(Cell) + bytes_.capacity(); }
 
  private:
   Value value_;
@@ -44,9 +47,19 @@ struct VariableType {
 class Variable {
  public:
   // Leaves it NULL.
-  void declare(const VariableType& declared);
+  void declare(const VariableType& declared) {
+    type_ = declared.type;
+    whole_.borrow(Value::null());
+    if (has_fields()) {
+      declare_fields(declared.shape);
+    }
+  }
+  std::size_t kept_bytes() const {
+    return std::transform_reduce(fields_.begin(), fields_.end(), whole_.kept_bytes(), std::plus(),
+                                 std::mem_fn(&Cell::kept_bytes));
+  }
 
-  Type type() const { return type_; }
+  const Type& type() const { return type_; }
   bool has_fields() const { return types::is_record(type_.id); }
   const ShapePtr& shape() const { return shape_; }  // Null for a record that has had no row.
   bool is_null() const { return has_fields() ? is_null_row_ : whole_.get().is_null(); }
@@ -56,7 +69,7 @@ class Variable {
   // Throws 55000 if it has no shape, and 42703 if it has no such field.
   std::size_t find_field(std::string_view variable_name, std::string_view name) const;
 
-  void set(Value value, Type from, types::Context& context) {
+  void set(Value value, const Type& from, types::Context& context) {
     if (from == type_ && !has_fields()) [[likely]] {
       whole_.set(value);
     } else {
@@ -64,13 +77,16 @@ class Variable {
     }
   }
   // For a value of its own type, as Cell::borrow().
-  void borrow(Value value, types::Context& context);
+  void borrow(Value value, types::Context& context) {
+    has_fields() ? convert_and_set(value, type_, context) : whole_.borrow(value);
+  }
   void borrow_field(std::size_t index, Value value);
   void set_field(std::size_t index, Value value, Type from, types::Context& context);
   // A row type takes as many values as it has fields, and NULL for those that are missing.
   void set_row(const ShapePtr& shape, std::span<const Value> values, types::Context& context);
 
  private:
+  void declare_fields(const ShapePtr& shape);
   Value get_row(Arena& arena) const;
   void convert_and_set(Value value, Type from, types::Context& context);
   void take_shape(const ShapePtr& shape);

@@ -1,0 +1,99 @@
+// How the interpreter evaluates expressions and sets variables.
+#include "sql/session/routines/interpreter.h"
+#include "types/io.h"
+
+namespace baton::sql::routines {
+
+[[gnu::noinline]] TypedValue Interpreter::evaluate_slowly(pl::SqlId id, Type wanted) {
+  const auto simple =
+      evaluate_simple(around_, program_.sql[id], compiled_.plans[id], wanted, call_.context());
+  return simple ? *simple : evaluate_query(id);
+}
+
+[[gnu::noinline]] TypedValue Interpreter::evaluate_query(pl::SqlId id) {
+  EmbeddedStatement query(around_, program_.sql[id], compiled_.plans[id]);
+  if (query.shape()->size() != 1) {
+    throw SqlError(sqlstate::kSyntaxError, "query returned {} columns", query.shape()->size());
+  }
+  const std::optional<Row> row = take_row(query);
+  if (row && query.next(1)) {
+    throw SqlError(sqlstate::kCardinalityViolation, "query returned more than one row");
+  }
+  return {row ? row->front() : Value::null(), query.shape()->front().type};
+}
+
+std::int64_t Interpreter::evaluate_integer(pl::SqlId id, std::string_view what) {
+  const Value value = evaluate_as(id, TypeId::kInt4);
+  if (value.is_null()) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "{} cannot be null", what);
+  }
+  return value.as_int();
+}
+
+std::optional<std::string> Interpreter::evaluate_text(pl::SqlId id) {
+  const auto [value, type] = evaluate(id);
+  return value.is_null() ? std::nullopt
+                         : std::optional(types::to_text(value, type.id, env_.functions));
+}
+
+std::size_t Interpreter::field_of(const pl::Target& target) const {
+  const std::string& name = program_.variables[target.variable].name;
+  if (!variables_[target.variable].has_fields()) {
+    throw SqlError(sqlstate::kSyntaxError, "\"{}.{}\" is not a known variable", name,
+                   target.fields.front());
+  }
+  if (target.fields.size() > 1) {
+    throw unsupported("assignment to a field of a field");
+  }
+  return variables_[target.variable].find_field(name, target.fields.front());
+}
+
+void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape,
+                      std::span<const Value> row) {
+  if (Variable& first = variables_[targets[0].variable];
+      targets.size() == 1 && targets[0].fields.empty() && first.has_fields()) {
+    return first.set_row(shape, row, call_.context());
+  }
+  for (std::size_t i = 0; i < targets.size(); ++i) {
+    set(targets[i], i < row.size() ? TypedValue{row[i], (*shape)[i].type}
+                                   : TypedValue{Value::null(), type_of(targets[i])});
+  }
+}
+
+[[gnu::noinline]] Value Interpreter::with_element(const pl::Assign& step, Type type) {
+  const pl::Target& target = step.target;
+  if (!types::is_array(type.id)) {
+    throw type.id == TypeId::kJsonb
+        ? unsupported("assignment to a jsonb subscript").with_hint("Use jsonb_set().")
+        : SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot subscript type {} because it does not support subscripting",
+                   types::format_type(type, env_.functions));
+  }
+  std::vector<std::int64_t> subscripts;
+  subscripts.reserve(target.subscripts.size());
+  for (const pl::SqlId subscript : target.subscripts) {
+    subscripts.push_back(evaluate_integer(subscript, "array subscript in assignment"));
+  }
+  const Type element(types::element_of(type.id), type.typmod);
+  const Value value = evaluate_as(step.value, element);
+  const Variable& variable = variables_[target.variable];
+  return types::with_element(
+      target.fields.empty() ? variable.get(call_.scratch) : variable.field(field_of(target)),
+      element.id, subscripts, value, call_.scratch);
+}
+
+Interpreter::Flow Interpreter::run(const pl::Assign& step) {
+  Variable& variable = variables_[step.target.variable];
+  if (!variable.has_fields() && step.target.fields.empty() && step.target.subscripts.empty() &&
+      !program_.variables[step.target.variable].not_null) [[likely]] {
+    const Value value = evaluate_as(step.value, variable.type());
+    variable.set(value, variable.type(), call_.context());
+    return Flow::kNext;
+  }
+  const Type type = type_of(step.target);
+  set(step.target, step.target.subscripts.empty() ? evaluate(step.value, type)
+                                                  : TypedValue{with_element(step, type), type});
+  return Flow::kNext;
+}
+
+}  // namespace baton::sql::routines

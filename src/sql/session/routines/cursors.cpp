@@ -1,0 +1,79 @@
+// OPEN, FETCH, MOVE and CLOSE. OPEN runs its query to the end and keeps the rows, as DECLARE SCROLL
+// does. So no query runs later, with the rights of whoever fetches.
+#include "sql/session/commands/cursor_commands.h"
+#include "sql/session/routines/interpreter.h"
+
+namespace baton::sql::routines {
+namespace {
+
+Value cursor_name(const Variable& variable, std::string_view name, Arena& arena) {
+  if (variable.type().id != TypeId::kRefCursor) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "variable \"{}\" must be of type cursor or refcursor", name);
+  }
+  return variable.get(arena);
+}
+
+}  // namespace
+
+std::string Interpreter::name_of_open_cursor(pl::VariableId id) {
+  const Value name = cursor_name(variables_[id], program_.variables[id].name, call_.scratch);
+  if (name.is_null()) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "cursor variable \"{}\" is null",
+                   program_.variables[id].name);
+  }
+  if (!env_.portals.get(name.as_bytes(), "cursor")->scrollable_rows) {
+    throw unsupported("a function's use of a cursor that was declared without SCROLL");
+  }
+  return std::string(name.as_bytes());
+}
+
+Interpreter::Flow Interpreter::run(const pl::OpenCursor& step) {
+  std::ranges::for_each(step.arguments, [&](const pl::Assign& each) { run(each); });
+  open(step.source, [&](EmbeddedStatement& statement) {
+    auto columns = std::make_shared<Columns>();
+    for (const types::RowField& field : *require_rows(statement)) {
+      columns->push_back({.name = field.name, .type = field.type});
+    }
+    auto rows = std::make_unique<StoredRows>(env_.engine.workspace, columns->size());
+    rows->add_all(statement);
+    const Value given =
+        cursor_name(variables_[step.cursor], program_.variables[step.cursor].name, call_.scratch);
+    std::string name(given.as_bytes());
+    for (std::uint64_t number = env_.portals.mark();
+         name.empty() || (given.is_null() && env_.portals.find(name) != nullptr); ++number) {
+      name = fmt::format("<unnamed portal {}>", number);
+    }
+    Portal& cursor = *env_.portals.open(
+        name, std::make_shared<Prepared>(std::make_shared<const std::string>(statement.sql().text),
+                                         statement.sql().statement, std::nullopt));
+    cursor.columns = std::move(columns);
+    cursor.scrollable_rows = std::move(rows);
+    cursor.start_counted("SELECT", nullptr);
+    set(step.cursor, {Value::of_bytes(name), TypeId::kRefCursor});
+  });
+  return Flow::kNext;
+}
+
+Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
+  ast::Fetch fetch = step.fetch;
+  if (step.count != pl::kNone) {
+    fetch.count = evaluate_integer(step.count, "relative or absolute cursor position");
+  }
+  Portal& cursor = *env_.portals.get(name_of_open_cursor(step.cursor), "cursor");
+  const std::unique_ptr<StoredRows> rows = scroll(env_, cursor, fetch);
+  row_count_ = rows->size();
+  if (!step.into.empty()) {
+    set(step.into, shape_of(*cursor.columns),
+        row_count_ != 0 ? row_of(rows->next(1), 0, cursor.columns->size()) : Row());
+  }
+  set_found(row_count_ != 0);
+  return Flow::kNext;
+}
+
+Interpreter::Flow Interpreter::run(const pl::CloseCursor& step) {
+  env_.portals.close(name_of_open_cursor(step.cursor));
+  return Flow::kNext;
+}
+
+}  // namespace baton::sql::routines

@@ -1,0 +1,141 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/session/routines/interpreter.h"
+
+namespace baton::sql::routines {
+
+Interpreter::Flow Interpreter::run(const pl::Exit& step) {
+  if (step.condition != pl::kNone && !is_true(step.condition)) {
+    return Flow::kNext;
+  }
+  label_ = step.label;
+  return step.continues ? Flow::kContinue : Flow::kExit;
+}
+
+Interpreter::Flow Interpreter::run(const pl::Loop& loop) {
+  Flow flow = Flow::kNext;
+  const pl::Step* const own_step = step_;
+  const auto go_round = [&] {
+    constexpr std::size_t kWorkInRound = 512;
+    pace_.step(kWorkInRound);
+    flow = run(loop.steps);
+    const bool is_own = flow != Flow::kReturn && label_ == loop.label;
+    const bool goes_on = flow == Flow::kNext || (flow == Flow::kContinue && is_own);
+    flow = is_own ? Flow::kNext : flow;
+    if (goes_on) {
+      step_ = own_step;
+      clear_scratch();
+    }
+    return goes_on;
+  };
+  std::visit([&](const auto& kind) { repeat(kind, go_round); }, loop.kind);
+  return flow;
+}
+
+void Interpreter::repeat(const pl::While& loop, Round go_round) {
+  while ((loop.condition == pl::kNone || is_true(loop.condition)) && go_round()) {
+  }
+}
+
+void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
+  const std::int64_t from = evaluate_integer(loop.from, "lower bound of FOR loop");
+  const std::int64_t to = evaluate_integer(loop.to, "upper bound of FOR loop");
+  const std::int64_t by =
+      loop.by != pl::kNone ? evaluate_integer(loop.by, "BY value of FOR loop") : 1;
+  if (by <= 0) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "BY value of FOR loop must be greater than zero");
+  }
+  variables_[loop.variable].declare({TypeId::kInt4});
+  const auto is_within = [&](std::int64_t value) {
+    return loop.reverse ? value >= to : value <= to;
+  };
+  for (std::int64_t value = from; is_within(value); value += loop.reverse ? -by : by) {
+    variables_[loop.variable].borrow(Value::of_int(value), call_.context());
+    if (!go_round()) {
+      break;
+    }
+  }
+  set_found(is_within(from));
+}
+
+[[gnu::noinline]] void Interpreter::repeat(const pl::OverRows& loop, Round go_round) {
+  std::ranges::for_each(loop.arguments, [&](const pl::Assign& each) { run(each); });
+  bool found = false;
+  const auto go_through = [&](exec::RowSource& rows, const ShapePtr& shape) {
+    constexpr std::size_t kRowsAtOnce = 50;
+    while (const exec::Batch batch = rows.next(kRowsAtOnce)) {
+      found = true;
+      for (std::size_t row = 0; row < batch.rows; ++row) {
+        set(loop.targets, shape, row_of(batch, row, shape->size()));
+        if (!go_round()) {
+          return;
+        }
+      }
+    }
+    if (!found) {
+      set(loop.targets, shape, {});
+    }
+  };
+  std::unique_ptr<StoredRows> stored;
+  ShapePtr shape;
+  open(loop.source, [&](EmbeddedStatement& statement) {
+    shape = require_rows(statement);
+    if (!compiled_.may_reach_commit || !env_.frame().may_commit) {
+      const bool may_commit = std::exchange(env_.frame().may_commit, false);
+      const absl::Cleanup restore = [&] { env_.frame().may_commit = may_commit; };
+      return go_through(statement, shape);
+    }
+    stored = std::make_unique<StoredRows>(env_.engine.workspace, shape->size(),
+                                          StoredRows::Spill::kIfNeeded);
+    stored->add_all(statement);
+  });
+  if (stored) {
+    go_through(*stored, shape);
+  }
+  set_found(found);
+}
+
+[[gnu::noinline]] void Interpreter::repeat(const pl::OverArray& loop, Round go_round) {
+  const auto [value, type] = evaluate(loop.array);
+  if (value.is_null()) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "FOREACH expression must not be null");
+  }
+  if (!types::is_array(type.id) ||
+      types::is_array(type_of(loop.targets[0]).id) != (loop.slice > 0)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "FOREACH needs an array, and a variable of an array type only with SLICE");
+  }
+  Arena kept;
+  const types::Array array = types::Array::unpack(value.copy_to(kept));
+  if (loop.slice > std::ssize(array.dimensions)) {
+    throw SqlError(sqlstate::kArraySubscriptError,
+                   "slice dimension ({}) is out of the valid range 0..{}", loop.slice,
+                   array.dimensions.size());
+  }
+  types::Array slice{array.element_type,
+                     {array.dimensions.end() - loop.slice, array.dimensions.end()}};
+  std::size_t width = 1;
+  std::ranges::for_each(slice.dimensions, [&](types::Dimension each) { width *= each.length; });
+  for (auto next = array.elements.begin(); next != array.elements.end();
+       next += std::ssize(slice.elements)) {
+    slice.elements.assign(next, next + static_cast<std::ptrdiff_t>(width));
+    if (loop.slice > 0) {
+      set(loop.targets[0], {slice.pack(call_.scratch), type});
+    } else if (loop.targets.size() > 1 && types::is_record(array.element_type)) {
+      std::vector<Value> fields;
+      const ShapePtr shape = next->is_null() ? nullptr : split_record(*next, nullptr, fields);
+      set(loop.targets, shape, fields);
+    } else {
+      set(loop.targets[0], {*next, array.element_type});
+    }
+    if (!go_round()) {
+      break;
+    }
+  }
+  set_found(!array.elements.empty());
+}
+
+}  // namespace baton::sql::routines

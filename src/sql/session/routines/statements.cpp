@@ -1,0 +1,181 @@
+// How the interpreter runs SQL, as it is written or from EXECUTE's text.
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/session/routines/calls.h"
+#include "sql/session/routines/interpreter.h"
+
+namespace baton::sql::routines {
+namespace {
+
+constexpr SqlState kNoRowsFound{"P0002"};
+constexpr SqlState kTooManyRowsFound{"P0003"};
+
+}  // namespace
+
+Interpreter::Row Interpreter::row_of(const exec::Batch& batch, std::size_t row, std::size_t width) {
+  Row values(width);
+  for (std::size_t column = 0; column < width; ++column) {
+    values[column] = batch.columns[column][row].copy_to(call_.scratch);
+  }
+  return values;
+}
+
+std::optional<Interpreter::Row> Interpreter::take_row(EmbeddedStatement& statement) {
+  const exec::Batch batch = statement.next(1);
+  return batch ? std::optional(row_of(batch, 0, statement.shape()->size())) : std::nullopt;
+}
+
+const ShapePtr& Interpreter::require_rows(const EmbeddedStatement& statement) {
+  if (!statement.shape() || statement.called_procedure() != catalog::kNoOid) {
+    throw SqlError(sqlstate::kInvalidCursorDefinition,
+                   "cannot take rows from a statement that returns none");
+  }
+  return statement.shape();
+}
+
+void Interpreter::run_to_end(EmbeddedStatement& statement) {
+  while (statement.next(exec::kBatchRows)) {
+    runtime::yield_point();
+  }
+}
+
+// Visits the statement, or the last one of EXECUTE's text.
+void Interpreter::open(const pl::Source& source, Visit visit) {
+  if (source.is_dynamic) {
+    return open_dynamic(source, visit);
+  }
+  EmbeddedStatement statement(around_, program_.sql[source.sql], compiled_.plans[source.sql]);
+  visit(statement);
+}
+
+[[gnu::noinline]] void Interpreter::open_dynamic(const pl::Source& source, Visit visit) {
+  const std::optional<std::string> text = evaluate_text(source.sql);
+  if (!text) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "query string argument of EXECUTE is null");
+  }
+  pl::Program numbered;
+  std::vector<Variable> arguments(source.arguments.size());
+  for (int i = 0; i < std::ssize(arguments); ++i) {
+    const auto [value, type] = evaluate(source.arguments[i]);
+    arguments[i].declare(variable_type(type, env_.statement_catalog()));
+    arguments[i].set(value, type, call_.context());
+    numbered.names.push_back({fmt::format("${}", i + 1), i, i - 1});
+  }
+  const Surroundings around{env_, numbered, arguments, around_.transition_tables,
+                            around_.is_volatile};
+  const bool may_commit = std::exchange(env_.frame().may_commit, false);
+  const absl::Cleanup restore = [&] { env_.frame().may_commit = may_commit; };
+  auto [statements, memory, refusal] =
+      parse_within(env_.engine.workspace, *text, env_.database_name());
+  for (ast::Statement& parsed : statements) {
+    const bool is_last = &parsed == &statements.back() && !refusal;
+    const pl::Sql sql{text->substr(std::exchange(parsed.offset, 0), parsed.length),
+                      std::move(parsed), std::nullopt,
+                      static_cast<pl::NameId>(arguments.size()) - 1};
+    EmbeddedPlanPtr plan;
+    std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan);
+    if (statement->called_procedure() != catalog::kNoOid) {
+      call_procedure(statement);
+    } else if (is_last) {
+      env_.frame().may_commit = may_commit;
+      visit(*statement);
+    } else {
+      run_to_end(*statement);
+    }
+  }
+  if (refusal) {
+    throw *std::move(refusal);
+  }
+}
+
+// Ends the statement first, so that the procedure can commit.
+Value Interpreter::call_procedure(std::optional<EmbeddedStatement>& statement,
+                                  std::vector<std::size_t>* output_places) {
+  const catalog::Oid oid = statement->called_procedure();
+  const Value arguments = take_row(*statement)->front();
+  statement.reset();
+  if (output_places != nullptr) {
+    *output_places = places_of_outputs(*env_.statement_catalog().find_routine(oid), arguments);
+  }
+  return run_procedure(env_, oid, arguments, env_.frame().may_commit, call_.scratch);
+}
+
+[[gnu::noinline]] Value Interpreter::run_call(pl::SqlId id) {
+  const pl::Sql& sql = program_.sql[id];
+  std::optional<EmbeddedStatement> statement(std::in_place, around_, sql, compiled_.plans[id]);
+  std::vector<std::size_t> places;
+  const Value outputs = call_procedure(statement, &places);
+  if (places.empty() || compiled_.routine->language == Routine::Language::kSql) {
+    return outputs;
+  }
+  const ast::ExprList& written = sql.statement->as<ast::Call>()->call().arguments;
+  const std::vector<types::Field> fields = types::record_fields(outputs);
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    const ast::Expr* argument = places[i] < written.size() ? written[places[i]].get() : nullptr;
+    const auto* name = argument != nullptr ? argument->as<ast::ColumnRef>() : nullptr;
+    const auto found =
+        name != nullptr ? program_.find(sql.names, name->path, [](pl::VariableId) { return false; })
+                        : std::nullopt;
+    if (!found || program_.variables[found->variable].constant) {
+      throw SqlError(sqlstate::kSyntaxError,
+                     "procedure parameter \"{}\" is an output parameter but corresponding "
+                     "argument is not writable",
+                     fields[i].name);
+    }
+    set(found->variable, {fields[i].value, fields[i].type});
+  }
+  return outputs;
+}
+
+void Interpreter::take_into(const pl::Run& step, EmbeddedStatement& statement) {
+  if (!statement.shape()) {
+    throw SqlError(sqlstate::kSyntaxError, "INTO used with a command that cannot return data");
+  }
+  const std::optional<Row> row = take_row(statement);
+  if (!row && step.strict) {
+    throw SqlError(kNoRowsFound, "query returned no rows");
+  }
+  const bool wants_one = step.strict || (statement.changes_rows() && !step.source.is_dynamic);
+  if (row && wants_one && statement.next(1)) {
+    throw SqlError(kTooManyRowsFound, "query returned more than one row")
+        .with_hint("Make sure the query returns a single row, or use LIMIT 1.");
+  }
+  set(step.into, statement.shape(), row ? *row : Row());
+  if (step.source.is_dynamic) {
+    run_to_end(statement);
+  }
+}
+
+[[gnu::noinline]] Interpreter::Flow Interpreter::run(const pl::Run& step) {
+  const std::optional<ast::Statement>& written = program_.sql[step.source.sql].statement;
+  if (written && written->as<ast::Call>() != nullptr) {
+    run_call(step.source.sql);
+    return Flow::kNext;
+  }
+  row_count_ = 0;
+  open(step.source, [&](EmbeddedStatement& statement) {
+    if (!step.into.empty()) {
+      take_into(step, statement);
+    } else if (statement.shape() && !step.discards_rows) {
+      throw SqlError(sqlstate::kSyntaxError, "query has no destination for result data")
+          .with_hint("If you want to discard the results of a SELECT, use PERFORM instead.");
+    } else {
+      run_to_end(statement);
+    }
+    row_count_ = statement.rows_handled();
+    if (statement.is_query() && !step.source.is_dynamic && program_.found != pl::kNone) {
+      set_found(row_count_ != 0);
+    }
+  });
+  return Flow::kNext;
+}
+
+Interpreter::Flow Interpreter::run(const pl::EndTransaction& step) {
+  if (!env_.frame().may_commit) {
+    throw SqlError(SqlState{"2D000"}, "invalid transaction termination");
+  }
+  env_.block.end_inside_procedure(step.commits, step.chain);
+  return Flow::kNext;
+}
+
+}  // namespace baton::sql::routines
