@@ -99,6 +99,7 @@ Node::~Node() {
   steward_.stop();
   acceptor_.reset();
   registrar_ = {};
+  const ThreadLock lock(mutex_);
   if (!receipts_.own() || !is_voter()) {
     receipts_.discard();
   }
@@ -109,7 +110,7 @@ NodeStatus Node::status() {
   NodeStatus status{.name = self.name, .host = self.host, .port = self.port, .pid = ::getpid()};
   status.zone = self.zone;
   {
-    const std::scoped_lock lock(mutex_);
+    const ThreadLock lock(mutex_);
     const Stance stance = protocol_.stance();
     status.epoch = protocol_.record().epoch;
     status.role =
@@ -124,7 +125,7 @@ NodeStatus Node::status() {
 }
 
 void Node::tell(const std::function<void()>& event) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   event();
   step_due_ = true;
   changed_.notify_all();
@@ -132,7 +133,7 @@ void Node::tell(const std::function<void()>& event) {
 
 void Node::drive(const std::stop_token& stop) {
   runtime::describe_thread("protocol");
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   while (!stop.stop_requested()) {
     step_due_ = false;
     const Facts facts = steward_.facts();
@@ -162,7 +163,8 @@ void Node::drive(const std::stop_token& stop) {
       send(*orders.beacon);
       lock.lock();
     }
-    changed_.wait_for(lock, stop, orders.longest_pause, [this] { return step_due_; });
+    changed_.wait_for(lock, stop, orders.longest_pause,
+                      [this]() REQUIRES_LOCK(mutex_) { return step_due_; });
   }
 }
 
@@ -172,21 +174,23 @@ void Node::canvass_others(const Names& voters) {
   std::erase_if(others, [&](const Member& member) { return contains(voters, member.name); });
   const Findings findings =
       findings_of(canvass(others, folder_.cluster_id(), peers_.secret()), others.size());
-  tell([&] { protocol_.on_findings(findings); });
+  tell([&]() REQUIRES_LOCK(mutex_) { protocol_.on_findings(findings); });
 }
 
 Testimony Node::testify() {
   Testimony testimony = steward_.testify();
   testimony.name = peers_.self().name;
   testimony.cluster_id = folder_.cluster_id();
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   testimony.record = protocol_.known();
   return testimony;
 }
 
 void Node::send(const Beacon& beacon) {
   const std::string text = to_text(beacon);
-  const auto gone = [this](Incarnation process) { tell([&] { protocol_.on_gone(process); }); };
+  const auto gone = [this](Incarnation process) {
+    tell([&]() REQUIRES_LOCK(mutex_) { protocol_.on_gone(process); });
+  };
   Names others = beacon.record.voters;
   std::erase(others, beacon.from);
   for (std::size_t i = 0; i < others.size(); ++i) {
@@ -208,8 +212,9 @@ void Node::log_changes(const Record& record, Stance stance, const std::string& o
 
 void Node::serve_registry(const std::stop_token& stop) {
   runtime::describe_thread("etcd client");
-  std::unique_lock lock(mutex_);
-  while (requested_.wait(lock, stop, [this] { return request_.has_value(); })) {
+  ThreadLock lock(mutex_);
+  while (requested_.wait(lock, stop,
+                         [this]() REQUIRES_LOCK(mutex_) { return request_.has_value(); })) {
     const RegistryRequest request = *std::exchange(request_, std::nullopt);
     wait_for_turn(lock, stop);
     const bool hurry = is_voter();
@@ -225,7 +230,7 @@ void Node::serve_registry(const std::stop_token& stop) {
       return;
     }
     bool changed = false;
-    tell([&] {
+    tell([&]() REQUIRES_LOCK(mutex_) {
       protocol_.on_registry(state, ReadLease::now());
       if (state && protocol_.record_went_back()) {
         problem = kRecordWentBack;
@@ -240,14 +245,14 @@ void Node::serve_registry(const std::stop_token& stop) {
   }
 }
 
-void Node::wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop) {
+void Node::wait_for_turn(ThreadLock& lock, const std::stop_token& stop) {
   const auto turn = [this](std::size_t reads_per_second) {
     return last_consulted_ + pause_for_rate(peers_.member_count(), reads_per_second);
   };
   requested_.wait_until(lock, stop, turn(kIdleReadsPerSecond),
-                        [this] { return haste_ != Haste::kFollowing; });
+                        [this]() REQUIRES_LOCK(mutex_) { return haste_ != Haste::kFollowing; });
   requested_.wait_until(lock, stop, turn(kUrgentReadsPerSecond),
-                        [this] { return haste_ == Haste::kVoter; });
+                        [this]() REQUIRES_LOCK(mutex_) { return haste_ == Haste::kVoter; });
   last_consulted_ = Clock::now();
 }
 
@@ -309,7 +314,8 @@ void Node::converse(const Call& call, replication::Channel& channel) {
     case Purpose::kSwitchover:
       return answer_call(channel, [&] {
         std::string target;
-        tell([&] { target = protocol_.begin_switchover(call.names.at(0)); });
+        tell([&]()
+                 REQUIRES_LOCK(mutex_) { target = protocol_.begin_switchover(call.names.at(0)); });
         return json(target);
       });
     case Purpose::kVouch:
@@ -317,7 +323,7 @@ void Node::converse(const Call& call, replication::Channel& channel) {
         call.names.empty()
             ? spdlog::warn("the operator's word is taken back")
             : spdlog::warn("an operator vouches for the disks of {}", fmt::join(call.names, ", "));
-        tell([&] { protocol_.vouch(call.names); });
+        tell([&]() REQUIRES_LOCK(mutex_) { protocol_.vouch(call.names); });
         return json();
       });
   }
@@ -326,7 +332,7 @@ void Node::converse(const Call& call, replication::Channel& channel) {
 // Commits wait for a voter, so it waits for no other follower. A node that wrongly takes itself for
 // one gets nothing, or it would become trusted and could help to elect a second primary.
 void Node::feed(const Call& call, replication::Channel& channel) {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   const bool votes = contains(protocol_.record().voters, call.from.name);
   lock.unlock();
   if (call.votes && !votes) {
@@ -340,7 +346,7 @@ void Node::feed(const Call& call, replication::Channel& channel) {
 void Node::hear_beacons(replication::Channel& channel) {
   while (true) {
     const Beacon beacon = json::parse(channel.receive(after(replication::kPatience)));
-    tell([&] { protocol_.on_beacon(beacon, ReadLease::now()); });
+    tell([&]() REQUIRES_LOCK(mutex_) { protocol_.on_beacon(beacon, ReadLease::now()); });
     channel.send({}, after(kSilenceLimit));
   }
 }

@@ -6,11 +6,11 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
 
+#include "base/thread_mutex.h"
 #include "cluster/door.h"
 #include "cluster/etcd/etcd_watch.h"
 #include "cluster/etcd/membership.h"
@@ -52,7 +52,9 @@ class Node {
   Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
        runtime::Listener listener);
 
-  bool is_voter() const { return contains(protocol_.record().voters, peers_.self().name); }
+  bool is_voter() const REQUIRES_LOCK(mutex_) {
+    return contains(protocol_.record().voters, peers_.self().name);
+  }
   // Runs `event` on the protocol, and has it take a step soon.
   void tell(const std::function<void()>& event);
   void drive(const std::stop_token& stop);
@@ -60,7 +62,7 @@ class Node {
   void log_changes(const Record& record, Stance stance, const std::string& obstacle);
 
   void serve_registry(const std::stop_token& stop);
-  void wait_for_turn(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
+  void wait_for_turn(ThreadLock& lock, const std::stop_token& stop) REQUIRES_LOCK(mutex_);
   RegistryState consult_registry(const RegistryRequest& request, bool hurry);
 
   void canvass_others(const Names& voters);
@@ -78,12 +80,16 @@ class Node {
   Peers peers_;
   ReceiptBook receipts_;
 
-  std::mutex mutex_;  // Guards the next seven, and is taken before the steward's.
-  Protocol protocol_;
-  std::string registry_problem_;
-  bool step_due_ = false;
-  std::optional<RegistryRequest> request_;
-  enum class Haste : std::uint8_t { kFollowing, kCutOff, kVoter } haste_ = Haste::kCutOff;
+  ThreadMutex mutex_;  // Taken before the steward's.
+  Protocol protocol_ GUARDED_BY_LOCK(mutex_);
+  std::string registry_problem_ GUARDED_BY_LOCK(mutex_);
+  bool step_due_ GUARDED_BY_LOCK(mutex_) = false;
+  std::optional<RegistryRequest> request_ GUARDED_BY_LOCK(mutex_);
+  enum class Haste : std::uint8_t {
+    kFollowing,
+    kCutOff,
+    kVoter
+  } haste_ GUARDED_BY_LOCK(mutex_) = Haste::kCutOff;
   std::condition_variable_any changed_;
   std::condition_variable_any requested_;  // Or haste_ has changed.
 

@@ -49,19 +49,19 @@ void Feed::expire_leases(Deadline now) {
 void Feed::set_voters(const std::vector<std::string>& counted, const std::vector<std::string>& fed,
                       std::vector<std::string> voters) {
   voters.insert(voters.end(), fed.begin(), fed.end());
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (streams_.set_voters(counted, fed, voters)) {
     tree_.set_voters(std::move(voters));
   }
 }
 
 void Feed::withhold_confirmations(const std::vector<std::string>& replicas) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   unconfirmed_ = {replicas.begin(), replicas.end()};
 }
 
 std::vector<RelayTree::Entry> Feed::replicas() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return tree_.entries(Clock::now());
 }
 
@@ -69,7 +69,7 @@ void Feed::serve(const Peer& follower, Channel& channel) {
   std::uint64_t placement = 0;
   streams_.serve(follower.name, channel, [&] { return agree(follower, channel, placement); });
   if (placement != 0) {
-    const std::scoped_lock lock(mutex_);
+    const ThreadLock lock(mutex_);
     tree_.lose(follower.name, placement);
   }
 }
@@ -126,7 +126,7 @@ bool Feed::may_replace(const std::string& follower) {
 }
 
 bool Feed::grants_copy(const std::string& follower, const Request& request) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (request.damaged && !may_replace(follower)) {
     awaiting_copy_.insert(follower);
     return false;
@@ -145,7 +145,7 @@ std::optional<Lsn> Feed::start_for(const Request& request, std::uint64_t most_by
 }
 
 Answer Feed::place(const Peer& follower, std::optional<Lsn> from) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   const std::optional<RelayTree::Place> place =
       tree_.place(follower, from, {.oldest = log_.oldest(), .guests = streams_.count(Seat::kGuest)},
                   Clock::now());
@@ -176,7 +176,7 @@ void Feed::hear(std::vector<Standing> standings) {
       continue;
     }
     kept_log_->note_durable(standing.name, standing.durable);
-    const std::scoped_lock lock(mutex_);
+    const ThreadLock lock(mutex_);
     if (standing.ticket != 0 && !unconfirmed_.contains(standing.name)) {
       streams_.confirm({standing.name, standing.stamp.placement, standing.ticket, *held});
     }

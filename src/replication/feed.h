@@ -4,12 +4,12 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "replication/backup.h"
 #include "replication/channel.h"
 #include "replication/kept_log.h"
@@ -68,12 +68,12 @@ class Feed : private Streams::Source {
 
   txn::Store& store_;
   log::Log& log_;
-  std::optional<Leases> leases_;         // Until close().
-  std::optional<KeptLog> kept_log_;      // Likewise.
-  std::mutex mutex_;                     // Taken before that of streams_.
-  RelayTree tree_;                       // Guarded by mutex_.
-  std::set<std::string> awaiting_copy_;  // Guarded by mutex_. Damaged, but needed for now.
-  std::set<std::string> unconfirmed_;    // Guarded by mutex_.
+  std::optional<Leases> leases_;     // Until close().
+  std::optional<KeptLog> kept_log_;  // Likewise.
+  ThreadMutex mutex_;                // Taken before that of streams_.
+  RelayTree tree_ GUARDED_BY_LOCK(mutex_);
+  std::set<std::string> awaiting_copy_ GUARDED_BY_LOCK(mutex_);  // Damaged, but needed for now.
+  std::set<std::string> unconfirmed_ GUARDED_BY_LOCK(mutex_);
   std::atomic<bool> in_office_ = true;
   std::atomic<bool> replacing_damaged_ = true;
   Streams streams_;

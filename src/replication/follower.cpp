@@ -62,7 +62,7 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
   Uplink uplink{channel, relay, place.placement,
                 place.relay.name.empty() ? Duration::zero() : kRelayedStandingInterval};
   const auto report_through = [this](Uplink* through) {
-    const std::scoped_lock lock(mutex_);
+    const ThreadLock lock(mutex_);
     uplink_ = through;
   };
   report_through(&uplink);
@@ -143,12 +143,12 @@ void Follower::take(const Batch& batch, std::uint64_t placement) {
 }
 
 void Follower::acknowledge() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   send(uplink_->channel, Report{.durable = log_.durable()});
 }
 
 void Follower::report() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (uplink_ == nullptr) {
     return;
   }

@@ -8,9 +8,9 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <string>
 
+#include "base/thread_mutex.h"
 #include "replication/channel.h"
 #include "replication/messages.h"
 #include "replication/relay.h"
@@ -77,10 +77,10 @@ class Follower {
   bool synchronous_ = false;
 
   // Held while a standing is made and stamped, or an old xmin could get the newer stamp.
-  std::mutex mutex_;
-  Uplink* uplink_ = nullptr;
-  std::uint64_t sequence_ = 0;
-  std::uint64_t ticket_sent_ = 0;
+  ThreadMutex mutex_;
+  Uplink* uplink_ GUARDED_BY_LOCK(mutex_) = nullptr;
+  std::uint64_t sequence_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::uint64_t ticket_sent_ GUARDED_BY_LOCK(mutex_) = 0;
 
   std::atomic<std::uint64_t> tickets_ = 1;  // The first is for may_take_clients().
   runtime::Watermark answered_;

@@ -21,7 +21,7 @@ KeptLog::Need KeptLog::need_all() const {
 
 void KeptLog::set_members(const std::vector<std::string>& members) {
   const std::set<std::string> names(members.begin(), members.end());
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   std::erase_if(needs_, [&](const auto& each) { return !names.contains(each.first); });
   for (const std::string& name : names) {
     if (!needs_.contains(name)) {
@@ -31,7 +31,7 @@ void KeptLog::set_members(const std::vector<std::string>& members) {
 }
 
 void KeptLog::note_durable(const std::string& member, Lsn durable) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   Need& need = needs_[member];
   if (need.hold && durable >= need.from) {
     need.hold->advance(durable);
@@ -43,7 +43,7 @@ void KeptLog::note_durable(const std::string& member, Lsn durable) {
 }
 
 void KeptLog::note_copying(const std::string& member) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   needs_[member] = need_all();
 }
 
@@ -64,7 +64,7 @@ void KeptLog::trim(const std::function<bool(const std::string&)>& is_reporting) 
           : std::max(kLeastCatchUpBytes,
                      pages::measure_folder(store_.core().options.storage.dir).pages);
   const std::uint64_t for_absent = std::min(longest_catch_up(), room_for(kept));
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   for (auto& [member, need] : needs_) {
     const std::uint64_t most =
         is_reporting(member) ? std::max(for_absent, kLeastCatchUpBytes) : for_absent;

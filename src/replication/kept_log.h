@@ -6,11 +6,11 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "log/log.h"
 #include "txn/store.h"
 
@@ -46,8 +46,8 @@ class KeptLog {
 
   txn::Store& store_;
   std::atomic<std::uint64_t> longest_catch_up_ = UINT64_MAX;  // Until it is first measured.
-  std::mutex mutex_;
-  std::map<std::string, Need> needs_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  std::map<std::string, Need> needs_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::replication

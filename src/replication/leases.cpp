@@ -5,13 +5,13 @@
 namespace baton::replication {
 
 void Leases::reserve(const std::string& replica, Deadline now) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   store_.hold_floor(replica, store_.floor());
   leases_[replica] = {.until = now + kLeaseLength};
 }
 
 std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   Lease& lease = leases_[standing.name];
   if (standing.stamp <= lease.stamp) {
     return std::nullopt;
@@ -34,26 +34,26 @@ std::optional<TxnId> Leases::renew(const Standing& standing, Deadline now) {
 }
 
 void Leases::extend(const std::string& replica, Deadline now) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (const auto found = leases_.find(replica); found != leases_.end()) {
     found->second.until = now + kLeaseLength;
   }
 }
 
 void Leases::postpone(Duration by, Deadline now) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   for (auto& [replica, lease] : leases_) {
     lease.until = std::min(lease.until + by, now + kLeaseLength);
   }
 }
 
 bool Leases::has(const std::string& replica) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return leases_.contains(replica);
 }
 
 void Leases::expire(Deadline now) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   for (auto next = leases_.begin(); next != leases_.end();) {
     auto& [replica, lease] = *next;
     if (now < lease.until) {

@@ -3,10 +3,10 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/thread_mutex.h"
 #include "replication/messages.h"
 #include "txn/store.h"
 
@@ -45,8 +45,8 @@ class Leases {
   };
 
   txn::Store& store_;
-  std::mutex mutex_;
-  std::map<std::string, Lease> leases_;
+  ThreadMutex mutex_;
+  std::map<std::string, Lease> leases_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::replication

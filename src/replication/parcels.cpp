@@ -53,13 +53,13 @@ void unpack(std::string_view packed, std::size_t bytes, std::string& log) {
 }
 
 void Parcels::add(Parcel parcel) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   relayed_end_ = parcel.end;
   keep(std::make_shared<const Parcel>(std::move(parcel)));
 }
 
 Parcels::Next Parcels::starting_at(Lsn from) {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   const auto later =
       std::ranges::lower_bound(kept_, from, {}, [](const auto& parcel) { return parcel->from; });
   if (later != kept_.end() && (*later)->from == from) {

@@ -7,11 +7,11 @@
 #include <cstddef>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/thread_mutex.h"
 #include "log/log.h"
 
 namespace baton::replication {
@@ -42,13 +42,14 @@ class Parcels {
 
  private:
   Next pack(Lsn from, Lsn limit);
-  void keep(std::shared_ptr<const Parcel> parcel);
+  void keep(std::shared_ptr<const Parcel> parcel) REQUIRES_LOCK(mutex_);
 
   log::Log& log_;
-  std::mutex mutex_;
-  std::deque<std::shared_ptr<const Parcel>> kept_;  // Each starts where the last one ends.
-  std::size_t kept_bytes_ = 0;
-  Lsn relayed_end_{};
+  ThreadMutex mutex_;
+  std::deque<std::shared_ptr<const Parcel>> kept_
+      GUARDED_BY_LOCK(mutex_);  // Each starts where the last one ends.
+  std::size_t kept_bytes_ GUARDED_BY_LOCK(mutex_) = 0;
+  Lsn relayed_end_ GUARDED_BY_LOCK(mutex_){};
 };
 
 }  // namespace baton::replication

@@ -61,7 +61,7 @@ void Relay::pass_on(const Batch& batch) {
 }
 
 std::vector<Standing> Relay::take_standings() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   std::vector<Standing> taken;
   taken.reserve(standings_.size() + 1);
   for (auto& [name, standing] : std::exchange(standings_, {})) {
@@ -78,7 +78,7 @@ bool Relay::hears_primary() const {
 
 void Relay::hear(std::vector<Standing> standings) {
   bool urgent = false;
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   for (Standing& standing : standings) {
     if (Standing& kept = standings_[standing.name]; kept.stamp < standing.stamp) {
       urgent |= standing.urgent;

@@ -8,11 +8,11 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "replication/backup.h"
 #include "replication/channel.h"
 #include "replication/messages.h"
@@ -58,8 +58,8 @@ class Relay : private Streams::Source {
   std::atomic<Deadline> was_level_{};
   std::atomic<bool> in_office_ = true;
   bool voting_ = false;  // Used by pass_on() alone.
-  std::mutex mutex_;
-  std::map<std::string, Standing> standings_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  std::map<std::string, Standing> standings_ GUARDED_BY_LOCK(mutex_);
   Streams streams_;
 };
 

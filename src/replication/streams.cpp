@@ -68,7 +68,7 @@ void Streams::serve_once(Channel& channel, const std::function<void()>& work) {
 }
 
 bool Streams::seat(const std::string& follower, Seat seat, std::size_t most) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (contains(voters_, follower)) {
     seat = Seat::kVoter;
   } else if (count_locked(seat) >= most) {
@@ -79,7 +79,7 @@ bool Streams::seat(const std::string& follower, Seat seat, std::size_t most) {
 }
 
 std::size_t Streams::count(Seat seat) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return count_locked(seat);
 }
 
@@ -89,7 +89,7 @@ std::size_t Streams::count_locked(Seat seat) const {
 }
 
 void Streams::dismiss(Seat seat) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   for (const auto& [name, stream] : streams_) {
     if (stream->seat == seat) {
       end(*stream);
@@ -98,25 +98,25 @@ void Streams::dismiss(Seat seat) {
 }
 
 void Streams::dismiss(const std::string& follower) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (const auto found = streams_.find(follower); found != streams_.end()) {
     end(*found->second);
   }
 }
 
 void Streams::close() {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   closed_ = true;
   for (const auto& [name, stream] : streams_) {
     end(*stream);
   }
-  stream_left_.wait(lock, [this] { return streams_.empty(); });
+  stream_left_.wait(lock, [this]() REQUIRES_LOCK(mutex_) { return streams_.empty(); });
 }
 
 bool Streams::set_voters(const std::vector<std::string>& counted,
                          const std::vector<std::string>& fed,
                          const std::vector<std::string>& voters) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (counted == counted_ && fed == fed_ && voters == voters_) {
     return false;
   }
@@ -136,7 +136,7 @@ bool Streams::set_voters(const std::vector<std::string>& counted,
 }
 
 std::map<std::string, Lsn> Streams::followers() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   std::map<std::string, Lsn> positions;
   for (const auto& [name, stream] : streams_) {
     if (stream->durable != Lsn{}) {
@@ -147,7 +147,7 @@ std::map<std::string, Lsn> Streams::followers() {
 }
 
 bool Streams::can_spare(const std::string& follower) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return !contains(counted_, follower) || std::ranges::any_of(streams_, [&](const auto& entry) {
     const Stream& other = *entry.second;
     return other.name != follower && other.counted && !other.ended && other.durable >= log_.saved();
@@ -155,7 +155,7 @@ bool Streams::can_spare(const std::string& follower) {
 }
 
 void Streams::confirm(const Confirmation& confirmation) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   for (const auto& [name, stream] : streams_) {
     const auto awaited = stream->awaited.find(confirmation.name);
     if (awaited == stream->awaited.end()) {
@@ -173,7 +173,7 @@ void Streams::confirm(const Confirmation& confirmation) {
 // Waiting for the earlier connection keeps its last acknowledgement from arriving after this
 // one's first.
 bool Streams::enter(Stream& stream) {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   while (!closed_ && !streams_.try_emplace(stream.name, &stream).second) {
     end(*streams_.at(stream.name));
     stream_left_.wait(lock);
@@ -185,7 +185,7 @@ bool Streams::enter(Stream& stream) {
 }
 
 void Streams::leave(Stream& stream) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   streams_.erase(stream.name);
   stream_left_.notify_all();
 }
@@ -213,7 +213,7 @@ void Streams::read_reports(Stream& stream) {
     const Duration patience = stream.seat == Seat::kChild ? kQuietLimit : kPatience;
     Report report = Report::read(stream.channel.receive(after(patience)));
     {
-      const std::scoped_lock lock(mutex_);
+      const ThreadLock lock(mutex_);
       stream.durable = report.durable;
       if (stream.counted) {
         log_.acknowledge(report.durable);
@@ -302,7 +302,7 @@ Batch Streams::next_batch(Stream& stream, Lsn from, Deadline started, Deadline n
 std::vector<Confirmation> Streams::take_confirmations(Stream& stream) {
   std::vector<Confirmation> taken;
   if (stream.has_confirmations) {
-    const std::scoped_lock lock(mutex_);
+    const ThreadLock lock(mutex_);
     for (auto& [name, confirmation] : std::exchange(stream.confirmations, {})) {
       taken.push_back(std::move(confirmation));
     }

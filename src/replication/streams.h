@@ -9,11 +9,11 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "log/log.h"
 #include "pages/folder_copy.h"
 #include "replication/channel.h"
@@ -109,9 +109,9 @@ class Streams {
 
   bool enter(Stream& stream);
   void leave(Stream& stream);
-  void assign(Stream& stream);
+  void assign(Stream& stream) REQUIRES_LOCK(mutex_);
   void end(Stream& stream);
-  std::size_t count_locked(Seat seat) const;
+  std::size_t count_locked(Seat seat) const REQUIRES_LOCK(mutex_);
 
   void read_reports(Stream& stream);
   void send_log(Stream& stream, Start start);
@@ -127,13 +127,13 @@ class Streams {
   runtime::Watermark changes_;
   std::atomic<std::uint64_t> change_count_ = 0;
 
-  std::mutex mutex_;
+  ThreadMutex mutex_;
   std::condition_variable stream_left_;
-  std::map<std::string, Stream*> streams_;
-  std::vector<std::string> counted_;
-  std::vector<std::string> fed_;
-  std::vector<std::string> voters_;
-  bool closed_ = false;
+  std::map<std::string, Stream*> streams_ GUARDED_BY_LOCK(mutex_);
+  std::vector<std::string> counted_ GUARDED_BY_LOCK(mutex_);
+  std::vector<std::string> fed_ GUARDED_BY_LOCK(mutex_);
+  std::vector<std::string> voters_ GUARDED_BY_LOCK(mutex_);
+  bool closed_ GUARDED_BY_LOCK(mutex_) = false;
 };
 
 }  // namespace baton::replication

@@ -33,7 +33,7 @@ EtcdWatch::EtcdWatch(Settings settings)
     : settings_(std::move(settings)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void EtcdWatch::set_active(bool active) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (std::exchange(active_, active) != active) {
     problem_.clear();
     changed_.notify_all();
@@ -41,14 +41,15 @@ void EtcdWatch::set_active(bool active) {
 }
 
 std::string EtcdWatch::problem() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return active_ ? problem_ : "";
 }
 
 void EtcdWatch::run(const std::stop_token& stop) {
   runtime::describe_thread("etcd watch");
-  std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return active_; }) && !stop.stop_requested()) {
+  ThreadLock lock(mutex_);
+  while (changed_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return active_; }) &&
+         !stop.stop_requested()) {
     lock.unlock();
     std::string problem = look();
     lock.lock();

@@ -3,10 +3,10 @@
 #pragma once
 
 #include <condition_variable>
-#include <mutex>
 #include <string>
 #include <thread>
 
+#include "base/thread_mutex.h"
 #include "cluster/settings.h"
 
 namespace baton::cluster {
@@ -24,9 +24,9 @@ class EtcdWatch {
   std::string look() const;
 
   const Settings settings_;
-  std::mutex mutex_;  // Guards the next two.
-  bool active_ = false;
-  std::string problem_;
+  ThreadMutex mutex_;
+  bool active_ GUARDED_BY_LOCK(mutex_) = false;
+  std::string problem_ GUARDED_BY_LOCK(mutex_);
   std::condition_variable_any changed_;
   std::jthread thread_;
 };

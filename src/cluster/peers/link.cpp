@@ -12,7 +12,7 @@ Link::Link(Peers& peers, std::function<void(Incarnation)> gone)
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Link::post(const std::string& to, const std::string& beacon) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   to_ = to;
   newest_ = beacon;
   posted_.notify_one();
@@ -20,8 +20,9 @@ void Link::post(const std::string& to, const std::string& beacon) {
 
 // Tries once for each beacon, so a node that has stopped sending them stops dialling too.
 void Link::run(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  while (posted_.wait(lock, stop, [this] { return !newest_.empty(); }) && !stop.stop_requested()) {
+  ThreadLock lock(mutex_);
+  while (posted_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return !newest_.empty(); }) &&
+         !stop.stop_requested()) {
     const std::string to = to_;
     lock.unlock();
     Member peer;
@@ -48,8 +49,9 @@ void Link::carry(const Member& peer, const std::stop_token& stop) {
   const std::stop_callback hangs_up(stop, [&] { channel.shutdown(); });
   peers_.introduce(channel, Purpose::kBeacons, peer.name);
   while (true) {
-    std::unique_lock lock(mutex_);
-    if (!posted_.wait(lock, stop, [this] { return !newest_.empty(); }) || to_ != peer.name) {
+    ThreadLock lock(mutex_);
+    if (!posted_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return !newest_.empty(); }) ||
+        to_ != peer.name) {
       return;
     }
     const std::string beacon = std::exchange(newest_, {});

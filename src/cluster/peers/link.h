@@ -2,10 +2,10 @@
 
 #include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <string>
 #include <thread>
 
+#include "base/thread_mutex.h"
 #include "cluster/peers/peers.h"
 
 namespace baton::cluster {
@@ -25,10 +25,10 @@ class Link {
 
   Peers& peers_;
   const std::function<void(Incarnation)> gone_;
-  std::mutex mutex_;
+  ThreadMutex mutex_;
   std::condition_variable_any posted_;
-  std::string to_;
-  std::string newest_;  // Empty once it is sent.
+  std::string to_ GUARDED_BY_LOCK(mutex_);
+  std::string newest_ GUARDED_BY_LOCK(mutex_);  // Empty once it is sent.
   std::jthread thread_;
 };
 

@@ -17,7 +17,7 @@ void Peers::learn(const RegistryContents& contents) {
   for (const auto& [name, member] : contents.members) {
     runtime::resolve_ahead(member.host);
   }
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   generation_ = contents.state.record.generation;
   member_count_ = contents.member_count;
   if (contents.members.size() == contents.member_count) {
@@ -31,7 +31,7 @@ void Peers::learn(const RegistryContents& contents) {
 }
 
 void Peers::learn(const Holders& holders) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   for (const auto& [name, serial] : holders) {
     note_holder(name, serial);
   }
@@ -39,14 +39,14 @@ void Peers::learn(const Holders& holders) {
 
 void Peers::admit(const Call& call, replication::Channel& channel,
                   const std::function<void()>& converse) {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   if (call.generation != generation_ || !note_member(call.from)) {
     return;
   }
   const auto caller = callers_.insert(callers_.end(), {call.from, channel});
   lock.unlock();
   const absl::Cleanup leaves = [&] {
-    lock.lock();
+    const ThreadLock again(mutex_);
     callers_.erase(caller);
   };
   converse();
@@ -59,7 +59,7 @@ Member Peers::enrolled_self() const {
 }
 
 bool Peers::holds_name(const Member& process) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return note_holder(process.name, process.serial);
 }
 
@@ -85,7 +85,7 @@ bool Peers::note_member(const Member& member) {
 }
 
 Names Peers::other_members() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   Names names;
   for (const auto& [name, member] : members_) {
     if (name != self_.name) {
@@ -96,12 +96,12 @@ Names Peers::other_members() {
 }
 
 std::map<std::string, Member> Peers::members() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return members_;
 }
 
 std::vector<Member> Peers::find_others(const Names& names) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   std::vector<Member> found;
   for (const std::string& name : names) {
     if (name != self_.name && members_.contains(name)) {
@@ -112,14 +112,14 @@ std::vector<Member> Peers::find_others(const Names& names) {
 }
 
 void Peers::place(const Names& voters, Facts& facts) {
-  const std::scoped_lock lock(mutex_);
-  const auto note_zone = [&](const std::string& name) {
+  const ThreadLock lock(mutex_);
+  const auto note_zone = [&](const std::string& name) REQUIRES_LOCK(mutex_) {
     if (const auto found = members_.find(name);
         found != members_.end() && !found->second.zone.empty()) {
       facts.zones[name] = found->second.zone;
     }
   };
-  std::erase_if(facts.followers, [&](const auto& follower) {
+  std::erase_if(facts.followers, [&](const auto& follower) REQUIRES_LOCK(mutex_) {
     const auto found = members_.find(follower.first);
     return found != members_.end() && !found->second.may_vote();
   });
@@ -128,7 +128,7 @@ void Peers::place(const Names& voters, Facts& facts) {
 }
 
 Member Peers::find(const std::string& name) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   const auto found = members_.find(name);
   if (found == members_.end()) {
     throw runtime::NetworkError("it has never started");
@@ -143,7 +143,7 @@ replication::Channel Peers::connect(const Member& peer) {
 
 void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to,
                       Epoch epoch, bool votes) {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   const Call call{.purpose = purpose,
                   .to = to,
                   .generation = generation_,

@@ -4,9 +4,9 @@
 #include <functional>
 #include <list>
 #include <map>
-#include <mutex>
 #include <string>
 
+#include "base/thread_mutex.h"
 #include "cluster/etcd/registry.h"
 #include "cluster/peers/call.h"
 #include "replication/channel.h"
@@ -55,18 +55,18 @@ class Peers {
     replication::Channel& channel;
   };
 
-  // These require the lock, and return false if that process is known to have lost its name.
-  bool note_holder(const std::string& name, Serial serial);
-  bool note_member(const Member& member);
+  // These return false if that process is known to have lost its name.
+  bool note_holder(const std::string& name, Serial serial) REQUIRES_LOCK(mutex_);
+  bool note_member(const Member& member) REQUIRES_LOCK(mutex_);
 
   const Member self_;
   const replication::Secret secret_;
   std::atomic<Serial> serial_ = 0;
-  std::mutex mutex_;
-  std::string generation_;
-  std::map<std::string, Member> members_;
-  Holders holders_;
-  std::list<Caller> callers_;
+  ThreadMutex mutex_;
+  std::string generation_ GUARDED_BY_LOCK(mutex_);
+  std::map<std::string, Member> members_ GUARDED_BY_LOCK(mutex_);
+  Holders holders_ GUARDED_BY_LOCK(mutex_);
+  std::list<Caller> callers_ GUARDED_BY_LOCK(mutex_);
   std::atomic<std::size_t> member_count_ = 0;
 };
 

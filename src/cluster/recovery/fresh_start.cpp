@@ -82,7 +82,7 @@ Inventory FreshStart::take_inventory() {
     const pages::Holdings& holdings = store.storage().holdings();
     inventory.shards = inventory.page_server ? holdings.held() : pages::ShardSet::kNone;
     const bool is_damaged = keeper_.is_damaged() || !holdings.lost_pages().empty();
-    const std::scoped_lock lock(desk_.mutex);
+    const DeskLock lock(desk_);
     inventory.sound =
         desk_.trusted && !is_damaged && !keeper_.storage_options().disk->is_out_of_room();
     inventory.leads = desk_.duty.lead;
@@ -123,7 +123,7 @@ bool FreshStart::has_readers() {
 }
 
 std::vector<Inventory> FreshStart::ask_peers() {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const Names voters = desk_.voters;
   lock.unlock();
   std::vector<Member> asked = peers_.find_others(peers_.other_members());
@@ -155,8 +155,8 @@ void FreshStart::consider() {
   keeper_.with_store([&](txn::Store& store) {
     spared = pages_.may_discard(&store, PageService::Holders::kLevel) ? &store : nullptr;
   });
-  desk_.update([&] {
-    const auto may_forfeit = [&] {
+  desk_.update([&]() REQUIRES_DESK {
+    const auto may_forfeit = [&]() REQUIRES_DESK {
       return keeper_.store() == nullptr
                  ? pages::inspect_folder(folder) == pages::FolderState::kPartialCopy
                  : keeper_.store() == spared && is_log_on_two_voters(following_.testify(), peers);

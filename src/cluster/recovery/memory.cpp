@@ -63,7 +63,7 @@ bool Memory::is_of_earlier_release(const fs::path& dir) try {
 }
 
 void Memory::keep(Serial serial) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (serial > kept_.serial) {
     kept_.serial = serial;
     write();
@@ -71,7 +71,7 @@ void Memory::keep(Serial serial) {
 }
 
 void Memory::keep(const Record& record) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (record != kept_.record && !is_behind(record, kept_.record)) {
     kept_.record = record;
     write();
@@ -79,7 +79,7 @@ void Memory::keep(const Record& record) {
 }
 
 void Memory::keep(const Password& password, const std::string& configured) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   if (password != kept_.password || configured != kept_.configured) {
     kept_.password = password;
     kept_.configured = configured;

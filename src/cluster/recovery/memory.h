@@ -6,9 +6,9 @@
 
 #include <compare>
 #include <filesystem>
-#include <mutex>
 #include <string>
 
+#include "base/thread_mutex.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
@@ -49,12 +49,12 @@ class Memory {
   [[noreturn]] void give_up_name(Serial successor, const std::string& why);
 
  private:
-  void write() const;
+  void write() const REQUIRES_LOCK(mutex_);
 
   const std::filesystem::path dir_;
   const Recollection at_start_;
-  std::mutex mutex_;
-  Recollection kept_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  Recollection kept_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::cluster

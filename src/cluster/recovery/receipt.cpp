@@ -72,12 +72,12 @@ void ReceiptBook::read_earlier() {
 }
 
 void ReceiptBook::succeed(const Member& predecessor) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   inherited_ = predecessor.incarnation == earlier_owner_ ? earlier_ : std::nullopt;
 }
 
 std::optional<Receipt> ReceiptBook::take_inherited() {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return std::exchange(inherited_, std::nullopt);
 }
 

@@ -10,9 +10,9 @@
 
 #include <atomic>
 #include <filesystem>
-#include <mutex>
 #include <optional>
 
+#include "base/thread_mutex.h"
 #include "cluster/etcd/registry.h"
 #include "log/history.h"
 #include "replication/secret.h"
@@ -68,8 +68,8 @@ class ReceiptBook {
   Incarnation earlier_owner_{};
   std::optional<Receipt> earlier_;
 
-  std::mutex mutex_;
-  std::optional<Receipt> inherited_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  std::optional<Receipt> inherited_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::cluster

@@ -11,9 +11,27 @@
 #include <string>
 #include <utility>
 
+#include "base/thread_mutex.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
+
+// Stands for the desk's lock in Clang's checks, which cannot tell that all parts have one desk.
+struct ABSL_LOCKABLE DeskCapability{};
+inline constexpr DeskCapability kDesk;
+#define GUARDED_BY_DESK GUARDED_BY_LOCK(kDesk)
+#define REQUIRES_DESK REQUIRES_LOCK(kDesk)
+
+class Desk;
+
+class ABSL_SCOPED_LOCKABLE DeskLock : public std::unique_lock<std::mutex> {
+ public:
+  explicit DeskLock(Desk& desk) ABSL_EXCLUSIVE_LOCK_FUNCTION(kDesk);
+  ~DeskLock() ABSL_UNLOCK_FUNCTION() {}
+
+  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() { unique_lock::lock(); }
+  void unlock() ABSL_UNLOCK_FUNCTION() { unique_lock::unlock(); }
+};
 
 class Desk {
  public:
@@ -28,41 +46,45 @@ class Desk {
   // Makes a change under the lock, and has the protocol read the facts again.
   void update(const std::function<void()>& change) {
     {
-      const std::scoped_lock lock(mutex);
+      const DeskLock lock(*this);
       change();
       on_update_.under_lock(*this);
     }
     on_update_.after();
   }
 
-  // These two require the lock. The first comes before the log or the folder loses anything.
-  void distrust() { trusted = intact = false; }
-  bool supersedes(const Duty& old) const { return stopping || orders->duty != old; }
+  // Comes before the log or the folder loses anything.
+  void distrust() REQUIRES_DESK { trusted = intact = false; }
+  bool supersedes(const Duty& old) const REQUIRES_DESK { return stopping || orders->duty != old; }
   // Returns whether that duty has ended.
   bool wait_for_change(const Duty& old, Duration longest) {
-    std::unique_lock lock(mutex);
-    return changed.wait_for(lock, longest, [&] { return supersedes(old); });
+    DeskLock lock(*this);
+    return changed.wait_for(lock, longest, [&]() REQUIRES_DESK { return supersedes(old); });
   }
 
-  std::mutex mutex;
   std::condition_variable changed;  // The ordered duty, or `stopping`.
 
   // From the protocol.
-  std::optional<Orders> orders;
-  Names voters;
-  bool stopping = false;
+  std::optional<Orders> orders GUARDED_BY_DESK;
+  Names voters GUARDED_BY_DESK;
+  bool stopping GUARDED_BY_DESK = false;
 
   // For it.
-  bool trusted = false;
-  bool intact = false;
+  bool trusted GUARDED_BY_DESK = false;
+  bool intact GUARDED_BY_DESK = false;
   // In effect. Until the store has opened it is one that is never ordered, or the node would vote
   // with an empty log.
   Duty duty;
   // Its log has been added to by a rescue, so it may look whole to an election though it is not.
-  bool rescued = false;
+  bool rescued GUARDED_BY_DESK = false;
 
  private:
+  friend class DeskLock;
+
+  std::mutex mutex_;
   const Callbacks on_update_;
 };
+
+inline DeskLock::DeskLock(Desk& desk) : unique_lock(desk.mutex_) {}
 
 }  // namespace baton::cluster

@@ -22,13 +22,13 @@ constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
 }  // namespace
 
 void Following::follow(const Duty& duty) {
-  desk_.update([&] { desk_.duty = duty; });
+  desk_.update([&]() REQUIRES_DESK { desk_.duty = duty; });
   const absl::Cleanup ends = [this] {
     keeper_.stop_relaying();
-    desk_.update([&] { errand_.reset(); });
+    desk_.update([&]() REQUIRES_DESK { errand_.reset(); });
   };
   const auto turn = [this] {
-    const std::scoped_lock lock(desk_.mutex);
+    const DeskLock lock(desk_);
     return contains(desk_.voters, peers_.self().name)
                ? Duration::zero()
                : pause_for_rate(peers_.member_count(), kCallsPerSecond);
@@ -59,7 +59,7 @@ void Following::follow(const Duty& duty) {
     retry = std::min(lasted ? kFirstRetry : retry * 3 / 2, kLongestRetry);
     const bool in_turn = !connected_ || retry == kLongestRetry;
     pause = std::max({pause, retry, in_turn ? turn() : Duration::zero()});
-    desk_.update([&] { connected_ = false; });
+    desk_.update([&]() REQUIRES_DESK { connected_ = false; });
   }
 }
 
@@ -73,7 +73,7 @@ Testimony Following::testify() const {
 }
 
 void Following::run_errand() {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const std::optional<Errand> errand = errand_;
   lock.unlock();
   if (!errand) {
@@ -83,7 +83,7 @@ void Following::run_errand() {
   try {
     call(desk_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
       receive_donation(keeper_, errand->may_copy, channel, [&] {
-        desk_.update([&] {
+        desk_.update([&]() REQUIRES_DESK {
           desk_.distrust();
           desk_.rescued = true;
         });
@@ -93,14 +93,14 @@ void Following::run_errand() {
     spdlog::error("cannot take log from {}: {}", errand->donor, error.what());
   }
   keeper_.open();
-  desk_.update([&] { errand_.reset(); });
+  desk_.update([&]() REQUIRES_DESK { errand_.reset(); });
 }
 
 void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json& history) {
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
   }
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const Testimony own = testify();
   lock.unlock();
   const log::History theirs = history;
@@ -142,7 +142,7 @@ Answer Following::ask_primary(const Duty& duty, Channel& channel) {
 // A node that keeps no pages copies only a checkpoint and the little log after it. A voter keeps
 // its log for its vote, and a replica that is answering keeps its sessions.
 bool Following::copying_is_quicker(const Answer& place) {
-  const std::scoped_lock lock(desk_.mutex);
+  const DeskLock lock(desk_);
   return keeper_.storage_options().keeping == pages::Keeping::kNothing && keeper_.store() &&
          !place.copy && !keeper_.readable() && !contains(desk_.voters, peers_.self().name) &&
          place.appended > keeper_.store()->log().appended() + kMostLogInsteadOfCopy;
@@ -164,7 +164,7 @@ Duration Following::follow_once(const Duty& duty) {
   call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
     require_all_saved_log_in(duty, greeting(channel));
     place = ask_primary(duty, channel);
-    desk_.update([&] { connected_ = true; });
+    desk_.update([&]() REQUIRES_DESK { connected_ = true; });
     if (copying_is_quicker(place)) {
       asks_for_copy_ = true;
       place = {};
@@ -188,13 +188,13 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
                      const std::function<void(Channel&)>& converse) {
   Channel channel = Peers::connect(peer);
   const absl::Cleanup forgets_channel = [this] {
-    desk_.update([&] {
+    desk_.update([&]() REQUIRES_DESK {
       upstream_ = nullptr;
       upstream_name_.clear();
     });
   };
   bool votes = false;
-  desk_.update([&] {
+  desk_.update([&]() REQUIRES_DESK {
     // The primary refuses a false voter so that it gains no trust. One that has it needs its log.
     votes = contains(desk_.voters, peers_.self().name) && !desk_.trusted;
     upstream_ = &channel;
@@ -209,14 +209,14 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
 // `answer` is from the node at the other end of `channel`, and `place` from the primary. So what it
 // takes to catch up is the primary's word, however stale a relay may be.
 void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
-  desk_.update([&] { upstream_name_ = from; });
+  desk_.update([&]() REQUIRES_DESK { upstream_name_ = from; });
   while (answer.copy) {
-    desk_.update([&] { desk_.distrust(); });
+    desk_.update([&]() REQUIRES_DESK { desk_.distrust(); });
     if (pages::inspect_folder(keeper_.storage_options()) == pages::FolderState::kWhole &&
         !pages_.may_discard(keeper_.store())) {
-      desk_.update([&] { keeps_only_copy_ = true; });
+      desk_.update([&]() REQUIRES_DESK { keeps_only_copy_ = true; });
       desk_.wait_for_change(desk_.duty, 1s);
-      desk_.update([&] { connected_ = false; });
+      desk_.update([&]() REQUIRES_DESK { connected_ = false; });
       throw runtime::NetworkError(
           "this node cannot go on from its own log, and keeps its pages until other page servers "
           "that have them are up");
@@ -236,11 +236,11 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
                              : replication::request_copy(channel, place.guest);
     place.appended = std::max(place.appended, answer.appended);
   }
-  desk_.update([&] { keeps_only_copy_ = false; });
+  desk_.update([&]() REQUIRES_DESK { keeps_only_copy_ = false; });
   replication::Relay& relay = keeper_.relay();
   spdlog::info("following {} in epoch {}", from, raw(desk_.duty.epoch));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
-    desk_.update([&] {
+    desk_.update([&]() REQUIRES_DESK {
       if (keeper_.storage_options().disk->is_forfeit()) {
         return;
       }

@@ -25,19 +25,21 @@ class Following {
   // On the steward's thread, until the duty ends.
   void follow(const Duty& duty);
 
-  // These require the desk's lock. After hang_up(), it asks for a place again if the duty stands.
-  void hang_up();
-  bool connected() const { return connected_; }
+  // After hang_up(), it asks for a place again if the duty stands.
+  void hang_up() REQUIRES_DESK;
+  bool connected() const REQUIRES_DESK { return connected_; }
   // Empty unless it is taking log.
-  const std::string& upstream() const { return upstream_name_; }
+  const std::string& upstream() const REQUIRES_DESK { return upstream_name_; }
   // It has been told to copy, and may not.
-  bool keeps_only_copy() const { return keeps_only_copy_; }
+  bool keeps_only_copy() const REQUIRES_DESK { return keeps_only_copy_; }
   // It has saved log that the primary lacks.
-  bool stranded() const { return stranded_; }
+  bool stranded() const REQUIRES_DESK { return stranded_; }
   // Has it take that node's saved log, between two tries at following.
-  void fetch_from(const std::string& donor, bool may_copy) { errand_ = {donor, may_copy}; }
+  void fetch_from(const std::string& donor, bool may_copy) REQUIRES_DESK {
+    errand_ = {donor, may_copy};
+  }
   // All that concerns the log.
-  Testimony testify() const;
+  Testimony testify() const REQUIRES_DESK;
 
  private:
   struct Errand {
@@ -65,13 +67,13 @@ class Following {
   std::optional<Epoch> differs_in_;  // The primary of that epoch has another log.
   std::optional<Tip> given_up_;      // The end of its log, if that must be set aside before a copy.
 
-  // Guarded by the desk's lock.
-  replication::Channel* upstream_ = nullptr;
-  std::string upstream_name_;
+  replication::Channel* upstream_ GUARDED_BY_DESK = nullptr;
+  std::string upstream_name_ GUARDED_BY_DESK;
+  bool stranded_ GUARDED_BY_DESK = false;
+  std::optional<Errand> errand_ GUARDED_BY_DESK;
+  // The steward's thread alone writes these, under the desk's lock.
   bool connected_ = false;
   bool keeps_only_copy_ = false;
-  bool stranded_ = false;
-  std::optional<Errand> errand_;
 };
 
 }  // namespace baton::cluster

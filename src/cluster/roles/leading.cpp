@@ -33,18 +33,18 @@ void Leading::lead(const Duty& duty) {
   log::Log& log = keeper_.store()->log();
   log.flush();
   auto past = log::Log::Past::kWhole;
-  desk_.update([&] {
+  desk_.update([&]() REQUIRES_DESK {
     past = vouched_epoch_ == duty.epoch || desk_.rescued ? log::Log::Past::kInDoubt : past;
   });
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
   Names expected = peers_.other_members();
-  desk_.update([&] {
+  desk_.update([&]() REQUIRES_DESK {
     lapsed_ = desk_.orders->lapsed;
     std::erase_if(expected, [this](const std::string& name) { return contains(lapsed_, name); });
   });
   auto feed = std::make_shared<replication::Feed>(*keeper_.store(), expected);
   feed->set_members(peers_.other_members());
-  desk_.update([&] {
+  desk_.update([&]() REQUIRES_DESK {
     feed->set_replacing_damaged(desk_.orders->replace_damaged);
     feed->set_voters(desk_.orders->counted, desk_.orders->fed, desk_.voters);
     keeper_.set_feed(feed);
@@ -54,7 +54,7 @@ void Leading::lead(const Duty& duty) {
     desk_.rescued = false;
   });
   const Confirmer confirmer(keeper_.store()->core().read_lease, peers_, duty.epoch, [&] {
-    const std::scoped_lock lock(desk_.mutex);
+    const DeskLock lock(desk_);
     return desk_.supersedes(duty) ? Names{} : desk_.orders->counted;
   });
   // promote() would wait for this too, but could not be called off.
@@ -65,7 +65,7 @@ void Leading::lead(const Duty& duty) {
   }
   keeper_.store()->promote();
   keeper_.follower().stop_confirming();
-  desk_.update([&] { keeper_.set_writable(); });
+  desk_.update([&]() REQUIRES_DESK { keeper_.set_writable(); });
   spdlog::info("open for writes in epoch {}", raw(duty.epoch));
   // A replica that returns takes no client while it is on the list.
   for (Deadline last = Clock::now(); !desk_.wait_for_change(duty, lapsed_.empty() ? 1s : 100ms);) {
@@ -78,7 +78,7 @@ void Leading::lead(const Duty& duty) {
     feed->set_members(lapsed);
     feed->expire_leases(now);
     std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });
-    desk_.update([&] { lapsed_ = std::move(lapsed); });
+    desk_.update([&]() REQUIRES_DESK { lapsed_ = std::move(lapsed); });
   }
 }
 

@@ -16,19 +16,17 @@ class Leading {
   // On the steward's thread, until the duty ends.
   void lead(const Duty& duty);
 
-  // These require the desk's lock.
-  void note_record(const Record& record);
-  void add_facts(Facts& facts) const;
+  void note_record(const Record& record) REQUIRES_DESK;
+  void add_facts(Facts& facts) const REQUIRES_DESK;
 
  private:
   Desk& desk_;
   StoreKeeper& keeper_;
   Peers& peers_;
 
-  // Guarded by the desk's lock.
-  Epoch vouched_epoch_{};  // Its election rests on an operator's word.
-  std::uint64_t id_lead_ = 0;
-  Names lapsed_;
+  Epoch vouched_epoch_ GUARDED_BY_DESK{};  // Its election rests on an operator's word.
+  std::uint64_t id_lead_ GUARDED_BY_DESK = 0;
+  Names lapsed_;  // The steward's thread alone writes it, under the desk's lock.
 };
 
 }  // namespace baton::cluster

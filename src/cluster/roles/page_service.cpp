@@ -65,7 +65,7 @@ PageService::PageService(const Settings& settings, Peers& peers)
       peers_(peers),
       keeping_(keeping_of(settings, peers.self())),
       fetcher_([this] {
-        const std::scoped_lock lock(mutex_);
+        const ThreadLock lock(mutex_);
         lines_wanted_ = true;
         changed_.notify_all();
       }),
@@ -79,7 +79,7 @@ void PageService::configure(pages::StorageOptions& options) {
 }
 
 void PageService::attach(txn::Store& store) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   store_ = &store;
   belongs_ = true;
   lender_ = std::make_shared<paging::Lender>(store, [this](paging::Report& report) {
@@ -91,7 +91,7 @@ void PageService::attach(txn::Store& store) {
 }
 
 void PageService::detach() {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   store_ = nullptr;
   const std::shared_ptr<paging::Lender> lender = std::move(lender_);
   lock.unlock();
@@ -103,13 +103,13 @@ void PageService::detach() {
 }
 
 void PageService::set_voters(const Names& voters) {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   voters_ = voters;
 }
 
 bool PageService::may_discard(txn::Store* store, Holders least) {
   {
-    const std::scoped_lock lock(mutex_);
+    const ThreadLock lock(mutex_);
     belongs_ = true;
     changed_.notify_all();
   }
@@ -121,7 +121,7 @@ bool PageService::may_discard(txn::Store* store, Holders least) {
 }
 
 void PageService::serve(replication::Channel& channel) {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   const std::shared_ptr<paging::Lender> lender = lender_;
   lock.unlock();
   if (lender) {
@@ -180,7 +180,7 @@ void PageService::describe_shards(ShardSet held, NodeStatus& status) const {
 
 // Returns false when it is time to stop.
 bool PageService::pause(const std::stop_token& stop, Duration longest) {
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   changed_.wait_for(lock, stop, longest, [] { return false; });
   return !stop.stop_requested();
 }
@@ -199,7 +199,7 @@ paging::Dial PageService::dial(const Member& peer) {
 }
 
 paging::Placement PageService::placement() const {
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   return placement_;
 }
 
@@ -209,8 +209,8 @@ void PageService::watch(const std::stop_token& stop) {
     return call_voters(stop);
   }
   {
-    std::unique_lock lock(mutex_);  // Until then, the folder may prove to be another cluster's.
-    changed_.wait(lock, stop, [this] { return belongs_; });
+    ThreadLock lock(mutex_);  // Until then, the folder may prove to be another cluster's.
+    changed_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return belongs_; });
   }
   Registry registry(settings_);
   for (Duration step{}; pause(stop, step);) {
@@ -224,8 +224,9 @@ void PageService::watch(const std::stop_token& stop) {
 }
 
 void PageService::call_voters(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  for (Deadline until{}; changed_.wait(lock, stop, [this] { return lines_wanted_; });) {
+  ThreadLock lock(mutex_);
+  for (Deadline until{};
+       changed_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return lines_wanted_; });) {
     const Names voters = voters_;
     lock.unlock();
     until = fetcher_.is_idle() ? until : after(kLinesLinger);
@@ -263,7 +264,7 @@ Duration PageService::follow_placement(Registry& registry) {
     }
   }
   fetcher_.set_lenders(contacts);
-  const std::scoped_lock lock(mutex_);
+  const ThreadLock lock(mutex_);
   const bool changed = std::exchange(placement_, next) != next;
   if (changed || next.servers.empty()) {
     return kBusyStep;
@@ -284,7 +285,7 @@ paging::Placement PageService::revise(const paging::Placement& placement) {
                                    .peer_port = self.peer_port,
                                    .zone = self.zone});
   }
-  std::unique_lock lock(mutex_);
+  ThreadLock lock(mutex_);
   // The lines must be to this placement's processes, or what they say is about others.
   if (store_ == nullptr || !store_->is_primary() || placement != placement_) {
     return placement;

@@ -9,9 +9,9 @@
 #include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 
+#include "base/thread_mutex.h"
 #include "cluster/etcd/registry.h"
 #include "cluster/peers/peers.h"
 #include "cluster/settings.h"
@@ -72,13 +72,14 @@ class PageService {
   std::atomic<std::uint64_t> obeyed_ = 0;
   pages::ShardSet tried_{};  // The tender's own.
 
-  mutable std::mutex mutex_;  // Guards the next six.
-  txn::Store* store_ = nullptr;
-  bool belongs_ = false;  // The folder has opened, or a primary has answered.
-  std::shared_ptr<paging::Lender> lender_;
-  Names voters_;
-  paging::Placement placement_;
-  bool lines_wanted_ = false;
+  mutable ThreadMutex mutex_;
+  txn::Store* store_ GUARDED_BY_LOCK(mutex_) = nullptr;
+  bool belongs_ GUARDED_BY_LOCK(mutex_) =
+      false;  // The folder has opened, or a primary has answered.
+  std::shared_ptr<paging::Lender> lender_ GUARDED_BY_LOCK(mutex_);
+  Names voters_ GUARDED_BY_LOCK(mutex_);
+  paging::Placement placement_ GUARDED_BY_LOCK(mutex_);
+  bool lines_wanted_ GUARDED_BY_LOCK(mutex_) = false;
   std::condition_variable_any changed_;
 
   paging::Fetcher fetcher_;

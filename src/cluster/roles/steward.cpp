@@ -17,13 +17,13 @@ Steward::Steward(txn::StoreOptions options, Folder& folder, Memory& memory, Rece
       receipts_(receipts),
       failed_(std::move(callbacks.failed)),
       desk_(name_, {.under_lock =
-                        [&pages, &receipts](const Desk& desk) {
+                        [&pages, &receipts](const Desk& desk) REQUIRES_DESK {
                           pages.set_caught_up(desk.trusted);
                           receipts.set_valid(desk.trusted || desk.intact);
                         },
                     .after = std::move(callbacks.facts_changed)}),
       keeper_(std::move(options), desk_, folder, receipts, door, peers, pages,
-              [this] { following_.hang_up(); }),
+              [this]() REQUIRES_DESK { following_.hang_up(); }),
       following_(desk_, keeper_, folder, peers, pages),
       leading_(desk_, keeper_, peers),
       fresh_start_(desk_, keeper_, following_, peers, pages),
@@ -32,7 +32,7 @@ Steward::Steward(txn::StoreOptions options, Folder& folder, Memory& memory, Rece
 Steward::~Steward() { stop(); }
 
 void Steward::stop() {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   desk_.stopping = true;
   following_.hang_up();
   desk_.changed.notify_all();
@@ -41,7 +41,7 @@ void Steward::stop() {
 }
 
 Facts Steward::facts() {
-  const std::scoped_lock lock(desk_.mutex);
+  const DeskLock lock(desk_);
   Facts facts{.duty = desk_.duty,
               .trusted = desk_.trusted,
               .intact = desk_.intact,
@@ -52,7 +52,7 @@ Facts Steward::facts() {
 }
 
 void Steward::obey(const Orders& orders, const Record& record, const std::string& obstacle) {
-  const std::scoped_lock lock(desk_.mutex);
+  const DeskLock lock(desk_);
   keeper_.mind_door(orders.serve, obstacle);
   // A new folder gets its identity with etcd's first answer. Data without one could never open.
   if (folder_was_new_ && record.voters.empty()) {
@@ -75,7 +75,7 @@ void Steward::obey(const Orders& orders, const Record& record, const std::string
 }
 
 void Steward::describe(NodeStatus& status) {
-  keeper_.describe(status, [&] {
+  keeper_.describe(status, [&]() REQUIRES_DESK {
     status.upstream = following_.upstream();
     status.mention(following_.keeps_only_copy(),
                    "it keeps its folder, which may have the only copy of some shards");
@@ -85,14 +85,14 @@ void Steward::describe(NodeStatus& status) {
 }
 
 Testimony Steward::testify() {
-  const std::scoped_lock lock(desk_.mutex);
+  const DeskLock lock(desk_);
   Testimony testimony = following_.testify();
   testimony.opening = !folder_was_new_ && desk_.duty.follow == name_;
   return testimony;
 }
 
 void Steward::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   std::optional<log::History> history;
   if (desk_.duty.lead && desk_.duty.epoch == epoch && keeper_.store() != nullptr) {
     history = keeper_.store()->log().history();
@@ -107,7 +107,7 @@ void Steward::donate(replication::Channel& channel) {
 }
 
 void Steward::fetch_from(const std::string& donor, bool may_copy) {
-  const std::scoped_lock lock(desk_.mutex);
+  const DeskLock lock(desk_);
   if (desk_.duty.lead) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "{} is the primary, and cannot take the commits that {} has", name_, donor);
@@ -122,7 +122,7 @@ void Steward::check_against_receipt() {
     const bool intact = reaches(keeper_.store()->log().history(), *receipt);
     spdlog::info("this node's log {} all that its last process had synced",
                  intact ? "has" : "may not have");
-    desk_.update([&] { desk_.intact = intact; });
+    desk_.update([&]() REQUIRES_DESK { desk_.intact = intact; });
   }
 }
 
@@ -130,8 +130,8 @@ void Steward::run() {
   pthread_setname_np(pthread_self(), "steward");
   try {
     while (true) {
-      std::unique_lock lock(desk_.mutex);
-      desk_.changed.wait(lock, [this] { return desk_.stopping || desk_.orders; });
+      DeskLock lock(desk_);
+      desk_.changed.wait(lock, [this]() REQUIRES_DESK { return desk_.stopping || desk_.orders; });
       if (desk_.stopping) {
         break;
       }

@@ -66,7 +66,7 @@ class Steward {
   ReceiptBook& receipts_;
   const std::function<void(const std::string&)> failed_;
   Desk desk_;
-  Record record_;  // Guarded by the desk's lock.
+  Record record_ GUARDED_BY_DESK;
   StoreKeeper keeper_;
   Following following_;
   Leading leading_;

@@ -52,7 +52,7 @@ void StoreKeeper::open() {
     }
     note_damage();
   }
-  desk_.update([&] {
+  desk_.update([&]() REQUIRES_DESK {
     open_failure_ = failure;
     store_ = std::move(store);
     if (store_) {
@@ -67,7 +67,7 @@ void StoreKeeper::close() {
   stop_relaying();
   std::unique_ptr<txn::Store> store;
   std::shared_ptr<replication::Feed> feed;
-  desk_.update([&] {
+  desk_.update([&]() REQUIRES_DESK {
     kept_log_.reset();
     damage_before_.reset();
     store = std::move(store_);
@@ -115,7 +115,7 @@ void StoreKeeper::set_stranded(bool stranded) {
 
 void StoreKeeper::stop_relaying() {
   std::shared_ptr<replication::Relay> relay;
-  desk_.update([&] { relay = std::move(relay_); });
+  desk_.update([&]() REQUIRES_DESK { relay = std::move(relay_); });
   if (relay) {
     relay->close();
   }
@@ -124,7 +124,7 @@ void StoreKeeper::stop_relaying() {
 replication::Relay& StoreKeeper::relay() {
   if (!relay_) {
     auto relay = std::make_shared<replication::Relay>(*store_, [this] { follower_->hurry(); });
-    desk_.update([&] { relay_ = std::move(relay); });
+    desk_.update([&]() REQUIRES_DESK { relay_ = std::move(relay); });
   }
   return *relay_;
 }
@@ -225,7 +225,7 @@ void StoreKeeper::keep_log_from(Lsn from) {
 
 void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_notes) {
   const std::scoped_lock keeps_store(describing_);
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   status.trusted = desk_.trusted && store_;  // One that is reopening its data can take no part yet.
   // The protocol leads before the steward's thread has heard of it, let alone promoted the store.
   const bool promoting = (desk_.duty.lead || status.role == "primary") && !writable_;
@@ -245,7 +245,7 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
 }
 
 Door::Replicas StoreKeeper::replicas() {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const auto feed = feed_;
   lock.unlock();
   Door::Replicas replicas = feed ? feed->replicas() : Door::Replicas();
@@ -256,7 +256,7 @@ Door::Replicas StoreKeeper::replicas() {
 }
 
 void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const auto feed = desk_.duty.epoch == epoch ? feed_ : nullptr;
   const auto relay = desk_.duty.epoch == epoch ? relay_ : nullptr;
   lock.unlock();
@@ -273,7 +273,7 @@ void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel
 }
 
 void StoreKeeper::send_backup(replication::Channel& channel) {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const auto [feed, relay] = std::pair(feed_, relay_);
   lock.unlock();
   if (feed) {
@@ -286,7 +286,7 @@ void StoreKeeper::send_backup(replication::Channel& channel) {
 void StoreKeeper::answer_about_slot(replication::Channel& channel) {
   const std::string request(channel.receive(after(replication::kPatience)));
   const std::scoped_lock keeps_store(describing_);
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   txn::Store* store = writable_ ? store_.get() : nullptr;
   lock.unlock();
   channel.send(store != nullptr ? store->slots().answer(request) : "",
@@ -296,7 +296,7 @@ void StoreKeeper::answer_about_slot(replication::Channel& channel) {
 void StoreKeeper::answer_about_log(replication::Channel& channel) {
   const std::string request(channel.receive(after(replication::kPatience)));
   const std::scoped_lock keeps_store(describing_);
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   txn::Store* store = store_.get();
   lock.unlock();
   const std::string records = store != nullptr ? lend_log(store->log(), request) : "";
@@ -308,7 +308,7 @@ void StoreKeeper::answer_about_log(replication::Channel& channel) {
 
 void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
   const std::scoped_lock keeps_store(lending_);
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   txn::Store* store = store_.get();
   lock.unlock();
   if (store != nullptr) {
@@ -317,7 +317,7 @@ void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
 }
 
 std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const std::string primary = desk_.duty.follow;
   lock.unlock();
   return ask_about_slot(peers_, primary, request);
@@ -331,12 +331,12 @@ void StoreKeeper::note_damage() {
   }
   spdlog::error("this node's data is damaged, and will be replaced with a copy of a peer's");
   folder_.set_damaged(true);
-  const std::scoped_lock lock(desk_.mutex);
+  const DeskLock lock(desk_);
   on_damage_();
 }
 
 std::string StoreKeeper::mend_log(Lsn from, const log::History& history) {
-  std::unique_lock lock(desk_.mutex);
+  DeskLock lock(desk_);
   const Names voters = folder_.stranded() ? Names{} : desk_.voters;
   lock.unlock();
   std::string records = borrow_log(peers_, voters, from, history);

@@ -52,17 +52,16 @@ class StoreKeeper {
   replication::Relay& relay();
   void stop_relaying();
 
-  // These require the desk's lock.
-  void set_feed(std::shared_ptr<replication::Feed> feed) { feed_ = std::move(feed); }
-  void set_writable() { writable_ = true; }
-  void set_readable_at(Lsn position) { readable_at_ = position; }
-  void forfeit();
+  void set_feed(std::shared_ptr<replication::Feed> feed) REQUIRES_DESK { feed_ = std::move(feed); }
+  void set_writable() REQUIRES_DESK { writable_ = true; }
+  void set_readable_at(Lsn position) REQUIRES_DESK { readable_at_ = position; }
+  void forfeit() REQUIRES_DESK;
   bool is_damaged() const { return folder_.damaged(); }
-  bool readable() const { return readable_; }
-  void add_facts(Facts& facts);
+  bool readable() const REQUIRES_DESK { return readable_; }
+  void add_facts(Facts& facts) REQUIRES_DESK;
   // `obstacle` is what clients are told if they are refused.
-  void mind_door(bool serve, const std::string& obstacle);
-  void obey(const Orders& orders, const Names& voters);
+  void mind_door(bool serve, const std::string& obstacle) REQUIRES_DESK;
+  void obey(const Orders& orders, const Names& voters) REQUIRES_DESK;
 
   // These are for any thread. `add_notes` is called with the desk's lock.
   void describe(NodeStatus& status, const std::function<void()>& add_notes);
@@ -75,9 +74,9 @@ class StoreKeeper {
   void with_store(const std::function<void(txn::Store&)>& work);
 
  private:
-  void keep_log_from(Lsn from);
+  void keep_log_from(Lsn from) REQUIRES_DESK;
   void note_damage();
-  bool checkpoint_past_damage();
+  bool checkpoint_past_damage() REQUIRES_DESK;
   std::string mend_log(Lsn from, const log::History& history);
   std::string ask_primary_about_slot(const std::string& request);
 
@@ -96,20 +95,21 @@ class StoreKeeper {
   std::mutex describing_;
   std::mutex lending_;  // The same for long work, which must not hold up a status.
 
-  // Guarded by the desk's lock.
+  // The steward's thread alone writes these, under the desk's lock.
   std::unique_ptr<txn::Store> store_;
   std::unique_ptr<replication::Follower> follower_;
   std::shared_ptr<replication::Feed> feed_;
   std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
-  std::optional<log::Hold> kept_log_;
-  std::optional<Lsn> damage_before_;  // Until a checkpoint has reached it.
-  Lsn last_replayed_{};
-  Deadline replay_moved_{};  // Or had nothing to do.
   std::string open_failure_;
-  std::optional<Lsn> readable_at_;
-  bool readable_ = false;
-  bool writable_ = false;
-  std::optional<std::string> refusal_ = "";  // Nothing while the door is open.
+
+  std::optional<log::Hold> kept_log_ GUARDED_BY_DESK;
+  std::optional<Lsn> damage_before_ GUARDED_BY_DESK;  // Until a checkpoint has reached it.
+  Lsn last_replayed_ GUARDED_BY_DESK{};
+  Deadline replay_moved_ GUARDED_BY_DESK{};  // Or had nothing to do.
+  std::optional<Lsn> readable_at_ GUARDED_BY_DESK;
+  bool readable_ GUARDED_BY_DESK = false;
+  bool writable_ GUARDED_BY_DESK = false;
+  std::optional<std::string> refusal_ GUARDED_BY_DESK = "";  // Nothing while the door is open.
 };
 
 }  // namespace baton::cluster
