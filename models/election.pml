@@ -11,6 +11,8 @@
  * The real protocol asks more: that the other voter of the majority has not restarted.
  *
  * In a third scenario node 3 is a new machine, which takes node 2's name while that goes on running.
+ * In a fourth, node 2 runs an old release until it is upgraded. Any election may raise the cluster
+ * version, since a node can be put back just after the operator's command has looked at it.
  *
  * BROKEN_EPOCH_AFTER_FENCING  A candidate fences first and takes its epoch in etcd last. A fenced
  *                             voter restarts, reads the old epoch, and serves the old primary.
@@ -20,12 +22,14 @@
  * BROKEN_SWAP_BEFORE_CATCH_UP A new voter enters the record without what the old one held.
  * BROKEN_VOTER_IS_A_NAME      A node that has heard of the new machine still listens to the old.
  * BROKEN_RECORD_WITHOUT_HOLDERS  A candidate takes its epoch without learning of the new machine.
+ * BROKEN_OLD_RELEASE_GOES_ON  A node follows or votes in an epoch whose version it does not know.
+ * BROKEN_VERSION_FORGOTTEN    An election's record does not keep the version of the last one.
  */
 
 #define NODES 4
 /* The scenarios are searched apart, since together they have too many states. */
 #define LAST_EPOCH (with_spare -> 2 : 3)
-#define MOST_RESTARTS (with_spare -> 1 : (with_twin -> 0 : 2))
+#define MOST_RESTARTS (with_spare -> 1 : (with_twin || with_old -> 0 : 2))
 
 #define BIT(n) (1 << (n))
 #define HAS(set, part) (((set) & (part)) == (part))
@@ -57,6 +61,9 @@ byte saved = 1;
 bool with_spare;
 bool with_twin;
 bool twin_enrolled;
+bool with_old;
+bool upgraded;
+byte raised;  /* The records of the epochs that have the new version. */
 byte restarts;
 byte damaged = NODES;  /* The one node whose disk has gone back, until it is trusted again. */
 
@@ -73,6 +80,12 @@ bool joiner_ready;
 #define HEARS(i, caller) true
 #else
 #define HEARS(i, caller) !((caller) == 2 && node[i].knows_twin)
+#endif
+#define IS_OLD(i) (with_old && !upgraded && (i) == 2)
+#ifdef BROKEN_OLD_RELEASE_GOES_ON
+#define CAN_WORK(i, e) true
+#else
+#define CAN_WORK(i, e) !(IS_OLD(i) && HAS(raised, EPOCH_RECORD(e)))
 #endif
 #define COUNTED (HAS(peer.voters, NAME(n)) && !(replacing && p == 0 && n == 2))
 #define QUORUM (HEARS(n, n) && (COUNT(me.vouchers) >= 2 || me.fenced == me.voters))
@@ -98,6 +111,14 @@ inline trust() {
 }
 
 inline stand() {
+  if
+  :: with_old -> raised = raised | EPOCH_RECORD(etcd_epoch + 1)
+#ifdef BROKEN_VERSION_FORGOTTEN
+  :: skip
+#else
+  :: !HAS(raised, EPOCH_RECORD(etcd_epoch))
+#endif
+  fi;
   enter_epoch(n, etcd_epoch + 1);
 #ifndef BROKEN_EPOCH_AFTER_FENCING
   etcd_epoch++;
@@ -238,12 +259,22 @@ init {
   if
   :: with_spare = true
   :: with_twin = true
+  :: with_old = true
   :: skip
   fi;
 end:
   do
-  :: atomic { pick(n); act_alone(); n = 0 }
-  :: atomic { pick(n); pick(p); if :: NAME(n) != NAME(p) -> act_with_peer() :: else fi; n = 0; p = 0 }
+  :: atomic { pick(n); if :: CAN_WORK(n, me.epoch) -> act_alone() :: else fi; n = 0 }
+  :: atomic {
+       pick(n); pick(p);
+       if
+       :: NAME(n) != NAME(p) && CAN_WORK(n, me.epoch) && CAN_WORK(p, me.epoch) -> act_with_peer()
+       :: else
+       fi;
+       n = 0; p = 0
+     }
+  :: atomic { IS_OLD(2) -> assert((node[2].log & raised) == 0) }
+  :: atomic { IS_OLD(2) -> upgraded = true; n = 2; restart(255); n = 0 }
   :: atomic { replace_voter() }
   :: atomic { with_twin && !twin_enrolled -> replace_machine() }
   od

@@ -22,3 +22,7 @@ endforeach()
 target_link_libraries(sql_test PRIVATE baton_pgwire PkgConfig::libpq)
 target_link_libraries(pgwire_test PRIVATE PkgConfig::libpq)
 target_sources(cli_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/allocator.cpp)
+
+# The program as the next release, with one more cluster version. It costs only a link.
+add_executable(baton-next support/next_release.cpp $<TARGET_OBJECTS:baton>)
+target_link_libraries(baton-next PRIVATE $<TARGET_PROPERTY:baton,LINK_LIBRARIES>)

@@ -308,6 +308,16 @@ void add_switchover(CLI::App& app) {
   });
 }
 
+void add_raise_version(CLI::App& app) {
+  auto choice = std::make_shared<ClusterChoice>();
+  CLI::App& command = *app.add_subcommand(
+      "raise-version", "Start the new formats after an upgrade; older releases cannot come back");
+  choice->add_to(command);
+  command.callback([choice] {
+    fmt::print("the cluster version is {}\n", raw(server::raise_version(choice->any_node())));
+  });
+}
+
 void add_recover(CLI::App& app) {
   auto choice = std::make_shared<ClusterChoice>();
   auto vouched = std::make_shared<std::vector<std::string>>();
@@ -349,10 +359,11 @@ void add_verifier(CLI::App& app) {
 
 int run_command_line(std::vector<std::string> arguments) {
   CLI::App app("A multi-version transactional store that speaks the PostgreSQL protocol", "baton");
-  app.set_version_flag("--version", "baton " BATON_VERSION);
+  app.set_version_flag("--version", fmt::format("baton {}", kThisRelease.name));
   app.require_subcommand(1);
-  for (const auto add : {add_up, add_init, add_serve, add_status, add_dump, add_restore, add_backup,
-                         add_check, add_switchover, add_recover, add_forget, add_verifier}) {
+  for (const auto add :
+       {add_up, add_init, add_serve, add_status, add_dump, add_restore, add_backup, add_check,
+        add_switchover, add_raise_version, add_recover, add_forget, add_verifier}) {
     add(app);
   }
   refuse_urls(app);

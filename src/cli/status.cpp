@@ -85,11 +85,25 @@ std::string warning_as_text(Nodes nodes) {
   return "";
 }
 
+// Only during an upgrade.
+std::string releases_as_text(Nodes nodes) {
+  std::erase_if(nodes, [](const auto& node) { return node.release.empty(); });
+  Table table = {{"NODE", "RELEASE", "CLUSTER VERSION", "GOES UP TO"}};
+  bool is_upgrading = false;
+  for (const cluster::NodeStatus& node : nodes) {
+    is_upgrading |=
+        node.release != nodes.front().release || node.newest_version > node.cluster_version;
+    table.push_back({node.name, node.release, std::to_string(raw(node.cluster_version)),
+                     std::to_string(raw(node.newest_version))});
+  }
+  return is_upgrading ? "\n" + align(table) : "";
+}
+
 std::string positions_as_text(const Nodes& nodes) {
   Table members = {{"NAME", "ROLE", "HOST", "PORT", "PID", "UPSTREAM", "TRUSTED", "EPOCH",
                     "APPENDED", "DURABLE", "SAVED", "PUBLISHED", ""}};
   std::ranges::transform(nodes, std::back_inserter(members), node_row);
-  return align(members) + holders_as_text(nodes) + warning_as_text(nodes);
+  return align(members) + holders_as_text(nodes) + releases_as_text(nodes) + warning_as_text(nodes);
 }
 
 // How far a node's snapshots are behind the newest commit that any node shows. The nodes answer a

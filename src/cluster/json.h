@@ -25,10 +25,11 @@ namespace baton::cluster {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
 // etcd may hold these two as an earlier release wrote them, with fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
-                                                voters, vouched, generation, spent, id_lead)
+                                                voters, vouched, generation, spent, id_lead,
+                                                version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
                                                 page_server, serial, folder, machine, zone,
-                                                never_votes)
+                                                never_votes, newest_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, intact, promised, tip, replayed, damaged, full,
                                    lapsed, lease_asked, lease_granted, serial, holders, oldest_log,

@@ -70,7 +70,8 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
               .folder = memory_.at_start().folder,
               .machine = machine_behind(options.peer_address.host),
               .zone = options.zone,
-              .never_votes = options.never_votes},
+              .never_votes = options.never_votes,
+              .newest_version = kThisRelease.newest},
              options.cluster.secret),
       receipts_(options.store.storage.dir, options.cluster.secret, peers_.self().incarnation),
       protocol_(options.name, peers_.self().incarnation, ReadLease::now(),
@@ -109,9 +110,12 @@ NodeStatus Node::status() {
   const Member& self = peers_.self();
   NodeStatus status{.name = self.name, .host = self.host, .port = self.port, .pid = ::getpid()};
   status.zone = self.zone;
+  status.release = kThisRelease.name;
+  status.newest_version = self.newest_version;
   {
     const ThreadLock lock(mutex_);
     const Stance stance = protocol_.stance();
+    status.cluster_version = protocol_.known().version;
     status.epoch = protocol_.record().epoch;
     status.role =
         role_of(self, protocol_.record(), stance == Stance::kLeading || stance == Stance::kAiling);
@@ -314,8 +318,9 @@ void Node::converse(const Call& call, replication::Channel& channel) {
     case Purpose::kSwitchover:
       return answer_call(channel, [&] {
         std::string target;
-        tell([&]()
-                 REQUIRES_LOCK(mutex_) { target = protocol_.begin_switchover(call.names.at(0)); });
+        tell([&]() REQUIRES_LOCK(mutex_) {
+          target = protocol_.begin_switchover(call.names.at(0), call.version);
+        });
         return json(target);
       });
     case Purpose::kVouch:

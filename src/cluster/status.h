@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/release.h"
 #include "txn/store.h"
 
 namespace baton::cluster {
@@ -59,6 +60,9 @@ struct NodeStatus {
   std::uint64_t archive_backlog_bytes = 0;  // Saved log that is yet to be archived.
   bool archive_broken = false;
   std::string zone;
+  std::string release;
+  ClusterVersion cluster_version{};
+  ClusterVersion newest_version{};  // That its release works in.
 };
 
 // The first fills in the positions and counters. The second reads pages.
@@ -73,6 +77,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trus
                                    appended, durable, saved, published, holders, retained_bytes,
                                    cleanup_bytes, transactions, connections, requests, counters,
                                    damaged_pages, shards, shards_to_copy, archive_backlog_bytes,
-                                   archive_broken, zone)
+                                   archive_broken, zone, release, cluster_version, newest_version)
 
 }  // namespace baton::cluster

@@ -38,7 +38,7 @@ std::string encode(const Control& control) {
   for (const EpochStart& each : control.epochs) {
     out.fixed(each.nonce);
   }
-  out.fixed(control.checksum);
+  out.fixed(control.checksum).fixed(control.version);
   for (const Mark& mark : *control.marks) {
     mark.write(out);
   }
@@ -58,6 +58,8 @@ Control decode(std::string_view body) {
     each.nonce = in.done() ? Nonce{} : in.fixed<Nonce>();
   }
   control.checksum = in.done() ? Checksum::kUnknown : in.fixed<Checksum>();
+  control.version = in.done() ? kFirstClusterVersion : in.fixed<ClusterVersion>();
+  require_supported(control.version);
   std::vector<Mark> marks;
   while (!in.done()) {
     marks.push_back(Mark::read(in));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/release.h"
 #include "io/disk.h"
 #include "log/checksums.h"
 #include "log/history.h"
@@ -26,6 +27,7 @@ struct Control {
   bool is_all_saved = false;       // Each byte was saved when it came, however old `saved` is.
   Checksum checksum{};             // At `saved`.
   Marks marks = std::make_shared<const std::vector<Mark>>();  // From `oldest` to `saved`.
+  ClusterVersion version = kFirstClusterVersion;
 
   History history_to(Lsn end) const { return History{epochs, end, losses}.before(end); }
 

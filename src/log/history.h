@@ -26,8 +26,9 @@ struct EpochStart {
   bool operator==(const EpochStart&) const = default;
 };
 
-// Of an epoch's first record: its number, whether it follows a loss, where that may begin, and its
-// nonce. One without a nonce has only the first of those, or the first two or three after a loss.
+// Of an epoch's first record: its number, a byte that has the cluster version and whether it
+// follows a loss, where that may begin, and its nonce. One without a nonce has only the first of
+// those, or the first two or three after a loss.
 inline constexpr std::size_t kEpochPayloadBytes = sizeof(Epoch) + 1 + sizeof(Lsn) + sizeof(Nonce);
 
 struct History {

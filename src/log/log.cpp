@@ -73,6 +73,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
     saved_.advance(raw(end));
   }
   control_.mend();
+  raise_version(kThisRelease.oldest);
   housekeeper_.start(
       oldest() + 1,
       [this] { return Housekeeper::Positions{durable(), saved(), kept_for_consumers()}; },
@@ -193,11 +194,19 @@ History Log::history() const {
 
 Epoch Log::last_epoch() const { return history().last_epoch(); }
 
+void Log::raise_version(ClusterVersion version) {
+  require_supported(version);
+  control_.change([&](Control& control) { control.version = std::max(control.version, version); });
+  version_ = control_.get().version;
+}
+
 // See kEpochPayloadBytes.
 void Log::add_epoch(Lsn start, std::string_view payload) {
   ByteReader in(payload);
   const auto epoch = in.fixed<Epoch>();
-  const Past past = in.done() ? Past::kWhole : in.fixed<Past>();
+  const std::uint8_t version_and_past = in.done() ? 0 : in.fixed<std::uint8_t>();
+  const auto past = static_cast<Past>(version_and_past % 2 != 0);
+  raise_version(static_cast<ClusterVersion>(raw(kFirstClusterVersion) + version_and_past / 2));
   const Lsn doubt = in.done() ? start : in.fixed<Lsn>();
   const Nonce nonce = in.done() ? Nonce{} : in.fixed<Nonce>();
   io::stop_node_on_failure([&] {
@@ -249,7 +258,11 @@ Lsn Log::lead(Epoch epoch, Replicas replicas, Past past) {
   }
   const Nonce nonce{load<std::uint64_t>(random_bytes(sizeof(Nonce)).data()) | 1};
   std::string payload;
-  ByteWriter(payload).fixed(epoch).fixed(past).fixed(doubt).fixed(nonce);
+  const ClusterVersion version =
+      replicas == Replicas::kNone ? kThisRelease.newest : version_.load();
+  const std::uint8_t version_and_past =
+      (raw(version) - raw(kFirstClusterVersion)) * 2 + (past == Past::kInDoubt ? 1 : 0);
+  ByteWriter(payload).fixed(epoch).fixed(version_and_past).fixed(doubt).fixed(nonce);
   note_whether_all_is_saved(false);
   add_epoch(start, payload);
 

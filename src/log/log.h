@@ -79,6 +79,11 @@ class Log {
   Epoch last_epoch() const;
   // Ends at appended().
   History history() const;
+  // Whose formats to write. It only rises, and on a primary only before lead(): an epoch's first
+  // record has it, and raises it on every node that takes that record.
+  ClusterVersion version() const { return version_.load(); }
+  // Durably. Throws SqlError (0A000) if this release is too old for it.
+  void raise_version(ClusterVersion version);
   const Numbering& numbering() const { return numbering_; }
   Numbering& numbering() { return numbering_; }
 
@@ -97,7 +102,7 @@ class Log {
   // ---- On a primary ----
 
   // Starts appending, with an epoch record. Returns that record's position. With no replicas,
-  // whatever is durable is saved.
+  // whatever is durable is saved, and the version is this release's newest.
   enum class Replicas : bool { kNone, kSynchronous };
   enum class Past : bool { kWhole, kInDoubt };
   Lsn lead(Epoch epoch, Replicas replicas, Past past = Past::kWhole);
@@ -229,6 +234,7 @@ class Log {
   runtime::Watermark allowances_;
   Brake brake_;
   ControlFile control_;
+  std::atomic<ClusterVersion> version_{};
   Numbering numbering_;
   Segments segments_;
   std::optional<Mirror> mirror_;

@@ -9,6 +9,8 @@
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/ids.h"
+#include "base/release.h"
 #include "replication/secret.h"
 #include "runtime/socket.h"
 
@@ -16,12 +18,12 @@ namespace baton::replication {
 
 inline constexpr std::size_t kMaxMessageBytes = 4 << 20;
 
-// A node speaks every protocol in a range, and two speak the newest that both do. A change to any
-// message between nodes raises `newest`, and keeps the old message for Channel::protocol() below
-// it.
+// A node speaks every protocol in a range, and two speak the newest that both do. They have the
+// numbers of the cluster versions. A change to any message between nodes takes a new one, and keeps
+// the old message for Channel::protocol() below it.
 struct Protocols {
-  unsigned oldest = 4;
-  unsigned newest = 4;
+  unsigned oldest = raw(kThisRelease.oldest);
+  unsigned newest = raw(kThisRelease.newest);
 };
 
 // The peer is a Baton node of a release that is too old or too new.

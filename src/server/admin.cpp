@@ -71,6 +71,30 @@ std::string switchover(const Config& config, const std::string& target) {
   return primary;
 }
 
+ClusterVersion raise_version(const Config& config) {
+  const cluster::RegistryContents contents = read_registry(config);
+  const cluster::Record& record = contents.state.record;
+  if (!takes_writes(status_of_primary(config, contents))) {
+    throw refusal("cannot raise the version: the cluster has no working primary");
+  }
+  const auto [oldest, newest] =
+      std::ranges::minmax(members_of(contents), {}, &Member::newest_version);
+  if (newest.newest_version <= record.version) {
+    return record.version;
+  }
+  if (oldest.newest_version <= record.version) {
+    throw refusal("{} last ran a release that goes up to version {}; upgrade it, or forget it",
+                  oldest.name, raw(oldest.newest_version));
+  }
+  ask(config, contents.members.at(record.primary),
+      {.purpose = Purpose::kSwitchover, .names = {""}, .version = oldest.newest_version});
+  await_primary_after(config, record.epoch, 5s);
+  if (read_registry(config).state.record.version < oldest.newest_version) {
+    throw refusal("a failover came first, and the version is as it was; try again");
+  }
+  return oldest.newest_version;
+}
+
 void found_cluster(const Config& config) { registry_of(config).create(); }
 
 replication::BackupFacts fetch_backup(const Config& config, const std::string& node,

@@ -24,6 +24,10 @@ std::vector<cluster::NodeStatus> query_cluster(const Config& config,
 // `target` picks either one.
 std::string switchover(const Config& config, const std::string& target);
 
+// Raises the cluster version as far as every member's release allows, by a switchover, and returns
+// it. Refuses if a member, running or not, keeps it from rising at all.
+ClusterVersion raise_version(const Config& config);
+
 // Opens a cluster that cannot prove that it has every saved commit, from a log at least as good as
 // the named voters'. They and a majority of voters must be running, if only on empty disks. They
 // first take whatever saved log any other running node has, and commits that none holds are lost.

@@ -16,10 +16,12 @@ namespace {
 
 using Counts = std::map<std::string, std::uint64_t>;
 
+constexpr ClusterVersion kNextVersion{raw(kFirstClusterVersion) + 1};
+
 // Does harm at random, but never has two disks gone back at once, which nothing could survive.
 class Storm {
  public:
-  enum class Machines : std::uint8_t { kStay, kAreReplaced, kSkipIds, kHaveZones };
+  enum class Machines : std::uint8_t { kStay, kAreReplaced, kSkipIds, kHaveZones, kAreUpgraded };
 
   Storm(World& world, Counts& counts, Machines machines)
       : world_(world), counts_(counts), machines_(machines) {}
@@ -44,6 +46,10 @@ class Storm {
     world_.weather = {};
     world_.cuts.clear();
     for (Machine& machine : world_.machines) {
+      if (machine.newest_version < world_.etcd.record.version) {
+        ++counts_["nodes that were too old"];
+        install(machine, kNextVersion);
+      }
       if (!machine.process) {
         world_.start(machine);
       }
@@ -80,6 +86,9 @@ class Storm {
     }
     if (machines_ == Machines::kAreReplaced && world_.chance(0.3)) {
       return replace(machine);
+    }
+    if (machines_ == Machines::kAreUpgraded && world_.chance(0.4)) {
+      return upgrade(machine);
     }
     switch (world_.random() % 19) {
       case 0:
@@ -127,6 +136,24 @@ class Storm {
     ++counts_["crashes"];
     world_.kill(machine);
     machine.powered = world_.chance(0.7);
+  }
+
+  void install(Machine& machine, ClusterVersion version) {
+    world_.kill(machine);
+    machine.newest_version = version;
+    world_.start(machine);
+  }
+
+  // The version is raised without a look at the other nodes, which may have been put back since.
+  void upgrade(Machine& machine) {
+    if (machine.newest_version != kNextVersion) {
+      install(machine, kNextVersion);
+    } else if (&machine == world_.primary()) {
+      switch_over(machine, kNextVersion);
+    } else if (world_.etcd.record.version != kNextVersion) {
+      ++counts_["releases put back"];
+      install(machine, kFirstClusterVersion);
+    }
   }
 
   void crash_all() {
@@ -209,7 +236,8 @@ class Storm {
                 .primary = machine.name,
                 .incarnation = machine.last_incarnation,
                 .voters = record.voters,
-                .id_lead = record.id_lead};
+                .id_lead = record.id_lead,
+                .version = record.version};
     }
   }
 
@@ -219,9 +247,9 @@ class Storm {
                       .stragglers = world_.chance(0.5) ? 0 : 0.1};
   }
 
-  void switch_over(const Machine& machine) {
+  void switch_over(const Machine& machine, ClusterVersion version = {}) {
     try {
-      machine.process->protocol.begin_switchover("");
+      machine.process->protocol.begin_switchover("", version);
       ++counts_["switchovers"];
     } catch (const SqlError&) {
       ++counts_["switchovers refused"];
@@ -289,7 +317,7 @@ std::uint64_t seed_count() {
 #endif
 }
 
-void run_seeds(std::uint64_t seeds, Storm::Machines machines) {
+Counts run_seeds(std::uint64_t seeds, Storm::Machines machines) {
   const unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   std::vector<std::future<Counts>> shares;
   shares.reserve(threads);
@@ -314,6 +342,7 @@ void run_seeds(std::uint64_t seeds, Storm::Machines machines) {
   for (const char* what : {"epochs", "voters replaced", "switchovers", "old or empty disks"}) {
     EXPECT_GT(total[what], 0) << what;
   }
+  return total;
 }
 
 std::string first_violation(Storm::Machines machines, World::Bug bug) {
@@ -339,6 +368,12 @@ TEST(Simulation, NorDoesRaisingTheLeadOfIdsWhichNoLaterRecordLowers) {
 
 TEST(Simulation, NorDoesSpreadingTheVotersOverZones) {
   run_seeds(seed_count() / 4, Storm::Machines::kHaveZones);
+}
+
+TEST(Simulation, NorDoesRaisingTheVersionWhileReleasesComeAndGo) {
+  Counts counts = run_seeds(seed_count() / 4, Storm::Machines::kAreUpgraded);
+  EXPECT_GT(counts["releases put back"], 0);
+  EXPECT_GT(counts["nodes that were too old"], 0);
 }
 
 TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {

@@ -140,11 +140,11 @@ class LocalCluster(BatonUp):
         command = [self.program, "switchover", "--dir", self.folder, f"--to=node{node}"]
         return subprocess.run(command, capture_output=True).returncode == 0
 
-    def start_node(self, node):
+    def start_node(self, node, program=None):
         """Returns its process at once, since it may need others before it can serve."""
         with (self.folder / f"node{node}.log").open("a") as log:
             self.restarted.append(subprocess.Popen(
-                [self.program, "serve", "--config", self.folder / f"node{node}.toml"],
+                [program or self.program, "serve", "--config", self.folder / f"node{node}.toml"],
                 stdout=log, stderr=log))
         return self.restarted[-1]
 

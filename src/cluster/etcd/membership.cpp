@@ -133,6 +133,7 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
 }
 
 void Membership::require_fit_for_role(const Record& record) const {
+  require_supported(record.version);
   if (peers_.self().never_votes && contains(record.voters, peers_.self().name)) {
     throw SqlError(sqlstate::kConfigFileError,
                    "{} is a voter, but has never_votes; leave it stopped until a replica has taken "

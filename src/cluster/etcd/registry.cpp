@@ -117,7 +117,8 @@ RegistryContents Registry::set_objector(const std::string& name, std::uint64_t r
 
 RegistryContents Registry::create() {
   const Names& voters = settings_.first_voters;
-  return found(random_hex(16), {.primary = voters.front(), .voters = voters}, {},
+  return found(random_hex(16),
+               {.primary = voters.front(), .voters = voters, .version = kThisRelease.newest}, {},
                {{"record", 0}, {"objector", 0}});
 }
 

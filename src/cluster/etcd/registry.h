@@ -36,6 +36,7 @@ struct Member {
   std::string machine;  // See machine_behind().
   std::string zone;
   bool never_votes = false;
+  ClusterVersion newest_version = kFirstClusterVersion;  // That its release works in.
 
   bool may_vote() const { return !page_server && !never_votes; }
 };

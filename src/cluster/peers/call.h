@@ -43,7 +43,8 @@ struct Call {
   bool votes = false;  // As far as it knows.
   // A switchover's target, the disks that are vouched for, or the node to fetch from.
   Names names;
-  bool may_copy = false;  // In that fetch.
+  bool may_copy = false;     // In that fetch.
+  ClusterVersion version{};  // The least after a switchover.
 };
 
 // Proves the secret on a new connection and sends the call.

@@ -228,7 +228,7 @@ void Protocol::enter(const Record& record) {
   primary_lost_ = record.primary == name_ || record.epoch == Epoch{};
 }
 
-std::string Protocol::begin_switchover(const std::string& target) {
+std::string Protocol::begin_switchover(const std::string& target, ClusterVersion version) {
   const auto refusal = [](std::string_view why) {
     return SqlError(sqlstate::kObjectNotInPrerequisiteState, "cannot switch over: {}", why);
   };
@@ -246,7 +246,7 @@ std::string Protocol::begin_switchover(const std::string& target) {
     throw refusal(
         "the synchronous replica is down, has not caught up, is damaged or has a full disk");
   }
-  if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_)) {
+  if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_, version)) {
     throw refusal("another change of voters is under way");
   }
   return heir->from;
@@ -329,7 +329,9 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   Orders orders;
   std::optional<Record> proposal;
   obstacle_.clear();
-  if (record_.revision != 0) {
+  if (record_.version > facts.newest_version) {
+    obstacle_ = "this node's release is too old for the cluster version";
+  } else if (record_.revision != 0) {
     decide_stance(facts, now);
     const Beacon own = describe(facts, now);
     if (tenure_) {
@@ -460,7 +462,8 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
                 .voters = record_.voters,
                 .vouched = vouched_,
                 .generation = record_.generation,
-                .id_lead = record_.id_lead};
+                .id_lead = record_.id_lead,
+                .version = record_.version};
 }
 
 Beacon Protocol::describe(const Facts& facts, Deadline now) const {

@@ -37,8 +37,8 @@ class Protocol {
   void on_findings(const Findings& findings);
 
   // On a primary: starts handing over to `target`, or to either voter if that is empty, and
-  // returns its name. Throws SqlError if it cannot.
-  std::string begin_switchover(const std::string& target);
+  // returns its name. Throws SqlError if it cannot. The next epoch has at least that version.
+  std::string begin_switchover(const std::string& target, ClusterVersion version = {});
   // For a short while, an election needs no proof once these voters take part.
   void vouch(Names disks);
 

@@ -49,7 +49,8 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
 
 // The other voter leaves for the moment too, so that it cannot end with a longer log than the
 // target and win the election in its place.
-bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation, Duration awake) {
+bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation, Duration awake,
+                              ClusterVersion version) {
   if (change_) {
     return false;
   }
@@ -62,7 +63,8 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
                         .incarnation = incarnation,
                         .voters = record_.voters,
                         .generation = record_.generation,
-                        .id_lead = record_.id_lead},
+                        .id_lead = record_.id_lead,
+                        .version = std::max(record_.version, version)},
              .began = awake};
   return true;
 }
@@ -97,9 +99,11 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   }
   if (change_) {
     advance_change(facts, awake);
-  } else if (facts.id_lead > record_.id_lead) {
+  } else if (facts.id_lead > record_.id_lead || facts.version > record_.version) {
     proposal_ = record_;
-    proposal_->id_lead = facts.id_lead;
+    proposal_->id_lead = std::max(record_.id_lead, facts.id_lead);
+    // A record that an operator has made again starts at the first version.
+    proposal_->version = std::max(record_.version, facts.version);
   }
   replay_.step(facts, counted(), awake);
 }

@@ -38,7 +38,8 @@ class Tenure {
   void on_beacon(const Beacon& beacon, Duration awake);
 
   // Returns false if another change is under way.
-  bool begin_switchover(const std::string& target, Incarnation incarnation, Duration awake);
+  bool begin_switchover(const std::string& target, Incarnation incarnation, Duration awake,
+                        ClusterVersion version = {});
   bool switching_over() const;
 
   // While etcd is away no replacement begins, and one that was never sent to it is called off. It

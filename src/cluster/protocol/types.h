@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/release.h"
 #include "pages/room_report.h"
 
 namespace baton::cluster {
@@ -64,6 +65,7 @@ struct Record {
   std::string generation;
   Epoch spent{};  // In a record that is made again: epochs up to this may have been used.
   std::uint64_t id_lead = 0;  // Of transaction IDs over epochs (txn/id_jumps.h). It only rises.
+  ClusterVersion version = kFirstClusterVersion;  // So does this.
 
   bool operator==(const Record&) const = default;
 };
@@ -165,6 +167,8 @@ struct Facts {
   std::uint64_t id_lead = 0;             // On a primary: what it wants the record to have.
   Zones zones;                           // On a primary: of the voters and those followers.
   pages::RoomReport room;
+  ClusterVersion version = kFirstClusterVersion;         // Of its log.
+  ClusterVersion newest_version = kFirstClusterVersion;  // That its release works in.
 };
 
 // What the node must do. All but `duty` takes effect before the beacon is sent, and before the

@@ -57,7 +57,8 @@ Memory::Memory(fs::path dir, bool bound)
 }
 
 bool Memory::is_of_earlier_release(const fs::path& dir) try {
-  return read_checked_json(dir / kMemoryFile).at("format") == 1;
+  const json file = read_checked_json(dir / kMemoryFile);
+  return file.at("format") == 1 || file.get<Recollection>().record.version < kThisRelease.oldest;
 } catch (const SqlError&) {
   return false;
 }

@@ -35,7 +35,7 @@ class Memory {
   // Throws SqlError if the folder is marked as replaced. One that is not `bound` remembers nothing.
   Memory(std::filesystem::path dir, bool bound);
 
-  // Whether a release before 0.4.0 was the last to run on the folder in a cluster.
+  // Whether the folder was last in a cluster whose formats this release cannot write.
   static bool is_of_earlier_release(const std::filesystem::path& dir);
 
   const Recollection& at_start() const { return at_start_; }

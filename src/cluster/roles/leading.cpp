@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 void Leading::note_record(const Record& record) {
   vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
   id_lead_ = record.id_lead;
+  version_ = record.version;
   if (txn::Store* store = keeper_.store()) {
     store->core().order.set_noted_lead(id_lead_);
   }
@@ -33,9 +34,12 @@ void Leading::lead(const Duty& duty) {
   log::Log& log = keeper_.store()->log();
   log.flush();
   auto past = log::Log::Past::kWhole;
+  ClusterVersion version{};
   desk_.update([&]() REQUIRES_DESK {
+    version = version_;
     past = vouched_epoch_ == duty.epoch || desk_.rescued ? log::Log::Past::kInDoubt : past;
   });
+  log.raise_version(version);
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
   Names expected = peers_.other_members();
   desk_.update([&]() REQUIRES_DESK {

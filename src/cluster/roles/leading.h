@@ -26,6 +26,7 @@ class Leading {
 
   Epoch vouched_epoch_ GUARDED_BY_DESK{};  // Its election rests on an operator's word.
   std::uint64_t id_lead_ GUARDED_BY_DESK = 0;
+  ClusterVersion version_ GUARDED_BY_DESK{};
   Names lapsed_;  // The steward's thread alone writes it, under the desk's lock.
 };
 

@@ -134,10 +134,12 @@ void StoreKeeper::add_facts(Facts& facts) {
   facts.damaged = folder_.damaged();
   facts.full = options_.storage.disk->is_full();
   facts.open = writable_;
+  facts.newest_version = kThisRelease.newest;
   if (store_) {
     const log::Log& log = store_->log();
     facts.needs_damaged_log = checkpoint_past_damage();
     facts.room = store_->storage().room().report();
+    facts.version = log.version();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
     facts.sent = log.batched();

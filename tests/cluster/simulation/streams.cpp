@@ -46,13 +46,19 @@ Facts World::facts(const Machine& machine) const {
       .open = process.open(),
       .lapsed = process.lapsed,
       .id_lead = skipping_ids && process.open() ? static_cast<std::uint64_t>(now / 2s) : 0,
-      .zones = zones};
+      .zones = zones,
+      .version = version_of(machine.log),
+      .newest_version = machine.newest_version};
   for (const auto& [name, stream] : process.streams) {
     if (stream.durable) {
       facts.followers[name] = position(*stream.durable);
     }
   }
   return facts;
+}
+
+ClusterVersion World::version_of(const Records& log) const {
+  return log.empty() ? kFirstClusterVersion : versions_.at(log.back());
 }
 
 Witness World::testimony_of(const Machine& machine) {
@@ -82,6 +88,8 @@ void World::check_voters() {
 
 void World::do_duty(Machine& machine) {
   Process& process = *machine.process;
+  require(version_of(machine.log) <= machine.newest_version, machine,
+          "has log that its release cannot read");
   const bool disk_works = now >= machine.disk_hung_until;
   process.replayed = std::min(process.saved, process.replayed + machine.replayed_per_tick);
   if (process.duty != process.orders.duty && disk_works && chance(0.8)) {
@@ -116,6 +124,8 @@ void World::take_up_duty(Machine& machine) {
     require(overtaken || agree_through(machine.log, saved, saved.size()), machine,
             "leads without all that was saved");
     machine.durable = machine.log.size();
+    versions_[process.duty.epoch] =
+        std::max(version_of(machine.log), process.protocol.record().version);
     machine.log.push_back(process.duty.epoch);
     process.first_record = machine.log.size();
     process.acknowledged = 0;

@@ -267,6 +267,7 @@ RegistryState World::transact(Machine& machine, Incarnation caller,
     etcd.note = request.note.value_or(etcd.note);
     if (request.record) {
       require(request.record->id_lead >= etcd.record.id_lead, machine, "lowers the IDs' lead");
+      require(request.record->version >= etcd.record.version, machine, "lowers the version");
       etcd.record = *request.record;
       etcd.record.revision = request.revision + 1;
     }

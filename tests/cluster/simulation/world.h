@@ -80,6 +80,7 @@ struct Machine {
   Duration last_jump{};
   std::size_t replayed_per_tick = 1000;
   Records log;
+  ClusterVersion newest_version = kFirstClusterVersion;  // Of its release.
   Lsn oldest_log{};
   bool log_is_damaged = false;
   bool needs_damaged_log = false;
@@ -168,6 +169,7 @@ class World {
 
   // The model of the steward and of replication, in streams.cpp.
   Facts facts(const Machine& machine) const;
+  ClusterVersion version_of(const Records& log) const;
   static Witness testimony_of(const Machine& machine);
   void check_voters();
   void do_duty(Machine& machine);
@@ -180,6 +182,7 @@ class World {
 
   std::multimap<Duration, Action> events_;
   std::uint64_t serial_ = 0;
+  std::map<Epoch, ClusterVersion> versions_;  // As each epoch's first record has it.
 };
 
 }  // namespace baton::cluster::simulation

@@ -1,0 +1,8 @@
+#include "base/release.h"
+
+namespace baton {
+
+const Release kThisRelease{
+    .name = BATON_VERSION, .oldest = ClusterVersion{4}, .newest = ClusterVersion{4}};
+
+}  // namespace baton

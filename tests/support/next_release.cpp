@@ -1,0 +1,9 @@
+// Takes the place of base/this_release.cpp in baton-next, which the tests of upgrades run.
+#include "base/release.h"
+
+namespace baton {
+
+const Release kThisRelease{
+    .name = BATON_VERSION "+next", .oldest = ClusterVersion{4}, .newest = ClusterVersion{5}};
+
+}  // namespace baton
