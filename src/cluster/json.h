@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, intact, promised, tip, replayed, damaged, full,
                                    lapsed, lease_asked, lease_granted, serial, holders, oldest_log,
-                                   unheard, lacks_etcd, room)
+                                   unheard, lacks_etcd, sync_time, round_trip, room)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

@@ -140,7 +140,13 @@ void Node::drive(const std::stop_token& stop) {
   ThreadLock lock(mutex_);
   while (!stop.stop_requested()) {
     step_due_ = false;
-    const Facts facts = steward_.facts();
+    Facts facts = steward_.facts();
+    for (Link& link : links_) {
+      link.add_round_trip(facts);
+    }
+    if (facts.open) {
+      traffic_.add_facts(facts);
+    }
     Orders orders = protocol_.step(facts, ReadLease::now());
     const bool joined = protocol_.record().revision != 0;
     epoch_ = protocol_.record().epoch;

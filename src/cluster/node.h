@@ -23,6 +23,7 @@
 #include "cluster/roles/steward.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
+#include "cluster/traffic_meter.h"
 #include "replication/acceptor.h"
 
 namespace baton::cluster {
@@ -103,6 +104,7 @@ class Node {
 
   // Used by driver_ alone.
   std::deque<Link> links_;  // One for each other voter.
+  TrafficMeter traffic_;
   std::string last_logged_;
 
   EtcdWatch etcd_watch_;

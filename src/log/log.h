@@ -94,6 +94,8 @@ class Log {
   void request_flush();
   // Syncs everything appended on the calling thread, which saves two wake-ups. Returns durable().
   Lsn flush();
+  // Since the last call. A long batch counts as several.
+  std::optional<Duration> take_quickest_sync() { return writer_.take_quickest_sync(); }
 
   // `witness` is told of durable() now, and of each later one before anyone else can see it, with
   // the nonce of the newest epoch. It must not wait. Call this before anything is appended.

@@ -121,6 +121,8 @@ void Writer::write_batch(Lsn end, Awaited awaited) {
   schedule_point("log.before_write");
   const Deadline began = Clock::now();
   write_steps(segments_, end);
+  quickest_sync_.note((Clock::now() - began) /
+                      static_cast<Duration::rep>(1 + (end - durable()) / kLongBatchBytes));
   if (awaited == Awaited::kYes && end - durable() < kLongBatchBytes) {
     const Deadline now = Clock::now();
     io::DiskBudget::of_this_node().note_sync(now - began, now);

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/least_time.h"
 #include "io/background.h"
 #include "io/memory.h"
 #include "log/pace.h"
@@ -46,6 +47,7 @@ class Writer {
   Lsn durable() const { return durable_.load(); }
   // Every byte before this is in the ring, and is durable or being written.
   Lsn batched() const { return batched_.load(); }
+  std::optional<Duration> take_quickest_sync() { return quickest_sync_.take(); }
   void set_delay(Duration delay) { delay_.store(delay); }
   // Only a primary with replicas calls this, and no other node's batches are spaced.
   void note_saved(Lsn saved) { pace_.note_saved(saved, Clock::now()); }
@@ -88,6 +90,7 @@ class Writer {
   const Events events_;
 
   Pace pace_;
+  LeastTime quickest_sync_;
   std::mutex write_mutex_;
   io::Mapping staging_;  // Guarded by write_mutex_.
   Lsn sealed_{};  // Guarded by write_mutex_. The seal on disk vouches for the log up to here.

@@ -21,7 +21,14 @@ constexpr ClusterVersion kNextVersion{raw(kFirstClusterVersion) + 1};
 // Does harm at random, but never has two disks gone back at once, which nothing could survive.
 class Storm {
  public:
-  enum class Machines : std::uint8_t { kStay, kAreReplaced, kSkipIds, kHaveZones, kAreUpgraded };
+  enum class Machines : std::uint8_t {
+    kStay,
+    kAreReplaced,
+    kSkipIds,
+    kHaveZones,
+    kAreUpgraded,
+    kGetSlow
+  };
 
   Storm(World& world, Counts& counts, Machines machines)
       : world_(world), counts_(counts), machines_(machines) {}
@@ -89,6 +96,13 @@ class Storm {
     }
     if (machines_ == Machines::kAreUpgraded && world_.chance(0.4)) {
       return upgrade(machine);
+    }
+    if (machines_ == Machines::kGetSlow && world_.chance(0.3)) {
+      for (Machine& each : world_.machines) {
+        const bool leads = &each == world_.primary();
+        each.sync_time = leads && world_.chance(0.5) ? 5ms : 300us;
+        each.link_delay = leads && world_.chance(0.5) ? 5ms : 200us;
+      }
     }
     switch (world_.random() % 19) {
       case 0:
@@ -374,6 +388,10 @@ TEST(Simulation, NorDoesRaisingTheVersionWhileReleasesComeAndGo) {
   Counts counts = run_seeds(seed_count() / 4, Storm::Machines::kAreUpgraded);
   EXPECT_GT(counts["releases put back"], 0);
   EXPECT_GT(counts["nodes that were too old"], 0);
+}
+
+TEST(Simulation, NorDoesAPrimaryThatHandsOverBecauseItIsSlow) {
+  run_seeds(seed_count() / 8, Storm::Machines::kGetSlow);
 }
 
 TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {

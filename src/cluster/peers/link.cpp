@@ -18,6 +18,13 @@ void Link::post(const std::string& to, const std::string& beacon) {
   posted_.notify_one();
 }
 
+void Link::add_round_trip(Facts& facts) {
+  if (const std::optional<Duration> time = round_trip_.take()) {
+    const ThreadLock lock(mutex_);
+    facts.quickest_round_trips[to_] = *time;
+  }
+}
+
 // Tries once for each beacon, so a node that has stopped sending them stops dialling too.
 void Link::run(const std::stop_token& stop) {
   ThreadLock lock(mutex_);
@@ -56,8 +63,10 @@ void Link::carry(const Member& peer, const std::stop_token& stop) {
     }
     const std::string beacon = std::exchange(newest_, {});
     lock.unlock();
+    const Deadline sent = Clock::now();
     channel.send(beacon, after(kSilenceLimit));
     channel.receive(after(kSilenceLimit));
+    round_trip_.note(Clock::now() - sent);
   }
 }
 

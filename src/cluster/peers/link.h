@@ -5,6 +5,7 @@
 #include <string>
 #include <thread>
 
+#include "base/least_time.h"
 #include "base/thread_mutex.h"
 #include "cluster/peers/peers.h"
 
@@ -18,6 +19,8 @@ class Link {
   Link(Peers& peers, std::function<void(Incarnation)> gone);
 
   void post(const std::string& to, const std::string& beacon);
+  // To the voter that it now carries beacons to, since the last call.
+  void add_round_trip(Facts& facts);
 
  private:
   void run(const std::stop_token& stop);
@@ -29,6 +32,7 @@ class Link {
   std::condition_variable_any posted_;
   std::string to_ GUARDED_BY_LOCK(mutex_);
   std::string newest_ GUARDED_BY_LOCK(mutex_);  // Empty once it is sent.
+  LeastTime round_trip_;
   std::jthread thread_;
 };
 

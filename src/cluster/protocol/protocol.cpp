@@ -326,6 +326,8 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   }
   needs_damaged_log_ = facts.needs_damaged_log;
   zones_ = facts.zones;
+  sync_time_.step(facts.quickest_sync, awake_);
+  round_trip_.step(round_trip_to_a_replica(facts, record_), awake_);
   Orders orders;
   std::optional<Record> proposal;
   obstacle_.clear();
@@ -383,13 +385,17 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
       lapsed_ = facts.lapsed;
     }
     // Giving up the lead closes the store, which must be able to open again.
-    if (((facts.damaged && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
+    const bool is_unfit = facts.damaged || !tenure_->slow_part().empty();
+    if (((is_unfit && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
       hand_over_if_others_can_elect(facts);
     }
     tenure_->step(facts, !last_request_failed_, awake_);
     stance_ = tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
     if (stance_ == Stance::kAiling) {
       obstacle_ = "the primary cannot save commits on a synchronous replica";
+    } else if (!tenure_->slow_part().empty()) {
+      obstacle_ =
+          fmt::format("its {} has become much slower than the voters'", tenure_->slow_part());
     }
   } else if (stance_ != Stance::kCandidate) {
     const bool silent = awake_ - primary_heard_ > kSilenceLimit;
@@ -489,6 +495,8 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .oldest_log = facts.oldest_log,
           .unheard = unheard(),
           .lacks_etcd = last_request_failed_,
+          .sync_time = sync_time_.value().count(),
+          .round_trip = round_trip_.value().count(),
           .room = facts.room};
 }
 

@@ -52,7 +52,7 @@ class Protocol {
   // From this step's orders on, no older process of these names may be listened to.
   const Holders& holders() const { return holders_; }
   Stance stance() const { return stance_; }
-  // Why there is no primary, if this node knows.
+  // Why there is no primary, or why this one hands over, if this node knows.
   const std::string& obstacle() const { return obstacle_; }
   // Why the voters could not replace the primary now, or empty.
   std::string weakness() const;
@@ -127,6 +127,9 @@ class Protocol {
   bool needs_damaged_log_ = false;  // As of the last step.
   Zones zones_;                     // The same.
   Epoch led_{};                     // The last epoch that this process won.
+
+  Quickest sync_time_;
+  Quickest round_trip_;
 
   Beacon last_beacon_;
   Deadline last_beacon_at_{};

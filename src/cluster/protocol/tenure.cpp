@@ -40,6 +40,7 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
   }
   last_heard_ = awake;
   replay_.on_beacon(beacon, awake);
+  speeds_[beacon.from] = {Duration(beacon.sync_time), Duration(beacon.round_trip)};
   const Deadline until = Deadline(Duration(beacon.lease_granted)) + kLease;
   if (Deadline& grant = grants_[beacon.from]; beacon.lease_granted != 0 && until > grant) {
     grant = until;
@@ -106,6 +107,28 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
     proposal_->version = std::max(record_.version, facts.version);
   }
   replay_.step(facts, counted(), awake);
+  watch_speed(facts, awake);
+}
+
+// Against the slower voter, since either may take over.
+void Tenure::watch_speed(const Facts& facts, Duration awake) {
+  Speed voters{};
+  for (const std::string& voter : counted()) {
+    const Speed its = speeds_[voter];
+    voters = {std::max(voters.sync, its.sync), std::max(voters.round_trip, its.round_trip)};
+  }
+  if (facts.open) {
+    disk_.step(facts.quickest_sync, voters.sync, facts.disk_traffic, awake);
+    link_.step(round_trip_to_a_replica(facts, record_), voters.round_trip, facts.network_traffic,
+               awake);
+  }
+}
+
+std::string_view Tenure::slow_part() const {
+  if (disk_.is_slow()) {
+    return "disk";
+  }
+  return link_.is_slow() ? "link" : "";
 }
 
 void Tenure::on_proposal_sent() {
@@ -212,7 +235,8 @@ Names Tenure::fed() const {
 }
 
 Deadline Tenure::lease(Duration awake) const {
-  if (switching_over() && awake - change_->began < kLongestDrain) {
+  if ((switching_over() && awake - change_->began < kLongestDrain) || disk_.holds_statements() ||
+      link_.holds_statements()) {
     return {};
   }
   const Names voters = counted();

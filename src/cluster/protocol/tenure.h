@@ -11,6 +11,7 @@
 #include <string>
 
 #include "cluster/protocol/replay_watch.h"
+#include "cluster/protocol/slow_watch.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
@@ -59,6 +60,8 @@ class Tenure {
   const std::optional<Record>& proposal() const { return proposal_; }
   // The proposal has gone to etcd, so it may take effect at any time.
   void on_proposal_sent();
+  // "disk" or "link", if its own has become much slower than the voters'. Otherwise empty.
+  std::string_view slow_part() const;
   bool lags(const std::string& voter, Duration awake) const;
 
  private:
@@ -71,11 +74,16 @@ class Tenure {
     std::optional<Lsn> mark;  // Past anything that `leaving` was sent or counted for.
     bool sent = false;        // It, or an earlier choice for the same place.
   };
+  struct Speed {
+    Duration sync;
+    Duration round_trip;
+  };
   struct Progress {
     Lsn target{};
     Duration since;
   };
 
+  void watch_speed(const Facts& facts, Duration awake);
   void watch_voters(const Facts& facts, bool may_replace, Duration awake);
   void spread_voters(const Facts& facts, Duration awake);
   const std::string* best_successor(const std::string& leaving, const Facts& facts) const;
@@ -94,6 +102,9 @@ class Tenure {
   std::map<std::string, Progress> progress_;
   std::optional<Duration> crowded_since_;
   ReplayWatch replay_;
+  std::map<std::string, Speed> speeds_;
+  SlowWatch disk_;
+  SlowWatch link_;
   std::optional<Change> change_;
   std::optional<Record> proposal_;
 };

@@ -106,6 +106,12 @@ enum class Stance : std::uint8_t {
   kAiling,  // Leads, but cannot save or hears no voter. Takes no clients, and may be replaced.
 };
 
+// Bytes read and written, or received and sent.
+struct Traffic {
+  std::uint64_t in = 0;
+  std::uint64_t out = 0;
+};
+
 // The only message between voters: the sender's whole state. Any may be lost, late or repeated.
 struct Beacon {
   std::string from;
@@ -131,6 +137,9 @@ struct Beacon {
   Lsn oldest_log{};
   Names unheard;  // Voters whose beacons do not reach it.
   bool lacks_etcd = false;
+  // Its quickest of late, or zero. The round trip is to the other synchronous replica.
+  Duration::rep sync_time = 0;
+  Duration::rep round_trip = 0;
   pages::RoomReport room;
 };
 
@@ -169,6 +178,12 @@ struct Facts {
   pages::RoomReport room;
   ClusterVersion version = kFirstClusterVersion;         // Of its log.
   ClusterVersion newest_version = kFirstClusterVersion;  // That its release works in.
+  // Since the last Facts. The round trips are by voter.
+  std::optional<Duration> quickest_sync;
+  std::map<std::string, Duration> quickest_round_trips;
+  // On a primary, in the last second.
+  Traffic disk_traffic;
+  Traffic network_traffic;
 };
 
 // What the node must do. All but `duty` takes effect before the beacon is sent, and before the

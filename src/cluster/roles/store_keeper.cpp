@@ -139,6 +139,7 @@ void StoreKeeper::add_facts(Facts& facts) {
     const log::Log& log = store_->log();
     facts.needs_damaged_log = checkpoint_past_damage();
     facts.room = store_->storage().room().report();
+    facts.quickest_sync = store_->log().take_quickest_sync();
     facts.version = log.version();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};

@@ -54,6 +54,14 @@ Facts World::facts(const Machine& machine) const {
       facts.followers[name] = position(*stream.durable);
     }
   }
+  const Duration wait = process.open() && clock(machine) < process.orders.lease ? queueing : 0s;
+  facts.quickest_sync = machine.sync_time + wait;
+  facts.disk_traffic = facts.network_traffic = {traffic, traffic};
+  for (const Machine& other : machines) {
+    if (other.name != machine.name && contains(process.protocol.record().voters, other.name)) {
+      facts.quickest_round_trips[other.name] = machine.link_delay + other.link_delay + wait;
+    }
+  }
   return facts;
 }
 

@@ -95,6 +95,9 @@ struct Machine {
   Duration disk_hung_until{};
   Duration disk_full_until{};
   Duration slow_until{};  // It takes log more slowly than the primary writes it.
+  // What it measures. The messages themselves go by the weather.
+  Duration sync_time = 300us;
+  Duration link_delay = 200us;
   Incarnation last_incarnation{};
   std::unique_ptr<Process> process;
 };
@@ -132,7 +135,9 @@ class World {
   RegistryState etcd;
   Zones zones;
   bool writing = true;
-  bool skipping_ids = false;  // The primary then wants a greater lead every two seconds.
+  std::uint64_t traffic = 20 << 20;  // Each way, on the primary's disk and link.
+  Duration queueing{};               // Added to its times while it takes statements.
+  bool skipping_ids = false;         // The primary then wants a greater lead every two seconds.
   std::uint64_t beacons = 0;
 
   // Deliberate bugs, to show that the checks can fail.

@@ -1,0 +1,86 @@
+#include "cluster/protocol/slow_watch.h"
+
+#include <utility>
+
+namespace baton::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kSlowFactor = 5;
+constexpr Duration kLeastSlowdown = 1500us;  // Less is not worth ending every session for.
+constexpr int kSlowSeconds = 5;
+constexpr Duration kTrialLength = 300ms;
+constexpr Duration kBetweenTrials = 1min;
+constexpr std::uint64_t kSlightTraffic = 1 << 20;
+
+bool is_much_slower(Duration own, Duration voters) {
+  return voters != Duration::zero() &&
+         own > std::max(kSlowFactor * voters, voters + kLeastSlowdown);
+}
+
+bool is_well_over(std::uint64_t bytes, std::uint64_t most) {
+  return bytes > most + most / 4 + kSlightTraffic;
+}
+
+}  // namespace
+
+std::optional<Duration> round_trip_to_a_replica(const Facts& facts, const Record& record) {
+  std::optional<Duration> least;
+  for (const auto& [voter, time] : facts.quickest_round_trips) {
+    least = voter != record.primary ? std::min(time, least.value_or(time)) : least;
+  }
+  return least;
+}
+
+bool Quickest::step(std::optional<Duration> sample, Duration awake) {
+  if (sample) {
+    least_ = std::min(*sample, least_.value_or(*sample));
+  }
+  if (!least_ || awake < since_ + 1s) {
+    return false;
+  }
+  since_ = awake;
+  value_ = *std::exchange(least_, std::nullopt);
+  return true;
+}
+
+void SlowWatch::step(std::optional<Duration> sample, Duration voters, Traffic traffic,
+                     Duration awake) {
+  if (sample && !is_much_slower(*sample, voters)) {
+    slow_seconds_ = 0;
+    trial_began_.reset();
+    is_slow_ = false;
+  } else if (trial_began_ && awake >= *trial_began_ + kTrialLength) {
+    trial_began_.reset();
+    is_slow_ = true;
+  }
+  if (own_.step(sample, awake) && voters != Duration::zero()) {
+    is_much_slower(own_.value(), voters) ? note_slow_second(traffic, awake)
+                                         : note_quick_second(traffic);
+  }
+}
+
+void SlowWatch::note_quick_second(Traffic traffic) {
+  const Traffic last = usual_.value_or(traffic);
+  usual_ = {(3 * last.in + traffic.in) / 4, (3 * last.out + traffic.out) / 4};
+  most_ = {std::max(most_.in, usual_->in), std::max(most_.out, usual_->out)};
+}
+
+// A busy second takes only one off the count, since a checkpoint can make one.
+void SlowWatch::note_slow_second(Traffic traffic, Duration awake) {
+  const bool is_busy = is_well_over(traffic.in, most_.in) || is_well_over(traffic.out, most_.out);
+  slow_seconds_ = std::clamp(slow_seconds_ + (is_busy ? -1 : 1), 0, kSlowSeconds);
+  if (!usual_ || is_slow_ || slow_seconds_ < kSlowSeconds) {
+    return;
+  }
+  // One that has lost its bandwidth would pass the trial.
+  if (3 * (traffic.in + traffic.out) + kSlightTraffic < usual_->in + usual_->out) {
+    is_slow_ = true;
+  } else if (awake >= next_trial_) {
+    trial_began_ = awake;
+    next_trial_ = awake + kBetweenTrials;
+  }
+}
+
+}  // namespace baton::cluster

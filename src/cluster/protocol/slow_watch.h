@@ -1,0 +1,55 @@
+// Decides whether a primary's disk, or its link, has become so much slower than its voters' that it
+// should hand over. Safety depends on none of this.
+//
+// Overload makes them slow too, and a successor would fare no better. Three things tell them apart:
+//
+// - Only each second's quickest sync or round trip counts. A busy device still has some quick ones.
+// - One that carries more than it ever did while it was quick is overloaded.
+// - One that carries about as much may be just past its limit. So new statements are held back for
+//   a moment, and it is let off as soon as it is quick again.
+#pragma once
+
+#include <optional>
+
+#include "cluster/protocol/types.h"
+
+namespace baton::cluster {
+
+// The least of the samples in the last whole second that had any.
+class Quickest {
+ public:
+  // Returns whether value() is new.
+  bool step(std::optional<Duration> sample, Duration awake);
+  Duration value() const { return value_; }  // Zero until there is one.
+
+ private:
+  std::optional<Duration> least_;
+  Duration since_{};
+  Duration value_{};
+};
+
+// The quickest to any voter but the primary.
+std::optional<Duration> round_trip_to_a_replica(const Facts& facts, const Record& record);
+
+class SlowWatch {
+ public:
+  // `voters` is how quick they are, or zero if that is not known.
+  void step(std::optional<Duration> sample, Duration voters, Traffic traffic, Duration awake);
+
+  bool holds_statements() const { return trial_began_.has_value(); }
+  bool is_slow() const { return is_slow_; }
+
+ private:
+  void note_quick_second(Traffic traffic);
+  void note_slow_second(Traffic traffic, Duration awake);
+
+  Quickest own_;
+  std::optional<Traffic> usual_;  // Of late, while it was quick.
+  Traffic most_;                  // The highest that this has been.
+  int slow_seconds_ = 0;
+  std::optional<Duration> trial_began_;
+  Duration next_trial_{};
+  bool is_slow_ = false;
+};
+
+}  // namespace baton::cluster

@@ -1,0 +1,81 @@
+// A slow machine against plain overload, in simulated time.
+#include <gtest/gtest.h>
+
+#include "cluster/simulation/world.h"
+
+namespace baton::cluster::simulation {
+namespace {
+
+class SlowPrimary : public testing::Test {
+ protected:
+  void SetUp() override {
+    world.run_for(10s);
+    first = world.primary();
+    epoch = world.etcd.record.epoch;
+  }
+  void TearDown() override { EXPECT_EQ(world.violation, ""); }
+
+  void expect_one_handover() {
+    EXPECT_TRUE(
+        world.run_until([this] { return world.primary() && world.primary() != first; }, 8s));
+    world.run_for(90s);
+    EXPECT_EQ(world.etcd.record.epoch, successor(epoch));
+  }
+  void expect_none_in(Duration time) {
+    world.run_for(time);
+    EXPECT_EQ(world.etcd.record.epoch, epoch);
+  }
+
+  World world{1, 3};
+  Machine* first = nullptr;
+  Epoch epoch{};
+};
+
+TEST_F(SlowPrimary, HandsOverIfItsDiskIsTenTimesSlower) {
+  first->sync_time *= 10;
+  expect_one_handover();
+}
+
+TEST_F(SlowPrimary, HandsOverIfItsLinkIsTenTimesSlower) {
+  first->link_delay *= 10;
+  expect_one_handover();
+}
+
+TEST_F(SlowPrimary, HandsOverOnceIfItQueuesAtATenthOfItsUsualTraffic) {
+  world.queueing = 50ms;
+  world.traffic /= 10;
+  expect_one_handover();
+}
+
+TEST_F(SlowPrimary, StaysIfAVoterIsAsSlow) {
+  first->sync_time = world.machines[1].sync_time = 5ms;
+  expect_none_in(30s);
+}
+
+TEST_F(SlowPrimary, StaysIfOnlyAVotersLinkIsSlow) {
+  world.machines[1].link_delay = 20ms;
+  expect_none_in(30s);
+}
+
+TEST_F(SlowPrimary, StaysThroughShortSpells) {
+  for (int spell = 0; spell < 10; ++spell) {
+    const Duration usual = std::exchange(first->sync_time, 20ms);
+    world.run_for(4s);
+    first->sync_time = usual;
+    expect_none_in(200ms);
+  }
+}
+
+TEST_F(SlowPrimary, StaysThroughAnHourOfOverloadAndHoldsNoStatementBack) {
+  world.queueing = 50ms;
+  world.traffic *= 2;
+  EXPECT_FALSE(world.run_until([this] { return world.primary() != first; }, 1h));
+}
+
+TEST_F(SlowPrimary, StaysIfItsLoadIsJustPastItsLimit) {
+  world.queueing = 50ms;
+  expect_none_in(5min);
+}
+
+}  // namespace
+}  // namespace baton::cluster::simulation
