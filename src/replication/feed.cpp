@@ -187,6 +187,15 @@ void Feed::hear(std::vector<Standing> standings) {
   }
 }
 
+// Commits wait for a voter's sender, and a voter is nobody's parent.
+void Feed::describe_pulse(Batch& batch, Deadline now) {
+  batch.pulse_time = now.time_since_epoch();
+  if (!batch.synchronous) {
+    const ThreadLock lock(mutex_);
+    batch.slow = tree_.slow(now);
+  }
+}
+
 Feed::Health Feed::health(Deadline now) {
   return {static_cast<std::uint64_t>(now.time_since_epoch() / kHeartbeat), now, now, in_office_};
 }

@@ -58,6 +58,7 @@ class Feed : private Streams::Source {
  private:
   void hear(std::vector<Standing> standings) override;
   Health health(Deadline now) override;
+  void describe_pulse(Batch& batch, Deadline now) override;
 
   std::optional<Streams::Start> agree(const Peer& follower, Channel& channel,
                                       std::uint64_t& placement);

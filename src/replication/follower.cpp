@@ -159,19 +159,19 @@ void Follower::report() {
   const bool ready = uplink.relay.ready();
   const bool urgent = ticket > ticket_sent_ || ready != uplink.said_ready;
   if (const Deadline now = Clock::now(); urgent || now >= uplink.standing_due) {
-    report.standings.push_back(
-        {.name = name_,
-         .stamp = {uplink.placement, ++sequence_},
-         .xmin = store_.oldest_xmin(),
-         .ticket = ticket,
-         .oldest = log_.oldest(),
-         .durable = report.durable,
-         .appended = log_.appended(),
-         .replayed = store_.published(),
-         .ready = ready,
-         .guests = uplink.relay.guests(),
-         .urgent = urgent,
-         .out_of_room = store_.core().options.storage.disk->is_out_of_room()});
+    report.standings.push_back({.name = name_,
+                                .stamp = {uplink.placement, ++sequence_},
+                                .xmin = store_.oldest_xmin(),
+                                .ticket = ticket,
+                                .oldest = log_.oldest(),
+                                .durable = report.durable,
+                                .appended = log_.appended(),
+                                .replayed = store_.published(),
+                                .ready = ready,
+                                .guests = uplink.relay.guests(),
+                                .urgent = urgent,
+                                .out_of_room = store_.core().options.storage.disk->is_out_of_room(),
+                                .echo = uplink.relay.echo()});
     ticket_sent_ = std::max(ticket_sent_, ticket);
     uplink.said_ready = ready;
     uplink.standing_due = now + uplink.standing_interval;

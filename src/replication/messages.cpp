@@ -49,6 +49,10 @@ Answer Answer::read(std::string_view message) {
 void Batch::write(std::string& out) const {
   ByteWriter writer(out);
   writer.varint(synchronous).varint(saved).varint(pulse).varint(level).varint(in_office);
+  writer.varint(pulse_time.count()).varint(slow.size());
+  for (const std::string& name : slow) {
+    writer.sized(name);
+  }
   writer.varint(confirmations.size());
   for (const Confirmation& each : confirmations) {
     writer.sized(each.name).varint(each.placement).varint(each.ticket).varint(each.held);
@@ -62,7 +66,11 @@ Batch Batch::read(std::string_view message) {
               .saved = in.varint<Lsn>(),
               .pulse = in.varint(),
               .level = in.varint<bool>(),
-              .in_office = in.varint<bool>()};
+              .in_office = in.varint<bool>(),
+              .pulse_time = Duration(in.varint<Duration::rep>())};
+  for (auto count = in.varint(); count > 0; --count) {
+    batch.slow.emplace_back(in.sized());
+  }
   for (auto count = in.varint(); count > 0; --count) {
     batch.confirmations.push_back({.name = std::string(in.sized()),
                                    .placement = in.varint(),
@@ -83,6 +91,7 @@ void Report::write(std::string& out) const {
     writer.varint(each.xmin).varint(each.ticket);
     writer.varint(each.oldest).varint(each.durable).varint(each.appended).varint(each.replayed);
     writer.varint(each.ready).varint(each.guests).varint(each.urgent).varint(each.out_of_room);
+    writer.varint(each.echo.count());
   }
 }
 
@@ -101,7 +110,8 @@ Report Report::read(std::string_view message) {
                                 .ready = in.varint<bool>(),
                                 .guests = in.varint(),
                                 .urgent = in.varint<bool>(),
-                                .out_of_room = in.varint<bool>()});
+                                .out_of_room = in.varint<bool>(),
+                                .echo = Duration(in.varint<Duration::rep>())});
   }
   return report;
 }

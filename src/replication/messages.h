@@ -90,6 +90,9 @@ struct Standing {
   std::size_t guests = 0;  // That it is feeding.
   bool urgent = false;     // Relays pass it on at once.
   bool out_of_room = false;
+  // The newest pulse's time, plus however long this replica and the relays have since held it back.
+  // The primary's clock is ahead of that by the round trip. Zero before the first.
+  Duration echo{};
 };
 
 // Since that replica's Standing with this ticket, the primary holds the floor at or below `held`.
@@ -106,6 +109,9 @@ struct Batch {
   std::uint64_t pulse = 0;  // Only the primary makes a higher one, so a rise shows a path to it.
   bool level = false;       // The sender keeps up with the primary, and has no more to send.
   bool in_office = true;    // The primary that made that pulse has not stepped aside.
+  // Only with a new pulse: when the primary sent it, by its clock, and who is to feed nobody.
+  Duration pulse_time{};
+  std::vector<std::string> slow;
   std::vector<Confirmation> confirmations;
   Lsn from{};
   std::size_t unpacked_bytes = 0;  // Zero if `bytes` are not compressed.

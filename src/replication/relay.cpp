@@ -6,8 +6,11 @@
 
 namespace baton::replication {
 
-Relay::Relay(txn::Store& store, std::function<void()> hurry)
-    : store_(store), hurry_(std::move(hurry)), streams_(store.log(), *this) {}
+Relay::Relay(txn::Store& store, std::string name, std::function<void()> hurry)
+    : store_(store),
+      name_(std::move(name)),
+      hurry_(std::move(hurry)),
+      streams_(store.log(), *this) {}
 
 void Relay::serve(const std::string& follower, Channel& channel) {
   streams_.serve(follower, channel, [&] { return agree(follower, channel); });
@@ -50,11 +53,15 @@ void Relay::pass_on(const Batch& batch) {
     streams_.confirm(confirmation);
   }
   if (batch.pulse > pulse_) {
+    const ThreadLock lock(mutex_);
+    pulse_time_ = batch.pulse_time;
+    slow_ = batch.slow;
+    is_slow_ = std::ranges::count(slow_, name_) != 0;
     pulse_ = batch.pulse;
     pulse_rose_ = Clock::now();
     in_office_ = batch.in_office;
   }
-  if (batch.level) {
+  if (batch.level && !is_slow_) {
     was_level_ = pulse_rose_.load();  // Not now, or a loop would keep itself level.
   }
   streams_.wake();
@@ -64,10 +71,23 @@ std::vector<Standing> Relay::take_standings() {
   const ThreadLock lock(mutex_);
   std::vector<Standing> taken;
   taken.reserve(standings_.size() + 1);
-  for (auto& [name, standing] : std::exchange(standings_, {})) {
+  for (auto& [name, held] : std::exchange(standings_, {})) {
+    auto& [standing, since] = held;
+    standing.echo += standing.echo != Duration::zero() ? Clock::now() - since : Duration::zero();
     taken.push_back(std::move(standing));
   }
   return taken;
+}
+
+Duration Relay::echo() {
+  const ThreadLock lock(mutex_);
+  return pulse_ != 0 ? pulse_time_ + (Clock::now() - pulse_rose_.load()) : Duration::zero();
+}
+
+void Relay::describe_pulse(Batch& batch, Deadline /*now*/) {
+  const ThreadLock lock(mutex_);
+  batch.pulse_time = pulse_time_;
+  batch.slow = slow_;
 }
 
 bool Relay::ready() const { return Clock::now() < was_level_.load() + kLevelLifetime; }
@@ -80,9 +100,10 @@ void Relay::hear(std::vector<Standing> standings) {
   bool urgent = false;
   ThreadLock lock(mutex_);
   for (Standing& standing : standings) {
-    if (Standing& kept = standings_[standing.name]; kept.stamp < standing.stamp) {
+    if (auto& [kept, since] = standings_[standing.name]; kept.stamp < standing.stamp) {
       urgent |= standing.urgent;
       kept = std::move(standing);
+      since = Clock::now();
     }
   }
   lock.unlock();

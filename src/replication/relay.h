@@ -25,7 +25,7 @@ class Relay : private Streams::Source {
  public:
   // The epoch's primary must have accepted the store's log, since followers trust it to be a prefix
   // of the primary's. `hurry` is called when there is an urgent standing to take.
-  Relay(txn::Store& store, std::function<void()> hurry);
+  Relay(txn::Store& store, std::string name, std::function<void()> hurry);
   ~Relay() override { close(); }
 
   // Serves a follower that the primary has sent here, until its connection ends.
@@ -40,7 +40,9 @@ class Relay : private Streams::Source {
   void pass_on(const Batch& batch);
   // The newest standing of each replica below that has reported since the last call.
   std::vector<Standing> take_standings();
-  // It has lately been level with the primary.
+  // See Standing::echo.
+  Duration echo();
+  // It has lately been level with the primary, which does not find it slow.
   bool ready() const;
   // It has lately heard from a primary that takes clients.
   bool hears_primary() const;
@@ -49,17 +51,22 @@ class Relay : private Streams::Source {
  private:
   void hear(std::vector<Standing> standings) override;
   Health health(Deadline now) override;
+  void describe_pulse(Batch& batch, Deadline now) override;
   std::optional<Streams::Start> agree(const std::string& follower, Channel& channel);
 
   txn::Store& store_;
+  const std::string name_;
   const std::function<void()> hurry_;
   std::atomic<std::uint64_t> pulse_ = 0;
   std::atomic<Deadline> pulse_rose_{};
   std::atomic<Deadline> was_level_{};
   std::atomic<bool> in_office_ = true;
-  bool voting_ = false;  // Used by pass_on() alone.
+  bool voting_ = false;   // Used by pass_on() alone.
+  bool is_slow_ = false;  // Likewise.
   ThreadMutex mutex_;
-  std::map<std::string, Standing> standings_ GUARDED_BY_LOCK(mutex_);
+  std::map<std::string, std::pair<Standing, Deadline>> standings_ GUARDED_BY_LOCK(mutex_);
+  Duration pulse_time_ GUARDED_BY_LOCK(mutex_){};
+  std::vector<std::string> slow_ GUARDED_BY_LOCK(mutex_);
   Streams streams_;
 };
 

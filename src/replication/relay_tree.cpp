@@ -15,6 +15,11 @@ constexpr std::size_t kMostDepth = 16;
 constexpr Duration kArrivalLimit = 300ms;
 constexpr Duration kShortestPause = 20ms;
 constexpr Duration kPauseForEachReplica = 3ms;
+// A replica is slow once all its round trips, for a while, have taken twice its best and this much.
+constexpr Duration kSlowMargin = 20ms;
+constexpr Duration kSlowAfter = 2s;
+constexpr Duration kNormalAfter = 10min;  // It may have moved for good.
+constexpr std::size_t kMostSlow = 32;     // More are a sign of overload.
 
 }  // namespace
 
@@ -58,6 +63,9 @@ bool RelayTree::hear(const Standing& standing, Deadline now) {
   node.doubted = false;
   node.guests_sent = 0;
   node.failed_parents.clear();
+  if (standing.echo != Duration::zero()) {
+    note_round_trip(node, now.time_since_epoch() - standing.echo, now);
+  }
   if (!standing.ready) {
     return true;
   }
@@ -68,6 +76,30 @@ bool RelayTree::hear(const Standing& standing, Deadline now) {
     return false;
   }
   return true;
+}
+
+void RelayTree::note_round_trip(Node& node, Duration time, Deadline now) {
+  if (time < node.best_round_trip || (node.slow_since && now > *node.slow_since + kNormalAfter)) {
+    node.best_round_trip = std::max(time, Duration::zero());
+  }
+  const bool is_slow = time > 2 * node.best_round_trip + kSlowMargin;
+  node.slow_since = is_slow ? std::optional(node.slow_since.value_or(now)) : std::nullopt;
+}
+
+std::vector<std::string> RelayTree::slow(Deadline now) const {
+  std::vector<std::string> names;
+  bool any_is_quick = false;  // Otherwise the primary's own link is the slow one.
+  for (const auto& [name, node] : nodes_) {
+    if (!node.standing || now >= node.present_until) {
+      continue;
+    }
+    any_is_quick |= !node.slow_since;
+    if (node.slow_since && now > *node.slow_since + kSlowAfter && !is_voter(node) && !node.guest &&
+        (node.parent == nullptr || !node.parent->slow_since)) {
+      names.push_back(name);
+    }
+  }
+  return any_is_quick && names.size() <= kMostSlow ? names : std::vector<std::string>();
 }
 
 void RelayTree::lose(const std::string& name, std::uint64_t placement) {

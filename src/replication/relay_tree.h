@@ -72,6 +72,9 @@ class RelayTree {
 
   // How long a replica without a place should wait, so that all together ask at a bounded rate.
   Duration pause(const std::string& name, Deadline now) const;
+  // Replicas whose round trips have become long, though their parents' have not. They keep up, but
+  // all below them lag, so they are told to count as behind. None, if there is no better way.
+  std::vector<std::string> slow(Deadline now) const;
   // How many have asked for a place.
   std::size_t size() const { return nodes_.size(); }
   // The replicas that are reporting, by name.
@@ -92,6 +95,8 @@ class RelayTree {
     bool doubted = false;
     std::size_t guests_sent = 0;  // Since it last reported.
     std::deque<const Node*> failed_parents;
+    Duration best_round_trip = std::chrono::hours(1);
+    std::optional<Deadline> slow_since;
     // Worked out afresh for each choice.
     std::size_t children = 0;
   };
@@ -111,6 +116,7 @@ class RelayTree {
   };
 
   bool is_voter(const Node& node) const;
+  static void note_round_trip(Node& node, Duration time, Deadline now);
   void take_out(Node& node);
   std::optional<Choice> choose(const Node& node, std::optional<Lsn> from, const Primary& primary,
                                Deadline now);

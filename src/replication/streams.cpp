@@ -241,6 +241,9 @@ void Streams::send_log(Stream& stream, Start start) {
     for (std::uint64_t seen = changes_.value(); !stream.ended; seen = changes_.value()) {
       const Deadline now = Clock::now();
       Batch batch = next_batch(stream, from, started, now);
+      if (batch.pulse != last.pulse) {
+        source_.describe_pulse(batch, now);
+      }
       if (batch.saved > std::max(give_up_at, from) + kLeastCatchUpBytes) {
         throw runtime::NetworkError("it has fallen too far behind");
       }

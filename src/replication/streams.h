@@ -44,6 +44,8 @@ class Streams {
 
     virtual void hear(std::vector<Standing> standings) = 0;
     virtual Health health(Deadline now) = 0;
+    // Fills in what goes with a new pulse.
+    virtual void describe_pulse(Batch& batch, Deadline now) = 0;
   };
   struct Start {
     Lsn from;

@@ -23,6 +23,7 @@ class Placing : public testing::Test {
     Lsn oldest = kOld;
     bool alive = true;
     bool ready = true;
+    Duration round_trip = 1ms;
   };
 
   Replica& add(const std::string& name, const std::string& host = "here") {
@@ -36,7 +37,8 @@ class Placing : public testing::Test {
     return tree.hear({.name = replica.peer.name,
                       .stamp = {.placement = replica.place->placement},
                       .oldest = replica.oldest,
-                      .ready = replica.ready},
+                      .ready = replica.ready,
+                      .echo = now.time_since_epoch() - replica.round_trip},
                      now);
   }
   Replica& join(const std::string& name, const std::string& host = "here") {
@@ -97,6 +99,26 @@ class Placing : public testing::Test {
   RelayTree::Primary primary{.oldest = kOld};
   std::map<std::string, Replica> replicas;
 };
+
+TEST_F(Placing, ARelayIsSlowOnlyIfItsOwnRoundTripsHaveStayedLong) {
+  using Names = std::vector<std::string>;
+  join_many(1, 3);
+  const std::string parent = replicas["r2"].place->relay.name;
+  const auto slow_after = [this](Duration time) {
+    for (const Deadline end = now + time; now < end;) {
+      pass(100ms);
+    }
+    return tree.slow(now);
+  };
+  replicas[parent].round_trip = replicas["r2"].round_trip = 50ms;
+  EXPECT_EQ(slow_after(1s), Names{});
+  EXPECT_EQ(slow_after(2s), Names{parent});
+  replicas["r0"].round_trip = replicas["r1"].round_trip = 50ms;
+  EXPECT_EQ(slow_after(3s), Names{});
+  replicas["r0"].round_trip = replicas["r1"].round_trip = 1ms;
+  EXPECT_EQ(slow_after(100ms), Names{"r2"});
+  EXPECT_EQ(slow_after(11min), Names{});
+}
 
 TEST_F(Placing, AThousandReplicasGetABoundedTreeThatEntersEachMachineOnce) {
   join_many(50, 20);

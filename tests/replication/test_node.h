@@ -149,7 +149,7 @@ class TestNode {
     store = std::make_unique<txn::Store>(options_);
     follower_.emplace(*store, name_);
     const std::scoped_lock lock(mutex_);
-    relay_ = std::make_shared<Relay>(*store, [this] { follower_->hurry(); });
+    relay_ = std::make_shared<Relay>(*store, name_, [this] { follower_->hurry(); });
   }
   void close() {
     disconnect();

@@ -123,7 +123,8 @@ void StoreKeeper::stop_relaying() {
 
 replication::Relay& StoreKeeper::relay() {
   if (!relay_) {
-    auto relay = std::make_shared<replication::Relay>(*store_, [this] { follower_->hurry(); });
+    auto relay = std::make_shared<replication::Relay>(*store_, peers_.self().name,
+                                                      [this] { follower_->hurry(); });
     desk_.update([&]() REQUIRES_DESK { relay_ = std::move(relay); });
   }
   return *relay_;
