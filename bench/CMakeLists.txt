@@ -6,10 +6,11 @@ add_library(night_client STATIC ${cli}/client/connection.cpp
                                 clients/mirror.cpp)
 target_link_libraries(night_client PUBLIC baton_base nlohmann_json::nlohmann_json PkgConfig::libpq)
 
-foreach(client IN ITEMS night_dump night_lag night_mirror night_stream)
+foreach(client IN ITEMS night_dump night_lag night_mirror night_payers night_stream)
   add_executable(${client} clients/${client}.cpp)
   target_link_libraries(${client} PRIVATE night_client)
 endforeach()
+add_library(slow_machine MODULE clients/slow_machine.c)
 
 find_package(CLI11 REQUIRED)
 add_executable(storage_bench storage/storage_bench.cpp)

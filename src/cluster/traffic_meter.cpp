@@ -28,7 +28,9 @@ Traffic network_bytes_so_far() {
     for (std::uint64_t& count : counts) {
       fields >> count;
     }
-    total = {total.in + counts.front(), total.out + counts.back()};
+    if (line.find(" lo:") == std::string::npos) {
+      total = {total.in + counts.front(), total.out + counts.back()};
+    }
   }
   return total;
 }

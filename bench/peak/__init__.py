@@ -1,0 +1,1 @@
+"""What can befall a cluster at peak load, timed at the clients."""

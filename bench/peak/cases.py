@@ -1,0 +1,185 @@
+"""Each case takes a whole cluster, leaves it whole, and returns a line of the table."""
+
+import contextlib
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+import psycopg
+from driver.cluster import Node, value_of
+from driver.processes import RunError
+
+from .lab import Lab, Status, wait_until
+
+WARM_UP_SECONDS = 6
+FEW_SESSIONS = 512
+
+
+@dataclass
+class Timing:
+    start: float = field(default_factory=time.monotonic)
+    remark: str = ""
+    figures: str = ""
+
+    def __str__(self) -> str:
+        return f"{self.figures:<40}  {self.remark}"
+
+
+HEADING = "".join(f"{name:>10}" for name in ("p99, ms", "gap, s", "rate back", "p99 back"))
+
+
+@contextlib.contextmanager
+def timed(lab: Lab, sessions: int = FEW_SESSIONS) -> Iterator[Timing]:
+    """The block is the fault and what follows it. p99 is back once it is within its target, or
+    within half as much again as it was before."""
+    rate = lab.options.rate
+    with lab.paying(sessions) as payers:
+        payers.offer(rate, lab.options.load_seconds)
+        timing = Timing()
+        yield timing
+        start, end = timing.start, time.monotonic()
+    record = payers.record
+    before = record.p99(start - 3, start)
+    target = max(lab.options.p99_ms / 1000, 1.5 * before)
+    timing.figures = (f"{before * 1000:10.1f}{record.longest_gap(start, end):10.2f}"
+                      f"{record.seconds_until_rate(0.9 * rate, start, end):10.2f}"
+                      f"{record.seconds_until_p99(target, start, end):10.2f}")
+
+
+def address(node: Status) -> Node:
+    return Node(node["host"], node["port"])
+
+
+def seconds_for(work: Callable[[], object]) -> float:
+    start = time.monotonic()
+    work()
+    return time.monotonic() - start
+
+
+def act_as_operator(lab: Lab, primary: Status) -> None:
+    """Logs in, lists the sessions, and has one statement timed out and one cancelled."""
+    with lab.cluster.connect(address(primary)) as session:
+        session.execute("SELECT count(*) FROM pg_stat_activity")
+        threading.Timer(0.5, session.cancel).start()
+        for statement in "", "SET statement_timeout = 100; ":
+            with contextlib.suppress(psycopg.errors.QueryCanceled):
+                session.execute(f"{statement}SELECT pg_sleep(20)")
+                raise RunError("a statement was not cancelled")
+
+
+def overload(lab: Lab) -> Timing:
+    primary = lab.primary()
+    with lab.paying(FEW_SESSIONS) as payers:
+        payers.offer(-1, 2 * WARM_UP_SECONDS)
+        end = time.monotonic()
+    capacity = payers.record.rate(end - WARM_UP_SECONDS, end)
+    with lab.paying(lab.options.sessions) as payers:
+        payers.offer(2 * capacity, 3)
+        start = time.monotonic()
+        operator = seconds_for(lambda: act_as_operator(lab, primary)) - 0.6
+        time.sleep(lab.options.overload_seconds)
+        end = time.monotonic()
+    rate = payers.record.rate(start, end)
+    return Timing(
+        figures=f"{payers.record.p99(start, end) * 1000:10.0f}"
+                f"{payers.record.longest_gap(start, end):10.2f}",
+        remark=f"{rate:,.0f} a second, {rate / capacity:.0%} of capacity; the operator waited "
+               f"{operator:.1f} s; {lab.primary()['epoch'] - primary['epoch']} handovers")
+
+
+def stall(lab: Lab) -> Timing:
+    with (lab.cluster.connect(address(lab.primary())) as session,
+          timed(lab, lab.options.sessions) as timing):
+        session.execute("SELECT FROM accounts WHERE id = 1 FOR UPDATE; SELECT pg_sleep(1)")
+        time.sleep(10)
+    return timing
+
+
+def failover(lab: Lab) -> Timing:
+    primary = lab.primary()
+    with timed(lab, lab.options.sessions) as timing:
+        lab.end(primary, signal.SIGKILL)
+        lab.start(primary)
+        time.sleep(12)
+    return timing
+
+
+def answers_as_replica(lab: Lab, node: Status) -> bool:
+    with contextlib.suppress(psycopg.OperationalError):
+        return bool(lab.cluster.ask(address(node), "SELECT pg_is_in_recovery()"))
+    return False
+
+
+def pause(lab: Lab) -> Timing:
+    primary = lab.primary()
+    with timed(lab) as timing:
+        with lab.frozen([primary]):
+            time.sleep(4)
+        took = seconds_for(lambda: wait_until(lambda: answers_as_replica(lab, primary), "it is up"))
+        timing.remark = f"it answered as a replica {took:.1f} s after waking"
+        time.sleep(6)
+    return timing
+
+
+def slow(role: str, disk: bool = False, link: bool = False) -> Callable[[Lab], Timing]:
+    def case(lab: Lab) -> Timing:
+        victim, delay = lab.with_role(role)[0], lab.options.slow_ms
+        with timed(lab) as timing:
+            lab.slow.slow_down(victim, disk * delay, link * delay)
+            time.sleep(19 if role == "primary" else 8)
+            lab.slow.slow_down(victim)
+        timing.remark = f"{lab.primary()['epoch'] - victim['epoch']} handovers"
+        return timing
+    return case
+
+
+def slow_relay(lab: Lab) -> Timing:
+    replicas = {node["name"]: node for node in lab.with_role("replica")}
+    leaf = next(node for node in replicas.values() if node["upstream"] in replicas)
+    relay = replicas[leaf["upstream"]]
+    with (lab.cluster.connect(address(lab.primary())) as primary,
+          lab.cluster.connect(address(leaf)) as reader, timed(lab) as timing):
+        lab.slow.slow_down(relay, link_ms=100)
+        lagged = 0.0
+        while (elapsed := time.monotonic() - timing.start) < 15:
+            position = value_of(primary, "SELECT pg_current_wal_lsn()")
+            if seconds_for(lambda: reader.execute(f"WAIT FOR LSN '{position}'")) > 0.1:
+                lagged = elapsed
+            time.sleep(0.05)
+        lab.slow.slow_down(relay)
+        timing.remark = f"its child lagged until {lagged:.1f} s"
+    return timing
+
+
+def lost_zone(lab: Lab) -> Timing:
+    """The primary's, whose machines all fall silent."""
+    zone = lab.primary()["zone"]
+    nodes = [node for node in lab.up.status() if node["zone"] == zone]
+    with timed(lab) as timing, lab.frozen(nodes):
+        time.sleep(9)
+    return timing
+
+
+def upgrade(lab: Lab) -> Timing:
+    """Up, back and up again, one node at a time. Then the version is raised."""
+    with timed(lab) as timing:
+        for program in "baton-next", "baton", "baton-next":
+            for node in sorted(lab.up.status(), key=lambda node: bool(node["role"] == "primary")):
+                if node["name"] == lab.primary()["name"]:
+                    lab.baton("switchover")
+                lab.end(node, signal.SIGTERM)
+                lab.start(node, program)
+                lab.wait_until_all_serve()
+        lab.baton("raise-version")
+        timing.remark = f"three rounds and the raise took {time.monotonic() - timing.start:.0f} s"
+        time.sleep(4)
+    return timing
+
+
+CASES = {"overload": overload, "stall": stall, "failover": failover, "pause": pause,
+         "slow-disk": slow("primary", disk=True), "slow-link": slow("primary", link=True),
+         "slow-voter": slow("sync", disk=True, link=True), "slow-relay": slow_relay,
+         "slow-pages": slow("pages", disk=True, link=True), "lost-zone": lost_zone,
+         "upgrade": upgrade}

@@ -1,0 +1,193 @@
+"""A cluster in three zones on this machine, with the night's data, payers and reports."""
+
+import argparse
+import base64
+import contextlib
+import hashlib
+import hmac
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import numpy as np
+import psutil
+from driver import data
+from driver.answers import check_every_node
+from driver.baton import BatonUp
+from driver.pgbench import report_arguments
+from driver.processes import NIGHT, RunError, format_cores, on_cores, run, started
+from driver.slow_machine import SlowMachine
+
+from .record import REQUEST, Record
+
+Status = dict[str, Any]
+ZONES = "abcabca"  # Of the voters and the other replicas. The last takes its log from a relay.
+PATIENCE_SECONDS = 120
+NUMBERS_FOR_A_CASE = 10**9
+
+
+def wait_until(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise RunError(f"gave up waiting until {what}")
+        time.sleep(0.1)
+
+
+def quick_verifier(password: str) -> str:
+    """With one round of hashing. Real clients share the usual 4,096 among many machines."""
+    salt = os.urandom(16)
+    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, 1)
+    stored = hashlib.sha256(hmac.digest(salted, b"Client Key", "sha256")).digest()
+    parts = salt, stored, hmac.digest(salted, b"Server Key", "sha256")
+    return "SCRAM-SHA-256$1:{}${}:{}".format(*(base64.b64encode(part).decode() for part in parts))
+
+
+class Payers:
+    """Its record is there once the block of Lab.paying() has ended."""
+
+    record: Record
+
+    def __init__(self, process: "subprocess.Popen[str]"):
+        self.process = process
+
+    def offer(self, rate: float, seconds: float = 0) -> None:
+        print(rate, file=self.process.stdin, flush=True)
+        time.sleep(seconds)
+
+
+class Lab:
+    def __init__(self, options: argparse.Namespace, folder: Path, cleanup: contextlib.ExitStack):
+        self.options, self.folder, self.cleanup = options, folder, cleanup
+        self.slow = SlowMachine(options.build, folder)
+        self.first_number = 0
+        cores = sorted(os.sched_getaffinity(0))
+        self.client_cores = cores[-max(1, len(cores) // 4):]
+        self.node_cores = cores[:-len(self.client_cores)]
+        pages = ["--page-servers=3", "--page-copies=2"] if options.page_servers else []
+        self.up = BatonUp(options.build / "baton", folder / "cluster", len(ZONES) - 1, [
+            f"--memory={options.memory}", f"--primary-cores={format_cores(self.node_cores)}",
+            f"--replica-cores={format_cores(self.node_cores)}", *pages])
+        cleanup.callback(self.up.stop)
+        self.start_in_zones(ZONES + "abc" * options.page_servers, max(2, len(cores) // 4))
+        self.cluster = cluster = self.up.cluster()  # Its roles go stale, but not its addresses.
+        data.load(cluster, options.accounts, most_streams=4)
+        verifier = quick_verifier(cluster.login["PGPASSWORD"])
+        with cluster.connect(cluster.primary) as session:
+            session.execute(f"CREATE ROLE payer LOGIN PASSWORD '{verifier}'")
+            session.execute("GRANT ALL ON accounts, transfers, holds TO payer")
+
+    def start_in_zones(self, zones: str, workers: int) -> None:
+        """Any node may come to lead, so all get the same number of workers."""
+        self.up.start()
+        self.up.stop()
+        for number, zone in enumerate(zones):
+            file = self.up.folder / f"node{number}.toml"
+            rest = [line for line in file.read_text().splitlines() if "workers" not in line]
+            file.write_text("\n".join([f"zone = '{zone}'", f"workers = {workers}", *rest, ""]))
+        with mock.patch.dict(os.environ, self.slow.environment):
+            self.up.start()
+
+    def with_role(self, role: str) -> list[Status]:
+        return [node for node in self.up.status() if node["role"] == role]
+
+    def primary(self) -> Status:
+        return self.with_role("primary")[0]
+
+    def baton(self, command: str) -> None:
+        """Tries until it works, as an operator would while a voter catches up."""
+        wait_until(lambda: subprocess.run([self.up.program, command, "--dir", self.up.folder],
+                                          capture_output=True).returncode == 0, command)
+
+    def end(self, node: Status, how: signal.Signals) -> None:
+        process = psutil.Process(node["pid"])
+        process.send_signal(how)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE
+                       and process.num_threads() == 1, f"{node['name']} has ended")
+
+    def start(self, node: Status, program: str = "baton") -> None:
+        log = self.cleanup.enter_context((self.up.folder / f"{node['name']}.log").open("a"))
+        command = [self.options.build / program, "serve", "--config",
+                   self.up.folder / f"{node['name']}.toml"]
+        self.cleanup.enter_context(started(on_cores(self.node_cores, command), stderr=log,
+                                           env={**os.environ, **self.slow.environment}))
+
+    @contextlib.contextmanager
+    def frozen(self, nodes: list[Status]) -> Iterator[None]:
+        with contextlib.ExitStack() as thaws:
+            for node in nodes:
+                process = psutil.Process(node["pid"])
+                process.suspend()
+                thaws.callback(process.resume)
+            yield
+
+    def wait_until_all_serve(self) -> None:
+        wait_until(lambda: all(node["serving"] for node in self.up.status()), "every node serves")
+
+    @contextlib.contextmanager
+    def reporting(self) -> Iterator[None]:
+        """On each node that began as a replica with no vote, and again whenever that ends them."""
+        stop = threading.Event()
+
+        def report(conninfo: str) -> None:
+            command = ["pgbench", "-n", "-M", "prepared", f"--rate={self.options.report_rate / 4}",
+                       *report_arguments(self.options.accounts, 16, 1, 3600), conninfo]
+            while not stop.wait(0.2):
+                with started(on_cores(self.client_cores, command), env=self.cluster.environment,
+                             cwd=NIGHT, stdout=subprocess.DEVNULL,
+                             stderr=subprocess.DEVNULL) as process:
+                    while process.poll() is None and not stop.wait(0.2):
+                        pass
+
+        with ThreadPoolExecutor(len(ZONES)) as pool:
+            results = pool.map(report, [node.conninfo for node in self.cluster.nodes[3:]])
+            try:
+                yield
+            finally:
+                stop.set()
+            list(results)
+
+    @contextlib.contextmanager
+    def paying(self, sessions: int) -> Iterator[Payers]:
+        """Afterwards checks every node against what they were told."""
+        self.first_number += NUMBERS_FOR_A_CASE
+        last_id = self.cluster.ask(self.up.cluster().primary, "SELECT max(id) FROM transfers")
+        file = self.folder / "record"
+        command = [self.options.build / "night_payers", file, *map(str, [
+            self.options.accounts, self.first_number, sessions, max(1, len(self.client_cores) - 2)
+        ]), *(f"{node.conninfo} user=payer" for node in self.cluster.nodes)]
+        with started(on_cores(self.client_cores, command), stdin=subprocess.PIPE,
+                     stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
+                     env={**self.cluster.environment, "PGGSSENCMODE": "disable"}) as process:
+            assert process.stdout is not None
+            if process.stdout.readline() != "ready\n":
+                raise RunError("the payers did not log in")
+            payers = Payers(process)
+            with self.reporting():
+                yield payers
+            process.communicate(timeout=PATIENCE_SECONDS)
+        payers.record = Record(np.fromfile(file, REQUEST))
+        file.unlink()
+        self.check(payers.record, f"FROM transfers WHERE id > {last_id}")
+
+    def check(self, record: Record, new_rows: str) -> None:
+        self.wait_until_all_serve()
+        cluster = self.up.cluster()
+        data.wait_for_replicas(cluster)
+        listed = run(cluster.psql(cluster.primary, "-c",
+                                  f"COPY (SELECT substr(memo, 9) {new_rows}) TO STDOUT"),
+                     env=cluster.environment)
+        problems = record.problems(np.array(listed.split(), dtype=np.int64))
+        digest = f"SELECT count(*) || ' ' || sum(substr(memo, 9)::bigint) {new_rows}"
+        if len({cluster.ask(node, digest) for node in cluster.nodes}) != 1:
+            problems.append("the nodes have different payments")
+        if problems := problems + check_every_node(cluster).problems:
+            raise RunError("; ".join(problems))

@@ -1,0 +1,58 @@
+"""Time overload, faults, slow machines and an upgrade under the night's writes and reports.
+
+Each line has p99 before the fault, the longest gap between two commits, and the seconds from the
+fault until nine tenths of the rate, and p99, are back for 3 s. Every request is recorded. After
+each case, every node must have each acknowledged payment once, no refused one, and balanced books.
+"""
+
+import argparse
+import contextlib
+import resource
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from driver.processes import ROOT, RunError
+
+from .cases import CASES, HEADING, WARM_UP_SECONDS
+from .lab import Lab
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=CASES, help="default: each in turn")
+    parser.add_argument("--page-servers", action="store_true", help="three, with two copies")
+    parser.add_argument("--rate", type=int, default=30_000, help="about half of the capacity")
+    parser.add_argument("--report-rate", type=int, default=4_000)
+    parser.add_argument("--sessions", type=int, default=9_990,
+                        help="in the overload, the stall and the failover")
+    parser.add_argument("--accounts", type=int, default=1_000_000)
+    parser.add_argument("--memory", default="2GB", help="of each node")
+    parser.add_argument("--p99-ms", type=float, default=10, help="the target")
+    parser.add_argument("--slow-ms", type=float, default=15, help="for each sync or message")
+    parser.add_argument("--load-seconds", type=float, default=WARM_UP_SECONDS,
+                        help="before each fault")
+    parser.add_argument("--overload-seconds", type=float, default=10)
+    parser.add_argument("--build", type=Path, default=ROOT / "build")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    cases = options.cases or [name for name in CASES if options.page_servers or "pages" not in name]
+    folder = Path(tempfile.mkdtemp(prefix="peak-"))
+    try:
+        with contextlib.ExitStack() as cleanup:
+            lab = Lab(options, folder, cleanup)
+            print(f"{'':<11}{HEADING}")
+            for name in cases:
+                print(f"{name:<11}{CASES[name](lab)}".rstrip(), flush=True)
+    except RunError as error:
+        print(f"{error}; the cluster is in {folder}", file=sys.stderr)
+        return 1
+    shutil.rmtree(folder)
+    print("every answer was right")
+    return 0

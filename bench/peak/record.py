@@ -1,0 +1,67 @@
+"""What clients/night_payers.cpp has recorded, and what follows from it."""
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+REQUEST = np.dtype([("number", "i8"), ("due", "f8"), ("end", "f8"), ("kind", "u4"),
+                    ("outcome", "u4")])
+PAY, HOLD, SETTLE = range(3)
+COMMITTED, REFUSED, IN_DOUBT = range(3)
+STEP_SECONDS = 0.25
+STEADY_STEPS = 12  # Something is back once it has held for so many steps.
+
+
+def first_steady(good: list[bool]) -> float:
+    return next((step * STEP_SECONDS for step in range(len(good) - STEADY_STEPS + 1)
+                 if all(good[step:step + STEADY_STEPS])), math.inf)
+
+
+@dataclass
+class Record:
+    requests: NDArray[Any]
+
+    def __post_init__(self) -> None:
+        committed = self.requests[self.requests["outcome"] == COMMITTED]
+        committed = committed[np.argsort(committed["end"])]
+        self.ends = np.ascontiguousarray(committed["end"])
+        self.latencies = self.ends - committed["due"]
+
+    def between(self, start: float, end: float) -> slice:
+        return slice(*np.searchsorted(self.ends, [start, end]))
+
+    def rate(self, start: float, end: float) -> float:
+        return len(self.ends[self.between(start, end)]) / (end - start)
+
+    def p99(self, start: float, end: float) -> float:
+        latencies = self.latencies[self.between(start, end)]
+        return float(np.quantile(latencies, 0.99)) if len(latencies) else math.inf
+
+    def longest_gap(self, start: float, end: float) -> float:
+        times = np.concatenate([[start], self.ends[self.between(start, end)], [end]])
+        return float(np.diff(times).max())
+
+    def seconds_until_rate(self, rate: float, start: float, end: float) -> float:
+        return first_steady([self.rate(at, at + STEP_SECONDS) >= rate
+                             for at in np.arange(start, end - STEP_SECONDS, STEP_SECONDS)])
+
+    def seconds_until_p99(self, most: float, start: float, end: float) -> float:
+        return first_steady([self.p99(at, at + 1) <= most
+                             for at in np.arange(start, end - 1, STEP_SECONDS)])
+
+    def payments(self, outcome: int) -> NDArray[Any]:
+        requests = self.requests
+        return np.array(requests["number"][(requests["kind"] == PAY)
+                                           & (requests["outcome"] == outcome)])
+
+    def problems(self, stored: NDArray[Any]) -> list[str]:
+        """`stored` has the number of each payment that a node shows."""
+        committed, distinct = self.payments(COMMITTED), np.unique(stored)
+        allowed = np.concatenate([committed, self.payments(IN_DOUBT)])
+        counts = {"stored twice": len(stored) - len(distinct),
+                  "acknowledged and lost": len(np.setdiff1d(committed, distinct, True)),
+                  "stored, but refused or never sent": len(np.setdiff1d(distinct, allowed, True))}
+        return [f"{count} payments were {what}" for what, count in counts.items() if count]
