@@ -1,0 +1,34 @@
+# The cluster version
+
+Both upgrades before 0.4.0 stopped every node and had no way back, since a folder was converted as it opened. A later release can only
+do better if 0.4.0 already knows when to stop, so the mechanism has to ship before anything needs it.
+
+## Where it changes
+
+| Option | Outcome |
+|---|---|
+| A key in etcd alone | Rejected. A backup or a record that is made again would lose it, and replicas must change formats at the same record as the primary |
+| A log record of its own, at any moment | Rejected on paper. Sessions would be half way through work in the old format, a cut could take the record back, and an old voter would have acknowledged it before its replay found out |
+| In the checkpoint's state | It travels with copies for nothing, but is known only after replay, by when the node may have voted |
+| **In an epoch's first record, and in etcd's record of that epoch** | Chosen |
+
+So raising it is a switchover, whose swap in etcd sets both the epoch and the version. No write spans the change, and a voter learns of the
+version in the very step that fences it. It costs the primary's sessions once more, in a procedure that has just done so anyway.
+
+The log's control file keeps the highest version that it has seen, so a folder refuses an old release even without etcd. A record
+that an operator makes again starts at the first version, and the primary raises it to its log's.
+
+The command looks at every member first, but safety does not rest on that, since a node can be put back a moment later. The model and the
+simulation raise the version without looking. Spin searches 1.4 million states in all four scenarios, and catches an old node that goes on and an election that forgets the
+version.
+
+## Testing against a release that does not exist
+
+| Option | Cost |
+|---|---|
+| Build everything again with a flag | A whole build, three times with the sanitizers |
+| A hidden setting | None, but the released program could be told to lie |
+| **Link the same libraries with one other object** | One link |
+
+That build speaks one more protocol and can raise the version, but has no new format. So the test shows that the procedure loses nothing and
+that the gate shuts. It cannot show that a future release keeps to the old formats: that needs the same test with the real earlier program.

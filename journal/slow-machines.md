@@ -1,0 +1,30 @@
+# Slow, and not dead
+
+A commit waits for the primary's own sync and for one round trip. So a slow voter cost nothing, but a primary with a slow disk or link
+kept its place for as long as it made any progress. A relay with a slow link kept its children for as long as it did not fall behind.
+
+## Telling a slow primary from an overloaded one
+
+A needless handover ends every session at the worst moment, and the successor is just as overloaded.
+
+| Rule | Outcome |
+|---|---|
+| Commit latency, or a high percentile of syncs | Rejected. Overload raises both |
+| The median sync against the voters' | Rejected. The primary also reads, which its voters hardly do |
+| Each second's quickest sync or round trip, against the voters' | Kept, but not enough: a disk with a cap on requests, or a full link, makes every one wait |
+| Only while it carries no more than it did when it was quick | Kept. The kernel's counts include reports and dumps, which the log's rate would miss |
+| A trial: hold new statements for up to 300 ms, and stay if it gets quick | Kept, for a load that has crept just past the limit. At most once a minute |
+| No trial if the traffic has fallen to a third | Kept, since a device that has lost its bandwidth is quick when it is idle |
+
+These were argued and then tried in the simulation, whose measurements are made up. No real capped disk or full link has been tried.
+A machine that was slow from the start of its term stays, so an operator can still put the primary at a distant site.
+
+The handover is a switchover, which the Spin model already lets begin at any moment. So the model did not change.
+
+## A slow relay
+
+A replica's position says little of its delay, since standings wait up to 100 ms in each relay. Clocks cannot be compared either. So a pulse
+carries the primary's time, a standing returns it, and whoever holds either back adds for how long. That leaves the round trip.
+
+The primary names a replica whose round trip has grown, and that one then counts itself as behind. The rules for a relay that lags
+do the rest. Moving each child by an order of its own would be quicker by 3.5 s, and was not worth a second mechanism.
