@@ -94,7 +94,8 @@ CounterState past_a_loss(CounterId id, const Sequence& sequence, CounterState st
 
 }  // namespace
 
-std::optional<std::int64_t> Counter::next(txn::Transaction& transaction, const Sequence& sequence) {
+std::optional<std::int64_t> Counter::next(txn::Transaction& transaction, const Sequence& sequence,
+                                          std::uint64_t more) {
   const std::scoped_lock lock(mutex_);
   const CounterState before = state(transaction, sequence);
   std::optional<std::int64_t> value = before.called ? step(sequence, before.last) : before.last;
@@ -105,12 +106,13 @@ std::optional<std::int64_t> Counter::next(txn::Transaction& transaction, const S
     value = sequence.increment > 0 ? sequence.min : sequence.max;
     reserved_steps_ = 0;
   }
-  if (reserved_steps_ > 0 && reserved_increment_ == sequence.increment) {
-    --reserved_steps_;
+  const std::int64_t last = *value + sequence.increment * static_cast<std::int64_t>(more);
+  if (reserved_steps_ > more && reserved_increment_ == sequence.increment) {
+    reserved_steps_ -= 1 + more;
   } else {
-    reserve(transaction, sequence, *value);
+    reserve(transaction, sequence, last);
   }
-  state_ = CounterState{*value, true};
+  state_ = CounterState{last, true};
   transaction.depend_on(logged_at_);
   return value;
 }
@@ -216,9 +218,10 @@ void drop_counter(txn::Transaction& transaction, CounterId id) {
   }
 }
 
-std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter) {
+std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter,
+                              std::uint64_t count) {
   static constexpr Sequence kRowNumbers{.max = std::numeric_limits<std::int64_t>::max()};
-  const std::optional<std::int64_t> number = counter.next(transaction, kRowNumbers);
+  const std::optional<std::int64_t> number = counter.next(transaction, kRowNumbers, count - 1);
   CHECK(number.has_value(), "a table has used 2^63 row numbers");
   return *number;
 }

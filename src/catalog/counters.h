@@ -29,8 +29,10 @@ class Counter {
  public:
   explicit Counter(CounterId id) : id_(id) {}
 
-  // Nothing if the sequence has reached its end. Only on the primary.
-  std::optional<std::int64_t> next(txn::Transaction& transaction, const Sequence& sequence);
+  // Nothing if the sequence has reached its end. Only on the primary. It also takes the
+  // `more` values after it, which the sequence must have.
+  std::optional<std::int64_t> next(txn::Transaction& transaction, const Sequence& sequence,
+                                   std::uint64_t more = 0);
   void set(txn::Transaction& transaction, CounterState state);
   void skip_through(txn::Transaction& transaction, std::int64_t last);  // Only after next().
 
@@ -70,7 +72,8 @@ class Counters {
 // The counter's row goes once this commits and no snapshot can reach it.
 void drop_counter(txn::Transaction& transaction, CounterId id);
 
-// The next of 1, 2, 3...
-std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter);
+// The next of 1, 2, 3... It takes `count` of them in a row.
+std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter,
+                              std::uint64_t count = 1);
 
 }  // namespace baton::catalog

@@ -10,8 +10,6 @@ namespace {
 
 using types::Value;
 
-// Above this a row gives up its largest values, so that a leaf still holds several rows.
-constexpr std::size_t kComfortableRowBytes = 2000;
 // Smaller values leave only if the row would not fit at all.
 constexpr std::size_t kWorthMovingBytes = 200;
 
@@ -204,14 +202,7 @@ std::string_view RowEncoder::pack_cells(const WriteContext& context) {
   }
   std::size_t end = layout.head_bytes;
   for (const ColumnPosition position : layout.variable) {
-    const Slot& slot = layout.slots[position];
-    const Cell& cell = cells_[position];
-    if (cell.value.is_null()) {
-      row[slot.null_byte] = static_cast<char>(row[slot.null_byte] | slot.null_mask);
-    } else {
-      end += cell.value.as_bytes().copy(row + end, row_bytes - end);
-    }
-    store<std::uint16_t>(row + slot.offset, end | (cell.large ? Slot::kLargeFlag : 0));
+    end = layout.slots[position].store_variable(cells_[position], row, end);
   }
   return row_;
 }

@@ -17,6 +17,9 @@
 
 namespace baton::catalog {
 
+// Above this a row gives up its largest values, so that a leaf still holds several rows.
+inline constexpr std::size_t kComfortableRowBytes = 2000;
+
 class RowEncoder {
  public:
   explicit RowEncoder(const Table& table);

@@ -54,6 +54,16 @@ struct Slot {
             (end & kLargeFlag) != 0};
   }
   void store_fixed(types::Value value, char* row) const;
+  // In a row that began as zeros. Its bytes go at `end`, and the result is where they end.
+  std::size_t store_variable(const Cell& cell, char* row, std::size_t end) const {
+    if (cell.value.is_null()) {
+      row[null_byte] = static_cast<char>(row[null_byte] | null_mask);
+    } else {
+      end += cell.value.as_bytes().copy(row + end, std::string_view::npos);
+    }
+    store<std::uint16_t>(row + offset, end | (cell.large ? kLargeFlag : 0));
+    return end;
+  }
 
   types::Storage storage;
   Place place = Place::kAbsent;

@@ -109,6 +109,28 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
   finish_insert(context, row, stored);
 }
 
+bool TableWriter::Impl::try_append(const WriteContext& context, BatchEncoder& encoder,
+                                   std::span<const types::Argument> columns, std::size_t rows) {
+  if (!may_hold_back() || !table_.indexes.empty() || !generated_.empty() || !checks_.empty() ||
+      !parents_.empty() || bounds_ || recorder_) {
+    return false;
+  }
+  for (const ColumnPosition column : required_) {
+    for (std::size_t row = 0; row < rows; ++row) {
+      if (columns[column][row].is_null()) {
+        return false;
+      }
+    }
+  }
+  const std::span<const txn::Entry> entries = encoder.encode(context, columns, rows);
+  for (std::span<const txn::Entry> left = entries; !left.empty();) {
+    const std::size_t written = context.transaction().insert_run(context.view, table_.tree, left);
+    CHECK(written != 0, "table {} was given a row number twice", table_.oid);
+    left = left.subspan(written);
+  }
+  return !entries.empty();
+}
+
 void TableWriter::Impl::insert_later(const WriteContext& context, Row row, EntrySink& later) {
   if (triggers_) [[unlikely]] {
     return insert(context, row);

@@ -202,6 +202,11 @@ void TableWriter::insert_later(const WriteContext& context, std::span<const Valu
   router_ ? router_->insert_later(context, row, later) : impl_->insert_later(context, row, later);
 }
 
+bool TableWriter::try_append(const WriteContext& context, BatchEncoder& encoder,
+                             std::span<const types::Argument> columns, std::size_t rows) {
+  return impl_ && impl_->try_append(context, encoder, columns, rows);
+}
+
 void TableWriter::write_entries(const WriteContext& context, std::size_t tree,
                                 std::span<const txn::Entry> entries, std::size_t& written) {
   (router_ ? router_->writer_of_tree(tree) : *this)

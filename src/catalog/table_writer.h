@@ -15,6 +15,7 @@
 #include <string>
 #include <string_view>
 
+#include "catalog/batch_encoder.h"
 #include "catalog/catalog.h"
 #include "catalog/row_expression.h"
 #include "catalog/write_context.h"
@@ -57,6 +58,10 @@ class TableWriter {
   // finish(). A table's entries go before its indexes'.
   void insert_later(const WriteContext& context, std::span<const types::Value> row,
                     EntrySink& later);
+  // Inserts many rows at once, given a column for each position, if the table has no index or rule
+  // that needs them one by one. Otherwise it writes nothing and returns false.
+  bool try_append(const WriteContext& context, BatchEncoder& encoder,
+                  std::span<const types::Argument> columns, std::size_t rows);
   // Fastest with rising keys. `written` goes up with each entry, so it tells which one failed.
   void write_entries(const WriteContext& context, std::size_t tree,
                      std::span<const txn::Entry> entries, std::size_t& written);

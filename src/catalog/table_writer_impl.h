@@ -36,6 +36,8 @@ class TableWriter::Impl {
 
   void insert(const WriteContext& context, Row row);
   void insert_later(const WriteContext& context, Row row, EntrySink& later);
+  bool try_append(const WriteContext& context, BatchEncoder& encoder,
+                  std::span<const types::Argument> columns, std::size_t rows);
   void write_entries(const WriteContext& context, std::size_t tree,
                      std::span<const txn::Entry> entries, std::size_t& written);
   bool try_insert(const WriteContext& context, Row row, std::span<const Index* const> arbiters,

@@ -42,6 +42,8 @@ struct VirtualContext {
   Session& session;
   const SessionFacts& facts;
   Arena& arena;  // Holds whatever the rows' values point to, unless the catalog does.
+  // The query will throw away every row that lacks one of these, so such rows need not be made.
+  std::span<const std::pair<ColumnPosition, types::Value>> equalities;
 };
 
 class RowSink {

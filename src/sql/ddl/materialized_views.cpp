@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "catalog/batch_encoder.h"
 #include "catalog/row_encoder.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/table_data.h"
@@ -13,54 +14,78 @@
 namespace baton::sql::ddl {
 namespace {
 
-using NextRow = absl::FunctionRef<std::optional<std::span<const types::Value>>()>;
+// A query's rows as entries of the table. Their large values are written on the way.
+class ResultEntries {
+ public:
+  ResultEntries(const Edit& edit, const txn::View& view, exec::Execution& execution,
+                const Table& table)
+      : execution_(execution),
+        context_{edit.context().session, view, arena_, edit.context().functions},
+        by_batch_(table),
+        by_row_(table),
+        columns_(table.columns.size()),
+        row_(table.columns.size()) {}
 
-// Gives the table new trees, with the rows that `next` gives, and drops those that it had.
-void replace_rows(Edit& edit, const txn::View& view, Table& table, NextRow next) {
-  const Table old = table;
-  table.large_value_tree = edit.transaction().create_tree();
-  catalog::RowEncoder encoder(table);
-  Arena arena;
-  const catalog::WriteContext context{edit.context().session, view, arena,
-                                      edit.context().functions};
-  table.tree = edit.transaction().build_tree([&]() -> std::optional<txn::Entry> {
-    const auto row = next();
-    if (!row) {
+  std::uint64_t count() const { return count_; }
+
+  std::optional<txn::Entry> next() {
+    if (next_ == batch_.rows && !read_batch()) {
       return std::nullopt;
     }
-    arena.reset();
-    const txn::Entry entry{encoder.key(context, *row), encoder.encode(context, *row)};
-    encoder.write_large_values(context);
+    if (!entries_.empty()) {
+      return entries_[next_++];
+    }
+    for (std::size_t column = 0; column < row_.size(); ++column) {
+      row_[column] = batch_.columns[column][next_];
+    }
+    ++next_;
+    arena_.reset();
+    const txn::Entry entry{by_row_.key(context_, row_), by_row_.encode(context_, row_)};
+    by_row_.write_large_values(context_);
     return entry;
-  });
+  }
+
+ private:
+  bool read_batch() {
+    batch_ = execution_.next();
+    next_ = 0;
+    if (!batch_) {
+      return false;
+    }
+    count_ += batch_.rows;
+    for (std::size_t column = 0; column < columns_.size(); ++column) {
+      columns_[column] = types::Argument::column(batch_.columns[column], {});
+    }
+    arena_.reset();
+    entries_ = by_batch_.encode(context_, columns_, batch_.rows);
+    return true;
+  }
+
+  exec::Execution& execution_;
+  Arena arena_;
+  const catalog::WriteContext context_;
+  catalog::BatchEncoder by_batch_;
+  catalog::RowEncoder by_row_;
+  std::vector<types::Argument> columns_;
+  std::vector<types::Value> row_;
+  exec::Batch batch_;
+  std::span<const txn::Entry> entries_;
+  std::size_t next_ = 0;
+  std::uint64_t count_ = 0;
+};
+
+// Gives the table new trees, and drops those that it had.
+std::uint64_t store_result(Edit& edit, const txn::View& view, exec::Execution& execution,
+                           Table& table) {
+  const Table old = table;
+  table.large_value_tree = edit.transaction().create_tree();
+  ResultEntries entries(edit, view, execution, table);
+  table.tree = edit.transaction().build_tree([&] { return entries.next(); });
   for (Index& index : table.indexes) {
     build_index(edit, table, index);
   }
   drop_storage(edit, old);
-}
-
-std::uint64_t store_result(Edit& edit, const txn::View& view, exec::Execution& execution,
-                           Table& table) {
-  std::uint64_t count = 0;
-  exec::Batch batch;
-  std::size_t next = 0;
-  std::vector<types::Value> row(table.columns.size());
-  replace_rows(edit, view, table, [&]() -> std::optional<std::span<const types::Value>> {
-    if (next == batch.rows) {
-      batch = execution.next();
-      next = 0;
-    }
-    if (!batch) {
-      return std::nullopt;
-    }
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      row[column] = batch.columns[column][next];
-    }
-    ++next;
-    ++count;
-    return row;
-  });
-  return count;
+  return entries.count();
 }
 
 std::uint64_t populate(Edit& edit, Table& table) {

@@ -22,10 +22,13 @@ class Insert final : public Modify {
 
  private:
   void change(const Batch& batch) override {
+    assignments_.evaluate(batch, arena_);
     if (!bulk_ && batch.rows >= kBulkRows && step_.counts_rows && !step_.returns_rows) {
+      if (try_append(batch.rows)) {
+        return count_inserted(batch.rows);
+      }
       bulk_ = std::make_unique<BulkInsert>(writer_, state_.context->workspace, state_.rows_changed);
     }
-    assignments_.evaluate(batch, arena_);
     for (std::size_t row = 0; row < batch.rows; ++row) {
       assignments_.apply(row, table_row_);
       bulk_ ? bulk_->add(next_write(), table_row_) : writer_.insert(next_write(), table_row_);
@@ -36,6 +39,16 @@ class Insert final : public Modify {
     }
   }
 
+  bool try_append(std::size_t rows) {
+    const Value null = Value::null();
+    std::vector<Argument> columns(table_.columns.size(), Argument{&null});
+    assignments_.apply(columns);
+    if (!encoder_) {
+      encoder_ = std::make_unique<catalog::BatchEncoder>(table_);
+    }
+    return writer_.try_append(next_write(), *encoder_, columns, rows);
+  }
+
   void end_changes() override {
     if (bulk_) {
       bulk_->finish(next_write());
@@ -44,11 +57,13 @@ class Insert final : public Modify {
 
   bool release() override {
     bulk_.reset();
+    encoder_.reset();
     return Modify::release();
   }
 
   Assignments assignments_;
   std::unique_ptr<BulkInsert> bulk_;
+  std::unique_ptr<catalog::BatchEncoder> encoder_;
 };
 
 std::vector<ColumnId> existing_then_excluded(const bound::Modify& change) {

@@ -44,6 +44,12 @@ void Assignments::apply(std::size_t row, std::span<Value> target) const {
   }
 }
 
+void Assignments::apply(std::span<Argument> target) const {
+  for (std::size_t i = 0; i < columns_.size(); ++i) {
+    target[positions_[i]] = columns_[i];
+  }
+}
+
 Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
                std::span<const bound::Assignment> updated)
     : Operator(node, state),
@@ -144,6 +150,11 @@ void Modify::changed(std::span<const Value> table_row, const Batch& source,
         (written != nullptr ? *written : table_row[position]).copy_to(arena_);
   }
   ++count_;
+}
+
+void Modify::count_inserted(std::size_t rows) {
+  state_.rows_changed += rows;
+  uses_->add(Usage::kInserted, rows);
 }
 
 catalog::WriteContext Modify::next_write() {

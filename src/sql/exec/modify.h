@@ -22,6 +22,8 @@ class Assignments {
   std::span<const Value> values(std::size_t row);
   // Writes them to their positions in a table's row.
   void apply(std::size_t row, std::span<Value> target) const;
+  // The same for whole columns.
+  void apply(std::span<Argument> target) const;
 
  private:
   std::vector<catalog::ColumnPosition> positions_;
@@ -48,6 +50,9 @@ class Modify : public Operator {
 
   // Counts a changed row and, if it is wanted, gives it beside the input's columns.
   void changed(std::span<const Value> table_row, const Batch& source, std::size_t source_row);
+
+  // The same for many new rows of a statement that counts them and returns none.
+  void count_inserted(std::size_t rows);
 
   // The positions that RETURNING reads.
   std::span<const catalog::ColumnPosition> returned() const { return returned_; }

@@ -1,5 +1,6 @@
 #include "sql/exec/partition_scan.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <numeric>
@@ -62,6 +63,7 @@ class PartitionScan final : public Operator {
       Picker columns(rows->layout(), layout());
       found = sources_.try_emplace(number, Source{std::move(rows), std::move(columns)}).first;
     }
+    used_.insert(number);
     found->second.rows->open();
     if (most_rows_) {
       found->second.rows->limit_total(*most_rows_);
@@ -86,15 +88,22 @@ class PartitionScan final : public Operator {
   }
 
   bool release() override {
-    return sources_.size() <= kKeptPartitions &&
-           (!selector_ || selector_->release() <= kKeptRows) &&
-           std::ranges::all_of(sources_, [](auto& each) { return each.second.rows->rest(); });
+    for (const std::size_t number : used_) {
+      if (const auto found = sources_.find(number);
+          found != sources_.end() &&
+          (sources_.size() > kKeptPartitions || !found->second.rows->rest())) {
+        sources_.erase(found);
+      }
+    }
+    used_.clear();
+    return !selector_ || selector_->release() <= kKeptRows;
   }
 
   std::optional<PartitionSelector> selector_;
   std::vector<std::size_t> all_;
   std::span<const std::size_t> left_;
   absl::node_hash_map<std::size_t, Source> sources_;
+  absl::flat_hash_set<std::size_t> used_;  // In this run.
   Source* current_ = nullptr;
   std::optional<std::size_t> most_rows_;
 };

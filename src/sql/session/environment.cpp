@@ -197,6 +197,12 @@ void Environment::authorize(const plan::Plan& plan, AssumedRoles roles) {
   refresh_identity();
   identity.require(plan.statement.needs, *plan.catalog, roles);
   for (const catalog::Need& need : plan.statement.needs) {
+    // It comes first in any search path, and its triggers or query would run with the owner's
+    // rights.
+    if (is_in_upkeep_ && need.table->is_temporary() &&
+        identity.rights().access(need.table->oid).owner != current_role()) [[unlikely]] {
+      refuse_in_upkeep("use another role's temporary relation");
+    }
     for (const catalog::ColumnPosition column : need.columns) {
       if (need.privilege == catalog::kSelect && need.table->columns[column].postponed &&
           !takes_data_as_stored()) [[unlikely]] {

@@ -15,6 +15,7 @@
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/tree_size.h"
+#include "sql/system/wanted_tables.h"
 #include "sql/system/well_known.h"
 
 namespace baton::sql::system {
@@ -174,9 +175,9 @@ class Dependencies {
 
 void pg_class_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const TablePtr& table : context.catalog.tables()) {
+  for (const Table* table : wanted_tables(context, {.oid = "oid", .name = "relname"})) {
     const bool stored = table->kind == TableKind::kTable;
-    start_class(rows, context, {table.get()}, table->tree)
+    start_class(rows, context, {table}, table->tree)
         .set({{"relam", stored && !table->partitioning ? kHeapMethod : 0},
               {"relispartition", table->partition_of != catalog::kNoOid},
               {"relpartbound",
@@ -193,7 +194,7 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
               {"reloptions", rows.texts(table->options)}})
         .finish();
     for (const Index& index : table->indexes) {
-      start_class(rows, context, {table.get(), &index}, index.tree)
+      start_class(rows, context, {table, &index}, index.tree)
           .set({{"relam", kBtreeMethod},
                 {"relkind", table->partitioning ? 'I' : 'i'},
                 {"relispartition", index.inherits != catalog::kNoOid},
@@ -206,7 +207,7 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const TablePtr& table : context.catalog.tables()) {
+  for (const Table* table : wanted_tables(context, {"attrelid"})) {
     // A subscriber copies the columns that are not generated, and must get all that are streamed.
     const std::vector<catalog::ColumnPosition> streamed =
         context.facts.is_replication_session() ? catalog::published_columns(*table)
@@ -230,7 +231,7 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
     }
     for (const Index& index : table->indexes) {
       number = 0;
-      for (const IndexPart& part : listed_parts({table.get(), &index})) {
+      for (const IndexPart& part : listed_parts({table, &index})) {
         start_attribute(rows, index.oid, part.column ? table->columns[*part.column].name : "expr",
                         ++number, part.type)
             .finish();
@@ -241,7 +242,7 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_attrdef_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const TablePtr& table : context.catalog.tables()) {
+  for (const Table* table : wanted_tables(context, {"adrelid"})) {
     for (const ColumnPosition position : table->live_columns()) {
       const Column& column = table->columns[position];
       if (!column.default_sql.empty() || column.is_generated()) {
@@ -256,7 +257,7 @@ void pg_attrdef_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_index_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const TablePtr& table : context.catalog.tables()) {
+  for (const Table* table : wanted_tables(context, {"indrelid"})) {
     for (const Index& index : table->indexes) {
       const auto vector = [&](TypeId element, auto number) {
         return rows.numbers(element, 0, index.parts, number);
@@ -276,7 +277,7 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indisreplident", index.oid == table->identity_index},
            {"indisready", true},
            {"indislive", true},
-           {"indkey", rows.numbers(TypeId::kInt2, 0, listed_parts({table.get(), &index}),
+           {"indkey", rows.numbers(TypeId::kInt2, 0, listed_parts({table, &index}),
                                    [](Part p) { return p.column ? number_of(*p.column) : 0; })},
            {"indcollation", vector(TypeId::kOid, [](Part p) { return collation_of(p.type.id); })},
            {"indclass", vector(TypeId::kOid, [](Part p) { return operator_class_of(p.type.id); })},

@@ -5,6 +5,7 @@
 #include "sql/system/definitions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
+#include "sql/system/wanted_tables.h"
 #include "types/datetime/interval.h"
 
 namespace baton::sql::system {
@@ -21,10 +22,13 @@ std::vector<const Table*> tables_of(const VirtualContext& context,
                                     std::initializer_list<TableKind> kinds,
                                     bool with_materialized = false) {
   std::vector<const Table*> tables;
-  for (const catalog::TablePtr& table : context.catalog.tables()) {
+  const Subject subject = context.table.schema == catalog::kInformationSchema
+                              ? Subject{{}, "table_schema", "table_name"}
+                              : Subject{{}, "schemaname", "tablename"};
+  for (const Table* table : wanted_tables(context, subject)) {
     if (std::ranges::find(kinds, table->kind) != kinds.end() &&
         (with_materialized || !table->is_materialized())) {
-      tables.push_back(table.get());
+      tables.push_back(table);
     }
   }
   return tables;

@@ -21,13 +21,15 @@ Format wire_format(const copy::Options& options) {
 
 std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
                         const copy::Options& options) {
-  env.require_writable("COPY FROM");
   copy::Target target;
   plan::PlanPtr plan;
   const txn::View view = open_statement(env, nullptr, [&](const txn::View& candidate) -> auto& {
     const catalog::CatalogPtr catalog = env.catalogs.catalog(candidate);
     if (!plan || plan->catalog != catalog) {
       target = copy::resolve_target(statement, options, *catalog, env.search_path());
+      if (!target.table->is_temporary()) {
+        env.require_writable("COPY FROM");
+      }
       plan =
           plan::make_plan(bind_copy_from(*target.table, target.columns, env.bind_context(catalog)),
                           catalog, candidate);

@@ -8,6 +8,7 @@
 #include "catalog/partitions.h"
 #include "sql/bind/definition.h"
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/temporary.h"
 #include "sql/session/commands/commands.h"
 
 namespace baton::sql {
@@ -138,7 +139,15 @@ ddl::Context ddl_context(Environment& env) {
 }
 
 void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
-  env.block.require_writable(ddl::command_name(ddl));
+  env.use_newest_catalog();
+  const bool is_temporary = ddl::is_temporary(ddl, ddl_context(env));
+  if (is_temporary) {
+    env.refuse_in_upkeep("create or change a temporary relation");
+  }
+  // Every transaction on a replica is read-only.
+  if (!is_temporary || env.engine.store.is_primary()) {
+    env.block.require_writable(ddl::command_name(ddl));
+  }
   const bool stands_alone = ddl::runs_own_transactions(ddl);
   if (stands_alone) {
     env.block.require_alone(ddl::command_name(ddl) + " CONCURRENTLY");
