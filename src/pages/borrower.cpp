@@ -34,6 +34,8 @@ SqlError unusable(PageId page, std::string_view why) {
 
 }  // namespace
 
+SqlError damaged_on_the_way(PageId page) { return unusable(page, "it was damaged on the way"); }
+
 // All but the loan and `skips` is guarded by the borrower's mutex.
 struct Borrower::Arrival {
   std::shared_ptr<Loan> loan = std::make_shared<Loan>();
@@ -69,7 +71,7 @@ bool Borrower::make_room_to_expect() {
   return arrivals_.size() < std::min(kMostExpected, frames_.capacity() / 8);
 }
 
-std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need) {
+std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need, Loans& to_ask) {
   std::unique_lock lock(mutex_);
   ever_asked_ = true;
   if (frames_.find(page) != nullptr) {
@@ -98,7 +100,7 @@ std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need) {
   lock.unlock();
   loan.needed = points_.at(needed);
   loan.saved = log_.saved();
-  peers_->ask(arrival->loan);
+  to_ask.push_back(arrival->loan);
   return arrival;
 }
 
@@ -108,12 +110,52 @@ void Borrower::cancel(Arrival& arrival) {
   }
 }
 
-void Borrower::expect(PageId page) { request(page, Need::kSoon); }
+void Borrower::expect(std::span<const PageId> pages) {
+  Loans loans;
+  for (const PageId page : pages) {
+    request(page, Need::kSoon, loans);
+  }
+  if (!loans.empty()) {
+    peers_->ask(loans);
+  }
+}
+
+bool Borrower::prefers_excerpt(PageId page) {
+  return frames_.find(page) == nullptr && holdings_.lacks(page) && !recent_misses_.note(page);
+}
+
+void Borrower::ask_for_excerpts(std::span<const std::shared_ptr<Loan>> loans) {
+  std::size_t pages = 0;
+  for (const auto& loan : loans) {
+    Lsn needed = holdings_.needed_for(loan->page);
+    for (const PageId page : loan->more_pages) {
+      needed = std::max(needed, holdings_.needed_for(page));
+    }
+    loan->needed = points_.at(needed);
+    loan->saved = log_.saved();
+    pages += 1 + loan->more_pages.size();
+  }
+  if (pages > 0) {
+    tally_.excerpts += pages;
+    tally_.misses += pages;
+    peers_->ask(loans);
+  }
+}
+
+// In this order, since a page's changes are noted before it leaves the pool.
+bool Borrower::is_still_newest(const Loan& loan) const {
+  return frames_.find(loan.page) == nullptr &&
+         holdings_.needed_for(loan.page) <= std::max(loan.needed.position, loan.reflects.position);
+}
 
 Frame* Borrower::borrow(PageId page, Form form, runtime::Interruptible interruptible) {
-  const std::shared_ptr<Arrival> arrival = request(page, Need::kNow);
+  Loans loans;
+  const std::shared_ptr<Arrival> arrival = request(page, Need::kNow, loans);
   if (!arrival) {
     return nullptr;
+  }
+  if (!loans.empty()) {
+    peers_->ask(loans);
   }
   Loan& loan = *arrival->loan;
   try {
@@ -143,6 +185,7 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
     throw SqlError(*loan.error);
   }
   schedule_point("borrow.answered");
+  tally_.bytes_borrowed += loan.packed.size();
   const Deadline give_up = after(kLongestReplayWait);
   while (!replayer_.wait(loan.reflects.position, after(kStopCheck)) ||
          (log_.appended() < loan.proof.position &&
@@ -179,7 +222,7 @@ Frame* Borrower::install(Arrival& arrival, Form form) {
   evictor_.welcome(frame);
   if (!fill_from_peer(evictor_.forms(), frame, page, arrival.loan->packed, form)) {
     frames_.give_back(frame);
-    throw unusable(page, "it was damaged on the way");
+    throw damaged_on_the_way(page);
   }
   if (!enter_pool(arrival, frame)) {
     frames_.give_back(frame);

@@ -22,6 +22,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,11 +30,14 @@
 #include "pages/evictor.h"
 #include "pages/guards.h"
 #include "pages/holdings.h"
+#include "pages/recent_misses.h"
 #include "runtime/wait_event.h"
 
 namespace baton::pages {
 
 inline constexpr runtime::WaitEvent kPageRead{"IO", "DataFileRead"};
+
+SqlError damaged_on_the_way(PageId page);
 
 class Borrower {
  public:
@@ -60,8 +64,23 @@ class Borrower {
   // Returns the page's frame, latched, or null if the caller should look in the pool again. Throws
   // SqlError if no peer can give it.
   Frame* borrow(PageId page, Form form, runtime::Interruptible interruptible);
-  // Asks for the page without waiting. It enters the pool only if borrow() follows soon.
-  void expect(PageId page);
+  // Asks for the pages without waiting. One enters the pool only if borrow() follows soon.
+  void expect(std::span<const PageId> pages);
+
+  // Once the pool of a node that keeps nothing is nearly full, readers take excerpts
+  // (tree/excerpt.h) of the leaves that are seldom wanted. The second counts a miss of the page.
+  bool takes_excerpts() const {
+    return keeps_nothing_ && frames_.free_count() <= frames_.capacity() / 8;
+  }
+  bool prefers_excerpt(PageId page);
+  // For loans that have their wish and pages, each of which prefers_excerpt() has chosen. They will
+  // reflect all that this node had written or replayed by then. Never waits.
+  void ask_for_excerpts(std::span<const std::shared_ptr<Loan>> loans);
+  // Until the loan is answered, and this node has replayed all that it reflects. Throws as
+  // borrow().
+  void await(Loan& loan, runtime::Interruptible interruptible);
+  // After that, for a loan of one page: whether this node knows of no later change to it.
+  bool is_still_newest(const Loan& loan) const;
 
   // The pool calls these with the page's frame latched. The first returns whether the page now
   // counts as lacking. The second is for a page that enters the pool without being borrowed.
@@ -89,8 +108,10 @@ class Borrower {
  private:
   enum class Need : bool { kSoon, kNow };
 
-  std::shared_ptr<Arrival> request(PageId page, Need need);
-  void await(Loan& loan, runtime::Interruptible interruptible);
+  using Loans = absl::InlinedVector<std::shared_ptr<Loan>, 2>;
+
+  // Adds the page's loan to `to_ask`, if it is a new one.
+  std::shared_ptr<Arrival> request(PageId page, Need need, Loans& to_ask);
   bool agrees_with(log::Mark proof);
   Frame* install(Arrival& arrival, Form form);
   bool enter_pool(Arrival& arrival, Frame& frame);
@@ -104,6 +125,8 @@ class Borrower {
   log::Log& log_;
   PageSource* const peers_;
   Tally& tally_;
+  const bool keeps_nothing_ = holdings_.keeping() == Keeping::kNothing;
+  RecentMisses recent_misses_{keeps_nothing_ ? 2 * frames_.capacity() : 0};
   LogPoints points_{log_};
   Replayer replayer_;
   std::atomic<bool> stopped_ = false;

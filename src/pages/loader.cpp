@@ -28,17 +28,19 @@ io::Request request_for(const LocalStore::Place& place) {
 
 io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
   std::vector<Wanted> wanted;
+  std::vector<PageId> lacking;
   for (const PageId page : pages) {
     if (frames_.find_quickly(page) != nullptr) [[likely]] {
       continue;
     }
     if (lacks(page)) {
-      borrower_.expect(page);
+      lacking.push_back(page);
     } else if (LocalStore::Place place = store_.locate(page);
                place.extent.sectors > 0 && wanted.size() < frames_.capacity() / 4) {
       wanted.push_back({page, std::move(place)});
     }
   }
+  borrower_.expect(lacking);
   if (wanted.empty() || evictor_.is_down_to_last_frames()) {
     return {};
   }

@@ -3,7 +3,9 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "base/ids.h"
@@ -39,11 +41,15 @@ class LogPoints {
   log::History saved_{.end = {}};  // Guarded by lock_.
 };
 
-// One request for a page, and its answer.
+// One request for a page, or for excerpts of a few (tree/excerpt.h), and its answer.
 struct Loan {
+  static constexpr std::size_t kMostPages = 16;
+
   PageId page{};
-  LogPoint needed;  // The page must reflect every record up to here.
-  Lsn saved{};      // Of the borrower's log.
+  std::string wish;                // Empty for the page itself.
+  std::vector<PageId> more_pages;  // Only with a wish, and all in the same shard.
+  LogPoint needed;                 // The page must reflect every record up to here.
+  Lsn saved{};                     // Of the borrower's log.
 
   // The source sets either the next three or the error, and then advances `answered` to one.
   std::string packed;
@@ -59,7 +65,7 @@ class PageSource {
   virtual ~PageSource() = default;
 
   // Never waits. Every loan is answered within a bounded time.
-  virtual void ask(std::shared_ptr<Loan> loan) = 0;
+  virtual void ask(std::span<const std::shared_ptr<Loan>> loans) = 0;
   // A page server may yet need the log from here on.
   virtual Lsn oldest_needed_log() const = 0;
   // A primary that has appended past this is outrunning its page servers.

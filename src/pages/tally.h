@@ -37,6 +37,8 @@ struct Tally {
             {"write_delay_disk_microseconds", disk_delay_microseconds},
             {"write_delay_peers_microseconds", peer_delay_microseconds},
             {"pages_warmed", pages_warmed},
+            {"excerpts_borrowed", excerpts},
+            {"page_bytes_borrowed", bytes_borrowed},
             {"pages_merged", merges},
             {"pages_packed", pages_packed},
             {"pages_unpacked", pages_unpacked},
@@ -58,6 +60,8 @@ struct Tally {
   Count disk_delay_microseconds = 0;  // Of tasks that Room held back, on this node's account.
   Count peer_delay_microseconds = 0;
   Count pages_warmed = 0;
+  Count excerpts = 0;
+  Count bytes_borrowed = 0;  // Of pages and excerpts that a reader came for.
   Count merges = 0;
   Count pages_packed = 0;  // These two are changes of form within the pool.
   Count pages_unpacked = 0;

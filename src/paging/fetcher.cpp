@@ -62,6 +62,7 @@ struct Fetcher::Peer {
   std::uint64_t process = 0;
   std::optional<Report> report;
   bool connected = false;
+  bool has_unsent = false;
   Deadline heard = Clock::now();
   Deadline moved = Clock::now();
   const Deadline began = Clock::now();
@@ -122,15 +123,25 @@ bool Fetcher::is_idle() const {
   return timers_.empty();
 }
 
-void Fetcher::ask(std::shared_ptr<Loan> loan) {
+void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
   const Deadline now = Clock::now();
-  const auto job = std::make_shared<Job>(Job{std::move(loan), now, now});
   std::unique_lock lock(mutex_);
-  dispatch(job, now);
+  for (const auto& loan : loans) {
+    dispatch(std::make_shared<Job>(Job{loan, now, now}), now);
+  }
+  flush();
   const bool alone = peers_.empty();
   lock.unlock();
   if (alone) {
     needs_lenders_();
+  }
+}
+
+void Fetcher::flush() {
+  for (const auto& peer : peers_) {
+    if (std::exchange(peer->has_unsent, false)) {
+      peer->line->flush();
+    }
   }
 }
 
@@ -173,7 +184,10 @@ void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
     peer->owed_since = now;
   }
   peer->unanswered[++tickets_] = {job, now};
-  peer->line->ask({tickets_, job->loan->page, job->loan->needed, urgent_, job->loan->saved});
+  const Loan& loan = *job->loan;
+  peer->line->ask(
+      {tickets_, loan.page, loan.needed, urgent_, loan.saved, loan.wish, loan.more_pages});
+  peer->has_unsent = true;
   look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency, kSoonestHedge, kLatestHedge));
 }
 
@@ -215,6 +229,7 @@ void Fetcher::run_timers(const std::stop_token& stop) {
       job->timer.reset();
       look_again(job, now);
     }
+    flush();
     const Deadline wake = timers_.empty() ? now + 1h : timers_.begin()->first;
     next_timer_ = wake;
     timers_changed_.wait_until(lock, stop, wake, [&] { return next_timer_ < wake; });
@@ -271,6 +286,7 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
     for (const Answer& answer : answers) {
       loans.push_back(take_answer(peer, answer, now));
     }
+    flush();
   }
   for (std::size_t each = 0; each < loans.size(); ++each) {
     if (Loan* loan = loans[each].get()) {
@@ -291,6 +307,7 @@ void Fetcher::lose_line(Peer& peer) {
       dispatch(asked.job, Clock::now());
     }
   }
+  flush();
 }
 
 }  // namespace baton::paging

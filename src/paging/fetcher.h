@@ -48,7 +48,7 @@ class Fetcher final : public pages::PageSource {
   void set_urgent(bool urgent) { urgent_ = urgent; }
   void set_pace_limit(Lsn position) { pace_limit_ = position; }
 
-  void ask(std::shared_ptr<pages::Loan> loan) override;
+  void ask(std::span<const std::shared_ptr<pages::Loan>> loans) override;
   Lsn oldest_needed_log() const override { return oldest_needed_log_; }
   Lsn pace_limit() const override { return pace_limit_; }
 
@@ -56,7 +56,8 @@ class Fetcher final : public pages::PageSource {
   struct Job;
   struct Peer;
 
-  // These need mutex_.
+  // These need mutex_. Questions that are dispatched leave together, at flush().
+  void flush();
   void dispatch(const std::shared_ptr<Job>& job, Deadline now);
   bool is_damaged_everywhere(const Job& job) const;
   Peer* choose(const Job& job, Deadline now) const;

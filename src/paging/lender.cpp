@@ -7,6 +7,8 @@
 
 #include "io/background.h"
 #include "pages/lent_page.h"
+#include "paging/urgency.h"
+#include "tree/excerpt.h"
 #include "txn/core.h"
 
 namespace baton::paging {
@@ -16,12 +18,18 @@ using namespace std::chrono_literals;
 using replication::Channel;
 
 constexpr std::size_t kMostReaders = 16;
-constexpr std::size_t kMostInBatch = 32;
+constexpr std::size_t kMostInBatch = 32;  // Pages, but for the last question's.
 // Packing a page takes as long as lending ten, so the readers share that work, as after a load.
 constexpr int kMostPackedInline = 4;
 constexpr Duration kPatience = 30s;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kWaitStep = 2ms;
+
+absl::InlinedVector<PageId, pages::Loan::kMostPages> pages_of(const Question& question) {
+  absl::InlinedVector<PageId, pages::Loan::kMostPages> all{question.page};
+  all.insert(all.end(), question.more_pages.begin(), question.more_pages.end());
+  return all;
+}
 
 }  // namespace
 
@@ -82,7 +90,8 @@ class Lender::Answerer {
         points_.at(job.question.needed.position) != job.question.needed) {
       return refusal();
     }
-    std::optional<Lsn> reflects = copy(page);
+    std::optional<Lsn> reflects =
+        job.question.wish.empty() ? copy(page) : copy_excerpts(job.question);
     if (!reflects) {
       return source_ == Source::kMemory ? std::nullopt : std::optional(refusal());
     }
@@ -105,24 +114,59 @@ class Lender::Answerer {
                   prove(job, *reflects)};
   }
 
-  // Gives the position of the page, which is then in packed_.
+  // These two give the last position that shows in packed_.
   std::optional<Lsn> copy(PageId page) {
+    return with_page(page, Packs::kYes, [&](const pages::ReadGuard& guard) {
+      return pages::copy_for_peer(store_.storage().holdings().format(), guard, packed_);
+    });
+  }
+
+  std::optional<Lsn> copy_excerpts(const Question& question) {
+    const auto all = pages_of(question);
+    const pages::BufferPool& pool = store_.storage().pool();
+    if (source_ == Source::kMemory &&
+        !std::ranges::all_of(all, [&](PageId page) { return pool.is_cached(page); })) {
+      return std::nullopt;
+    }
+    const tree::Wish wish = tree::Wish::decode(question.wish);
+    const auto append = [&](const pages::ReadGuard& guard) {
+      return tree::append_excerpt(guard, wish, packed_);
+    };
+    packed_.clear();
+    Lsn newest{};
+    for (const PageId page : all) {
+      if (const auto position = with_page(page, wish.key ? Packs::kNo : Packs::kYes, append)) {
+        newest = std::max(newest, *position);
+      } else if (source_ == Source::kMemory) {
+        return std::nullopt;
+      } else {
+        tree::append_no_excerpt(page, packed_);
+      }
+    }
+    return newest;
+  }
+
+  // Calls `use` until the page has stayed the same throughout, and it gives a position.
+  enum class Packs : bool { kNo, kYes };
+  template <typename Use>
+  std::optional<Lsn> with_page(PageId page, Packs packs, const Use& use) {
     pages::BufferPool& pool = store_.storage().pool();
-    for (bool is_first_try = true;; is_first_try = false) {
+    while (true) {
       const std::optional<pages::ReadGuard> guard =
           source_ == Source::kMemory ? pool.read_if_cached(page, pages::Form::kAny)
                                      : pool.read_if_kept(page, pages::Form::kAny);
       if (!guard) {
         return std::nullopt;
       }
-      if (source_ == Source::kMemory && !guard->is_packed() && ++whole_pages_ > kMostPackedInline) {
-        return std::nullopt;
+      if (!guard->is_packed() && std::exchange(packs, Packs::kNo) == Packs::kYes) {
+        if (source_ == Source::kMemory && ++whole_pages_ > kMostPackedInline) {
+          return std::nullopt;
+        }
+        if (pool.pack_for_lending(*guard)) {
+          continue;
+        }
       }
-      if (is_first_try && pool.pack_for_lending(*guard)) {
-        continue;
-      }
-      if (const std::optional<Lsn> position =
-              pages::copy_for_peer(store_.storage().holdings().format(), *guard, packed_)) {
+      if (const std::optional<Lsn> position = use(*guard)) {
         return position;
       }
     }
@@ -208,6 +252,7 @@ void Lender::read_questions(Channel& channel, Sender& sender,
                             const std::shared_ptr<Outbox>& outbox) {
   std::string answers;
   std::vector<Job> later;
+  Urgency urgency("page lender");
   while (true) {
     ByteReader in(channel.receive(after(kPatience)));
     if (in.done()) {
@@ -216,6 +261,7 @@ void Lender::read_questions(Channel& channel, Sender& sender,
     Answerer answerer(*this, Answerer::Source::kMemory);
     for (const Deadline expires = after(kLongestWait); !in.done();) {
       Job job{outbox, Question::read(in), expires};
+      urgency.set(job.question.urgent);
       if (store_.published() < position_for(job.question) || !answerer.try_answer(job, answers)) {
         if (!outbox->make_room()) {
           return;
@@ -280,7 +326,8 @@ std::vector<Lender::Job> Lender::take_batch(unsigned turn) {
   std::deque<Job>& queue =
       urgent_.empty() || (!to_read_.empty() && turn % 4 == 0) ? to_read_ : urgent_;
   std::vector<Job> jobs;
-  for (; !queue.empty() && jobs.size() < kMostInBatch; queue.pop_front()) {
+  for (std::size_t pages = 0; !queue.empty() && pages < kMostInBatch; queue.pop_front()) {
+    pages += 1 + queue.front().question.more_pages.size();
     jobs.push_back(std::move(queue.front()));
   }
   return jobs;
@@ -306,8 +353,10 @@ void Lender::run_reader() {
 void Lender::read_and_answer(std::span<const Job> jobs) {
   std::vector<PageId> wanted;
   for (const Job& job : jobs) {
-    if (!store_.storage().holdings().lacks(job.question.page)) {  // Or a peer would be asked.
-      wanted.push_back(job.question.page);
+    for (const PageId page : pages_of(job.question)) {
+      if (!store_.storage().holdings().lacks(page)) {  // Or a peer would be asked.
+        wanted.push_back(page);
+      }
     }
   }
   store_.storage().pool().fetch(wanted);

@@ -1,10 +1,11 @@
 #include "paging/line.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <vector>
+
+#include "paging/urgency.h"
 
 namespace baton::paging {
 
@@ -14,18 +15,16 @@ Line::Line(Dial dial, Callbacks callbacks)
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Line::ask(const Question& question) {
-  std::unique_lock lock(mutex_);
-  const bool first = questions_.empty();
-  ByteWriter out(questions_);
-  question.write(out);
-  lock.unlock();
-  if (first) {
-    asked_.notify_one();
+  const std::scoped_lock lock(mutex_);
+  if (messages_.empty() || messages_.back().size() >= kMessageBytes) {
+    messages_.emplace_back();
   }
+  ByteWriter out(messages_.back());
+  question.write(out);
+  is_urgent_.store(question.urgent, std::memory_order_relaxed);
 }
 
 void Line::run(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "page line");
   while (!stop.stop_requested()) {
     try {
       const std::unique_ptr<replication::Channel> channel = dial_();
@@ -36,7 +35,7 @@ void Line::run(const std::stop_token& stop) {
     }
     callbacks_.broke();
     std::unique_lock lock(mutex_);
-    questions_.clear();
+    messages_.clear();
     asked_.wait_for(lock, stop, kReportInterval / 2, [] { return false; });
   }
 }
@@ -44,7 +43,9 @@ void Line::run(const std::stop_token& stop) {
 void Line::converse(replication::Channel& channel) {
   const std::jthread sender([&](const std::stop_token& stop) { send_questions(channel, stop); });
   const absl::Cleanup ends = [&] { channel.shutdown(); };
+  Urgency urgency("page line");
   for (std::vector<Answer> answers;; answers.clear()) {
+    urgency.set(is_urgent_.load(std::memory_order_relaxed));
     ByteReader in(channel.receive(after(kSilenceLimit)));
     const Report report = Report::read(in);
     while (!in.done()) {
@@ -55,6 +56,7 @@ void Line::converse(replication::Channel& channel) {
 }
 
 void Line::send_questions(replication::Channel& channel, const std::stop_token& stop) {
+  Urgency urgency("page asker");
   try {
     for (Deadline report_due{}; !stop.stop_requested();) {
       if (Clock::now() >= report_due) {
@@ -62,9 +64,11 @@ void Line::send_questions(replication::Channel& channel, const std::stop_token& 
         report_due = after(kReportInterval);
       }
       std::unique_lock lock(mutex_);
-      if (asked_.wait_until(lock, stop, report_due, [this] { return !questions_.empty(); })) {
-        const std::string message = std::exchange(questions_, {});
+      if (asked_.wait_until(lock, stop, report_due, [this] { return !messages_.empty(); })) {
+        const std::string message = std::move(messages_.front());
+        messages_.pop_front();
         lock.unlock();
+        urgency.set(is_urgent_.load(std::memory_order_relaxed));
         channel.send(message, kNever);  // If the lender is silent too, the other thread hangs up.
       }
     }

@@ -3,7 +3,9 @@
 // One thread sends whatever questions have gathered, in one message, and another takes the answers.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -29,8 +31,9 @@ class Line {
 
   Line(Dial dial, Callbacks callbacks);
 
-  // Call only between `heard` and `broke`.
+  // Call only between `heard` and `broke`. The question may not leave until flush().
   void ask(const Question& question);
+  void flush() { asked_.notify_one(); }
 
  private:
   void run(const std::stop_token& stop);
@@ -41,7 +44,8 @@ class Line {
   const Callbacks callbacks_;
   std::mutex mutex_;
   std::condition_variable_any asked_;
-  std::string questions_;
+  std::deque<std::string> messages_;     // Guarded by mutex_.
+  std::atomic<bool> is_urgent_ = false;  // As the last question was.
   std::jthread thread_;
 };
 

@@ -15,11 +15,20 @@ pages::LogPoint read_point(ByteReader& in) {
 
 void Question::write(ByteWriter& out) const {
   write_point(out.varint(ticket).varint(page), needed);
-  out.varint(urgent).varint(saved);
+  out.varint(urgent).varint(saved).sized(wish).fixed<std::uint8_t>(more_pages.size());
+  for (const PageId other : more_pages) {
+    out.varint(raw(other) ^ raw(page));
+  }
 }
 
 Question Question::read(ByteReader& in) {
-  return {in.varint(), in.varint<PageId>(), read_point(in), in.varint<bool>(), in.varint<Lsn>()};
+  Question question{in.varint(),       in.varint<PageId>(), read_point(in),
+                    in.varint<bool>(), in.varint<Lsn>(),    std::string(in.sized())};
+  question.more_pages.resize(in.fixed<std::uint8_t>());
+  for (PageId& other : question.more_pages) {
+    other = PageId{in.varint() ^ raw(question.page)};
+  }
+  return question;
 }
 
 void Report::write(ByteWriter& out) const {

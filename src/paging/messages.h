@@ -9,7 +9,9 @@
 
 #include <chrono>
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -22,6 +24,8 @@ namespace baton::paging {
 // A borrower asks for a report this often, and hangs up on a lender that is silent for much longer.
 inline constexpr Duration kReportInterval = std::chrono::milliseconds(200);
 inline constexpr Duration kSilenceLimit = std::chrono::seconds(2);
+// A message ends with the question or answers that take it past this.
+inline constexpr std::size_t kMessageBytes = 256 << 10;
 
 struct Question {
   std::uint64_t ticket = 0;
@@ -29,6 +33,8 @@ struct Question {
   pages::LogPoint needed;
   bool urgent = false;  // A commit may be waiting for it, so it goes before others at the disk.
   Lsn saved{};          // Of the borrower's log.
+  std::string wish;     // These two are as in pages::Loan.
+  std::vector<PageId> more_pages;
 
   void write(ByteWriter& out) const;
   static Question read(ByteReader& in);

@@ -10,11 +10,9 @@
 #include <string>
 
 #include "log/log.h"
+#include "paging/messages.h"
 
 namespace baton::paging {
-
-// A message ends with the answer that takes it past this.
-inline constexpr std::size_t kMessageBytes = 256 << 10;
 
 class Outbox {
  public:

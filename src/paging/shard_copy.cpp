@@ -5,6 +5,8 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "log/file_format.h"
 #include "paging/placement.h"
@@ -88,7 +90,7 @@ class Copier {
     if (!covers(shards_, page) || !holdings_.lacks(page)) {
       return true;
     }
-    forest_.pool.borrower().expect(page);
+    unasked_.push_back(page);
     expected_.push_back(page);
     if (expected_.size() < kPagesInFlight) {
       return true;
@@ -101,6 +103,7 @@ class Copier {
   }
 
   void drain(std::size_t left = 0) {
+    forest_.pool.borrower().expect(std::exchange(unasked_, {}));
     for (; expected_.size() > left; expected_.pop_front()) {
       try {
         if (covers(shards_, expected_.front())) {
@@ -128,6 +131,7 @@ class Copier {
   pages::ShardSet shards_;
   const std::function<bool()>& give_up_;
   std::deque<PageId> expected_;
+  std::vector<PageId> unasked_;  // The last of those.
   std::optional<SqlError> failure_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "tree/row_loans.h"
 
 namespace baton::tree {
 namespace {
@@ -172,7 +173,7 @@ std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view k
 }
 
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
-                 std::span<std::optional<pages::ReadGuard>> leaves) {
+                 std::span<std::optional<pages::ReadGuard>> leaves, RowLoans* loans) {
   std::ranges::fill(leaves, forest.pool.read(root_of(tree)));
   absl::InlinedVector<PageId, kLookupsInFlight> children(keys.size());
   const auto for_each_search = [&](const auto& visit) {
@@ -206,10 +207,15 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
     for_each_search([&](std::size_t i) {
       if (const char* child = forest.pool.address_if_cached(children[i])) {
         NodeView(child).prefetch_slot(0);
+      } else if (level == 0 && loans != nullptr && loans->add(i, children[i], keys[i])) {
+        leaves[i].reset();
       } else {
         absent.push_back(children[i]);
       }
     });
+    if (level == 0 && loans != nullptr) {
+      loans->ask();
+    }
     forest.pool.fetch(absent);
     for_each_search([&](std::size_t i) {
       const pages::ReadGuard child =

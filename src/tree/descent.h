@@ -18,6 +18,8 @@
 
 namespace baton::tree {
 
+class RowLoans;
+
 struct Target {
   enum class Side { kAt, kJustBefore, kPastAll };
 
@@ -46,9 +48,9 @@ inline constexpr std::size_t kLookupsInFlight = 64;
 
 // Finds each key's leaf and brings the entry towards the CPU, a step for all keys at a time so that
 // their cache misses and disk reads overlap. A leaf that it would have had to try again for is left
-// as none. The others may be packed.
+// as none, and so is one whose entry `loans` has asked for. The others may be packed.
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
-                 std::span<std::optional<pages::ReadGuard>> leaves);
+                 std::span<std::optional<pages::ReadGuard>> leaves, RowLoans* loans = nullptr);
 
 // Copies the key's newest version. A freed tree has no entries.
 bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,

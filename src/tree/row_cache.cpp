@@ -112,8 +112,8 @@ bool RowCache::find(TreeId tree, std::string_view key, Stamp& stamp, std::string
 }
 
 // A change that found the cache out of use had latched its leaf by then, and so fails the check.
-void RowCache::offer(const pages::ReadGuard& leaf, TreeId tree, std::string_view key,
-                     const Stamp& stamp, std::string_view value) {
+void RowCache::offer(PageId leaf, absl::FunctionRef<bool()> is_unchanged, TreeId tree,
+                     std::string_view key, const Stamp& stamp, std::string_view value) {
   const std::size_t payload = payload_bytes(value.size());
   const std::size_t length = sizeof(CachedRow) + key.size() + payload;
   if (!is_in_use()) {
@@ -123,9 +123,9 @@ void RowCache::offer(const pages::ReadGuard& leaf, TreeId tree, std::string_view
   const Place place = place_of(tree, key);
   const std::optional<pages::WriteGuard> page =
       length <= kLongestCachedRow ? pool_.try_write_scratch(place.page) : std::nullopt;
-  const CachedRow row{tree, leaf.id(), changes_around(tree, leaf.id()),
+  const CachedRow row{tree, leaf, changes_around(tree, leaf),
                       static_cast<std::uint16_t>(key.size()), static_cast<std::uint16_t>(payload)};
-  if (page && leaf.valid()) {
+  if (page && is_unchanged()) {
     char* to = reinterpret_cast<RowBin*>(page->data() + place.offset)->add(place.tag, length);
     store(to, row);
     to = copy_bytes(key, to + sizeof row);

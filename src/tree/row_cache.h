@@ -6,12 +6,13 @@
 //
 // Invariant: a row that is found here is its entry's newest version.
 // - A versioned change forgets its row, while the leaf is latched or after the change was queued.
-// - Any other change names only slots, so it advances a count for its page at that same moment. A
-// row
-//   is good only while that count is what it was.
+// - Any other change names only slots, so it advances a count for its page at that same moment.
+//   A row is good only while that count is what it was.
 // - A row is added with its scratch page latched, and only if its leaf is then still unchanged.
 //   Otherwise a change could forget the row first, and the old one be added after it.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -35,8 +36,12 @@ class RowCache {
   // As copy_entry(), but absence says nothing.
   bool find(TreeId tree, std::string_view key, Stamp& stamp, std::string& value) const;
   // For what was just copied out of that leaf. Never waits, and may do nothing.
+  void offer(PageId leaf, absl::FunctionRef<bool()> is_unchanged, TreeId tree, std::string_view key,
+             const Stamp& stamp, std::string_view value);
   void offer(const pages::ReadGuard& leaf, TreeId tree, std::string_view key, const Stamp& stamp,
-             std::string_view value);
+             std::string_view value) {
+    offer(leaf.id(), [&] { return leaf.valid(); }, tree, key, stamp, value);
+  }
 
   void forget(TreeId tree, std::string_view key) {
     if (is_in_use()) [[unlikely]] {

@@ -32,6 +32,11 @@ struct Core {
         pins(order, start.floor),
         slots(*this, start.slots) {}
 
+  // On a primary, what is read is often written next, which needs its leaf.
+  bool reads_excerpts() const {
+    return forest.pool.borrower().takes_excerpts() && !order.leading();
+  }
+
   const StoreOptions options;
   log::Log& log;
   tree::Forest forest;

@@ -35,6 +35,7 @@ void Scan::restart(const KeyRange& range) {
   more_leaves_ = true;
   if (std::exchange(leaves_read_, 0) > 1) {
     read_ahead_.reset();
+    loans_.reset();
   }
   notes_dead_leaves_ = true;
   slots_left_ = 0;
@@ -62,7 +63,7 @@ std::span<const Entry> Scan::next(std::size_t limit) {
     }
     empty_leaves_ += whole_leaf ? 1 : 0;
     collect(limit);
-    if (whole_leaf && entries_.empty() && notes_dead_leaves_) {
+    if (whole_leaf && entries_.empty() && notes_dead_leaves_ && !is_excerpt_) {
       note_if_dead();
     }
     if (!entries_.empty()) {
@@ -100,13 +101,17 @@ bool Scan::load_next_leaf() {
   if (leaves_read_ == 0 && upper_ && load_short_range()) {
     return true;
   }
-  if (leaves_read_ > 1) {
+  const Target end =
+      upper_ ? Target{*upper_, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
+  const Target next = forward() ? Target{lower_} : end;
+  is_excerpt_ = leaves_read_ > 1 && borrow_leaf(next);
+  if (leaves_read_ > 1 && !loans_) {
     read_ahead_.advance(*path_, forward() ? 1 : -1,
                         forward() ? std::optional<std::string_view>(upper_) : lower_);
   }
-  const Target end =
-      upper_ ? Target{*upper_, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
-  path_ = tree::copy_leaf(forest, tree_, forward() ? Target{lower_} : end, *leaf_, need());
+  if (!is_excerpt_) {
+    path_ = tree::copy_leaf(forest, tree_, next, *leaf_, need());
+  }
   view_->pin().check();
   CHECK(path_, "tree {} was freed while a snapshot needs it", raw(tree_));
 
@@ -128,6 +133,15 @@ bool Scan::load_next_leaf() {
     ++leaves_read_;
   }
   return true;
+}
+
+bool Scan::borrow_leaf(const Target& target) {
+  Core& core = *view_->core_;
+  if (!loans_ &&
+      (only_reads_ ? core.forest.pool.borrower().takes_excerpts() : core.reads_excerpts())) {
+    loans_ = std::make_unique<tree::ScanLoans>(core.forest, tree_, tree::ScanLoans::Way{forward()});
+  }
+  return loans_ && loans_->copy_leaf(target, *leaf_, need());
 }
 
 // Copying a whole leaf would take longer than all else that a scan of a few rows does.

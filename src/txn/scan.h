@@ -10,6 +10,7 @@
 #include "base/arena.h"
 #include "tree/descent.h"
 #include "tree/read_ahead.h"
+#include "tree/scan_loans.h"
 #include "txn/private_scan.h"
 #include "txn/types.h"
 #include "txn/view.h"
@@ -28,6 +29,8 @@ class Scan {
   // After want(), lets a forward scan give some leaves in `columns`, which must outlive it. Then
   // next() is also empty when it has filled those.
   void accept(tree::ColumnRun& columns) { columns_ = forward() ? &columns : nullptr; }
+  // Says that what it reads will not then be changed, so a primary need not cache it either.
+  void only_read() { only_reads_ = true; }
 
   // Starts again on another range, keeping its buffers.
   void restart(const KeyRange& range);
@@ -46,6 +49,7 @@ class Scan {
   bool forward() const { return direction_ == Direction::kForward; }
   tree::Need need() const;
   bool load_next_leaf();
+  bool borrow_leaf(const tree::Target& target);
   bool load_short_range();
   void collect(std::size_t limit);
   void find_old_versions();
@@ -72,6 +76,9 @@ class Scan {
   std::unique_ptr<tree::PageBuffer> leaf_ = std::make_unique_for_overwrite<tree::PageBuffer>();
   std::optional<tree::Path> path_;
   tree::ReadAhead read_ahead_;
+  std::unique_ptr<tree::ScanLoans> loans_;
+  bool is_excerpt_ = false;  // The current leaf is, and so the path is an earlier one's.
+  bool only_reads_ = false;
   int slot_ = 0;  // The next to look at.
   int slots_left_ = 0;
 

@@ -10,6 +10,7 @@
 #include "runtime/task.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
+#include "tree/row_loans.h"
 #include "txn/core.h"
 #include "txn/private_trees.h"
 #include "txn/undo_debts.h"
@@ -127,7 +128,9 @@ bool View::read(TreeId tree, std::string_view key, std::string& value) const {
     return private_tree(tree).find(key, &value).has_value();
   }
   Stamp stamp;
-  const bool found = tree::read_entry(core_->forest, tree, key, stamp, value);
+  const bool found = core_->reads_excerpts()
+                         ? tree::read_or_borrow_entry(core_->forest, tree, key, stamp, value)
+                         : tree::read_entry(core_->forest, tree, key, stamp, value);
   pin().check();
   return found && resolve(stamp, value);
 }
@@ -211,11 +214,13 @@ void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena&
       rows.hits += group.size() - sought.size();
     }
     absl::InlinedVector<std::optional<pages::ReadGuard>, kLookupsInFlight> leaves(sought.size());
-    tree::find_leaves(core_->forest, tree, sought, leaves);
+    tree::RowLoans loans(core_->forest, tree);
+    tree::find_leaves(core_->forest, tree, sought, leaves,
+                      core_->reads_excerpts() ? &loans : nullptr);
     for (std::size_t i = 0; i < sought.size(); ++i) {
       const tree::Lookup lookup = leaves[i] ? tree::copy_entry(*leaves[i], sought[i], stamp, value)
-                                            : tree::Lookup::kLeafChanged;
-      if (lookup == tree::Lookup::kFound && leaves[i]->is_packed()) {
+                                            : loans.take(i, sought[i], stamp, value);
+      if (lookup == tree::Lookup::kFound && leaves[i] && leaves[i]->is_packed()) {
         rows.offer(*leaves[i], tree, sought[i], stamp, value);
       }
       pin().check();

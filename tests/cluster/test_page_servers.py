@@ -123,6 +123,38 @@ def test_a_paused_server_is_read_around_and_a_new_replica_copies_no_pages(cluste
         cluster.connect(3)
 
 
+def test_a_replica_with_a_full_cache_borrows_only_rows_and_columns(cluster):
+    noise = " || ".join(f"md5(i || '.{part}')" for part in range(16))
+    cluster.psql(f"""CREATE TABLE wide (id int PRIMARY KEY, n int, a text, b text, c text);
+        INSERT INTO wide SELECT i, nullif(i % 7, 0), 'ab', nullif('c' || i % 9, 'c0'),
+            {noise} FROM generate_series(1, 60000) i""")
+    with cluster.connect(1) as reader, cluster.connect() as primary:
+        def borrowed():
+            return cluster.status()[1]["counters"]["excerpts_borrowed"]
+
+        def take_snapshots():
+            position = primary.execute("SELECT pg_current_wal_lsn()").fetchone()[0]
+            reader.execute(f"WAIT FOR LSN '{position}'")
+            for session in (reader, primary):
+                session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {DIGEST}")
+
+        cluster.rows(DIGEST, 2)  # So that the changes wait beside the servers' leaves.
+        cluster.psql("""UPDATE wide SET a = 'a', b = 'b' || b WHERE id % 300 = 0 AND b > '';
+            UPDATE wide SET n = n + 1 WHERE id % 170 = 1; DELETE FROM wide WHERE id % 400 = 2;
+            UPDATE wide SET b = b || 'longer' WHERE id % 500 = 3""")
+        take_snapshots()
+        cluster.psql("UPDATE wide SET n = -1, b = 'unseen' WHERE id % 700 = 4")
+        before = borrowed()
+        for part, columns in enumerate(["n", "a", "b", "n, c", "*", "id"]):
+            first = part * 10_000
+            for chosen in (f"BETWEEN {first} AND {first + 3000} ORDER BY id",
+                           f"BETWEEN {first + 3000} AND {first + 6000} ORDER BY id DESC",
+                           f"IN {tuple(range(first + 6304, first + 10_000, 350))} ORDER BY id"):
+                query = f"SELECT {columns} FROM wide WHERE id {chosen}"
+                assert reader.execute(query).fetchall() == primary.execute(query).fetchall(), query
+        assert borrowed() > before
+
+
 def test_with_every_copy_away_statements_fail_and_nothing_is_lost(cluster):
     unindexed = "SELECT count(*) FROM accounts WHERE balance + 0 = 123456789"
     with cluster.connect() as writer, cluster.connect(1) as reader:

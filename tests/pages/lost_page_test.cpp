@@ -12,9 +12,11 @@ constexpr PageId kVictim{1};
 
 class AbsentPeers final : public PageSource {
  public:
-  void ask(std::shared_ptr<Loan> loan) override {
-    loan->error = SqlError(sqlstate::kIoError, "nobody answers");
-    loan->answered.advance(1);
+  void ask(std::span<const std::shared_ptr<Loan>> loans) override {
+    for (const auto& loan : loans) {
+      loan->error = SqlError(sqlstate::kIoError, "nobody answers");
+      loan->answered.advance(1);
+    }
   }
   Lsn oldest_needed_log() const override { return Lsn{UINT64_MAX}; }
   Lsn pace_limit() const override { return Lsn{UINT64_MAX}; }

@@ -79,7 +79,7 @@ class Fetching : public testing::Test {
   std::string fetch(PageId page) {
     const auto loan = std::make_shared<pages::Loan>();
     loan->page = page;
-    fetcher_.ask(loan);
+    fetcher_.ask({&loan, 1});
     loan->answered.wait(1, kNever, runtime::Interruptible::kNo);
     return loan->error ? std::string(loan->error->state.code) : loan->packed;
   }

@@ -4,6 +4,7 @@
 #include "pages/counters.h"
 #include "pages/lent_page.h"
 #include "support/other_history.h"
+#include "tree/excerpt.h"
 #include "txn/core.h"
 #include "txn/harness.h"
 #include "txn/token.h"
@@ -23,21 +24,16 @@ class Lender final : public pages::PageSource {
  public:
   void lend_from(Store* store) { store_ = store; }
 
-  void ask(std::shared_ptr<Loan> loan) override {
+  void ask(std::span<const std::shared_ptr<Loan>> loans) override {
     const std::scoped_lock lock(mutex_);
-    if (Store* store = store_) {
-      std::optional<Lsn> position;
-      while (!position) {
-        position = pages::copy_for_peer(store->storage().holdings().format(),
-                                        store->storage().pool().read(loan->page, pages::Form::kAny),
-                                        loan->packed);
+    for (const auto& loan : loans) {
+      if (Store* store = store_) {
+        fill(*store, *loan);
+      } else {
+        loan->error = SqlError(sqlstate::kIoError, "away");
       }
-      loan->reflects = pages::point_at(store->log(), *position);
-      loan->proof = store->log().mark_at(std::max(*position, loan->saved));
-    } else {
-      loan->error = SqlError(sqlstate::kIoError, "away");
+      holding_ ? held_.push_back(loan) : loan->answered.advance(1);
     }
-    holding_ ? held_.push_back(loan) : loan->answered.advance(1);
     asked_.advance(asked_.value() + 1);
   }
   Lsn oldest_needed_log() const override { return needed_log; }
@@ -63,6 +59,25 @@ class Lender final : public pages::PageSource {
   std::atomic<Lsn> needed_log{Lsn{UINT64_MAX}};
 
  private:
+  static void fill(Store& store, Loan& loan) {
+    Lsn newest{};
+    const auto add = [&](PageId id) {
+      std::optional<Lsn> position;
+      while (!position) {
+        const pages::ReadGuard page = store.storage().pool().read(id, pages::Form::kAny);
+        position =
+            loan.wish.empty()
+                ? pages::copy_for_peer(store.storage().holdings().format(), page, loan.packed)
+                : tree::append_excerpt(page, tree::Wish::decode(loan.wish), loan.packed);
+      }
+      newest = std::max(newest, *position);
+    };
+    add(loan.page);
+    std::ranges::for_each(loan.more_pages, add);
+    loan.reflects = pages::point_at(store.log(), newest);
+    loan.proof = store.log().mark_at(std::max(newest, loan.saved));
+  }
+
   std::atomic<Store*> store_ = nullptr;
   std::atomic<bool> holding_ = false;
   runtime::Watermark asked_;
@@ -183,6 +198,95 @@ TEST_F(Borrowing, AFolderOpensOnlyForTheKindOfNodeThatMadeIt) {
   restart_replica();
   options_.storage.keeping = pages::Keeping::kEverything;
   EXPECT_EQ(state_of([&] { replica(); }), "55000");
+}
+
+// The same replica once its pool is full.
+class Excerpts : public Borrowing {
+ protected:
+  void SetUp() override {
+    options_.storage.memory_bytes = 8 << 20;
+    Borrowing::SetUp();
+    pages::BufferPool& pool = replica().storage().pool();
+    for (std::size_t page = pool.capacity(); !pool.borrower().takes_excerpts(); ++page) {
+      pool.try_write_scratch(PageId{raw(pages::kFirstScratchPage) + page});
+    }
+  }
+
+  std::uint64_t excerpts() { return replica().storage().tally().excerpts; }
+  std::uint64_t pages() { return replica().storage().borrower().pages_borrowed(); }
+  std::optional<std::string> read_in_batch(std::uint64_t number) {
+    Client client(replica(), tree_);
+    const std::string key = key_of(number, kPadding);
+    const std::string last = key_of(kRows - 1, kPadding);
+    Arena arena;
+    std::array<std::optional<std::string_view>, 2> values;
+    client.begin_statement(Intent::kRead)
+        .read_many(tree_, std::array<std::string_view, 2>{last, key}, arena, values);
+    return std::optional<std::string>(values[1]);
+  }
+};
+
+TEST_F(Excerpts, ALeafEntersThePoolOnlyOnceItKeepsBeingWanted) {
+  const std::uint64_t before = pages();
+  EXPECT_EQ(read(0), "0");
+  EXPECT_EQ(Client(replica(), tree_).get(key_of(0, kPadding) + "absent"), std::nullopt);
+  EXPECT_EQ(read_in_batch(200), "200");
+  EXPECT_EQ(std::pair(excerpts(), pages()), std::pair(std::uint64_t{3}, before));
+  EXPECT_EQ(read(1), "1");
+  EXPECT_EQ(read(2), "2");
+  EXPECT_EQ(std::pair(excerpts(), pages()), std::pair(std::uint64_t{3}, before + 1));
+}
+
+TEST_F(Excerpts, ARowThatChangesOnItsWayIsNotCached) {
+  EXPECT_EQ(read(200), "200");  // The first offer only starts the cache.
+  auto reading = lender_.hold_during([&] { return read(0); });
+  set(0, "changed");
+  catch_up();
+  lender_.answer();
+  EXPECT_EQ(reading.get(), "0");
+  EXPECT_EQ(read(0), "changed");
+  lender_.lend_from(nullptr);
+  EXPECT_EQ(read(0), "changed");
+}
+
+TEST_F(Excerpts, ARowThatHasLeftItsLeafIsFoundInTheNewOne) {
+  crowd_first_leaf();
+  const std::uint64_t moved = 25;
+  auto reading = lender_.hold_during([&] { return read_in_batch(moved); });
+  lender_.answer();
+  catch_up();
+  EXPECT_EQ(reading.get(), std::to_string(moved));
+  EXPECT_EQ(excerpts(), 1U);
+}
+
+TEST_F(Excerpts, OneFromWhichCleanupHasTakenARowFailsItsReader) {
+  remove_range(0, 1, kPadding);
+  primary().clean_up();
+  auto reading = lender_.hold_during([&] { return state_of([&] { read(0); }); });
+  lender_.answer();
+  EXPECT_EQ(reading.wait_for(100ms), std::future_status::timeout);
+  catch_up();
+  EXPECT_EQ(reading.get(), "40001");
+}
+
+TEST_F(Excerpts, ScansSeeTheirSnapshotWhileLeavesSplitUnderThem) {
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    const Rows expected = primary_rows();
+    const std::uint64_t before = excerpts();
+    // Between the look at the parent and each batch of loans, rows go into every leaf.
+    int batches = 0;
+    const ScheduleHook hook("scan_loans.listed", [&] {
+      Client client(primary(), tree_);
+      const auto suffix = fmt::format("{} {}", raw(direction), ++batches);
+      for (std::uint64_t row = 0; row < kRows && batches <= 2; row += 2) {
+        ASSERT_TRUE(client.put_new(key_of(row, kPadding) + suffix, "extra"));
+      }
+      client.commit();
+      catch_up();
+    });
+    EXPECT_EQ(Client(replica(), tree_).rows(direction), expected);
+    EXPECT_GT(excerpts(), before);
+  }
 }
 
 class PageServer : protected HasLender, public StoreTest {};

@@ -1,0 +1,234 @@
+#include "tree/excerpt.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "tree/packed_leaf.h"
+
+namespace baton::tree {
+namespace {
+
+// An excerpt is framed by its length and its checksum, and starts with one of these.
+enum class ExcerptKind : std::uint8_t {
+  kNone,
+  kNoEntry,
+  kEntry,      // The payload follows.
+  kLeaf,       // A sized overlay follows, and then a packed node.
+  kWholeLeaf,  // One that cannot be packed.
+};
+
+struct ExcerptFrame {
+  std::uint32_t bytes;
+  std::uint32_t checksum;
+};
+
+struct ExcerptBuffers {
+  PageBuffer page;
+  alignas(kCacheLineBytes) std::array<char, pages::kMostOverlayBytes> overlay;
+  std::array<char, pages::kPageBytes> packed;
+};
+
+ExcerptBuffers& excerpt_buffers() {
+  thread_local const auto mine = std::make_unique_for_overwrite<ExcerptBuffers>();
+  return *mine;
+}
+
+std::uint32_t checksum_of_excerpt(PageId page, std::string_view excerpt) {
+  return XXH3_64bits_withSeed(excerpt.data(), excerpt.size(), raw(page));
+}
+
+// `write` appends the excerpt, and returns false to take it back.
+template <typename Write>
+bool append_framed(PageId page, std::string& lent, const Write& write) {
+  const std::size_t start = lent.size();
+  lent.append(sizeof(ExcerptFrame), '\0');
+  if (!write()) {
+    lent.resize(start);
+    return false;
+  }
+  const std::string_view excerpt = std::string_view(lent).substr(start + sizeof(ExcerptFrame));
+  store(&lent[start], ExcerptFrame{static_cast<std::uint32_t>(excerpt.size()),
+                                   checksum_of_excerpt(page, excerpt)});
+  return true;
+}
+
+bool lies_within(const Target& target, const Fences& fences) {
+  if (target.side == Target::Side::kPastAll) {
+    return !fences.upper;
+  }
+  return target.side == Target::Side::kAt
+             ? fences.lower <= target.key && (!fences.upper || target.key < *fences.upper)
+             : fences.lower < target.key && (!fences.upper || target.key <= *fences.upper);
+}
+
+bool has_what_is_wished(const pages::ReadGuard& page, const Wish& wish) {
+  const NodeView node(page.data());
+  return node.tree() == wish.tree && node.is_leaf() &&
+         (!wish.key ||
+          lies_within({*wish.key},
+                      page.is_packed() ? PackedNode(page.packed()).fences() : node.fences()));
+}
+
+bool write_entry(const pages::ReadGuard& leaf, std::string_view key, std::string& lent) {
+  thread_local std::string value;
+  thread_local std::string payload;
+  Stamp stamp;
+  const Lookup lookup = copy_entry(leaf, key, stamp, value);
+  if (lookup == Lookup::kFound) {
+    make_payload(stamp, value, payload);
+    ByteWriter(lent).fixed(ExcerptKind::kEntry).bytes(payload);
+  } else {
+    ByteWriter(lent).fixed(ExcerptKind::kNoEntry);
+  }
+  return lookup != Lookup::kLeafChanged;
+}
+
+// A pending change must move neither the end of what is wanted nor its start.
+bool can_be_trimmed(const PackedLeafView& leaf, const Wanted& wanted, TxnId seen_below) {
+  return leaf.can_be_narrowed(wanted, seen_below) &&
+         (wanted.start_at >= wanted.end_at ||
+          leaf.can_be_narrowed({.end_at = wanted.start_at}, seen_below));
+}
+
+bool write_leaf(const pages::ReadGuard& leaf, const Wish& wish, std::string& lent) {
+  auto& [page, overlay, packed] = excerpt_buffers();
+  std::size_t packed_bytes = 0;
+  if (leaf.is_packed()) {
+    const pages::RacyReads racy;
+    copy_bytes(leaf.overlay(), overlay.data());
+    packed_bytes = leaf.packed_bytes().copy(packed.data(), packed.size());
+  } else if (leaf.copy_page(page.bytes)) {
+    packed_bytes = pack_node(page.bytes, packed);
+    PackedLeaf::start_overlay(packed.data(), overlay.data());
+  }
+  if (!leaf.valid()) {
+    return false;
+  }
+  if (packed_bytes == 0) {
+    ByteWriter(lent).fixed(ExcerptKind::kWholeLeaf).bytes({page.bytes, pages::kPageBytes});
+    return true;
+  }
+  const PackedLeafView view(packed.data(), overlay.data());
+  ByteWriter(lent)
+      .fixed(ExcerptKind::kLeaf)
+      .sized({overlay.data(), PackedLeafView::overlay_bytes(overlay.data())});
+  if (!wish.wanted || !can_be_trimmed(view, *wish.wanted, wish.seen_below) ||
+      !view.node().append_trimmed(*wish.wanted, lent)) {
+    lent.append(packed.data(), packed_bytes);
+  }
+  return true;
+}
+
+}  // namespace
+
+std::string Wish::encode() const {
+  std::string bytes;
+  ByteWriter out(bytes);
+  out.varint(tree).fixed(key.has_value());
+  if (key) {
+    out.bytes(*key);
+  } else if (wanted) {
+    out.varint(seen_below).fixed(wanted->has_stamps).sized(wanted->lead).fixed(wanted->bytes);
+    out.varint(wanted->fixed_end).varint(wanted->start_at).varint(wanted->end_at);
+    out.varint(wanted->variable_start);
+  }
+  return bytes;
+}
+
+Wish Wish::decode(std::string_view bytes) {
+  ByteReader in(bytes);
+  Wish wish{.tree = in.varint<TreeId>()};
+  if (in.varint<bool>()) {
+    wish.key = in.rest();
+  } else if (!in.done()) {
+    wish.seen_below = in.varint<TxnId>();
+    Wanted& wanted = wish.wanted.emplace();
+    wanted.has_stamps = in.varint<bool>();
+    wanted.lead = in.sized();
+    wanted.bytes = in.fixed<decltype(wanted.bytes)>();
+    wanted.fixed_end = in.varint();
+    wanted.start_at = in.varint();
+    wanted.end_at = in.varint();
+    wanted.variable_start = in.varint();
+  }
+  return wish;
+}
+
+std::optional<Lsn> append_excerpt(const pages::ReadGuard& page, const Wish& wish,
+                                  std::string& lent) {
+  Lsn position{};
+  bool has_it = false;
+  {
+    const pages::RacyReads racy;
+    position = pages::page_lsn(page.data());
+    has_it = has_what_is_wished(page, wish);
+  }
+  const bool is_done = append_framed(page.id(), lent, [&] {
+    if (!has_it) {
+      ByteWriter(lent).fixed(ExcerptKind::kNone);
+      return page.valid();
+    }
+    return wish.key ? write_entry(page, *wish.key, lent) : write_leaf(page, wish, lent);
+  });
+  return is_done ? std::optional(position) : std::nullopt;
+}
+
+void append_no_excerpt(PageId page, std::string& lent) {
+  append_framed(page, lent, [&] {
+    ByteWriter(lent).fixed(ExcerptKind::kNone);
+    return true;
+  });
+}
+
+Excerpts await_excerpts(pages::Borrower& borrower, pages::Loan& loan) {
+  borrower.await(loan, runtime::Interruptible::kYes);
+  Excerpts excerpts(1 + loan.more_pages.size());
+  ByteReader in(loan.packed);
+  for (std::size_t index = 0; index < excerpts.size(); ++index) {
+    const PageId page = index == 0 ? loan.page : loan.more_pages[index - 1];
+    const auto frame = in.fixed<ExcerptFrame>();
+    excerpts[index] = in.bytes(frame.bytes);
+    if (checksum_of_excerpt(page, excerpts[index]) != frame.checksum) {
+      throw pages::damaged_on_the_way(page);
+    }
+  }
+  return excerpts;
+}
+
+Lookup copy_entry(std::string_view excerpt, Stamp& stamp, std::string& value) {
+  ByteReader in(excerpt);
+  if (const auto kind = in.fixed<ExcerptKind>(); kind != ExcerptKind::kEntry) {
+    return kind == ExcerptKind::kNoEntry ? Lookup::kAbsent : Lookup::kLeafChanged;
+  }
+  const std::string_view payload = in.rest();
+  stamp = Stamp::of(payload);
+  value = value_of(payload);
+  return Lookup::kFound;
+}
+
+bool copy_needed(std::string_view excerpt, const Target& target, const Need& need,
+                 PageBuffer& copy) {
+  ByteReader in(excerpt);
+  const auto kind = in.fixed<ExcerptKind>();
+  if (need.columns != nullptr) {
+    need.columns->clear();
+  }
+  if (kind == ExcerptKind::kWholeLeaf) {
+    copy_bytes(in.bytes(pages::kPageBytes), copy.bytes);
+    return lies_within(target, NodeView(copy.bytes).fences());
+  }
+  if (kind != ExcerptKind::kLeaf) {
+    return false;
+  }
+  auto& overlay = excerpt_buffers().overlay;
+  in.sized().copy(overlay.data(), overlay.size());
+  const std::string_view packed = in.rest();
+  return PackedNode::is_sound(packed) && lies_within(target, PackedNode(packed.data()).fences()) &&
+         copy_needed(packed.data(), overlay.data(), need, copy);
+}
+
+}  // namespace baton::tree

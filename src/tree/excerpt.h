@@ -1,0 +1,48 @@
+// An excerpt is what one reader needs of a leaf that another node has: one entry, or the columns
+// that a scan wants. It never enters the pool, so replay need not know of it.
+//
+// It is good for the reasons that a reader's own copy of a leaf is. It shows the leaf at some
+// moment since the reader's snapshot was taken, and its stamps lead back from there. The page may
+// have split or been freed by then, so it counts only if it is still a leaf of that tree, with
+// fences around the key. Otherwise the reader goes through the pool.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "pages/buffer_pool.h"
+#include "tree/descent.h"
+#include "tree/leaf.h"
+
+namespace baton::tree {
+
+// What to take from each page of a loan.
+struct Wish {
+  TreeId tree{};
+  std::optional<std::string_view> key;  // Only this entry.
+  std::optional<Wanted> wanted;         // With the next, as in Need.
+  TxnId seen_below{};
+
+  std::string encode() const;
+  static Wish decode(std::string_view bytes);
+};
+
+// For the lender. The first gives the page's log position, or appends nothing if the page has
+// changed. The second is for a page that it cannot read.
+std::optional<Lsn> append_excerpt(const pages::ReadGuard& page, const Wish& wish,
+                                  std::string& lent);
+void append_no_excerpt(PageId page, std::string& lent);
+
+// Waits, as a page's read does, and gives an excerpt for each of the loan's pages.
+using Excerpts = absl::InlinedVector<std::string_view, 1>;
+Excerpts await_excerpts(pages::Borrower& borrower, pages::Loan& loan);
+
+// As copy_entry() and copy_needed(). The leaf has changed if it no longer covers the target.
+Lookup copy_entry(std::string_view excerpt, Stamp& stamp, std::string& value);
+bool copy_needed(std::string_view excerpt, const Target& target, const Need& need,
+                 PageBuffer& copy);
+
+}  // namespace baton::tree

@@ -1,0 +1,54 @@
+#include "tree/row_loans.h"
+
+#include <algorithm>
+
+#include "tree/descent.h"
+#include "tree/excerpt.h"
+
+namespace baton::tree {
+
+bool RowLoans::add(std::size_t number, PageId leaf, std::string_view key) {
+  if (!forest_.pool.borrower().prefers_excerpt(leaf)) {
+    return false;
+  }
+  numbers_.push_back(number);
+  pages::Loan& loan = *loans_.emplace_back(std::make_shared<pages::Loan>());
+  loan.page = leaf;
+  loan.wish = Wish{tree_, key}.encode();
+  return true;
+}
+
+Lookup RowLoans::take(std::size_t number, std::string_view key, Stamp& stamp, std::string& value) {
+  const auto found = std::ranges::lower_bound(numbers_, number);
+  if (found == numbers_.end() || *found != number) {
+    return Lookup::kLeafChanged;
+  }
+  pages::Borrower& borrower = forest_.pool.borrower();
+  pages::Loan& loan = *loans_[found - numbers_.begin()];
+  const Lookup lookup = copy_entry(await_excerpts(borrower, loan).front(), stamp, value);
+  if (lookup == Lookup::kFound) {
+    forest_.rows.offer(
+        loan.page, [&] { return borrower.is_still_newest(loan); }, tree_, key, stamp, value);
+  }
+  return lookup;
+}
+
+bool read_or_borrow_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
+                          std::string& value) {
+  if (const std::optional<PageId> leaf = guess_leaf(forest, tree, key);
+      leaf && !forest.pool.is_cached(*leaf)) {
+    if (forest.rows.is_in_use() && forest.rows.find(tree, key, stamp, value)) {
+      ++forest.rows.hits;
+      return true;
+    }
+    if (RowLoans loans(forest, tree); loans.add(0, *leaf, key)) {
+      loans.ask();
+      if (const Lookup lookup = loans.take(0, key, stamp, value); lookup != Lookup::kLeafChanged) {
+        return lookup == Lookup::kFound;
+      }
+    }
+  }
+  return read_entry(forest, tree, key, stamp, value);
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,38 @@
+// Borrows single entries (excerpt.h) for lookups whose leaves are not worth a place in the pool.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tree/forest.h"
+#include "tree/leaf.h"
+
+namespace baton::tree {
+
+class RowLoans {
+ public:
+  RowLoans(Forest& forest, TreeId tree) : forest_(forest), tree_(tree) {}
+
+  // Returns false if the leaf should be read through the pool. Numbers must rise.
+  bool add(std::size_t number, PageId leaf, std::string_view key);
+  // Call once, after all have been added. Never waits.
+  void ask() { forest_.pool.borrower().ask_for_excerpts(loans_); }
+  // As copy_entry(), and it waits as a page's read does. The leaf has changed if it was not added.
+  Lookup take(std::size_t number, std::string_view key, Stamp& stamp, std::string& value);
+
+ private:
+  Forest& forest_;
+  const TreeId tree_;
+  std::vector<std::size_t> numbers_;
+  std::vector<std::shared_ptr<pages::Loan>> loans_;
+};
+
+// As read_entry(), but it borrows only the entry where that is better. So the version may be any
+// that was the newest during the call.
+bool read_or_borrow_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
+                          std::string& value);
+
+}  // namespace baton::tree

@@ -1,0 +1,141 @@
+#include "tree/scan_loans.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/schedule_point.h"
+#include "tree/excerpt.h"
+
+namespace baton::tree {
+namespace {
+
+constexpr std::size_t kMostLeavesInBatch = 256;
+
+}  // namespace
+
+// Neighbours in one shard, which are one loan.
+struct ScanLoans::Run {
+  explicit Run(pages::BufferPool& its_pool) : pool(its_pool) { ++pool.pages_ahead(); }
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+  ~Run() { pool.pages_ahead() -= 1 + loan->more_pages.size(); }
+
+  bool can_take(PageId page) const {
+    return pages::shard_of(page) == pages::shard_of(loan->page) &&
+           1 + loan->more_pages.size() < pages::Loan::kMostPages;
+  }
+
+  pages::BufferPool& pool;
+  const std::shared_ptr<pages::Loan> loan = std::make_shared<pages::Loan>();
+  Excerpts excerpts;  // Once it has been awaited.
+};
+
+ScanLoans::~ScanLoans() = default;
+
+bool ScanLoans::copy_leaf(const Target& target, PageBuffer& copy, const Need& need) {
+  while (!leaves_.empty() && is_passed(leaves_.front(), target)) {
+    leaves_.pop_front();
+  }
+  if (leaves_.empty()) {
+    next_batch_ = kFirstLeaves;  // The scan may have jumped.
+    plan(target, need);
+    if (leaves_.empty()) {
+      return false;
+    }
+  }
+  if (const Leaf& back = leaves_.back(); leaves_.size() <= last_batch_ && !is_last(back, need)) {
+    plan({back.far_fence.value(),
+          way_ == Way::kForward ? Target::Side::kAt : Target::Side::kJustBefore},
+         need);
+  }
+  const Leaf& leaf = leaves_.front();
+  if (!leaf.run) {
+    return false;
+  }
+  if (leaf.run->excerpts.empty()) {
+    leaf.run->excerpts = await_excerpts(forest_.pool.borrower(), *leaf.run->loan);
+  }
+  return copy_needed(leaf.run->excerpts[leaf.place_in_run], target, need, copy);
+}
+
+bool ScanLoans::is_passed(const Leaf& leaf, const Target& target) const {
+  return way_ == Way::kForward
+             ? leaf.far_fence && *leaf.far_fence <= target.key
+             : target.side != Target::Side::kPastAll && leaf.far_fence >= target.key;
+}
+
+bool ScanLoans::is_last(const Leaf& leaf, const Need& need) const {
+  return way_ == Way::kForward ? !leaf.far_fence || (need.upper && *leaf.far_fence >= *need.upper)
+                               : leaf.far_fence <= need.lower;
+}
+
+void ScanLoans::plan(const Target& from, const Need& need) {
+  const std::size_t first = leaves_.size();
+  const std::size_t allowed = forest_.pool.capacity() / (need.wanted != nullptr ? 4 : 8);
+  const std::size_t room = allowed - std::min(allowed, forest_.pool.pages_ahead().load());
+  list_leaves(from, need, std::min(next_batch_, std::max(room / 8, kFirstLeaves)));
+  last_batch_ = leaves_.size() - first;
+  next_batch_ = std::min(4 * next_batch_, kMostLeavesInBatch);
+  schedule_point("scan_loans.listed");
+  ask(first, need);
+}
+
+// As far as their parent goes.
+void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most) {
+  const std::size_t first = leaves_.size();
+  const int step = way_ == Way::kForward ? 1 : -1;
+  while (const std::optional<Path> path = descend(forest_, tree_, from, 1)) {
+    const pages::RacyReads racy;
+    const NodeView parent(path->node.data());
+    const int count = parent.count();
+    for (int slot = from.slot_in(parent);
+         slot >= 0 && slot < count && leaves_.size() < first + most; slot += step) {
+      const int beyond = std::max(slot, slot + step);
+      const std::optional fence = beyond < count ? parent.key(beyond) : parent.fences().upper;
+      leaves_.push_back({parent.child(slot), std::optional<std::string>(fence)});
+      if (is_last(leaves_.back(), need)) {
+        break;
+      }
+    }
+    if (path->node.valid()) {
+      return;
+    }
+    leaves_.resize(first);
+  }
+}
+
+void ScanLoans::ask(std::size_t first, const Need& need) {
+  pages::BufferPool& pool = forest_.pool;
+  std::vector<std::shared_ptr<pages::Loan>> loans;
+  std::vector<PageId> for_pool;
+  std::shared_ptr<Run> run;
+  for (auto leaf = leaves_.begin() + first; leaf != leaves_.end(); ++leaf) {
+    if (pool.is_cached(leaf->page)) {
+      continue;
+    }
+    if (!pool.borrower().prefers_excerpt(leaf->page)) {
+      for_pool.push_back(leaf->page);
+      continue;
+    }
+    if (run && run->can_take(leaf->page)) {
+      run->loan->more_pages.push_back(leaf->page);
+      ++pool.pages_ahead();
+    } else {
+      run = std::make_shared<Run>(pool);
+      loans.emplace_back(run->loan)->page = leaf->page;
+    }
+    leaf->run = run;
+    leaf->place_in_run = run->loan->more_pages.size();
+  }
+  if (!loans.empty()) {
+    const auto wanted = need.wanted != nullptr ? std::optional(*need.wanted) : std::nullopt;
+    const std::string wish = Wish{tree_, std::nullopt, wanted, need.seen_below}.encode();
+    for (const auto& loan : loans) {
+      loan->wish = wish;
+    }
+    pool.borrower().ask_for_excerpts(loans);
+  }
+  pool.fetch(for_pool);
+}
+
+}  // namespace baton::tree

@@ -1,0 +1,51 @@
+// Keeps excerpts (excerpt.h) of the leaves ahead of a scan on their way from the page servers. It
+// takes the place of a ReadAhead, and its batches grow likewise. One serves one range of keys.
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "tree/descent.h"
+
+namespace baton::tree {
+
+class ScanLoans {
+ public:
+  enum class Way : bool { kBackward, kForward };
+  ScanLoans(Forest& forest, TreeId tree, Way way) : forest_(forest), tree_(tree), way_(way) {}
+  ScanLoans(const ScanLoans&) = delete;
+  ScanLoans& operator=(const ScanLoans&) = delete;
+  ~ScanLoans();
+
+  // As tree::copy_leaf(). Returns false if that should read this leaf, through the pool.
+  bool copy_leaf(const Target& target, PageBuffer& copy, const Need& need);
+
+ private:
+  struct Run;
+  // As its parent showed it.
+  struct Leaf {
+    PageId page;
+    std::optional<std::string> far_fence;
+    std::shared_ptr<Run> run;  // Null if it comes through the pool.
+    std::size_t place_in_run = 0;
+  };
+  static constexpr std::size_t kFirstLeaves = 4;
+
+  bool is_passed(const Leaf& leaf, const Target& target) const;
+  bool is_last(const Leaf& leaf, const Need& need) const;
+  void plan(const Target& from, const Need& need);
+  void list_leaves(const Target& from, const Need& need, std::size_t most);
+  void ask(std::size_t first, const Need& need);
+
+  Forest& forest_;
+  const TreeId tree_;
+  const Way way_;
+  std::deque<Leaf> leaves_;
+  std::size_t last_batch_ = 0;
+  std::size_t next_batch_ = kFirstLeaves;
+};
+
+}  // namespace baton::tree
