@@ -140,6 +140,18 @@ void Catalog::remove(const TablePtr& table) {
   }
 }
 
+void Catalog::add(const std::shared_ptr<const Subscription>& subscription) {
+  subscriptions_.set(subscription->oid, subscription);
+}
+
+void Catalog::remove(const std::shared_ptr<const Subscription>& subscription) {
+  subscriptions_.erase(subscription->oid);
+}
+
+const Subscription* Catalog::find_subscription(Oid oid) const {
+  return pointee_or_null(subscriptions_.find(oid));
+}
+
 void Catalog::add(const RoutinePtr& routine) {
   routines_.set(routine->oid, routine);
   routine_names_.set({routine->name, routine->oid}, routine.get());

@@ -14,6 +14,7 @@
 #include "catalog/routine.h"
 #include "catalog/shape.h"
 #include "catalog/shared_map.h"
+#include "catalog/subscription.h"
 #include "types/enum.h"
 
 namespace baton::types {
@@ -42,7 +43,8 @@ using TablePtr = std::shared_ptr<const Table>;
 using Shape =
     std::variant<std::monostate, std::shared_ptr<const Schema>, TablePtr,
                  std::shared_ptr<const Publication>, std::shared_ptr<const types::EnumType>,
-                 std::shared_ptr<const Role>, std::shared_ptr<const Access>, RoutinePtr>;
+                 std::shared_ptr<const Role>, std::shared_ptr<const Access>, RoutinePtr,
+                 std::shared_ptr<const Subscription>>;
 
 struct ShapeRow {
   std::uint64_t key = 0;  // As in shape_rows.h.
@@ -69,6 +71,9 @@ class Catalog {
   auto schemas() const { return pointees(values_of(schemas_)); }
   auto tables() const { return values_of(tables_); }
   auto publications() const { return pointees(values_of(publications_)); }
+  bool has_publications() const { return publications_.size() != 0; }
+  auto subscriptions() const { return pointees(values_of(subscriptions_)); }
+  std::size_t subscription_count() const { return subscriptions_.size(); }
   auto enums() const { return pointees(values_of(enums_)); }
   auto routines() const { return pointees(values_of(routines_)); }
   // The OIDs of the relations and routines that use an enum, a routine or a relation's row type.
@@ -89,6 +94,7 @@ class Catalog {
   const Schema* find_schema(Oid oid) const;
   const Schema* find_schema(std::string_view name) const;
   const Publication* find_publication(std::string_view name) const;
+  const Subscription* find_subscription(Oid oid) const;
   const types::EnumType* find_enum(Oid oid) const;
   const types::EnumType* find_enum(Oid schema, std::string_view name) const;
   const types::EnumType* find_enum(std::string_view schema, std::string_view name,
@@ -122,6 +128,8 @@ class Catalog {
   void add(const TablePtr& table);
   void add(const std::shared_ptr<const Publication>& publication);
   void add(const std::shared_ptr<const types::EnumType>& type);
+  void add(const std::shared_ptr<const Subscription>& subscription);
+  void remove(const std::shared_ptr<const Subscription>& subscription);
   void add(const RoutinePtr& routine);
   void remove(const RoutinePtr& routine);
   void remove(const std::shared_ptr<const Schema>& schema);
@@ -137,6 +145,7 @@ class Catalog {
   SharedMap<Name, Relation> by_name_;
   SharedMap<std::pair<Oid, Oid>, const Table*> dependents_;
   SharedMap<Oid, std::shared_ptr<const Publication>> publications_;
+  SharedMap<Oid, std::shared_ptr<const Subscription>> subscriptions_;
   SharedMap<Oid, std::shared_ptr<const types::EnumType>> enums_;
   SharedMap<Name, const types::EnumType*> enum_names_;
   SharedMap<Oid, RoutinePtr> routines_;

@@ -82,6 +82,10 @@ std::size_t bytes_of(const Schema& schema) { return sizeof(schema) + schema.comm
 
 std::size_t bytes_of(const Publication& publication) { return sizeof(publication); }
 
+std::size_t bytes_of(const Subscription& subscription) {
+  return sizeof(subscription) + subscription.connection.size();
+}
+
 std::size_t bytes_of(const types::EnumType& type) {
   return sizeof(type) + bytes_of(type.labels) + type.comment.size();
 }

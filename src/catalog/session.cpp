@@ -81,18 +81,39 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
     transaction_.lock_table(table, txn::TableLock::kWrite);
   }
   if (transaction_.newest_schema_version() == version_) [[likely]] {
+    if (catalog.subscription_count() != 0) [[unlikely]] {
+      refuse_tables_being_filled(catalog, tables);
+    }
     return true;
   }
   for (const Oid table : tables) {
     require_name(catalog, catalog.table(table), path);
   }
   const Catalog& newest = *newest_catalog();
+  refuse_tables_being_filled(newest, tables);
   const auto outdated = std::ranges::find_if(
       tables, [&](Oid oid) { return !is_newest_in_tree(catalog, catalog.table(oid), newest); });
   if (outdated != tables.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
     adopt(catalog, catalog.table(*outdated), newest);
   }
   return outdated == tables.end();
+}
+
+void Session::refuse_tables_being_filled(const Catalog& newest, std::span<const Oid> tables) const {
+  const auto is_written = [&](const Table* each) {
+    return std::ranges::count(tables, each->oid) != 0;
+  };
+  for (const Subscription& subscription : newest.subscriptions()) {
+    for (const Oid oid : subscription.filling) {
+      const Table* table = newest.find_table(oid);
+      if (subscription.oid != copies_for_ && table != nullptr &&
+          std::ranges::any_of(lineage_of(newest, *table), is_written)) {
+        throw SqlError(sqlstate::kObjectInUse,
+                       R"(cannot change "{}" while subscription "{}" is copying it)", table->name,
+                       subscription.name);
+      }
+    }
+  }
 }
 
 void Session::require_name(const Catalog& catalog, const Table& table, SearchPath path) {

@@ -66,6 +66,9 @@ class Session {
   TriggerHost& triggers() const { return *triggers_; }
   Oid acting_for() const { return acting_for_; }  // The object of an AsOwner, or kNoOid.
 
+  // Lets it write to that subscription's Subscription::filling, which lock_for_write() refuses.
+  void copy_for(Oid subscription) { copies_for_ = subscription; }
+
   // The view's catalog, with this transaction's own DDL. While nothing changes this is two
   // comparisons and touches no shared memory. The reference is valid until the next call.
   const CatalogPtr& catalog(const txn::View& view) {
@@ -133,6 +136,7 @@ class Session {
 
   void refresh(const txn::View& view);
   const CatalogPtr& with_own_changes(const txn::View& view, Own& own);
+  void refuse_tables_being_filled(const Catalog& newest, std::span<const Oid> tables) const;
   bool is_newest(const Table& table, const Catalog& newest) const;
   bool is_newest_in_tree(const Catalog& catalog, const Table& table, const Catalog& newest) const;
   void adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest);
@@ -146,6 +150,7 @@ class Session {
   TemporaryShapes temporary_{transaction_};
   TriggerHost* triggers_ = nullptr;
   Oid acting_for_ = kNoOid;
+  Oid copies_for_ = kNoOid;
   bool wrote_catalog_ = false;
   Lsn version_{};
   CatalogPtr catalog_;

@@ -28,7 +28,8 @@ enum class ShapeKind : std::uint8_t {
   kAccess,
   kPublication,
   kEnum,
-  kRoutine
+  kRoutine,
+  kSubscription
 };
 
 // Each shape's stored fields, listed once for both writing and reading.
@@ -77,6 +78,11 @@ auto fields(Routine& r) {
   return std::tie(r.oid, r.schema, r.name, r.is_procedure, r.parameters, r.result, r.returns_set,
                   r.language, r.body, r.volatility, r.parallel, r.strict, r.security_definer,
                   r.leakproof, r.cost, r.rows, r.settings, r.comment, r.revision);
+}
+auto fields(Subscription& s) {
+  return std::tie(s.oid, s.name, s.revision, s.connection, s.publications, s.slot, s.enabled,
+                  s.cluster, s.binary, s.disable_on_error, s.run_as_owner, s.any_origin, s.failover,
+                  s.streaming, s.synchronous_commit, s.skipped, s.progress, s.filling);
 }
 auto fields(Grant& g) { return std::tie(g.grantee, g.grantor, g.privileges, g.grantable); }
 auto fields(Access& a) { return std::tie(a.object, a.owner, a.acl, a.columns, a.dropped_by); }
@@ -240,6 +246,8 @@ Shape decode_shape(std::string_view bytes) {
     }
     case ShapeKind::kEnum:
       return decode_as<types::EnumType>(in);
+    case ShapeKind::kSubscription:
+      return decode_as<Subscription>(in);
     case ShapeKind::kRoutine:
       return decode_as<Routine>(in);
   }
@@ -384,6 +392,10 @@ void write_shape(Session& session, const types::EnumType& type) {
 void write_shape(Session& session, const Routine& routine) {
   require_none_temporary(objects_used_by(routine), routine.name);
   replace_pieces(session, routine.oid, encode(ShapeKind::kRoutine, routine));
+}
+
+void write_shape(Session& session, const Subscription& subscription) {
+  replace_pieces(session, subscription.oid, encode(ShapeKind::kSubscription, subscription));
 }
 
 void write_access(Session& session, const Access& access) {

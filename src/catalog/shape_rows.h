@@ -30,6 +30,7 @@ void write_shape(Session& session, const Publication& publication);
 void write_shape(Session& session, const Role& role);
 void write_shape(Session& session, const types::EnumType& type);
 void write_shape(Session& session, const Routine& routine);
+void write_shape(Session& session, const Subscription& subscription);
 void erase_shape(Session& session, Oid oid);
 
 // Names an object's Access, as a key and as a lock. The caller of the two below holds that lock.

@@ -203,6 +203,7 @@ void add_dump(CLI::App& app) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   command.add_option("--snapshot", options->snapshot, "Reads in this exported snapshot");
+  command.add_flag("--schema-only", options->schema_only, "Leaves out all rows");
   command.add_flag("--compress", options->compress, "Compresses the parts with zstd");
   command.add_option("--format", options->format, "Writes the parts as COPY text, or as CSV")
       ->check(CLI::IsMember({"copy", "csv"}))

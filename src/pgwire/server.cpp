@@ -19,6 +19,7 @@
 #include "runtime/descriptor_budget.h"
 #include "runtime/scheduler.h"
 #include "runtime/sync.h"
+#include "sql/session/subscriptions/subscribers.h"
 #include "txn/slots.h"
 
 namespace baton::pgwire {
@@ -95,6 +96,11 @@ class Server::Service {
     return engine_ ? engine_->store.slots().table().list() : std::vector<txn::Slot>();
   }
 
+  std::size_t stopped_subscriptions() {
+    const std::scoped_lock lock(mutex_);
+    return engine_ ? engine_->subscribers->count_failing() : 0;
+  }
+
   void set_nodes(std::vector<sql::NodeRow> nodes) {
     const std::scoped_lock lock(mutex_);
     nodes_ = std::move(nodes);
@@ -139,6 +145,9 @@ class Server::Service {
       no_sessions_.wait_until(lock, kNever);
     }
     upgrade_.close();
+    if (engine_) {
+      engine_->subscribers->await_end();
+    }
     engine_.reset();
   }
 
@@ -160,6 +169,7 @@ class Server::Service {
     refusal_ = reason;
     upgrade_.stop(shutting_down(reason));
     if (engine_) {
+      engine_->subscribers->stop(shutting_down(reason));
       engine_->store.pause_chores(true);
     }
     for (const auto& [pid, connection] : connections_) {
@@ -382,6 +392,7 @@ std::uint16_t Server::port() const { return service_->port(); }
 std::size_t Server::connection_count() const { return service_->connection_count(); }
 Traffic::Totals Server::traffic() const { return service_->traffic(); }
 std::vector<txn::Slot> Server::slots() const { return service_->slots(); }
+std::size_t Server::stopped_subscriptions() const { return service_->stopped_subscriptions(); }
 void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
 void Server::set_password(const std::string& verifier) { service_->set_password(verifier); }
 void Server::attach(txn::Store& store) { service_->attach(store); }

@@ -57,6 +57,7 @@ class Server {
   Traffic::Totals traffic() const;
   // The attached store's, if there is one.
   std::vector<txn::Slot> slots() const;
+  std::size_t stopped_subscriptions() const;
 
   // What baton_nodes shows from now on, whichever store is attached.
   void set_nodes(std::vector<sql::NodeRow> nodes);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/schedule_point.h"
+#include "sql/session/subscriptions/subscribers.h"
 #include "sql/session/upgrade.h"
 
 namespace baton::pgwire {
@@ -13,9 +14,15 @@ namespace {
 
 constexpr Duration kPause = std::chrono::seconds(1);
 
-std::optional<SqlError> attempt(void (*stage)(sql::Engine&), sql::Engine& engine) try {
+std::optional<SqlError> attempt(sql::Engine& engine, bool was_open) try {
   schedule_point("upgrade.attempt");
-  stage(engine);
+  if (!was_open) {
+    sql::finish_upgrade(engine);
+  }
+  engine.subscribers->start();  // They wait for the upgrade, as clients do.
+  if (was_open) {
+    sql::resume_upgrade(engine);
+  }
   return std::nullopt;
 } catch (const SqlError& error) {
   return error;
@@ -40,8 +47,7 @@ void UpgradeGate::run(sql::Engine& engine) {
     const bool was_open = is_open_;
     const std::uint64_t number = ++attempts_;
     lock.unlock();
-    const std::optional<SqlError> failure =
-        attempt(was_open ? sql::resume_upgrade : sql::finish_upgrade, engine);
+    const std::optional<SqlError> failure = attempt(engine, was_open);
     lock.lock();
     if (!is_wanted() || (was_open && !failure)) {
       break;

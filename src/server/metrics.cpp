@@ -160,6 +160,8 @@ std::string format_metrics(const Readings& readings) {
   add_role(families, readings.status);
   add_store(families, readings.status);
   add_slots(families, readings);
+  families.gauge("subscriptions_stopped", "Those that an error has stopped.",
+                 readings.stopped_subscriptions);
   add_clients(families, readings.status, readings.traffic);
   add_waits(families);
   add_machine(families, readings);

@@ -19,6 +19,7 @@ struct Readings {
   std::filesystem::path data_dir;
   std::optional<std::time_t> certificate_expiry;
   std::vector<txn::Slot> slots;
+  std::size_t stopped_subscriptions = 0;
 };
 
 std::string format_metrics(const Readings& readings);

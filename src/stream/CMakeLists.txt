@@ -1,1 +1,3 @@
-baton_layer(stream baton_catalog absl::cleanup absl::flat_hash_map)
+pkg_check_modules(libpq REQUIRED IMPORTED_TARGET GLOBAL libpq)
+
+baton_layer(stream baton_catalog PkgConfig::libpq absl::cleanup absl::flat_hash_map)

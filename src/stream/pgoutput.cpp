@@ -84,8 +84,10 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
       options.binary = is_on(option);
     } else if (name == "messages") {
       options.messages = is_on(option);
-    } else if (name != "streaming" && name != "origin" && name != "two_phase") {
-      // Those three only permit kinds of message that never arise here.
+    } else if (name == "origin") {
+      options.only_local = absl::AsciiStrToLower(value.value_or("")) == "none";
+    } else if (name != "streaming" && name != "two_phase") {
+      // Those two only permit kinds of message that never arise here.
       throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized pgoutput option: {}", name);
     }
   }
@@ -116,6 +118,10 @@ void Pgoutput::change(const Commit& commit, Lsn position, std::string_view chang
   change_position_ = position;
   ByteReader in(change);
   const auto kind = in.fixed<ChangeKind>();
+  if (kind == kOriginMark || commit.position == left_out_) [[unlikely]] {
+    left_out_ = options_.only_local ? commit.position : Lsn{};
+    return;
+  }
   if (kind == LogicalMessage::kKind) [[unlikely]] {
     return send_message(commit, in);
   }

@@ -20,6 +20,9 @@
 
 namespace baton::stream {
 
+// A change of this one byte says that the rest of its transaction came from a subscription.
+inline constexpr char kOriginMark = 64;
+
 using NamedOptions = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
 struct OutputOptions {
@@ -32,6 +35,7 @@ struct OutputOptions {
   std::vector<std::string> first_names;  // Theirs, for changes that have no publication's OID.
   bool binary = false;
   bool messages = false;
+  bool only_local = false;  // Leaves out what subscriptions have applied.
 };
 
 // Throws 42601 unless the value is a boolean. An option without a value is true.
@@ -103,6 +107,7 @@ class Pgoutput final : public ChangeSink {
   bool begun_ = false;
   Lsn change_position_{};
   Lsn last_sent_{};
+  Lsn left_out_{};  // A commit that is not local.
 };
 
 // The protocol's integers are big-endian.

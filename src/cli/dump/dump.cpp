@@ -123,6 +123,9 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
       manifest.left_out.push_back(name);
     }
   }
+  if (options.schema_only) {
+    manifest.parts.clear();
+  }
   return manifest;
 }
 

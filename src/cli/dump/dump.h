@@ -20,6 +20,7 @@ struct DumpOptions {
   std::string snapshot;  // A token to read from, in place of a new snapshot.
   // Makes the parts smaller. It is off because it costs the workers CPU, and plain parts can be fed
   // straight to COPY. Use it when the disk is the limit (journal/off-by-default.md).
+  bool schema_only = false;
   bool compress = false;
   std::string format = "copy";  // Or "csv". It goes into the parts' names.
   Selection selection;

@@ -4,6 +4,7 @@
 #include "sql/ast/ddl.h"
 #include "sql/ast/option.h"
 #include "sql/ast/query.h"
+#include "sql/ast/subscription.h"
 
 namespace baton::sql::ast {
 
@@ -161,10 +162,10 @@ struct Copy {
 };
 
 struct Statement {
-  std::variant<QueryPtr, Ddl, AccessControl, Copy, Transaction, SetTransaction, SetSnapshot,
-               SetConstraints, Set, Reset, Show, Prepare, Execute, Deallocate, DeclareCursor, Fetch,
-               CloseCursor, Discard, Lock, Vacuum, Checkpoint, Explain, Unlisten, WaitForLsn, Call,
-               Do>
+  std::variant<QueryPtr, Ddl, AccessControl, SubscriptionCommand, Copy, Transaction, SetTransaction,
+               SetSnapshot, SetConstraints, Set, Reset, Show, Prepare, Execute, Deallocate,
+               DeclareCursor, Fetch, CloseCursor, Discard, Lock, Vacuum, Checkpoint, Explain,
+               Unlisten, WaitForLsn, Call, Do>
       node;
   // Where it lies in the parsed text, without its semicolon.
   std::size_t offset = 0;

@@ -1,3 +1,5 @@
+#include "sql/ddl/truncate.h"
+
 #include <algorithm>
 #include <vector>
 
@@ -9,6 +11,26 @@
 #include "sql/ddl/table_data.h"
 
 namespace baton::sql::ddl {
+
+void empty_tables(Edit& edit, std::vector<Table> tables, const ast::Truncate& statement) {
+  for (Table& table : tables) {
+    edit.require_no_deferred_checks(table, "TRUNCATE");
+    renew_storage(edit, table);
+    edit.save(table);
+    if (statement.restart_identity) {
+      for (const Oid sequence : lock_owned_sequences(edit, table.oid)) {
+        const CatalogPtr newest = edit.catalog();
+        edit.require(Demand::kOwnership, newest->find_relation(sequence), *newest);
+        change_sequence(edit, sequence, {.restart = std::optional<std::int64_t>()});
+      }
+    }
+  }
+  std::erase_if(tables, [](const Table& table) { return table.partitioning.has_value(); });
+  catalog::record_truncation(
+      edit.transaction(), *edit.catalog(), tables,
+      (statement.cascade ? catalog::kTruncateCascade : 0) |
+          (statement.restart_identity ? catalog::kTruncateRestartIdentity : 0));
+}
 
 void truncate(Edit& edit, const ast::Truncate& statement) {
   std::vector<Table> tables;
@@ -60,23 +82,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
                                edit.context().functions);
     }
   }
-  for (Table& table : tables) {
-    edit.require_no_deferred_checks(table, "TRUNCATE");
-    renew_storage(edit, table);
-    edit.save(table);
-    if (statement.restart_identity) {
-      for (const Oid sequence : lock_owned_sequences(edit, table.oid)) {
-        const CatalogPtr newest = edit.catalog();
-        edit.require(Demand::kOwnership, newest->find_relation(sequence), *newest);
-        change_sequence(edit, sequence, {.restart = std::optional<std::int64_t>()});
-      }
-    }
-  }
-  std::erase_if(tables, [](const Table& table) { return table.partitioning.has_value(); });
-  catalog::record_truncation(
-      edit.transaction(), *edit.catalog(), tables,
-      (statement.cascade ? catalog::kTruncateCascade : 0) |
-          (statement.restart_identity ? catalog::kTruncateRestartIdentity : 0));
+  empty_tables(edit, std::move(tables), statement);
   if (session.has_triggers()) {
     session.triggers().end_statement();
   }

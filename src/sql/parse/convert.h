@@ -88,6 +88,9 @@ ast::RoleSpec convert_role(const RoleSpec& role);
 // convert_publications.cpp. Empty for a statement that is not about publications.
 std::optional<ast::Ddl> convert_publication(const Node& node);
 
+// convert_subscriptions.cpp. Empty for a statement that is not about subscriptions.
+std::optional<ast::SubscriptionCommand> convert_subscription(const Node& node);
+
 // convert_statement.cpp. Empty for a kind of statement that is not supported.
 std::optional<ast::Statement> convert_statement(const Node& node);
 ast::Options convert_options(const List* list);

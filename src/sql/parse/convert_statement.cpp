@@ -274,6 +274,9 @@ std::optional<Statement> convert_statement(const Node& node) {
     case T_CopyStmt:
       return convert_copy(as<CopyStmt>(&node));
     default:
+      if (std::optional<ast::SubscriptionCommand> command = convert_subscription(node)) {
+        return Statement{std::move(*command)};
+      }
       if (std::optional<ast::AccessControl> control = convert_access_control(node)) {
         return Statement{std::move(*control)};
       }

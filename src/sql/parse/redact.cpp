@@ -1,6 +1,7 @@
 #include "sql/parse/redact.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <utility>
@@ -13,10 +14,14 @@ namespace {
 constexpr std::string_view kWord = "password";
 constexpr std::string_view kMark = "<redacted>";
 
-// Where the first such word ends, or npos.
+// Where the first such word ends, or npos. A subscription's URI has a password without the word.
 std::size_t end_of_word(std::string_view text) {
-  const std::size_t found = absl::AsciiStrToLower({text.data(), text.size()}).find(kWord);
-  return found == std::string::npos ? found : found + kWord.size();
+  const std::string lower = absl::AsciiStrToLower({text.data(), text.size()});
+  const auto end_of = [&](std::string_view word, std::size_t from = 0) {
+    const std::size_t found = lower.find(word, from);
+    return found == std::string::npos ? found : found + word.size();
+  };
+  return std::min(end_of(kWord), end_of("connection", end_of("subscription")));
 }
 
 std::string cut_at(std::string_view text, std::size_t end) {
@@ -38,6 +43,8 @@ class Redactor {
     }
     const std::size_t end = end_of_word(piece);
     const bool is_word = kind == PieceKind::kOther;
+    hides_constants_ |=
+        is_word && absl::EqualsIgnoreCase({piece.data(), piece.size()}, "subscription");
     shown_ += end == std::string::npos || is_word ? std::string(piece) : cut_at(piece, end);
     if (end != std::string::npos && kind != PieceKind::kSpace) {
       hides_constants_ = true;

@@ -2,6 +2,8 @@
 
 #include "sql/session/functions/all_functions.h"
 #include "sql/session/routines/compiled.h"
+#include "sql/session/subscriptions/subscribers.h"
+#include "sql/session/subscriptions/views.h"
 #include "sql/session/views/activity_tables.h"
 #include "sql/session/views/settings_table.h"
 #include "sql/session/views/status_tables.h"
@@ -17,6 +19,7 @@ std::vector<catalog::Table> all_system_tables() {
   add_status_tables(tables);
   add_activity_tables(tables);
   add_usage_tables(tables);
+  subscriptions::add_subscription_tables(tables);
   tables.push_back(settings_table());
   return tables;
 }
@@ -28,7 +31,8 @@ Engine::Engine(txn::Store& attached, EngineOptions chosen)
       options(std::move(chosen)),
       started(types::current_timestamp()),
       catalogs(all_system_tables(), options.user, &all_functions()),
-      workspace(options.workspace) {}
+      workspace(options.workspace),
+      subscribers(std::make_shared<subscriptions::Subscribers>(*this)) {}
 
 std::optional<std::string> Engine::find_verifier(std::string_view user) {
   txn::Transaction transaction(store);

@@ -26,6 +26,10 @@ namespace routines {
 class CompiledCache;
 }
 
+namespace subscriptions {
+class Subscribers;
+}
+
 struct EngineOptions {
   std::string user = "baton";
   std::string database = "baton";
@@ -70,6 +74,7 @@ class Engine {
   exec::Usage usage;
   StatementLog statement_log;
   LogClock log_clock{store};
+  const std::shared_ptr<subscriptions::Subscribers> subscribers;
 
  private:
   runtime::Mutex mutex_;

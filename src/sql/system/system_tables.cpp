@@ -177,12 +177,6 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {3381, "pg_statistic_ext", no_rows,
      "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
      "stxkeys:int2vector stxkind:_char stxexprs:pg_node_tree"},
-    {6100, "pg_subscription", no_rows,
-     "oid:oid subdbid:oid subskiplsn:pg_lsn subname:name subowner:oid subenabled:bool "
-     "subbinary:bool substream:bool subtwophasestate:char subdisableonerr:bool subconninfo:text "
-     "subslotname:name subsynccommit:text subpublications:_text"},
-    {6102, "pg_subscription_rel", no_rows,
-     "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
     {12033, "pg_tables", pg_tables_rows,
      "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
      "hasrules:bool hastriggers:bool rowsecurity:bool"},

@@ -63,6 +63,9 @@ void check_body_if_asked(Environment& env, const catalog::Routine& routine);
 // copy_command.cpp
 void start(Environment& env, Portal& portal, const ast::Copy& copy);
 
+// subscriptions/statements.cpp
+void start(Environment& env, Portal& portal, const ast::SubscriptionCommand& command);
+
 // wait_command.cpp
 void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait);
 

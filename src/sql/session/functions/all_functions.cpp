@@ -4,6 +4,7 @@
 #include "sql/session/functions/functions.h"
 #include "sql/session/functions/table_ranges.h"
 #include "sql/session/routines/calls.h"
+#include "sql/session/subscriptions/comparison.h"
 #include "sql/session/views/activity_tables.h"
 #include "sql/system/host.h"
 
@@ -18,6 +19,7 @@ struct AllFunctions {
     add_transaction_functions(registry);
     routines::add_functions(registry);
     check::add_functions(registry);
+    subscriptions::add_comparison_function(registry);
     system::add_functions(registry);
   }
 

@@ -1,0 +1,109 @@
+#!/usr/bin/python3
+"""Time Baton and PostgreSQL as subscribers to one PostgreSQL: the first copy of the night's tables,
+and then three backlogs of the night's writes, which each applies in turn.
+
+    time_subscribers.py [options of run_night.py]
+
+The subscribers have --replica-memory, --replicas and --replica-cores.
+"""
+
+import contextlib
+import dataclasses
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+from driver import data
+from driver.cluster import Cluster, value_of
+from driver.main import local_baton
+from driver.options import Options, parse_options
+from driver.pgbench import pgbench, writer_arguments
+from driver.postgres import local_postgres
+from driver.processes import NIGHT, RunError, run
+from psycopg.conninfo import make_conninfo
+
+TOTALS = """SELECT concat_ws(' ', (SELECT sum(balance * (id % 1000)) FROM accounts),
+              (SELECT sum(amount * (id % 1000)) FROM transfers), (SELECT sum(id) FROM holds))"""
+
+
+def execute(cluster: Cluster, *arguments: str) -> None:
+    run(cluster.psql(cluster.primary, *arguments), env=cluster.environment, cwd=NIGHT)
+
+
+def cpu_seconds(cluster: Cluster) -> float:
+    """Of the primary, with the processes that it has started."""
+    parent, total = psutil.Process(cluster.primary.pid), 0.0
+    for process in [*parent.children(), parent]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            total += sum(process.cpu_times()[:4])
+    return total
+
+
+def timed(subscriber: Cluster, statement: str, is_done: str, units: int, unit: str) -> str:
+    began, cpu_before = time.monotonic(), cpu_seconds(subscriber)
+    execute(subscriber, "-c", statement)
+    with subscriber.connect(subscriber.primary) as session:
+        while not value_of(session, is_done):
+            time.sleep(0.02)
+    seconds, cpu = time.monotonic() - began, cpu_seconds(subscriber) - cpu_before
+    return (f"{units:,} {unit} in {seconds:.2f} s: {units / seconds:,.0f} a second, "
+            f"and {cpu / units * 1e6:.1f} µs of CPU each")
+
+
+def write_backlog(publisher: Cluster, options: Options, prefix: Path) -> int:
+    """Payees are uniform, or else PostgreSQL makes only a small backlog in the time."""
+    before = publisher.ask(publisher.primary, "SELECT txid_current()")
+    arguments = writer_arguments(dataclasses.replace(options, skew="uniform"), 0)
+    with pgbench(publisher, publisher.primary, prefix, arguments) as writers:
+        if writers.process.wait() != 0:
+            raise RunError(prefix.with_suffix(".err").read_text())
+    execute(publisher, "-c", "INSERT INTO night_probe (beat) VALUES (0)")
+    return int(publisher.ask(publisher.primary, "SELECT txid_current()") - before)
+
+
+def compare(publisher: Cluster, subscribers: dict[str, Cluster], options: Options,
+            folder: Path) -> None:
+    login = publisher.login
+    conninfo = make_conninfo(publisher.primary.conninfo, user=login["PGUSER"],
+                             dbname=login["PGDATABASE"], password=login["PGPASSWORD"])
+    for name, each in subscribers.items():
+        execute(each, "-f", "schema.sql", "-f", "indexes.sql", "-c", data.PROBE_TABLE,
+                *(["-f", "postgresql.sql"] if name == "postgres" else []))
+        print(name, "copied", timed(
+            each, f"CREATE SUBSCRIPTION {name} CONNECTION '{conninfo}' PUBLICATION night",
+            "SELECT bool_and(srsubstate IN ('f', 's', 'r')) FROM pg_subscription_rel",
+            2 * options.accounts + data.HOLDS, "rows"), flush=True)
+    for number in range(1, 4):
+        for name, each in subscribers.items():
+            execute(each, "-c", f"ALTER SUBSCRIPTION {name} DISABLE")
+        commits = write_backlog(publisher, options, folder / "writers")
+        for name, each in subscribers.items():
+            print(name, "applied", timed(each, f"ALTER SUBSCRIPTION {name} ENABLE",
+                                         f"SELECT count(*) = {number} FROM night_probe",
+                                         commits, "transactions"), flush=True)
+            if each.ask(each.primary, TOTALS) != publisher.ask(publisher.primary, TOTALS):
+                raise RunError(f"WRONG: {name} differs from its publisher")
+
+
+def main() -> None:
+    options = parse_options([*sys.argv[1:], "--only=writes"])
+    publishing = dataclasses.replace(options, replicas=0, pg_wal_level="logical")
+    subscribing = dataclasses.replace(options, memory=options.replica_memory,
+                                      primary_cores=options.replica_cores)
+    with tempfile.TemporaryDirectory(prefix="subscribers-") as scratch:
+        (folder := Path(scratch)).chmod(0o755)  # PostgreSQL may run as another user.
+        with (local_postgres(publishing, folder / "publisher") as publisher,
+              local_postgres(subscribing, folder / "postgres") as postgres,
+              local_baton(subscribing, folder / "baton") as baton):
+            data.load(publisher, options.accounts, most_streams=8, postgres=True)
+            execute(publisher, "-c", "CREATE PUBLICATION night FOR ALL TABLES")
+            # Or it would wait up to 5 s to start each worker.
+            execute(postgres, "-c", "ALTER SYSTEM SET wal_retrieve_retry_interval = '20ms'",
+                    "-c", "SELECT pg_reload_conf()")
+            compare(publisher, {"postgres": postgres, "baton": baton}, options, folder)
+
+
+if __name__ == "__main__":
+    main()

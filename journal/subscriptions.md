@@ -1,0 +1,60 @@
+# A subscription is a session in the primary, which applies many transactions as one
+
+## The problem
+
+A trial move from PostgreSQL needed a slot, a dump in its snapshot, a restore, and a `pgoutput` applier that the tester had to write.
+Without one, payments stop for as long as a dump and restore take.
+
+## Where it runs
+
+| Option | |
+|---|---|
+| A command that applies SQL | Half the code. But somebody must keep it running through failovers, it pays for parsing and a round trip, and it needs `session_replication_role` |
+| **A fiber in the primary** | Follows failovers by itself, and writes rows with no plan |
+
+libpq speaks to the publisher, so URIs, several hosts, TLS and every login method come with it. Its socket is watched only while a fiber waits.
+Its non-blocking connect ignores `connect_timeout` and still waits for the name server, so each connect gets a thread.
+
+## Whole and once
+
+The position is a row in the subscription's own tree, written in the transaction that applies the changes. In the catalog's tree, each commit would outdate every plan.
+
+Transactions are gathered for up to 20 ms, each under a savepoint. So a conflict keeps all before it, and `SKIP` has exactly one to leave out.
+Applying on several cores would need an order between transactions that share a row. It was not built, since one core is already faster than PostgreSQL decodes.
+
+PostgreSQL confirms positions that hold no change without storing them. Then a slot that is ahead of the subscriber proves nothing. Here even those are saved first,
+at most four times a second, so a slot that is ahead always means lost changes: a recovery or restore here, a second consumer, or a slot made anew.
+A standby that was promoted while behind is found by its timeline's history.
+
+Three things that PostgreSQL passes over stop it: a missing row, that gap, and a published table that was never refreshed. Each would surface only after the cutover.
+
+## Foreign keys and triggers
+
+The writer gets a copy of the catalog in which the table has no foreign keys and only its replica triggers. So no other writer pays for a flag.
+The cost is that statements inside those triggers do check keys and fire ordinary triggers, unlike PostgreSQL's.
+
+An update assigns only the columns that differ from the stored row, or every index entry would be made and every check run for each payment.
+
+## The first copy
+
+Ranges of one table need transactions of their own, and the snapshot is gone after a crash. So a restart must take the partial rows out.
+
+| Option | |
+|---|---|
+| One transaction for each table, as in PostgreSQL | One core for the accounts: about nine hours at 3 TB |
+| Keep all ranges open, and commit them together | A crash between those commits still leaves a part |
+| **Only for a table that is empty, with other writers refused meanwhile** | Emptying it again can lose nobody's rows |
+
+## Comparing without a pause
+
+Digests by SQL on both sides need writes stopped until both snapshots are taken, and agree only if both print each type alike.
+`baton_compare_subscription` takes a temporary slot's snapshot, holds the subscription at that position for a moment, and reads the publisher's rows into our own types.
+
+## Figures
+
+`bench/time_subscribers.py` with 500,000 accounts, all three servers on three cores of a loaded machine. So only the CPU counts.
+
+| µs of the subscriber's CPU | PostgreSQL 18 | Baton |
+|---|---|---|
+| A row of the first copy | 6.2 | 2.6 |
+| A transaction of the night, in three backlogs | 38.7, 48.8, 47.0 | 13.8, 13.8, 14.2 |

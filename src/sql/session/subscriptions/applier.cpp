@@ -1,0 +1,214 @@
+#include "sql/session/subscriptions/applier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sql/session/commands/commands.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+namespace input = stream::input;
+
+bool is_interrupt(const SqlError& error) {
+  return error.ends_session || error.state == sqlstate::kQueryCanceled;
+}
+
+}  // namespace
+
+void Applier::take(std::string_view message) {
+  std::visit([&](const auto& decoded) { take(decoded); }, input::decode_message(message));
+}
+
+// A transaction that comes a second time is passed over.
+void Applier::take(const input::Begin& begin) {
+  if (open_) {
+    throw input::violation("a transaction inside another");
+  }
+  if (held_at_ != Lsn{} && begin.commit >= held_at_) {
+    pass(held_at_);
+    save();
+    for (;;) {  // Whoever lifts the hold restarts the subscription.
+      runtime::sleep_for(std::chrono::hours(1), runtime::Interruptible::kYes);
+    }
+  }
+  session_.begin();
+  open_.emplace(env_.block);
+  commit_ = begin.commit;
+  is_skipping_ = commit_ < progress_.applied;
+  if (commit_ == session_.subscription().skipped && !std::exchange(is_skipping_, true)) {
+    spdlog::warn("subscription \"{}\" skips the transaction finished at {}",
+                 session_.subscription().name, to_text(commit_));
+  }
+}
+
+void Applier::take(const input::End& end) {
+  if (!open_ || end.commit != commit_ || end.position <= commit_) {
+    throw input::violation("the end of a transaction that it has not begun");
+  }
+  if (!env_.catalogs.deferred().empty() || env_.triggers.has_deferred()) {
+    run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
+  }
+  open_.reset();
+  if (end.position > progress_.applied) {
+    progress_.applied = end.position;
+    progress_.applied_time = end.time;
+  }
+  pass(end.position);
+}
+
+void Applier::pass(Lsn position) {
+  if (!open_) {
+    progress_.passed = std::max(progress_.passed, position);
+  }
+}
+
+void Applier::take(const input::Relation& remote) { relations_[remote.oid] = {remote}; }
+
+Applier::Relation& Applier::relation_of(Oid remote) {
+  const auto found = relations_.find(remote);
+  if (!open_ || found == relations_.end()) [[unlikely]] {
+    throw input::violation(open_ ? "a change to a relation that it has not described"
+                                 : "a change outside a transaction");
+  }
+  return found->second;
+}
+
+// A table that has no start was not published when the tables were last listed. Its changes from
+// before that are those of one that had left, and any later one would be lost if it were left out.
+bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catalog) {
+  if (catalog_ != catalog) [[unlikely]] {
+    catalog_ = catalog;
+    for (auto& [oid, each] : relations_) {
+      each.target.reset();
+      each.table.clear();
+    }
+  }
+  if (relation.table.empty()) [[unlikely]] {
+    relation.table = {
+        SubscriberSession::find_target(*catalog, relation.remote.schema, relation.remote.name).oid};
+    const auto start = starts_.find(relation.table.front());
+    relation.start = start != starts_.end() ? std::optional(start->second) : std::nullopt;
+  }
+  if (!relation.start && commit_ >= progress_.listed) [[unlikely]] {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "table \"{}.{}\" is published, but is not yet part of the subscription",
+                   relation.remote.schema, relation.remote.name)
+        .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+  }
+  return relation.start && commit_ >= *relation.start;
+}
+
+void Applier::take(const input::RowChange& change) {
+  Relation& relation = relation_of(change.relation);
+  try {
+    if (!is_skipping_) {
+      apply(relation, change);
+    }
+  } catch (SqlError& error) {
+    explain(error, relation, change.kind);
+    throw;
+  }
+}
+
+void Applier::apply(Relation& relation, const input::RowChange& change) {
+  for (;; runtime::yield_point()) {
+    const txn::View view = env_.open_view(txn::Transaction::Intent::kWrite);
+    if (!wants_changes(relation, env_.catalogs.catalog(view))) {
+      return;
+    }
+    if (!env_.catalogs.lock_for_write(*catalog_, relation.table)) {
+      continue;
+    }
+    const StatementFrame::Running running(env_.frame(), catalog_, view, &relation.table);
+    if (!relation.target) {
+      relation.target =
+          std::make_unique<TargetTable>(env_, catalog_, relation.table.front(), relation.remote);
+    }
+    session_.mark_origin(*catalog_);
+    bool is_done = false;
+    session_.write_to(relation.table.front(),
+                      [&] { is_done = relation.target->apply(view, change); });
+    if (is_done) {
+      return;
+    }
+  }
+}
+
+void Applier::explain(SqlError& error, const Relation& relation, catalog::ChangeKind kind) {
+  const bool inserts = kind == catalog::kInsertChange;
+  const bool updates = kind == catalog::kUpdateChange;
+  error.context += fmt::format("{}{} on \"{}.{}\"", error.context.empty() ? "" : "\n",
+                               inserts   ? "INSERT"
+                               : updates ? "UPDATE"
+                                         : "DELETE",
+                               relation.remote.schema, relation.remote.name);
+  session_.update_status([&](Status& status) {
+    if (error.state == sqlstate::kUniqueViolation) {
+      ++status.counts[inserts ? "confl_insert_exists" : "confl_update_exists"];
+    } else if (error.state == SqlState{"P0002"}) {
+      ++status.counts[updates ? "confl_update_missing" : "confl_delete_missing"];
+    }
+  });
+}
+
+void Applier::take(const input::Truncation& truncation) {
+  const catalog::CatalogPtr newest = env_.catalogs.newest_catalog();
+  std::vector<Oid> tables;
+  for (const Oid remote : truncation.relations) {
+    if (Relation& relation = relation_of(remote);
+        !is_skipping_ && wants_changes(relation, newest)) {
+      tables.push_back(relation.table.front());
+    }
+  }
+  if (!tables.empty()) {
+    run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
+    session_.mark_origin(*newest);
+    ast::Truncate options;
+    options.cascade = truncation.cascade;
+    options.restart_identity = truncation.restart_identity;
+    truncate_as_replica(env_, std::move(tables), options);
+  }
+}
+
+// A tree can be looked into only while its table is locked.
+void Applier::foresee(std::string_view message) try {
+  const input::Message decoded = input::decode_message(message);
+  const auto* change = std::get_if<input::RowChange>(&decoded);
+  const auto found = change != nullptr ? relations_.find(change->relation) : relations_.end();
+  if (found == relations_.end() || !found->second.target) {
+    return;
+  }
+  session_.begin();
+  env_.transaction.lock_table(found->second.table.front(), txn::TableLock::kWrite);
+  if (env_.catalogs.newest_catalog() == catalog_) {
+    found->second.target->foresee(*change, foreseen_);
+  }
+} catch (const SqlError& error) {
+  if (is_interrupt(error) || error.state == sqlstate::kDeadlockDetected) {
+    throw;
+  }
+}
+
+void Applier::fetch_foreseen() try {
+  env_.engine.store.fetch_leaves(std::exchange(foreseen_, {}));
+} catch (const SqlError& error) {
+  if (is_interrupt(error)) {
+    throw;
+  }
+}
+
+void Applier::save() {
+  session_.commit(
+      [&] { stream::write_progress(env_.transaction, session_.subscription(), progress_); });
+  saved_ = progress_;
+}
+
+Lsn Applier::give_up() {
+  const Lsn unfinished = open_ ? commit_ : Lsn{};
+  if ((!open_ || open_->roll_back()) && has_unsaved_changes()) {
+    save();
+  }
+  return unfinished;
+}
+
+}  // namespace baton::sql::subscriptions

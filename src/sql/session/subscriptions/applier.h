@@ -1,0 +1,73 @@
+// Applies pgoutput's messages, in order.
+//
+// Several of the publisher's transactions share one of ours, which also records where the last of
+// them ends. So each is applied whole and once, and the wait for a commit is shared.
+#pragma once
+
+#include "sql/session/subscriptions/target_table.h"
+
+namespace baton::sql::subscriptions {
+
+class Applier {
+ public:
+  Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
+          Lsn held_at = {})
+      : session_(session),
+        saved_(saved),
+        progress_(saved),
+        starts_(std::move(starts)),
+        held_at_(held_at) {}
+
+  // If this throws, call give_up() and nothing else.
+  void take(std::string_view message);
+  // Notes that the publisher has nothing more before this position.
+  void pass(Lsn position);
+  // Notes the leaves that a message to come will need. It only guesses, and throws only interrupts.
+  void foresee(std::string_view message);
+  void fetch_foreseen();
+
+  bool is_in_transaction() const { return open_.has_value(); }
+  bool has_unsaved_changes() const { return env_.block.is_active(); }
+  bool has_unsaved_position() const { return progress_.passed != saved_.passed; }
+  // Between transactions.
+  void save();
+  // Saves the transactions that are whole. Returns the one that is not, if any.
+  Lsn give_up();
+  const stream::Progress& saved() const { return saved_; }
+
+ private:
+  struct Relation {
+    stream::input::Relation remote;
+
+    std::vector<Oid> table;  // Has one, once it has been looked up in catalog_.
+    std::optional<Lsn> start;
+    std::unique_ptr<TargetTable> target;
+  };
+
+  void take(std::monostate /*unused*/) {}
+  void take(const stream::input::Begin& begin);
+  void take(const stream::input::End& end);
+  void take(const stream::input::Relation& remote);
+  void take(const stream::input::RowChange& change);
+  void take(const stream::input::Truncation& truncation);
+
+  Relation& relation_of(Oid remote);
+  bool wants_changes(Relation& relation, const catalog::CatalogPtr& catalog);
+  void apply(Relation& relation, const stream::input::RowChange& change);
+  void explain(SqlError& error, const Relation& relation, catalog::ChangeKind kind);
+
+  SubscriberSession& session_;
+  Environment& env_ = session_.env();
+  stream::Progress saved_;
+  stream::Progress progress_;
+  const stream::TableStarts starts_;
+  const Lsn held_at_;
+  absl::node_hash_map<Oid, Relation> relations_;
+  catalog::CatalogPtr catalog_;
+  std::optional<TransactionBlock::Subtransaction> open_;
+  Lsn commit_{};  // Of the open transaction.
+  bool is_skipping_ = false;
+  std::vector<txn::KeyInTree> foreseen_;
+};
+
+}  // namespace baton::sql::subscriptions

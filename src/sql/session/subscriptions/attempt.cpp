@@ -1,0 +1,152 @@
+#include "sql/session/subscriptions/attempt.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/shape_rows.h"
+#include "sql/session/subscriptions/first_copy.h"
+#include "sql/session/subscriptions/receiver.h"
+#include "stream/remote_slot.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+constexpr Duration kFirstRetryPause = std::chrono::milliseconds(80);
+constexpr int kMostRetryDoublings = 6;
+
+// Waits for a transaction that is changing it.
+std::optional<catalog::Subscription> settled_subscription(Engine& engine, Oid oid) {
+  txn::Transaction transaction(engine.store);
+  transaction.begin(txn::Isolation::kReadCommitted);
+  transaction.lock_table(oid, txn::TableLock::kWrite);
+  const catalog::CatalogPtr newest = engine.catalogs.committed(transaction.newest_view());
+  transaction.commit();
+  const catalog::Subscription* found = newest->find_subscription(oid);
+  return found != nullptr ? std::optional(*found) : std::nullopt;
+}
+
+class FollowingAttempt {
+ public:
+  FollowingAttempt(Engine& engine, catalog::Subscription subscription)
+      : session_(engine, std::move(subscription)) {}
+
+  std::optional<Duration> run() try {
+    discard_unfinished_copies(session_);
+    if (subscription_.is_enabled_in(env_.engine.store.identifier())) {
+      follow();
+    }
+    return std::nullopt;
+  } catch (const SqlError& error) {
+    if (error.ends_session) {
+      throw;
+    }
+    return report(error);
+  } catch (const std::exception& error) {
+    return report(SqlError(sqlstate::kInternalError, "{}", error.what()));
+  }
+
+ private:
+  void follow() {
+    stream::Publisher publisher(
+        stream::Publisher::route_to(subscription_.connection, subscription_.name));
+    check_slot(publisher);
+    counter_ = "sync_error_count";
+    copy_new_tables(session_, publisher, starts_);
+    counter_ = "apply_error_count";
+    check_slot(publisher);
+    stream::start_stream(publisher, subscription_, progress_.applied);
+    session_.describe("applying changes");
+    Applier applier(session_, progress_, starts_,
+                    env_.engine.subscribers->status_of(subscription_.oid).held_at);
+    try {
+      receive_changes(session_, publisher, applier);
+    } catch (const SqlError& error) {
+      if (!error.ends_session) {
+        const Lsn unfinished = applier.give_up();
+        failed_commit_ = may_pass_by_itself(error) ? Lsn{} : unfinished;
+      }
+      throw;
+    }
+  }
+
+  // Its commit also waits until what it has read is saved.
+  void check_slot(stream::Publisher& publisher) {
+    session_.commit([&] {
+      const txn::View view = env_.transaction.newest_view();
+      progress_ = stream::read_progress(view, subscription_);
+      starts_ = stream::read_table_starts(view, subscription_);
+      env_.transaction.depend_on(view.position());
+    });
+    const stream::Progress stored = progress_;
+    const stream::TableStarts stored_starts = starts_;
+    stream::require_continuity(publisher, subscription_, progress_, starts_);
+    if (progress_ == stored) {
+      return;
+    }
+    session_.commit([&] {
+      stream::write_progress(env_.transaction, subscription_, progress_);
+      for (const auto& [table, start] : starts_) {
+        if (start != stored_starts.at(table)) {
+          stream::write_table_start(env_.transaction, subscription_, table, start);
+        }
+      }
+    });
+  }
+
+  // The log gets each error once, and without its detail or inner context, which may show a row.
+  std::optional<Duration> report(const SqlError& error) {
+    env_.block.fail();
+    bool is_repeated = false;
+    int earlier_failures = 0;
+    session_.update_status([&](Status& status) {
+      is_repeated = status.error && status.error->message == error.message &&
+                    status.failed_commit == failed_commit_;
+      status.error = error;
+      status.failed_commit = failed_commit_;
+      status.failed_at = types::current_timestamp();
+      earlier_failures = status.failures_in_a_row;
+      status.failures_in_a_row = std::min(earlier_failures + 1, kMostRetryDoublings);
+      ++status.counts[counter_];
+    });
+    if (!is_repeated) {
+      std::string line = error.message;
+      line += error.context.empty() ? ""
+                                    : "; in " + error.context.substr(error.context.rfind('\n') + 1);
+      line += failed_commit_ == Lsn{} ? "" : "; finished at " + to_text(failed_commit_);
+      std::ranges::replace_if(line, [](unsigned char c) { return c < ' '; }, ' ');
+      spdlog::error("subscription \"{}\" has stopped: {}",
+                    absl::Utf8SafeCEscape(subscription_.name), line);
+    }
+    if (!subscription_.disable_on_error || may_pass_by_itself(error)) {
+      return kFirstRetryPause * (1 << earlier_failures);
+    }
+    session_.commit([&] {
+      catalog::Subscription disabled =
+          *env_.catalogs.newest_catalog()->find_subscription(subscription_.oid);
+      disabled.enabled = false;
+      catalog::write_shape(env_.catalogs, disabled);
+    });
+    return kFirstRetryPause * (1 << earlier_failures);  // That one discards an unfinished copy.
+  }
+
+  SubscriberSession session_;
+  Environment& env_ = session_.env();
+  const catalog::Subscription& subscription_ = session_.subscription();
+  stream::Progress progress_;
+  stream::TableStarts starts_;
+  std::string_view counter_ = "apply_error_count";
+  Lsn failed_commit_{};
+};
+
+}  // namespace
+
+std::optional<Duration> attempt_to_follow(Engine& engine, Oid oid) {
+  std::optional<catalog::Subscription> subscription = settled_subscription(engine, oid);
+  if (!subscription) {
+    engine.subscribers->forget(oid);
+    return std::nullopt;
+  }
+  return FollowingAttempt(engine, std::move(*subscription)).run();
+}
+
+}  // namespace baton::sql::subscriptions

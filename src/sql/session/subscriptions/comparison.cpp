@@ -1,0 +1,234 @@
+#include "sql/session/subscriptions/comparison.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <xxhash.h>
+
+#include "catalog/partitions.h"
+#include "catalog/row_reader.h"
+#include "sql/session/subscriptions/snapshot_readers.h"
+#include "stream/remote_slot.h"
+#include "txn/scan.h"
+#include "types/row_list.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+// Of a set of rows, in any order.
+struct RowsDigest {
+  std::atomic<std::uint64_t> rows = 0;
+  std::atomic<std::uint64_t> sum = 0;
+};
+
+struct ComparedTable {
+  const catalog::Table* table = nullptr;
+  stream::RemoteTable remote;
+  std::vector<catalog::ColumnPosition> positions;
+  RowsDigest theirs;
+  RowsDigest ours;
+};
+
+// Adds one task's rows to a digest as it ends.
+class RowHasher {
+ public:
+  RowHasher(const ComparedTable& compared, const types::Context& context, RowsDigest& digest)
+      : context_(context), digest_(digest) {
+    for (const catalog::ColumnPosition position : compared.positions) {
+      writers_.push_back(types::codec_of(compared.table->columns[position].type.id).write_text);
+    }
+  }
+  RowHasher(const RowHasher&) = delete;
+  RowHasher& operator=(const RowHasher&) = delete;
+  ~RowHasher() {
+    digest_.rows += rows_;
+    digest_.sum += sum_;
+  }
+
+  void add(const auto& value_in_column) {
+    text_.clear();
+    for (std::size_t column = 0; column < writers_.size(); ++column) {
+      types::append_sized(value_in_column(column), writers_[column], context_, text_);
+    }
+    ++rows_;
+    sum_ += XXH3_64bits(text_.data(), text_.size());
+  }
+
+ private:
+  const types::Context& context_;
+  RowsDigest& digest_;
+  std::vector<types::Writer> writers_;
+  std::string text_;
+  std::uint64_t rows_ = 0;
+  std::uint64_t sum_ = 0;
+};
+
+class SubscriptionComparison {
+ public:
+  SubscriptionComparison(Engine& engine, catalog::Subscription subscription)
+      : engine_(engine),
+        subscription_(std::move(subscription)),
+        publisher_(stream::Publisher::route_to(subscription_.connection, subscription_.name)),
+        transaction_(engine.store, "the comparison of " + subscription_.name),
+        view_(take_snapshots()) {}
+
+  void run(types::RowList& rows) {
+    const stream::Publisher::Route route = publisher_.route_for_copies();
+    run_readers(engine_, subscription_, route, plan(stream::Publisher(route)));
+    for (const auto& [oid, each] : tables_) {
+      rows.add(types::Value::of_int(oid));
+      rows.add(types::Value::of_int(each.theirs.rows));
+      rows.add(types::Value::of_int(each.ours.rows));
+      rows.add(types::Value::of_bool(each.theirs.rows == each.ours.rows &&
+                                     each.theirs.sum == each.ours.sum));
+    }
+  }
+
+ private:
+  void hold_at(Lsn position) {
+    engine_.subscribers->update(subscription_.oid,
+                                [&](Status& status) { status.held_at = position; });
+    engine_.subscribers->restart(subscription_.oid);
+  }
+
+  // The lock keeps the subscription from passing the position before it is known.
+  txn::View take_snapshots() {
+    transaction_.begin(txn::Isolation::kReadCommitted);
+    transaction_.lock_table(subscription_.oid, txn::TableLock::kExclusive);
+    if (engine_.subscribers->status_of(subscription_.oid).held_at != Lsn{}) {
+      throw SqlError(sqlstate::kObjectInUse, "another comparison of \"{}\" is starting",
+                     subscription_.name);
+    }
+    require_following(transaction_.newest_view());
+    slot_ = stream::create_snapshot_slot(publisher_);
+    const absl::Cleanup release = [&] { hold_at({}); };
+    hold_at(slot_.position);
+    transaction_.commit();
+    transaction_.begin(txn::Isolation::kReadCommitted);
+    for (;; runtime::sleep_for(std::chrono::milliseconds(20), runtime::Interruptible::kYes)) {
+      txn::View view = transaction_.begin_statement(txn::Transaction::Intent::kRead);
+      require_following(view);
+      if (stream::read_progress(view, subscription_).passed >= slot_.position) {
+        return view;
+      }
+    }
+  }
+
+  void require_following(const txn::View& view) {
+    catalog_ = engine_.catalogs.committed(view);
+    const catalog::Subscription* now = catalog_->find_subscription(subscription_.oid);
+    const Status status = engine_.subscribers->status_of(subscription_.oid);
+    if (now == nullptr || now->revision != subscription_.revision ||
+        !now->is_enabled_in(engine_.store.identifier()) ||
+        (status.error && !may_pass_by_itself(*status.error)) ||
+        std::ranges::any_of(stream::read_table_starts(view, *now),
+                            [](const auto& each) { return each.second == stream::kAwaitsCopy; })) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     "subscription \"{}\" is not following its publisher", subscription_.name)
+          .with_hint("See baton_subscriptions.");
+    }
+  }
+
+  std::vector<ReadingJob> plan(stream::Publisher publisher) {
+    constexpr std::size_t kMostOwnRanges = 64;
+    for (const stream::RemoteTable& remote :
+         stream::list_remote_tables(publisher, subscription_.publications)) {
+      SubscriberSession::find_target(*catalog_, remote.schema, remote.name);
+    }
+    std::vector<ReadingJob> jobs;
+    for (auto& [oid, remote] :
+         match_tables(publisher, subscription_, *catalog_, [](Oid /*table*/) { return true; })) {
+      ComparedTable& each = tables_[oid];
+      each.table = &catalog_->table(oid);
+      each.positions = positions_of(*catalog_, *each.table, remote);
+      each.remote = std::move(remote);
+      for (const std::string& range :
+           stream::cut_into_ranges(publisher, each.remote, slot_.snapshot)) {
+        jobs.emplace_back([this, &each, range](SubscriberSession& session, auto& source) {
+          read_theirs(session, source, each, range);
+        });
+      }
+      for (const catalog::Table* member : catalog::family_of(*catalog_, *each.table)) {
+        const std::vector<std::string> cuts = view_.cut_range(member->tree, {}, kMostOwnRanges);
+        for (std::size_t i = 0; i <= cuts.size(); ++i) {
+          jobs.emplace_back([this, &each, member, lower = i > 0 ? cuts[i - 1] : "",
+                             upper = i < cuts.size() ? std::optional(cuts[i]) : std::nullopt](
+                                SubscriberSession& session, auto& /*source*/) {
+            read_ours(session, each, *member, {lower, upper});
+          });
+        }
+      }
+    }
+    return jobs;
+  }
+
+  void read_theirs(SubscriberSession& session, stream::Publisher& publisher, ComparedTable& each,
+                   const std::string& range) const {
+    session.describe("comparing", each.table->oid);
+    stream::start_reading(publisher, each.remote, slot_.snapshot, range);
+    const auto rows = remote_rows(publisher, *each.table, each.positions, session.env().functions);
+    RowHasher hasher(each, session.env().functions, each.theirs);
+    while (const exec::Batch batch = rows->next(exec::kBatchRows)) {
+      for (std::size_t row = 0; row < batch.rows; ++row) {
+        hasher.add([&](std::size_t column) { return batch.columns[column][row]; });
+      }
+    }
+    publisher.query("COMMIT");
+  }
+
+  void read_ours(SubscriberSession& session, ComparedTable& each, const catalog::Table& member,
+                 const txn::KeyRange& range) const {
+    session.describe("comparing", each.table->oid);
+    catalog::RowReader reader(member, catalog::positions_in(member, *each.table, each.positions));
+    RowHasher hasher(each, session.env().functions, each.ours);
+    std::vector<types::Value> row(each.positions.size());
+    Arena arena;
+    txn::Scan scan(view_, member.tree, range, txn::Direction::kForward);
+    for (auto entries = scan.next(exec::kBatchRows); !entries.empty();
+         entries = scan.next(exec::kBatchRows)) {
+      for (const txn::Entry& entry : entries) {
+        arena.reset();
+        reader.read(entry, view_, arena, row.data());
+        hasher.add([&](std::size_t column) { return row[column]; });
+      }
+    }
+  }
+
+  Engine& engine_;
+  const catalog::Subscription subscription_;
+  stream::Publisher publisher_;
+  stream::SnapshotSlot slot_;
+  txn::Transaction transaction_;
+  catalog::CatalogPtr catalog_;
+  const txn::View view_;
+  std::map<Oid, ComparedTable> tables_;
+};
+
+void compare_subscription(Environment& env, std::string_view name, types::RowList& rows) {
+  env.require_superuser("compare a subscription");
+  env.block.require_writable("baton_compare_subscription()");
+  env.block.require_alone("baton_compare_subscription()");  // It might wait for its own locks.
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  for (const catalog::Subscription& subscription : newest->subscriptions()) {
+    if (subscription.name == name) {
+      return SubscriptionComparison(env.engine, subscription).run(rows);
+    }
+  }
+  throw SqlError(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", name);
+}
+
+}  // namespace
+
+void add_comparison_function(types::Registry& registry) {
+  using enum types::TypeId;
+  registry
+      .set_function("baton_compare_subscription", {kName}, kRecord,
+                    types::list_opener([](types::Row row, types::RowList& rows) {
+                      compare_subscription(env_of(row.call), row[0].as_bytes(), rows);
+                    }))
+      .with_columns({{"relation", kRegClass},
+                     {"publisher_rows", kInt8},
+                     {"subscriber_rows", kInt8},
+                     {"is_equal", kBool}})
+      .varying();
+}
+
+}  // namespace baton::sql::subscriptions

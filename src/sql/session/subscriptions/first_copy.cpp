@@ -1,0 +1,184 @@
+#include "sql/session/subscriptions/first_copy.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/shape_rows.h"
+#include "sql/ddl/edit.h"
+#include "sql/session/commands/commands.h"
+#include "sql/session/query_run.h"
+#include "sql/session/subscriptions/snapshot_readers.h"
+#include "stream/remote_slot.h"
+#include "txn/scan.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+void change_filling(SubscriberSession& session, absl::FunctionRef<void(std::vector<Oid>&)> change) {
+  Environment& env = session.env();
+  const Oid oid = session.subscription().oid;
+  env.transaction.lock_table(oid, txn::TableLock::kShareUpdate);  // One copier at a time.
+  catalog::Subscription changed = *env.catalogs.newest_catalog()->find_subscription(oid);
+  change(changed.filling);
+  catalog::write_shape(env.catalogs, changed);
+}
+
+// False if it has rows or partitions.
+bool start_filling(SubscriberSession& session, Oid oid) {
+  session.begin();
+  const ddl::Context context = ddl_context(session.env());
+  const std::optional<catalog::Table> table = ddl::Edit(context).lock(oid);
+  bool is_empty = table && !table->partitioning;
+  if (is_empty) {
+    const txn::View view = session.env().transaction.newest_view();
+    is_empty = txn::Scan(view, table->tree, {}, txn::Direction::kForward).next(1).empty();
+  }
+  session.commit([&] {
+    if (is_empty) {
+      change_filling(session, [&](std::vector<Oid>& filling) { filling.push_back(oid); });
+    }
+  });
+  return is_empty;
+}
+
+// Inserts what the publisher's COPY gives.
+void load_rows(SubscriberSession& session, Oid oid, const stream::RemoteTable& remote,
+               stream::Publisher& publisher) {
+  Environment& env = session.env();
+  session.begin();
+  catalog::CatalogPtr catalog;
+  plan::PlanPtr plan;
+  std::vector<catalog::ColumnPosition> positions;
+  const txn::View view = open_statement(env, nullptr, [&](const txn::View& candidate) -> auto& {
+    catalog = env.catalogs.catalog(candidate);
+    if (catalog->find_table(oid) == nullptr) {
+      throw catalog::outdated_shape(remote.name);
+    }
+    const catalog::CatalogPtr adapted = for_replica_writes(catalog, oid);
+    const catalog::Table& table = adapted->table(oid);
+    positions = positions_of(*adapted, table, remote);
+    plan = plan::make_plan(bind_copy_from(table, positions, env.bind_context(adapted)), adapted,
+                           candidate);
+    return *plan;
+  });
+  session.mark_origin(*catalog);
+  const auto rows = remote_rows(publisher, catalog->table(oid), positions, env.functions);
+  exec::Context context = env.execution_context(view, {});
+  context.external_rows = rows.get();
+  const StatementFrame::Running running(env.frame(), catalog, view, &plan->written_tables);
+  exec::Execution execution(plan);
+  const absl::Cleanup finish = [&] { execution.finish(); };
+  session.write_to(oid, [&] {
+    execution.start(context);
+    while (execution.next()) {
+    }
+  });
+}
+
+struct TableCopy {
+  Oid oid = catalog::kNoOid;
+  stream::RemoteTable remote;
+  bool is_filling = false;
+  std::atomic<std::size_t> ranges_left = 0;
+};
+
+void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
+                      const stream::SnapshotSlot& slot, TableCopy& table,
+                      const std::string& range) {
+  const std::string work =
+      fmt::format("the first copy of \"{}.{}\"", table.remote.schema, table.remote.name);
+  session.describe(work, table.oid);
+  session.env().catalogs.copy_for(session.subscription().oid);
+  try {
+    stream::start_reading(publisher, table.remote, slot.snapshot, range);
+    load_rows(session, table.oid, table.remote, publisher);
+    publisher.query("COMMIT");
+  } catch (SqlError& error) {
+    error.context += (error.context.empty() ? "" : "\n") + work;
+    throw;
+  }
+  if (table.is_filling) {
+    session.commit([] {});
+  }
+  if (--table.ranges_left == 0) {
+    session.commit([&] {
+      stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
+                                slot.position);
+      if (table.is_filling) {
+        change_filling(session, [&](std::vector<Oid>& filling) { std::erase(filling, table.oid); });
+      }
+    });
+  }
+}
+
+std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publisher publisher,
+                                        const stream::SnapshotSlot& slot,
+                                        std::map<Oid, TableCopy>& tables) {
+  const catalog::CatalogPtr catalog = session.env().catalogs.newest_catalog();
+  std::vector<ReadingJob> jobs;
+  for (auto& [oid, remote] : match_tables(publisher, session.subscription(), *catalog,
+                                          [&](Oid table) { return tables.contains(table); })) {
+    TableCopy& table = tables.at(oid);
+    table.oid = oid;
+    table.remote = std::move(remote);
+    std::vector<std::string> ranges =
+        stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
+    table.is_filling = ranges.size() > 1 && start_filling(session, oid);
+    if (!table.is_filling) {
+      ranges = {""};
+    }
+    table.ranges_left = ranges.size();
+    for (const std::string& range : ranges) {
+      jobs.emplace_back([&slot, &table, range](SubscriberSession& own, stream::Publisher& source) {
+        copy_table_range(own, source, slot, table, range);
+      });
+    }
+  }
+  return jobs;
+}
+
+}  // namespace
+
+void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
+                     const stream::TableStarts& starts) {
+  std::map<Oid, TableCopy> tables;
+  for (const auto& [table, start] : starts) {
+    if (start == stream::kAwaitsCopy) {
+      tables.try_emplace(table);
+    }
+  }
+  if (tables.empty()) {
+    return;
+  }
+  spdlog::info("subscription \"{}\" copies {} tables", session.subscription().name, tables.size());
+  session.describe("copying tables");
+  const stream::Publisher::Route route = publisher.route_for_copies();
+  const stream::SnapshotSlot slot = stream::create_snapshot_slot(publisher);
+  const std::vector<ReadingJob> jobs =
+      plan_first_copy(session, stream::Publisher(route), slot, tables);
+  session.update_status([](Status& status) {
+    if (status.error && may_pass_by_itself(*status.error)) {
+      status.error.reset();
+    }
+  });
+  run_readers(session.env().engine, session.subscription(), route, jobs);
+  session.commit([&] {
+    for (const auto& [oid, table] : tables) {
+      if (table.oid == catalog::kNoOid) {  // It has been dropped, or is no longer published.
+        stream::write_table_start(session.env().transaction, session.subscription(), oid, {});
+      }
+    }
+  });
+  stream::drop_remote_slot(publisher, slot.name);
+}
+
+void discard_unfinished_copies(SubscriberSession& session) {
+  if (!session.subscription().filling.empty()) {
+    session.begin();
+    session.mark_origin(*session.env().catalogs.newest_catalog());
+    truncate_as_replica(session.env(), session.subscription().filling);
+    session.commit([&] { change_filling(session, [](std::vector<Oid>& all) { all.clear(); }); });
+  }
+}
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,20 @@
+// Copies the tables that a subscription does not have yet, all from one snapshot of the publisher,
+// on several cores.
+//
+// A table is copied in one transaction, which also records its start. A large one that is empty is
+// copied in ranges instead, while Subscription::filling keeps other writers out.
+#pragma once
+
+#include "sql/session/subscriptions/subscriber_session.h"
+#include "stream/publisher.h"
+
+namespace baton::sql::subscriptions {
+
+// Those whose start is kAwaitsCopy. If it throws, the tables that were finished stay so.
+void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
+                     const stream::TableStarts& starts);
+
+// Empties the tables of a copy that was cut short.
+void discard_unfinished_copies(SubscriberSession& session);
+
+}  // namespace baton::sql::subscriptions

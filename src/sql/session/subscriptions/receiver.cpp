@@ -1,0 +1,155 @@
+#include "sql/session/subscriptions/receiver.h"
+
+#include "runtime/heap.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBytesReadAhead = 64 << 10;
+// While changes keep coming. Local writers may wait this long for a row.
+constexpr Duration kLongestBatch = 20ms;
+// For a position with no change before it, which costs a commit all the same.
+constexpr Duration kPauseBetweenIdleSaves = 250ms;
+constexpr Duration kPauseBetweenReports = 2s;
+constexpr Duration kPublisherSilenceLimit = 60s;
+
+class Receiver {
+ public:
+  Receiver(SubscriberSession& session, stream::Publisher& publisher, Applier& applier)
+      : session_(session), publisher_(publisher), applier_(applier) {}
+
+  [[noreturn]] void run() {
+    for (;;) {
+      const bool has_work = !applier_.is_in_transaction() && applier_.has_unsaved_changes();
+      read_ahead(has_work ? Deadline() : after(kPauseBetweenIdleSaves));
+      foresee();
+      for (const stream::input::Frame& frame : frames_) {
+        take(frame);
+      }
+      const Deadline now = Clock::now();
+      heard_at_ = frames_.empty() ? heard_at_ : now;
+      if (applier_.has_unsaved_changes()
+              ? is_drained_
+              : applier_.has_unsaved_position() && now > saved_at_ + kPauseBetweenIdleSaves) {
+        save_between_transactions();
+      }
+      if (now > heard_at_ + kPublisherSilenceLimit) {
+        throw SqlError(sqlstate::kConnectionFailure, "the publisher has been silent for a minute");
+      }
+      if (owes_report_ || now > reported_at_ + kPauseBetweenReports) {
+        report(now > heard_at_ + kPublisherSilenceLimit / 6);
+      }
+    }
+  }
+
+ private:
+  // Waits only for the first.
+  void read_ahead(Deadline deadline) {
+    frames_.clear();
+    arena_.reset();
+    is_drained_ = false;
+    for (std::size_t bytes = 0; bytes < kBytesReadAhead; deadline = {}) {
+      const std::optional<std::string_view> message = publisher_.receive(deadline);
+      if (!message) {
+        is_drained_ = true;
+        break;
+      }
+      if (message->empty()) {
+        throw SqlError(sqlstate::kConnectionFailure, "the publisher has ended the stream");
+      }
+      const runtime::heap::Refusable refusable;
+      frames_.push_back(stream::input::decode_frame(arena_.copy(*message)));
+      bytes += message->size();
+    }
+    if (!frames_.empty()) {
+      sent_at_ = frames_.back().time;
+      received_at_ = types::current_timestamp();
+    }
+  }
+
+  // Changes are applied one by one, so their reads must be started together beforehand.
+  void foresee() {
+    const std::uint64_t misses = session_.env().engine.store.page_misses();
+    if (std::exchange(misses_seen_, misses) != misses) {
+      for (const stream::input::Frame& frame : frames_) {
+        if (!frame.message.empty()) {
+          applier_.foresee(frame.message);
+          pace_.step(kStepsForAMessage);
+        }
+      }
+      applier_.fetch_foreseen();
+    }
+  }
+
+  void take(const stream::input::Frame& frame) {
+    received_ = std::max(received_, frame.sent_through);
+    if (frame.message.empty()) {
+      applier_.pass(frame.sent_through);
+      owes_report_ |= frame.wants_reply;
+      return;
+    }
+    applier_.take(frame.message);
+    pace_.step(kStepsForAMessage);
+    if (!applier_.is_in_transaction() && applier_.has_unsaved_changes() &&
+        Clock::now() > saved_at_ + kLongestBatch) {
+      save_between_transactions();
+    }
+  }
+
+  void save_between_transactions() {
+    if (!applier_.is_in_transaction()) {
+      applier_.save();
+      saved_at_ = Clock::now();
+      owes_report_ = true;
+      runtime::heap::settle(runtime::heap::Keeps::kNothing);
+      runtime::begin_short_work();
+    }
+  }
+
+  void report(bool wants_reply) {
+    const Lsn saved = applier_.saved().passed;
+    publisher_.send(stream::input::encode_feedback(std::max(received_, saved), saved, wants_reply));
+    reported_at_ = Clock::now();
+    owes_report_ = false;
+    session_.update_status([&](Status& status) {
+      status.received = std::max(received_, saved);
+      status.confirmed = saved;
+      status.sent_at = sent_at_;
+      status.received_at = received_at_;
+      status.confirmed_at = types::current_timestamp();
+      if (saved > status.failed_commit) {
+        status.error.reset();
+        status.failed_commit = {};
+        status.failures_in_a_row = 0;
+      }
+    });
+  }
+
+  static constexpr std::size_t kStepsForAMessage = 2048;
+
+  SubscriberSession& session_;
+  stream::Publisher& publisher_;
+  Applier& applier_;
+  runtime::Pace pace_;
+  Arena arena_;
+  std::vector<stream::input::Frame> frames_;
+  bool is_drained_ = false;
+  std::uint64_t misses_seen_ = 0;
+  Lsn received_{};
+  std::int64_t sent_at_ = 0;
+  std::int64_t received_at_ = 0;
+  Deadline heard_at_ = Clock::now();
+  Deadline saved_at_{};
+  Deadline reported_at_{};
+  bool owes_report_ = false;
+};
+
+}  // namespace
+
+void receive_changes(SubscriberSession& session, stream::Publisher& publisher, Applier& applier) {
+  Receiver(session, publisher, applier).run();
+}
+
+}  // namespace baton::sql::subscriptions

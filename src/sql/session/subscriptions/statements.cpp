@@ -1,0 +1,248 @@
+// CREATE, ALTER and DROP SUBSCRIPTION.
+#include <absl/strings/ascii.h>
+
+#include "catalog/shape_rows.h"
+#include "sql/ddl/ownership.h"
+#include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/options.h"
+#include "sql/session/subscriptions/subscriber_session.h"
+#include "stream/remote_slot.h"
+#include "stream/remote_tables.h"
+
+namespace baton::sql {
+namespace subscriptions {
+namespace {
+
+using Command = ast::SubscriptionCommand;
+
+constexpr std::size_t kMostSubscriptions = 100;
+
+class SubscriptionEditor {
+ public:
+  SubscriptionEditor(Environment& env, const Command& command) : env_(env), command_(command) {}
+
+  void run() {
+    if (command_.kind == Command::Kind::kCreate) {
+      create();
+    } else if (!lock()) {
+      return edit_.skip_or_throw(command_.if_exists,
+                                 SqlError(sqlstate::kUndefinedObject,
+                                          "subscription \"{}\" does not exist", command_.name));
+    } else if (command_.kind == Command::Kind::kDrop) {
+      return drop();
+    } else {
+      alter();
+    }
+    ++subscription_.revision;
+    catalog::write_shape(env_.catalogs, subscription_);
+    env_.engine.subscribers->restart(subscription_.oid);
+    if (publisher_) {
+      env_.block.commit_if_implicit();
+    }
+  }
+
+ private:
+  const catalog::Subscription* find(const std::string& name) {
+    edit_.lock_name(catalog::kSubscriptionTable, name);
+    for (const catalog::Subscription& each : env_.catalogs.newest_catalog()->subscriptions()) {
+      if (each.name == name) {
+        return &each;
+      }
+    }
+    return nullptr;
+  }
+
+  // Its own sessions may change it until the second lock is granted.
+  bool lock() {
+    const catalog::Subscription* found = find(command_.name);
+    if (found != nullptr) {
+      env_.transaction.lock_table(found->oid, txn::TableLock::kExclusive);
+      subscription_ = *find(command_.name);
+    }
+    return found != nullptr;
+  }
+
+  void take_name(const std::string& name) {
+    if (find(name) != nullptr) {
+      throw SqlError(sqlstate::kDuplicateObject, "subscription \"{}\" already exists", name);
+    }
+    subscription_.name = name;
+  }
+
+  stream::Publisher& connect() {
+    return publisher_.emplace(
+        stream::Publisher::route_to(subscription_.connection, subscription_.name));
+  }
+
+  struct Listing {
+    Lsn position{};
+    std::set<Oid> tables;
+  };
+
+  Listing list_tables() {
+    Listing listing{stream::current_position(connect())};
+    for (const stream::RemoteTable& remote :
+         stream::list_remote_tables(*publisher_, subscription_.publications)) {
+      listing.tables.insert(
+          SubscriberSession::find_target(*edit_.catalog(), remote.schema, remote.name).oid);
+    }
+    return listing;
+  }
+
+  void record(Listing listing, stream::Progress progress, bool copies) {
+    for (const auto& [table, start] :
+         stream::read_table_starts(env_.transaction.newest_view(), subscription_)) {
+      if (listing.tables.erase(table) == 0) {
+        stream::write_table_start(env_.transaction, subscription_, table, {});
+      }
+    }
+    for (const Oid table : listing.tables) {
+      stream::write_table_start(env_.transaction, subscription_, table,
+                                copies ? stream::kAwaitsCopy : stream::kWithoutCopy);
+    }
+    progress.listed = listing.position;
+    stream::write_progress(env_.transaction, subscription_, progress);
+  }
+
+  stream::Progress progress() {
+    return stream::read_progress(env_.transaction.newest_view(), subscription_);
+  }
+
+  // The slot comes after all that can be refused, and before our first write: its publisher may be
+  // this cluster, which would wait for that.
+  void create() {
+    const Wishes wishes = read_options(command_, subscription_);
+    if (wishes.create_slot) {
+      env_.block.require_alone("CREATE SUBSCRIPTION ... WITH (create_slot = true)");
+    }
+    take_name(command_.name);
+    if (edit_.catalog()->subscription_count() >= kMostSubscriptions) {
+      throw SqlError(sqlstate::kConfigurationLimitExceeded, "there can be at most {} subscriptions",
+                     kMostSubscriptions);
+    }
+    stream::Publisher::check_syntax(subscription_.connection = command_.connection);
+    add_publications();
+    Listing listing = wishes.connect ? list_tables() : Listing();
+    stream::Progress start;
+    if (wishes.create_slot) {
+      start = stream::create_remote_slot(*publisher_, subscription_);
+      edit_.notice("created replication slot \"{}\" on publisher", subscription_.slot);
+    } else {
+      publisher_.reset();
+    }
+    if (!wishes.connect) {
+      env_.warn(SqlError(sqlstate::kWarning, "subscription was created, but is not connected")
+                    .with_hint("Create its slot, enable it and refresh it."));
+    }
+    subscription_.oid = edit_.new_oid();
+    env_.transaction.lock_table(subscription_.oid, txn::TableLock::kExclusive);
+    subscription_.cluster = cluster_;
+    subscription_.progress = env_.transaction.create_tree();
+    record(std::move(listing), start, wishes.copy_data);
+  }
+
+  void add_publications() {
+    for (const std::string& name : command_.publications) {
+      if (std::ranges::count(subscription_.publications, name) != 0) {
+        throw SqlError(sqlstate::kDuplicateObject,
+                       R"(publication "{}" is already in subscription "{}")", name, command_.name);
+      }
+      subscription_.publications.push_back(name);
+    }
+  }
+
+  void drop_publications() {
+    for (const std::string& name : command_.publications) {
+      if (std::erase(subscription_.publications, name) == 0) {
+        throw SqlError(sqlstate::kInvalidObjectDefinition,
+                       R"(publication "{}" is not in subscription "{}")", name, command_.name);
+      }
+    }
+    if (subscription_.publications.empty()) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "cannot drop all the publications from a subscription");
+    }
+  }
+
+  void alter() {
+    using enum Command::Kind;
+    subscription_.enabled = subscription_.is_enabled_in(cluster_);
+    const Wishes wishes = read_options(command_, subscription_);
+    subscription_.cluster = subscription_.enabled ? cluster_ : subscription_.cluster;
+    if (command_.kind == kSetConnection) {
+      stream::Publisher::check_syntax(subscription_.connection = command_.connection);
+    } else if (command_.kind == kRename) {
+      take_name(command_.new_name);
+    } else if (command_.kind == kSetPublications) {
+      subscription_.publications.clear();
+    } else if (command_.kind == kSetOwner &&
+               ddl::find_role(edit_, command_.owner) != catalog::kBootstrapRole) {
+      throw unsupported("giving a subscription to a role other than the first superuser");
+    } else if (command_.kind == kSkip && subscription_.skipped != Lsn{} &&
+               subscription_.skipped < progress().applied) {
+      throw SqlError(sqlstate::kInvalidParameterValue,
+                     "skip WAL location (LSN {}) must be greater than origin LSN {}",
+                     to_text(subscription_.skipped), to_text(progress().applied));
+    }
+    command_.kind == kDropPublications ? drop_publications() : add_publications();
+    if (wishes.names_slot) {
+      stream::Progress trusting = progress();
+      trusting.passed = {};
+      stream::write_progress(env_.transaction, subscription_, trusting);
+    }
+    if (wishes.refresh) {
+      env_.block.require_alone("ALTER SUBSCRIPTION with refresh");
+      Listing listing = list_tables();
+      record(std::move(listing), progress(), wishes.copy_data);
+    }
+  }
+
+  // A restored cluster leaves the slot to the one that it was restored from.
+  void drop() {
+    const bool has_slot = !subscription_.slot.empty() && subscription_.cluster == cluster_;
+    if (has_slot) {
+      env_.block.require_alone("DROP SUBSCRIPTION");
+      try {
+        connect();
+      } catch (SqlError& error) {
+        error.hint =
+            "To leave the slot, use ALTER SUBSCRIPTION ... DISABLE and then ALTER SUBSCRIPTION ... "
+            "SET (slot_name = NONE).";
+        throw;
+      }
+    }
+    env_.engine.subscribers->restart(subscription_.oid);
+    truncate_as_replica(env_, subscription_.filling);
+    env_.transaction.drop_tree(subscription_.progress);
+    catalog::erase_shape(env_.catalogs, subscription_.oid);
+    if (has_slot && stream::drop_remote_slot(*publisher_, subscription_.slot)) {
+      edit_.notice("dropped replication slot \"{}\" on publisher", subscription_.slot);
+    }
+  }
+
+  Environment& env_;
+  const Command& command_;
+  const ddl::Context context_ = ddl_context(env_);
+  ddl::Edit edit_{context_};
+  const std::uint64_t cluster_ = env_.engine.store.identifier();
+  catalog::Subscription subscription_;
+  std::optional<stream::Publisher> publisher_;
+};
+
+}  // namespace
+}  // namespace subscriptions
+
+// A connection string can name the server's own files and sockets, so this is for superusers.
+void start(Environment& env, Portal& portal, const ast::SubscriptionCommand& command) {
+  using enum ast::SubscriptionCommand::Kind;
+  const std::string tag = command.kind == kCreate ? "CREATE SUBSCRIPTION"
+                          : command.kind == kDrop ? "DROP SUBSCRIPTION"
+                                                  : "ALTER SUBSCRIPTION";
+  env.block.require_writable(tag);
+  env.require_superuser(absl::AsciiStrToLower(tag));
+  env.block.mark_as_queried();
+  subscriptions::SubscriptionEditor(env, command).run();
+  portal.start_command(tag);
+}
+
+}  // namespace baton::sql

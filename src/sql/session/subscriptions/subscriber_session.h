@@ -1,0 +1,62 @@
+// The session in which one task writes for a subscription.
+//
+// Invariant: every commit first takes the subscription's lock, and finds it unaltered. So nothing
+// is applied under old settings once an ALTER has returned, and an ALTER waits for no long
+// transaction.
+#pragma once
+
+#include "sql/session/environment.h"
+#include "sql/session/no_client.h"
+#include "sql/session/subscriptions/subscribers.h"
+#include "stream/progress.h"
+
+namespace baton::sql::subscriptions {
+
+class SubscriberSession {
+ public:
+  SubscriberSession(Engine& engine, catalog::Subscription subscription);
+  SubscriberSession(const SubscriberSession&) = delete;
+  SubscriberSession& operator=(const SubscriberSession&) = delete;
+  ~SubscriberSession();
+
+  Environment& env() { return env_; }
+  const catalog::Subscription& subscription() const { return subscription_; }
+  void update_status(absl::FunctionRef<void(Status&)> change);
+  // What pg_stat_activity and pg_stat_subscription show.
+  void describe(const std::string& work, Oid copied_table = catalog::kNoOid);
+
+  // Starts a transaction, unless one is open.
+  void begin();
+  // Call before changing rows, so that change streams can tell that they came from elsewhere.
+  void mark_origin(const catalog::Catalog& catalog);
+  // The table's triggers, defaults and checks get its owner's rights, and leave nothing behind for
+  // those of the next table.
+  void write_to(Oid table, absl::FunctionRef<void()> work);
+  // `record` runs last, under the lock, and may write the subscription's progress.
+  void commit(absl::FunctionRef<void()> record);
+
+  // The table that takes a publisher's rows. Throws if there is none.
+  static const catalog::Table& find_target(const catalog::Catalog& catalog, std::string_view schema,
+                                           std::string_view name);
+
+ private:
+  const catalog::Subscription subscription_;
+  const std::int32_t pid_;
+  NoClient client_;
+  Environment env_;
+  bool has_origin_ = false;
+};
+
+SqlError subscription_changed();
+// A lost connection, a deadlock, a lack of room, a shutdown, or a slot that is still in use.
+bool may_pass_by_itself(const SqlError& error);
+
+// The catalog as a subscriber writes to this table by it: with no foreign keys, whose actions come
+// as changes of their own, and only those row triggers that are enabled for replicas.
+catalog::CatalogPtr for_replica_writes(catalog::CatalogPtr catalog, Oid table);
+
+// Empties the tables, with their partitions, unless they have been dropped.
+void truncate_as_replica(Environment& env, std::vector<Oid> tables,
+                         const ast::Truncate& options = {});
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,81 @@
+// Runs each enabled subscription on a primary, and says how they are doing. Thread-safe.
+//
+// Each attempt is a fiber of its own, since an interrupt that ends a session is never taken back.
+// A subscription has one at a time, and the one that ends starts the next.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "catalog/shape.h"
+#include "runtime/sync.h"
+
+namespace baton::sql {
+class Engine;
+}
+
+namespace baton::sql::subscriptions {
+
+using catalog::Oid;
+
+// Times are timestamptz values, and zero for none.
+struct Status {
+  std::map<std::int32_t, Oid> sessions;  // By their pids, with the table that each is copying.
+  Lsn received{};
+  Lsn confirmed{};
+  std::int64_t sent_at = 0;
+  std::int64_t received_at = 0;
+  std::int64_t confirmed_at = 0;
+  Lsn held_at{};                  // If set, an attempt applies no transaction from there on.
+  std::optional<SqlError> error;  // Until it has got past what failed.
+  Lsn failed_commit{};            // Zero if no transaction was to blame.
+  std::int64_t failed_at = 0;
+  int failures_in_a_row = 0;
+  std::map<std::string_view, std::uint64_t> counts;  // By pg_stat_subscription_stats' columns.
+};
+
+class Subscribers {
+ public:
+  explicit Subscribers(Engine& engine) : engine_(engine) {}
+
+  // From a fiber that is interrupted before any stop(). Starts them as soon as this is a primary.
+  void start();
+  void stop(const SqlError& reason);
+  // After stop(): waits until the engine is no longer in use.
+  void await_end();
+
+  // For a transaction that has changed the subscription, and holds its lock. The next attempt waits
+  // for that lock, and so learns how the transaction has ended.
+  void restart(Oid subscription);
+
+  std::int32_t new_pid();
+  void update(Oid subscription, absl::FunctionRef<void(Status&)> change);
+  Status status_of(Oid subscription);
+  void forget(Oid subscription);
+  std::size_t count_failing();
+
+ private:
+  struct Attempt {
+    std::shared_ptr<runtime::Task> task;
+    bool is_outdated = false;
+  };
+
+  void start_all();
+  // These need the mutex. No OID stands for the wait for a promotion.
+  void spawn(Oid subscription, Duration pause);
+  void finish(Oid subscription, std::optional<Duration> pause);
+  std::optional<Duration> run(Oid subscription, Duration pause);
+
+  Engine& engine_;
+  runtime::Mutex mutex_;  // Guards the rest.
+  runtime::ConditionVariable ended_;
+  bool is_started_ = false;
+  std::map<Oid, Attempt> attempts_;
+  std::map<Oid, Status> statuses_;
+  std::uint32_t pids_given_ = 0;
+};
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,77 @@
+#include "stream/progress.h"
+
+#include "base/bytes.h"
+#include "catalog/keys.h"
+#include "txn/scan.h"
+
+namespace baton::stream {
+namespace {
+
+// No table stands for the subscription itself.
+std::string progress_key(catalog::Oid table) {
+  std::string key;
+  catalog::append_number(table, key);
+  return key;
+}
+
+// No value leaves no row.
+void replace_progress_row(txn::Transaction& transaction, TreeId tree, catalog::Oid table,
+                          std::string_view value) {
+  const txn::View view = transaction.newest_view();
+  const std::string key = progress_key(table);
+  std::string stored;
+  const auto change = [&] {
+    return value.empty() ? transaction.erase(view, tree, key, txn::Basis::kView, stored)
+                         : transaction.update(view, tree, key, value, txn::Basis::kView, stored);
+  };
+  if (view.read(tree, key, stored)
+          ? change() != txn::Outcome::kDone
+          : !value.empty() && !transaction.insert(view, tree, key, value)) {
+    throw txn::concurrent_change("update");
+  }
+}
+
+}  // namespace
+
+Progress read_progress(const txn::View& view, const catalog::Subscription& subscription) {
+  std::string stored;
+  if (!view.read(subscription.progress, progress_key(catalog::kNoOid), stored)) {
+    return {};
+  }
+  ByteReader in(stored);
+  return {in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<Lsn>(),
+          in.varint<Lsn>(), std::string(in.sized()),   in.varint()};
+}
+
+TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription) {
+  constexpr std::size_t kBatch = 256;
+  TableStarts starts;
+  txn::Scan scan(view, subscription.progress, {progress_key(1)}, txn::Direction::kForward);
+  for (auto entries = scan.next(kBatch); !entries.empty(); entries = scan.next(kBatch)) {
+    for (const txn::Entry& entry : entries) {
+      starts.emplace(__builtin_bswap64(load<std::uint64_t>(entry.key.data())),
+                     ByteReader(entry.value).varint<Lsn>());
+    }
+  }
+  return starts;
+}
+
+void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                    const Progress& progress) {
+  std::string value;
+  ByteWriter out(value);
+  out.varint(progress.applied).varint(progress.applied_time).varint(progress.passed);
+  out.varint(progress.listed).sized(progress.system).varint(progress.timeline);
+  replace_progress_row(transaction, subscription.progress, catalog::kNoOid, value);
+}
+
+void write_table_start(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                       catalog::Oid table, std::optional<Lsn> start) {
+  std::string value;
+  if (start) {
+    ByteWriter(value).varint(*start);
+  }
+  replace_progress_row(transaction, subscription.progress, table, value);
+}
+
+}  // namespace baton::stream

@@ -1,0 +1,65 @@
+// A connection to a publisher, which is PostgreSQL or Baton. It belongs to one task, whose waits
+// are interruptible and block no worker. Failures throw SqlError, which is 08006
+// if the connection is lost. No message repeats the connection string, which may hold a password.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+struct pg_conn;
+struct pg_result;
+
+namespace baton::stream {
+
+class Publisher {
+ public:
+  using Row = std::vector<std::string>;  // As text. NULL is empty.
+  // libpq's keywords and their values. The later ones overrule the earlier.
+  using Route = std::vector<std::pair<const char*, std::string>>;
+
+  // Throws 42601 if libpq cannot read it.
+  static void check_syntax(const std::string& connection);
+  // For a connection that takes replication commands and SQL.
+  static Route route_to(const std::string& connection, const std::string& application);
+  // For one that reads tables from the very server that this one has reached.
+  Route route_for_copies() const;
+
+  explicit Publisher(Route route);
+
+  bool is_baton() const { return is_baton_; }
+  int major_version() const;
+
+  // Gives the rows of the last statement, or starts a COPY or a stream.
+  std::vector<Row> query(const std::string& sql, std::size_t columns = 0);
+  Row query_row(const std::string& sql, std::size_t columns);
+
+  // The next message of a COPY or a stream, until the next call. It is empty at the end, and there
+  // is none at the deadline.
+  std::optional<std::string_view> receive(Deadline deadline);
+  void send(std::string_view message);
+
+ private:
+  using Result = std::unique_ptr<pg_result, void (*)(pg_result*)>;
+
+  Result next_result();
+  bool take_input(Deadline deadline);
+  [[noreturn]] void throw_lost() const;
+
+  Route route_;
+  std::shared_ptr<pg_conn> connection_;
+  std::unique_ptr<char, void (*)(void*)> received_;
+  bool is_baton_ = false;
+  bool has_failed_ = false;
+};
+
+// These read a publisher's answers. They throw 22P02.
+Lsn parse_position(const std::string& text);
+std::uint64_t parse_count(const std::string& text);
+
+}  // namespace baton::stream

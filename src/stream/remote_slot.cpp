@@ -1,0 +1,157 @@
+#include "stream/remote_slot.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+
+#include <sstream>
+
+#include "base/crypto.h"
+#include "log/frame.h"
+#include "runtime/task.h"
+
+namespace baton::stream {
+namespace {
+
+using log::format_position;
+
+// The grammar of replication commands has its own keywords, and no escapes.
+std::string in_quotes(const std::string& text, const std::string& quote = "\"") {
+  return quote + absl::StrReplaceAll(text, {{quote, quote + quote}}) + quote;
+}
+
+struct RemoteSystem {
+  std::string id;
+  std::uint64_t timeline;
+  Lsn position;
+};
+
+RemoteSystem identify_system(Publisher& publisher) {
+  const Publisher::Row row = publisher.query_row("IDENTIFY_SYSTEM", 3);
+  return {row[0], parse_count(row[1]), parse_position(row[2])};
+}
+
+// How much of that timeline the publisher has. Each line of a history is an earlier timeline, where
+// it was left, and why.
+Lsn end_of_timeline(Publisher& publisher, const RemoteSystem& system, std::uint64_t timeline) {
+  if (system.timeline <= timeline) {
+    return system.timeline == timeline ? system.position : Lsn{};
+  }
+  std::istringstream history(
+      publisher.query_row(fmt::format("TIMELINE_HISTORY {}", system.timeline), 2)[1]);
+  for (std::string left, position, reason; std::getline(history >> left >> position, reason);) {
+    if (left == std::to_string(timeline)) {
+      return parse_position(position);
+    }
+  }
+  return {};
+}
+
+Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
+  const std::vector<Publisher::Row> rows = publisher.query(
+      "SELECT confirmed_flush_lsn FROM pg_replication_slots "
+      "WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = " +
+          in_quotes(slot, "'"),
+      1);
+  if (rows.empty()) {
+    throw SqlError(sqlstate::kUndefinedObject,
+                   "replication slot \"{}\" does not exist on the publisher", slot);
+  }
+  return parse_position(rows[0][0]);
+}
+
+[[noreturn]] void throw_discontinuity(const std::string& message) {
+  throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{}", message)
+      .with_hint(
+          "Drop the subscription, empty its tables and subscribe again. To go on regardless, name "
+          "the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
+}
+
+}  // namespace
+
+Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& subscription) {
+  const RemoteSystem system = identify_system(publisher);
+  const Publisher::Row slot = publisher.query_row(
+      fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'nothing'{})",
+                  in_quotes(subscription.slot), subscription.failover ? ", FAILOVER" : ""),
+      2);
+  return {.passed = parse_position(slot[1]), .system = system.id, .timeline = system.timeline};
+}
+
+bool drop_remote_slot(Publisher& publisher, const std::string& slot) {
+  for (const Deadline end = after(std::chrono::seconds(15));;) {
+    try {
+      publisher.query("DROP_REPLICATION_SLOT " + in_quotes(slot));
+      return true;
+    } catch (const SqlError& error) {
+      if (error.state == sqlstate::kUndefinedObject) {
+        return false;
+      }
+      if (error.state != sqlstate::kObjectInUse || Clock::now() > end) {
+        throw;
+      }
+    }
+    runtime::sleep_for(std::chrono::milliseconds(50), runtime::Interruptible::kYes);
+  }
+}
+
+Lsn current_position(Publisher& publisher) { return identify_system(publisher).position; }
+
+void require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
+                        Progress& progress, TableStarts& starts) {
+  const Lsn confirmed = confirmed_position(publisher, subscription.slot);
+  const RemoteSystem system = identify_system(publisher);
+  const Lsn shared =
+      system.id == progress.system ? end_of_timeline(publisher, system, progress.timeline) : Lsn{};
+  Lsn newest = progress.applied;
+  for (const auto& [table, start] : starts) {
+    newest = std::max(newest, start);
+  }
+  if (progress.passed == Lsn{}) {
+    for (auto& [table, start] : starts) {
+      start = std::min(start, std::max(shared, kWithoutCopy));
+    }
+    progress.applied = std::min(progress.applied, shared);
+    progress.passed = confirmed;
+  } else if (system.id != progress.system) {
+    throw_discontinuity("the publisher is not the system that this subscription has followed");
+  } else if (newest > shared) {
+    throw_discontinuity(
+        fmt::format("the subscriber has changes up to {}, and the publisher only up to {}",
+                    format_position(newest), format_position(shared)));
+  } else if (system.timeline != progress.timeline) {
+    progress.passed = std::min(progress.passed, shared);
+  }
+  if (confirmed > progress.passed) {
+    throw_discontinuity(fmt::format(
+        "replication slot \"{}\" is at {}, and the subscriber lacks the changes since {}",
+        subscription.slot, format_position(confirmed), format_position(progress.passed)));
+  }
+  if (!progress.system.empty() &&
+      (system.id != progress.system || system.timeline != progress.timeline)) {
+    progress.listed = std::min(progress.listed, shared);
+  }
+  progress.system = system.id;
+  progress.timeline = system.timeline;
+}
+
+void start_stream(Publisher& publisher, const catalog::Subscription& subscription, Lsn applied) {
+  const std::string names =
+      absl::StrJoin(subscription.publications, ",",
+                    [](std::string* out, const std::string& name) { *out += in_quotes(name); });
+  publisher.query(fmt::format(
+      "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{})",
+      in_quotes(subscription.slot), format_position(applied), in_quotes(names, "'"),
+      subscription.binary ? ", binary 'true'" : "",
+      subscription.any_origin ? "" : ", origin 'none'"));
+}
+
+SnapshotSlot create_snapshot_slot(Publisher& publisher) {
+  const std::string name = "baton_copy_" + random_hex(8);
+  const Publisher::Row slot = publisher.query_row(
+      fmt::format("CREATE_REPLICATION_SLOT {} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')",
+                  name),
+      3);
+  return {name, parse_position(slot[1]), slot[2]};
+}
+
+}  // namespace baton::stream

@@ -1,0 +1,168 @@
+#include "stream/remote_tables.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "types/io.h"
+
+namespace baton::stream {
+namespace {
+
+constexpr std::uint64_t kBytesInARange = 8 << 20;
+constexpr std::uint64_t kRowsInARange = 50'000;
+constexpr std::uint64_t kMostRanges = 4096;
+
+// A newer publisher may have keywords that we do not know.
+std::string delimited(const std::string& name) {
+  const std::string quoted = types::quote_identifier(name);
+  return quoted == name ? '"' + name + '"' : quoted;
+}
+
+std::string listed_as(std::span<const std::string> items, auto quote) {
+  return absl::StrJoin(items, ", ",
+                       [&](std::string* out, const std::string& item) { *out += quote(item); });
+}
+
+std::string begin_in(const std::string& snapshot) {
+  return "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " +
+         types::quote_literal(snapshot);
+}
+
+// With one entry for each publication of a table. PostgreSQL 15 also lists a partition whose
+// changes it sends as its parent's, and generated columns, which only version 18 can send.
+std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::string& publications) {
+  std::vector<RemoteTable> found;
+  std::string publication;
+  for (Publisher::Row& row : publisher.query(
+           fmt::format(
+               R"(WITH listed AS (
+                    SELECT c.oid, c.relkind, t.* FROM pg_publication_tables t
+                      JOIN pg_namespace n ON n.nspname = t.schemaname
+                      JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
+                    WHERE pubname IN ({}))
+                  SELECT l.oid, schemaname, tablename, relkind, rowfilter, pubname, attname
+                  FROM listed l LEFT JOIN pg_attribute
+                    ON attrelid = l.oid AND attname = ANY (attnames) AND (attgenerated = '' OR {})
+                  {} ORDER BY l.oid, pubname, attnum)",
+               publications, publisher.major_version() >= 18,
+               publisher.is_baton() ? ""
+                                    : "WHERE NOT EXISTS (SELECT FROM pg_partition_ancestors(l.oid) "
+                                      "a WHERE a.relid <> l.oid AND a.relid IN (SELECT oid FROM "
+                                      "listed WHERE relkind = 'p'))"),
+           7)) {
+    const std::uint64_t oid = parse_count(row[0]);
+    if (std::exchange(publication, row[5]) != row[5] || found.empty() || found.back().oid != oid) {
+      found.push_back({oid, row[1], row[2], row[3] == "p", {}, row[4]});
+    }
+    if (!row[6].empty()) {
+      found.back().columns.push_back(std::move(row[6]));
+    }
+  }
+  return found;
+}
+
+std::vector<std::string> bounds_in_baton(Publisher& publisher, const RemoteTable& table) {
+  std::vector<std::string> bounds;
+  for (const Publisher::Row& row : publisher.query(
+           fmt::format(
+               "SELECT encode(b, 'hex') FROM unnest(baton_split({}::regclass, {}, {})) AS b",
+               table.oid, kRowsInARange, kMostRanges),
+           1)) {
+    bounds.push_back(types::quote_literal(row[0]));
+  }
+  return bounds;
+}
+
+std::vector<std::string> bounds_in_postgresql(Publisher& publisher, const RemoteTable& table) {
+  const Publisher::Row size = publisher.query_row(
+      fmt::format("SELECT coalesce(sum(pg_relation_size(oid)), 0), "
+                  "coalesce(max(pg_relation_size(oid)), 0) / current_setting('block_size')::int "
+                  "FROM (SELECT {0}::oid UNION SELECT relid FROM pg_partition_tree({0})) family",
+                  table.oid),
+      2);
+  const std::uint64_t blocks = parse_count(size[1]);
+  const std::uint64_t ranges =
+      std::min({parse_count(size[0]) / kBytesInARange, kMostRanges, blocks});
+  std::vector<std::string> bounds;
+  for (std::uint64_t i = 1; i < ranges; ++i) {
+    bounds.push_back(fmt::format("'({},0)'", blocks * i / ranges));
+  }
+  return bounds;
+}
+
+}  // namespace
+
+std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
+                                            std::span<const std::string> publications) {
+  const std::vector<Publisher::Row> known = publisher.query("SELECT pubname FROM pg_publication");
+  for (const std::string& name : publications) {
+    if (std::ranges::count(known, Publisher::Row{name}) == 0) {
+      throw SqlError(sqlstate::kUndefinedObject,
+                     "publication \"{}\" does not exist on the publisher", name);
+    }
+  }
+  std::vector<RemoteTable> tables;
+  for (RemoteTable& each :
+       list_memberships(publisher, listed_as(publications, types::quote_literal))) {
+    if (tables.empty() || tables.back().oid != each.oid) {
+      tables.push_back(std::move(each));
+    } else if (tables.back().columns != each.columns) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot use different column lists for table \"{}.{}\" in different "
+                     "publications",
+                     each.schema, each.name);
+    } else {
+      std::string& filter = tables.back().filter;
+      filter = filter.empty() || each.filter.empty()
+                   ? ""
+                   : fmt::format("({}) OR ({})", filter, each.filter);
+    }
+  }
+  return tables;
+}
+
+std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable& table,
+                                         const std::string& snapshot) {
+  const bool is_baton = publisher.is_baton();
+  publisher.query(begin_in(snapshot));
+  const std::vector<std::string> bounds =
+      (is_baton ? bounds_in_baton : bounds_in_postgresql)(publisher, table);
+  publisher.query("COMMIT");
+  std::vector<std::string> ranges(1);
+  for (const std::string& bound : bounds) {
+    ranges.back() += (is_baton ? ", KEY_BELOW " : " AND ctid < ") + bound;
+    ranges.push_back((is_baton ? ", KEY_FROM " : " AND ctid >= ") + bound);
+  }
+  return ranges;
+}
+
+void start_reading(Publisher& publisher, const RemoteTable& table, const std::string& snapshot,
+                   const std::string& range) {
+  const std::string name = delimited(table.schema) + "." + delimited(table.name);
+  const std::string columns = listed_as(table.columns, delimited);
+  if (publisher.is_baton()) {
+    publisher.query(begin_in(snapshot));
+    publisher.query(fmt::format("COPY {} {} TO STDOUT (SPLIT_ROWS{})", name,
+                                columns.empty() ? "" : "(" + columns + ")", range));
+    return;
+  }
+  const std::string rows =
+      fmt::format("SELECT {} FROM {}{}", columns, table.is_partitioned ? "" : "ONLY ", name);
+  // The first query takes the lock, with no more rights than the copy needs.
+  if (!publisher
+           .query(fmt::format("{}; {} LIMIT 0; SELECT FROM pg_class WHERE oid IN (SELECT {}::oid "
+                              "UNION SELECT relid FROM pg_partition_tree({})) AND "
+                              "(pg_relation_filenode(oid) <> relfilenode OR {}::regclass <> {})",
+                              begin_in(snapshot), rows, table.oid, table.oid,
+                              types::quote_literal(name), table.oid))
+           .empty()) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "table {} was rewritten on the publisher while it was being copied", name);
+  }
+  publisher.query(fmt::format("COPY ({} WHERE ({}){}) TO STDOUT", rows,
+                              table.filter.empty() ? "true" : table.filter, range));
+}
+
+}  // namespace baton::stream
