@@ -7,7 +7,7 @@
 namespace baton::sql {
 namespace {
 
-constexpr std::size_t kMaxEntries = 128;
+constexpr std::size_t kMaxEntries = 512;
 constexpr std::size_t kMaxTextBytes = 4000;
 constexpr std::size_t kMaxConstantBytes = 256 << 10;
 // A run keeps its execution while it waits for a lock, so many can be out at once.
@@ -52,10 +52,10 @@ PlannedQueryPtr PlanCache::find(std::string_view text,
 }
 
 // A prepared statement holds on to its own plan, so dropping any entry is cheap.
-void PlanCache::add(const PlannedQueryPtr& planned) {
+bool PlanCache::add(const PlannedQueryPtr& planned) {
   if (planned->plan->statement.reads_session || planned->text->size() > kMaxTextBytes ||
       planned->plan->statement.arena.reserved_bytes() > kMaxConstantBytes) {
-    return;
+    return false;
   }
   const Key key = key_of(*planned->text, planned->declared_types);
   entries_.erase(key);
@@ -64,6 +64,7 @@ void PlanCache::add(const PlannedQueryPtr& planned) {
   }
   entries_.emplace(key, planned);
   trim();
+  return entries_.contains(key);
 }
 
 // The largest go first, so that a report does not push out many short statements.

@@ -16,6 +16,7 @@
 #include "sql/exec/execution.h"
 #include "sql/session/activity.h"
 #include "sql/session/client.h"
+#include "sql/session/patterns.h"
 
 namespace baton::sql {
 
@@ -51,10 +52,12 @@ using PlannedQueryPtr = std::shared_ptr<PlannedQuery>;
 class PlanCache {
  public:
   PlannedQueryPtr find(std::string_view text, std::span<const types::TypeId> declared_types) const;
-  // Its text must be that of the one query and nothing else.
-  void add(const PlannedQueryPtr& planned);
+  // Its text must be that of the one query and nothing else. Returns whether it was kept.
+  bool add(const PlannedQueryPtr& planned);
   // Drops entries until the rest fit this worker's share of memory. Call when one has grown.
   void trim();
+
+  Patterns patterns;
 
  private:
   // Points into its own entry.

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "catalog/misfit_index.h"
 #include "runtime/heap.h"
 #include "runtime/heap_sizes.h"
 #include "sql/bind/bind.h"
+#include "sql/plan/any_values.h"
 #include "sql/session/environment.h"
+#include "sql/session/query_memory.h"
+#include "types/io.h"
 
 namespace baton::sql {
 namespace {
@@ -46,6 +50,36 @@ bool may_write(Environment& env, const plan::Plan& plan) try {
     throw;
   }
   return false;
+}
+
+// The binder reads literals of other types in ways of its own.
+bool is_read_as_parameter(types::Type type) {
+  using enum types::TypeId;
+  static constexpr std::array kTypes{kBool,   kBytea,   kInt2,      kInt4,        kInt8,   kFloat4,
+                                     kFloat8, kNumeric, kText,      kVarchar,     kBpchar, kUuid,
+                                     kDate,   kTime,    kTimestamp, kTimestampTz, kJson,   kJsonb};
+  return std::ranges::count(kTypes, type.id) != 0;
+}
+
+// The text has one statement, which is a query.
+ast::QueryPtr parse_lone_query(Environment& env, std::string_view text) {
+  ParsedText parsed = parse_within(env.engine.workspace, text, env.database_name());
+  if (parsed.refusal) {
+    throw *std::move(parsed.refusal);
+  }
+  return std::get<ast::QueryPtr>(parsed.statements.at(0).node);
+}
+
+// Returns whether there was any that may not be lifted.
+bool fix_literals(const PatternUse& use, const std::vector<bool>& may_lift) {
+  std::vector<bool>& fixed = use.general->fixed;
+  for (std::size_t index = 0; index < may_lift.size(); ++index) {
+    if (const std::size_t number = use.values[index].number; !may_lift[index]) {
+      fixed.resize(std::max(fixed.size(), number + 1));
+      fixed[number] = true;
+    }
+  }
+  return std::ranges::count(may_lift, false) != 0;
 }
 
 absl::string_view key_of(std::string_view name) { return {name.data(), name.size()}; }
@@ -116,7 +150,74 @@ const plan::Plan& Prepared::plan_for(Environment& env, const txn::View& view) {
   return *planned_->plan;
 }
 
+// The plan's tables are locked before it is checked again, so it must be one that may lock them.
+void Prepared::follow_pattern(Environment& env, std::unique_ptr<PatternUse> use, Arena& arena,
+                              std::vector<types::Value>& values) try {
+  pattern_use_ = std::move(use);
+  PlannedQueryPtr planned = pattern_use_->pattern->planned.lock();
+  if (!planned || planned->outgrown || planned->plan->catalog != env.catalogs.newest_catalog() ||
+      !has_path(*planned, env) ||
+      (!planned->plan->written_tables.empty() && !may_write(env, *planned->plan))) {
+    return;
+  }
+  types::Context context = env.functions;
+  context.arena = &arena;
+  for (const types::Type type : planned->plan->statement.parameters) {
+    const std::string_view text = pattern_use_->values[values.size()].value(arena);
+    values.push_back(types::from_text(text, type, context));
+  }
+  planned_ = std::move(planned);
+  path_version_ = env.path_version();
+} catch (const SqlError& error) {
+  if (!catalog::is_about_data(error)) {
+    throw;
+  }
+  values.clear();
+}
+
+// A pattern that gets no plan is tried again now and then, since its tables may have grown.
+void Prepared::plan_pattern(Environment& env, const txn::View& view, const PatternUse& use) const
+    try {
+  constexpr int kRunsAfterFailure = 200;
+  Pattern& pattern = *use.pattern;
+  if (pattern.runs_before_planning-- > 0) {
+    return;
+  }
+  pattern.runs_before_planning = kRunsAfterFailure;
+  pattern.planned.reset();
+  if (fix_literals(use, liftable(*planned_->query, *text_, use.values))) {
+    return;
+  }
+  std::vector<types::TypeId> types(use.values.size());
+  std::ranges::transform(use.values, types.begin(), &WrittenLiteral::type);
+  const auto text = std::make_shared<const std::string>(with_parameters(use.text, use.values));
+  const PreparedPtr general = of_query(text, parse_lone_query(env, *text), std::move(types));
+  const plan::Plan& plan = general->plan_for(env, view);
+  std::vector<bool> may_lift;
+  std::ranges::transform(plan.statement.parameters, std::back_inserter(may_lift),
+                         is_read_as_parameter);
+  if (!fix_literals(use, may_lift) && plan::suits_any_values(plan)) {
+    require_same_columns(columns(), general->columns());
+    if (env.plans.add(general->planned())) {
+      pattern.planned = general->planned();
+      pattern.runs_before_planning = Pattern::kRunsBeforePlanning;
+    }
+  }
+} catch (const SqlError& error) {
+  if (!catalog::is_about_data(error)) {
+    throw;
+  }
+}
+
 void Prepared::replan(Environment& env, const txn::View& view) {
+  if (const std::unique_ptr<PatternUse> use = std::move(pattern_use_)) {
+    if (!use->is_parsed) {  // The spaces keep its errors' offsets right.
+      statement_->node =
+          parse_lone_query(env, std::string(statement_->offset, ' ').append(use->text));
+    }
+    replan(env, view);
+    return plan_pattern(env, view, *use);
+  }
   // Once inferred, parameter types stay as they are, since the client goes on sending those.
   std::vector<types::TypeId> types = declared_.value_or(std::vector<types::TypeId>());
   if (has_fixed_types_) {

@@ -48,6 +48,10 @@ class Prepared {
   // For a query that is the whole of its text, whose plans other sessions can therefore use.
   void share_plans() { shares_plans_ = true; }
   std::span<const types::Type> parameter_types() const;
+  // For a query that runs once. It takes its pattern's plan if that will do, and then gives the
+  // values to run it with.
+  void follow_pattern(Environment& env, std::unique_ptr<PatternUse> use, Arena& arena,
+                      std::vector<types::Value>& values);
 
   // The rest is for queries. The first is null until one is planned.
   const PlannedQueryPtr& planned() const { return planned_; }
@@ -60,6 +64,7 @@ class Prepared {
  private:
   void plan_under_locks(Environment& env);
   void replan(Environment& env, const txn::View& view);
+  void plan_pattern(Environment& env, const txn::View& view, const PatternUse& use) const;
   PlannedQueryPtr make_planned(Environment& env, const txn::View& view,
                                std::vector<types::TypeId> types);
 
@@ -70,6 +75,7 @@ class Prepared {
   std::shared_ptr<exec::Reservation> memory_;
   SqlText text_;
   PreparedPtr inner_;
+  std::unique_ptr<PatternUse> pattern_use_;  // Until it has a plan of its own.
   bool shares_plans_ = false;
   bool has_fixed_types_ = false;
   bool has_fixed_columns_ = false;

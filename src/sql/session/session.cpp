@@ -165,8 +165,12 @@ void Session::run(std::string_view text) {
   if (env_.takes_replication_commands && run_if_replication_command(text)) {
     return;
   }
-  auto [statements, memory, refusal] =
-      parse_within(env_.engine.workspace, *shared_text, env_.database_name());
+  Patterns::Uses uses = env_.plans.patterns.find(*shared_text);
+  ParsedText parsed{Patterns::statements_of(*shared_text, uses)};
+  if (parsed.statements.empty()) {
+    parsed = parse_within(env_.engine.workspace, *shared_text, env_.database_name());
+  }
+  auto& [statements, memory, refusal] = parsed;
   if (statements.empty() && !refusal) {
     sync();
     env_.replies.client_without_data().complete_empty();
@@ -178,9 +182,10 @@ void Session::run(std::string_view text) {
       env_.block.mark_as_script();
     }
     const bool is_last = &statement == &statements.back() && !refusal;
+    std::unique_ptr<PatternUse> use = Patterns::take(*shared_text, statement, uses);
     run_statement(
         std::make_shared<Prepared>(shared_text, std::move(statement), std::nullopt, memory),
-        is_last);
+        std::move(use), is_last);
   }
   if (refusal) {
     throw *std::move(refusal);
@@ -228,16 +233,21 @@ void Session::start(Portal& portal) {
 }
 
 // The last statement's tag waits for the commit, so that it never reports work that is then lost.
-void Session::run_statement(const PreparedPtr& statement, bool is_last) {
+void Session::run_statement(const PreparedPtr& statement, std::unique_ptr<PatternUse> use,
+                            bool is_last) {
   admit(*statement);
   const PortalPtr portal = env_.portals.open("", statement);
+  const PatternPtr pattern = use ? use->pattern : nullptr;
+  if (use && statement->is_query()) {
+    statement->follow_pattern(env_, std::move(use), portal->arena, portal->parameters);
+  }
   start(*portal);
   portal->columns = result_columns(env_, *statement);
   if (portal->columns) {
     env_.replies.client().describe_rows(*portal->columns, portal->formats);
   }
   const std::string tag = *send_result(*portal, 0);
-  count(*portal, *statement);
+  count(*portal, *statement, pattern ? pattern->log_entry : statement->log_entry);
   portal->close();
   if (is_last) {
     sync();
@@ -246,10 +256,10 @@ void Session::run_statement(const PreparedPtr& statement, bool is_last) {
   runtime::yield_if_due();
 }
 
-void Session::count(Portal& portal, Prepared& statement) {
+void Session::count(Portal& portal, const Prepared& statement, StatementLog::EntryPtr& entry) {
   const ast::Statement& parsed = *statement.statement();
   const std::string_view text = *statement.text();
-  timer_.finished(statement.log_entry, env_.current_role(),
+  timer_.finished(entry, env_.current_role(),
                   parsed.length == 0 ? text : text.substr(parsed.offset, parsed.length),
                   portal.rows_handled(), std::exchange(portal.earlier_microseconds, 0));
   if (statement.is_query() && portal.rows_handled() == 0) {
@@ -394,7 +404,7 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   }
   const std::optional<std::string> tag = send_result(*portal, max_rows);
   if (tag) {
-    count(*portal, *portal->statement());
+    count(*portal, *portal->statement(), portal->statement()->log_entry);
     complete(*tag);
     log_if_slow(env_, idle_);
   } else {

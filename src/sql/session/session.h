@@ -107,11 +107,11 @@ class Session {
   void admit(const Prepared& statement);
   bool run_if_replication_command(std::string_view text);
   void start(Portal& portal);
-  void run_statement(const PreparedPtr& statement, bool is_last);
+  void run_statement(const PreparedPtr& statement, std::unique_ptr<PatternUse> use, bool is_last);
   // Returns the command tag, or nothing if rows are left.
   std::optional<std::string> send_result(Portal& portal, std::uint64_t max_rows);
   void complete(std::string_view tag);
-  void count(Portal& portal, Prepared& statement);
+  void count(Portal& portal, const Prepared& statement, StatementLog::EntryPtr& entry);
 
   Environment env_;
   SqlText text_;
