@@ -30,6 +30,11 @@ class ParentFinder {
   bool lock(const WriteContext& context, std::span<const types::Value> values);
   // Whether the view has the row.
   bool exists(const txn::View& view, std::span<const types::Value> values);
+  // Where that would look, unless no row can have the values. Valid until the next call.
+  std::optional<std::pair<TreeId, std::string_view>> locate(std::span<const types::Value> values) {
+    return make_key(values) ? std::optional(std::pair(index_->tree, std::string_view(key_)))
+                            : std::nullopt;
+  }
 
  private:
   // False if no row can have it.

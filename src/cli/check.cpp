@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <future>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,7 @@ namespace {
 constexpr std::size_t kNodesAtOnce = 16;
 constexpr std::chrono::seconds kConnectLimit{10};
 constexpr std::chrono::hours kStepLimit{24 * 7};  // A step says nothing until it has finished.
+constexpr std::chrono::seconds kProgressInterval{10};
 
 struct CheckStep {
   std::string subject;
@@ -35,6 +37,18 @@ std::vector<CheckStep> plan_steps(Connection& node, std::size_t jobs) {
   return steps;
 }
 
+void show_progress(const CheckOptions& options, const Address& address) try {
+  Connection watcher(options.conninfo, address, kConnectLimit);
+  for (const Row& row : watcher.query(R"(
+      SELECT concat_ws(' of ', phase, relid), floor(100 * sum(done) / sum(total)),
+             make_interval(secs => max(seconds_left))
+      FROM baton_progress WHERE phase LIKE 'checking %' AND done > 0 GROUP BY 1 ORDER BY 1)")) {
+    fmt::print(stderr, "{}: {}: {}%, about {} left\n", address.text(), row[0], row[1], row[2]);
+  }
+} catch (const ClientError& error) {
+  fmt::print(stderr, "{}: its progress is unknown: {}\n", address.text(), error.what());
+}
+
 // Returns whether the node is sound.
 bool check_node(const CheckOptions& options, const Address& address) {
   std::vector<std::optional<Connection>> sessions(options.jobs);
@@ -51,7 +65,7 @@ bool check_node(const CheckOptions& options, const Address& address) {
   };
   try {
     const std::vector<CheckStep> steps = plan_steps(session(0), options.jobs);
-    run_tasks(options.jobs, steps.size(), [&](std::size_t worker, std::size_t index) {
+    const auto take_step = [&](std::size_t worker, std::size_t index) {
       try {
         for (const Row& finding : session(worker).query(steps[index].sql)) {
           report(steps[index].subject, finding[0]);
@@ -62,7 +76,13 @@ bool check_node(const CheckOptions& options, const Address& address) {
         }
         report(steps[index].subject, error.what());
       }
-    });
+    };
+    auto work =
+        std::async(std::launch::async, [&] { run_tasks(options.jobs, steps.size(), take_step); });
+    while (work.wait_for(kProgressInterval) != std::future_status::ready) {
+      show_progress(options, address);
+    }
+    work.get();
     if (findings == 0) {
       fmt::print("{}: no damage in its pages, its catalog or its {} tables\n", address.text(),
                  steps.size() - options.jobs - 1);

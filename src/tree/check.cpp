@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "runtime/task.h"
 #include "tree/descent.h"
+#include "tree/leaf.h"
 #include "tree/page_map.h"
 
 namespace baton::tree {
@@ -88,19 +90,30 @@ class SuspectNode : public NodeView {
   }
 };
 
+int leaves_at_once(const Forest& forest) {
+  return static_cast<int>(std::clamp<std::size_t>(forest.pool.capacity() / 64, 8, 256));
+}
+
 class Walk {
  public:
-  Walk(Forest& forest, TreeId tree, ReportDamage report)
-      : forest_(forest), tree_(tree), report_(report) {}
+  // Is shown each sound node of the lowest level that is wanted, and returns whether to go on.
+  using Visit = absl::FunctionRef<bool(const NodeView&)>;
+  Walk(Forest& forest, TreeId tree, int lowest_level, ReportDamage report, Visit visit)
+      : forest_(forest), tree_(tree), lowest_level_(lowest_level), report_(report), visit_(visit) {}
 
-  void run() {
-    while (next_key_) {
+  // Returns where it was stopped, if that is within the range.
+  std::optional<std::string> run(const Fences& range) {
+    for (next_key_ = range.lower; next_key_ && (!range.upper || *next_key_ < *range.upper);) {
+      if (is_stopped_) {
+        return next_key_;
+      }
       runtime::yield_point();
       while (!path_.empty() && !leads_on(path_.back())) {
         path_.pop_back();
       }
       go_down();
     }
+    return std::nullopt;
   }
 
  private:
@@ -117,10 +130,9 @@ class Walk {
   Expected child_of(const Copy& parent) const {
     const NodeView node(parent.page.bytes);
     const int slot = Target{*next_key_}.slot_in(node);
-    if (node.level() == 1 && !forest_.pool.is_cached(node.child(slot))) {
-      constexpr int kLeavesAtOnce = 32;
+    if (node.level() == lowest_level_ + 1 && !forest_.pool.is_cached(node.child(slot))) {
       std::vector<PageId> leaves;
-      for (int next = slot; next < std::min(slot + kLeavesAtOnce, node.count()); ++next) {
+      for (int next = slot; next < std::min(slot + leaves_at_once(forest_), node.count()); ++next) {
         leaves.push_back(node.child(next));
       }
       forest_.pool.fetch(leaves);
@@ -132,8 +144,14 @@ class Walk {
 
   Flaw examine(const Expected& expected, Copy& copy) const {
     try {
-      copy.source = forest_.pool.read(expected.page);
-      {
+      copy.source = forest_.pool.read(expected.page, pages::Form::kAny);
+      if (copy.source->is_packed()) {
+        static const Wanted kNoValues{.has_stamps = true};
+        if (!copy_needed(*copy.source, {.wanted = &kNoValues, .seen_below = TxnId{UINT64_MAX}},
+                         copy.page)) {
+          return "has changed";
+        }
+      } else {
         const pages::RacyReads racy;
         std::copy_n(copy.source->data(), kPageBytes, copy.page.bytes);
       }
@@ -160,8 +178,11 @@ class Walk {
       const Flaw flaw = examine(expected, copy);
       const bool steady =
           (!copy.source || copy.source->valid()) && (parent == nullptr || parent->source->valid());
-      if (steady && !flaw && !NodeView(copy.page.bytes).is_leaf()) {
-        continue;
+      if (const NodeView node(copy.page.bytes); steady && !flaw) {
+        if (node.level() > lowest_level_) {
+          continue;
+        }
+        is_stopped_ = !visit_(node);
       }
       path_.pop_back();
       if (steady) {
@@ -176,15 +197,51 @@ class Walk {
 
   Forest& forest_;
   const TreeId tree_;
+  const int lowest_level_;
   const ReportDamage report_;
-  std::optional<std::string> next_key_ = "";  // Every node before it has been checked.
-  std::deque<Copy> path_;                     // Sound inner nodes, from the root down.
+  const Visit visit_;
+  bool is_stopped_ = false;
+  std::optional<std::string> next_key_;  // Every node before it has been checked.
+  std::deque<Copy> path_;                // Sound inner nodes, from the root down.
 };
 
 }  // namespace
 
 void check_tree(Forest& forest, TreeId tree, ReportDamage report) {
-  Walk(forest, tree, report).run();
+  Walk(forest, tree, 0, report, [](const NodeView&) { return true; }).run({});
+}
+
+CheckedLeaves check_some_leaves(Forest& forest, TreeId tree, const Fences& range,
+                                ReportDamage report) {
+  CheckedLeaves checked;
+  checked.end = Walk(forest, tree, 0, report, [&](const NodeView&) {
+                  return std::cmp_less(++checked.count, leaves_at_once(forest));
+                }).run(range);
+  return checked;
+}
+
+Outline outline_tree(Forest& forest, TreeId tree) {
+  constexpr std::size_t kMostCutBytes = 256 << 10;
+  Outline outline;
+  std::size_t bytes = 0;
+  std::uint64_t parents = 0;
+  std::uint64_t stride = 1;
+  const auto visit = [&](const NodeView& node) {
+    outline.leaves += node.is_leaf() ? 1 : node.count();
+    const std::string_view lower = node.fences().lower;
+    if (++parents % stride == 0 && lower > (outline.cuts.empty() ? "" : outline.cuts.back())) {
+      bytes += sizeof(std::string) + outline.cuts.emplace_back(lower).size();
+    }
+    if (bytes > kMostCutBytes) {
+      std::size_t index = 0;
+      std::erase_if(outline.cuts, [&](const std::string&) { return index++ % 2 == 0; });
+      bytes /= 2;
+      stride *= 2;
+    }
+    return true;
+  };
+  Walk(forest, tree, 1, [](const std::string&) {}, visit).run({});
+  return outline;
 }
 
 }  // namespace baton::tree

@@ -50,6 +50,31 @@ bool repack(std::string_view packed, const char* overlay, char* page) {
   return PackedLeafView(packed.data(), overlay).repack({page, pages::kMostRepackedBytes}) > 0;
 }
 
+// Two lengths take less than an entry's slot, and the fences' less than the header that is left
+// out.
+std::size_t spell_out(const char* page, char* out) {
+  const NodeView node(page);
+  if (!is_node(page) || node.used_bytes() > pages::kPageBytes) {
+    return 0;
+  }
+  char* to = copy_bytes({page, NodeView::kTreeOffset + sizeof(TreeId)}, out);
+  const auto put = [&, end = out + pages::kPageBytes](std::string_view bytes) {
+    if (sizeof(std::uint16_t) + bytes.size() <= static_cast<std::size_t>(end - to)) {
+      store(to, static_cast<std::uint16_t>(bytes.size()));
+      to = copy_bytes(bytes, to + sizeof(std::uint16_t));
+    }
+  };
+  *to++ = static_cast<char>(node.level());
+  *to++ = static_cast<char>(node.fences().upper.has_value());
+  put(node.fences().lower);
+  put(node.fences().upper.value_or(""));
+  for (int slot = 0; slot < node.count(); ++slot) {
+    put(node.key(slot));
+    put(node.payload(slot));
+  }
+  return to - out;
+}
+
 void apply(std::string_view change, char* page) {
   ByteReader from(change);
   if (const auto kind = from.fixed<ChangeKind>(); kind == ChangeKind::kEdits) {
@@ -67,8 +92,8 @@ void apply(std::string_view change, char* page) {
 
 const pages::PageFormat& page_format() {
   static constexpr pages::PageFormat kFormat{
-      pack,   unpack_node, apply, can_stay_packed, make_overlay, PackedLeaf::overlay_bytes,
-      expand, repack};
+      pack,   unpack_node, apply,    can_stay_packed, make_overlay, PackedLeaf::overlay_bytes,
+      expand, repack,      spell_out};
   return kFormat;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -12,13 +13,13 @@ class Findings {
  public:
   static constexpr std::size_t kMostListed = 100;
 
+  // Only this is thread-safe.
   void add(std::string finding) {
+    const std::scoped_lock lock(mutex_);
     if (++count_ <= kMostListed) {
       listed_.push_back(std::move(finding));
     }
   }
-
-  std::size_t count() const { return count_; }
 
   std::vector<std::string> list() && {
     if (count_ > kMostListed) {
@@ -28,6 +29,7 @@ class Findings {
   }
 
  private:
+  std::mutex mutex_;
   std::size_t count_ = 0;
   std::vector<std::string> listed_;
 };

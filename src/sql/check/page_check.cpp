@@ -1,26 +1,40 @@
 #include "sql/check/page_check.h"
 
 #include <memory>
+#include <mutex>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "pages/neighbour_reads.h"
+#include "runtime/progress.h"
 #include "runtime/task.h"
 #include "tree/node.h"
 
 namespace baton::sql::check {
 namespace {
 
-constexpr std::uint64_t kRunPages = 128;
+constexpr std::size_t kPagesInRead = 128;
+constexpr std::size_t kPagesBetweenYields = 64 * kPagesInRead;
+constexpr std::size_t kReadsAtOnce = 3;
 
 // Those that fail their checksum when they are read together are read again, each by itself.
-std::vector<PageId> damaged_in_run(pages::Storage& storage, std::uint64_t run) {
-  std::vector<PageId> pages;
-  for (std::uint64_t page = run * kRunPages; page < (run + 1) * kRunPages; ++page) {
-    pages.push_back(PageId{page});
-  }
+std::vector<PageId> find_damaged(pages::Storage& storage,
+                                 std::span<const pages::Slice::Stored> stored) {
+  std::vector<PageId> pages(stored.size());
+  std::ranges::transform(stored, pages.begin(), &pages::Slice::Stored::page);
+  std::mutex mutex;
+  std::vector<PageId> doubtful;
+  run_tasks(kReadsAtOnce, pages.size() / kPagesInRead + 1, [&](std::size_t, std::size_t task) {
+    const auto rest = std::span(pages).subspan(task * kPagesInRead);
+    const std::vector<PageId> passed = pages::read_neighbours(
+        storage.local(), rest.first(std::min(rest.size(), kPagesInRead)), [](const auto&) {});
+    const std::scoped_lock lock(mutex);
+    doubtful.insert(doubtful.end(), passed.begin(), passed.end());
+  });
+  std::ranges::sort(doubtful);
   const auto buffer = std::make_unique_for_overwrite<tree::PageBuffer>();
   std::vector<PageId> damaged;
-  for (const PageId page : pages::read_neighbours(storage.local(), pages, [](const auto&) {})) {
+  for (const PageId page : doubtful) {
     try {
       storage.holdings().read(page, buffer->bytes);
     } catch (const SqlError& error) {
@@ -52,21 +66,35 @@ void check_stored_pages(pages::Storage& storage, std::uint64_t part, std::uint64
       findings.add(std::move(finding));
     }
   }
-  pages::PageStore& disk = storage.holdings();
-  for (std::optional<PageId> next = disk.first_stored_from(PageId{}); next;) {
-    runtime::yield_point();
-    const std::uint64_t run = raw(*next) / kRunPages;
-    std::vector<PageId> damaged;
-    if (run % parts == part) {
-      runtime::run_blocking([&] { damaged = damaged_in_run(storage, run); });
+  std::vector<PageId> slices;
+  std::uint64_t bytes = 0;
+  const pages::LocalStore& local = storage.local();
+  for (auto page = storage.holdings().first_stored_from({}); page;
+       page = storage.holdings().first_stored_from(pages::slice_end(*page))) {
+    if (raw(*page) / pages::pages_in_slice(*page) % parts == part) {
+      slices.push_back(pages::slice_start(*page));
+      const auto slice = local.locate(*page).slice;
+      bytes += slice ? slice->live_bytes() : 0;
     }
-    for (const PageId page : damaged) {
-      findings.add(fmt::format("page {} is damaged on disk, and {}", raw(page),
-                               write_again(storage.pool(), page)
-                                   ? "the next checkpoint replaces it with a good copy"
-                                   : "there is no good copy"));
+  }
+  runtime::Progress progress({"checking stored pages", "bytes", bytes});
+  for (const PageId first : slices) {
+    std::vector<pages::Slice::Stored> stored;
+    runtime::run_blocking([&] { stored = local.list_in_file_order(first); });
+    for (std::span left(stored); !left.empty();) {
+      runtime::yield_point();
+      const auto step = left.first(std::min(left.size(), kPagesBetweenYields));
+      left = left.subspan(step.size());
+      std::vector<PageId> damaged;
+      runtime::run_blocking([&] { damaged = find_damaged(storage, step); });
+      for (const PageId page : damaged) {
+        findings.add(fmt::format("page {} is damaged on disk, and {}", raw(page),
+                                 write_again(storage.pool(), page)
+                                     ? "the next checkpoint replaces it with a good copy"
+                                     : "there is no good copy"));
+      }
+      std::ranges::for_each(step, [&](const auto& each) { progress.add(each.extent.bytes()); });
     }
-    next = disk.first_stored_from(PageId{(run + 1) * kRunPages});
   }
 }
 

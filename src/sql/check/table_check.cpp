@@ -4,11 +4,17 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
+#include <mutex>
 
 #include "base/error.h"
 #include "catalog/index_entries.h"
+#include "catalog/named_objects.h"
+#include "runtime/idle_workers.h"
+#include "runtime/progress.h"
 #include "sql/ddl/row_cursor.h"
+#include "sql/exec/crew.h"
 #include "tree/check.h"
 #include "txn/core.h"
 
@@ -32,22 +38,75 @@ std::uint64_t hash_of(const txn::Entry& entry) {
                               XXH3_64bits(entry.key.data(), entry.key.size()));
 }
 
-// Checks one secondary index against rows that it is shown.
+// A read throws if the pin has been revoked, in which case the tree may simply be gone.
+void report_damage(const Subject& subject, std::string_view name, const std::string& damage) {
+  std::string unused;
+  subject.view.read(txn::kCatalogTree, "", unused);
+  subject.findings.add(fmt::format("{}: {}", name, damage));
+}
+
+struct TreePass {
+  TreeId tree;
+  std::string name;
+  std::string_view phase;
+  catalog::Oid relation = catalog::kNoOid;
+  bool is_shared = true;  // With idle workers. Then the calls overlap, and have no session.
+};
+
+// Gives `check_entries` each few leaves whose structure is sound, while they are still cached.
+// Returns whether all were.
+bool go_through(const Subject& subject, const TreePass& pass,
+                absl::FunctionRef<void(const txn::KeyRange&)> check_entries) {
+  if (txn::is_private(pass.tree)) {
+    check_entries({});  // Only its leaves reach a disk, and reading the rows checks those.
+    return true;
+  }
+  tree::Forest& forest = subject.store.core().forest;
+  const tree::Outline outline = tree::outline_tree(forest, pass.tree);
+  runtime::Progress progress({pass.phase, "pages", outline.leaves, pass.relation});
+  std::atomic<bool> are_all_sound = true;
+  const auto do_piece = [&](std::size_t piece) {
+    const auto upper = piece < outline.cuts.size()
+                           ? std::optional<std::string_view>(outline.cuts[piece])
+                           : std::nullopt;
+    for (std::optional<std::string> lower = piece > 0 ? outline.cuts[piece - 1] : ""; lower;) {
+      bool is_sound = true;
+      tree::CheckedLeaves leaves = tree::check_some_leaves(
+          forest, pass.tree, {*lower, upper}, [&](const std::string& damage) {
+            are_all_sound = is_sound = false;
+            report_damage(subject, pass.name, damage);
+          });
+      if (is_sound) {
+        check_entries({*lower, leaves.end ? std::optional<std::string_view>(leaves.end) : upper});
+      }
+      progress.add(leaves.count);
+      lower = std::move(leaves.end);
+    }
+    return true;
+  };
+  exec::Crew(pass.is_shared ? runtime::worker_count() : 0)
+      .run(0, outline.cuts.size() + 1, do_piece);
+  return are_all_sound;
+}
+
+// Checks one secondary index against the sum of the entries that its rows should have.
 class IndexCheck {
  public:
   IndexCheck(const Subject& subject, const Table& table, const Index& index,
              catalog::ExpressionCompiler& compiler)
       : subject_(subject), table_(table), index_(index), entries_(table, index, compiler) {}
 
-  void expect(std::span<const types::Value> row, std::string_view row_key, Arena& arena) {
-    if (const auto entry = entries_.entry_of(row, row_key, arena, buffer_)) {
-      difference_ += hash_of(*entry);
-    }
-  }
-
-  void finish() {
-    each_entry([&](const txn::Entry& entry) { difference_ -= hash_of(entry); });
-    if (difference_ != 0) {
+  // Without a sum, only its structure.
+  void run(std::optional<std::uint64_t> expected) {
+    std::atomic<std::uint64_t> found = 0;
+    const TreePass pass{index_.tree, fmt::format("index \"{}\"", index_.name), "checking entries",
+                        index_.oid};
+    const bool is_sound = go_through(subject_, pass, [&](const txn::KeyRange& range) {
+      std::uint64_t sum = 0;
+      each_entry([&](const txn::Entry& entry) { sum += hash_of(entry); }, range);
+      found += sum;
+    });
+    if (is_sound && expected && found != *expected) {
       find_missing_entries();
       find_stray_entries();
     }
@@ -55,8 +114,8 @@ class IndexCheck {
 
  private:
   template <typename Visit>
-  void each_entry(Visit visit) {
-    txn::Scan scan(subject_.view, index_.tree, {}, txn::Direction::kForward);
+  void each_entry(Visit visit, const txn::KeyRange& range = {}) const {
+    txn::Scan scan(subject_.view, index_.tree, range, txn::Direction::kForward);
     for (auto batch = scan.next(kBatchEntries); !batch.empty(); batch = scan.next(kBatchEntries)) {
       std::ranges::for_each(batch, visit);
     }
@@ -98,16 +157,29 @@ class IndexCheck {
   const Table& table_;
   const Index& index_;
   catalog::IndexEntries entries_;
-  std::uint64_t difference_ = 0;
   std::string buffer_;
   std::string found_;
 };
 
+struct IndexSum {
+  explicit IndexSum(const Index& index) : index(index) {}
+
+  const Index& index;
+  std::atomic<std::uint64_t> expected = 0;
+};
+
 // Reads every column, large values included. Returns whether it could.
-bool check_rows(const Subject& subject, const Table& table, std::deque<IndexCheck>& indexes) {
+bool check_rows(const Subject& subject, const Table& table, const txn::KeyRange& range,
+                catalog::ExpressionCompiler& compiler, std::deque<IndexSum>& indexes) {
   const std::vector<catalog::ColumnPosition> columns = table.live_columns();
+  std::deque<catalog::IndexEntries> entries;
+  for (const IndexSum& each : indexes) {
+    entries.emplace_back(table, each.index, compiler);
+  }
+  std::vector<std::uint64_t> sums(indexes.size());
+  std::string buffer;
   bool readable = true;
-  for (ddl::RowCursor rows(subject.view, table, columns); rows.next();) {
+  for (ddl::RowCursor rows(subject.view, table, columns, range); rows.next();) {
     const auto report = [&](std::string_view what) {
       subject.findings.add(fmt::format("the row with key {} {}", shown(rows.entry().key), what));
     };
@@ -118,8 +190,9 @@ bool check_rows(const Subject& subject, const Table& table, std::deque<IndexChec
           report(fmt::format("has NULL in \"{}\"", table.columns[column].name));
         }
       }
-      for (IndexCheck& index : indexes) {
-        index.expect(row, rows.entry().key, rows.arena());
+      for (std::size_t each = 0; each < sums.size(); ++each) {
+        const auto entry = entries[each].entry_of(row, rows.entry().key, rows.arena(), buffer);
+        sums[each] += entry ? hash_of(*entry) : 0;
       }
     } catch (const SqlError& error) {
       if (error.state != sqlstate::kDataCorrupted) {
@@ -129,40 +202,39 @@ bool check_rows(const Subject& subject, const Table& table, std::deque<IndexChec
       readable = false;
     }
   }
+  for (std::size_t each = 0; each < sums.size(); ++each) {
+    indexes[each].expected += sums[each];
+  }
   return readable;
 }
 
 }  // namespace
 
 bool check_structure(const Subject& subject, TreeId tree, std::string_view name) {
-  if (txn::is_private(tree)) {
-    return true;  // Only its leaves reach a disk, and reading the rows checks those.
-  }
-  const std::size_t before = subject.findings.count();
-  tree::check_tree(subject.store.core().forest, tree, [&](const std::string& damage) {
-    // A read throws if the pin has been revoked, in which case the tree may simply be gone.
-    std::string unused;
-    subject.view.read(txn::kCatalogTree, "", unused);
-    subject.findings.add(fmt::format("{}: {}", name, damage));
-  });
-  return subject.findings.count() == before;
+  return go_through(subject, {tree, std::string(name), "checking a tree"}, [](const auto&) {});
 }
 
 void check_table(const Subject& subject, const Table& table,
                  catalog::ExpressionCompiler& compiler) {
-  bool sound = check_structure(subject, table.tree, "rows");
-  if (table.large_value_tree != TreeId{}) {
-    sound = check_structure(subject, table.large_value_tree, "large values") && sound;
-  }
-  std::deque<IndexCheck> indexes;
+  const bool has_sound_values = table.large_value_tree == TreeId{} ||
+                                check_structure(subject, table.large_value_tree, "large values");
+  TreePass pass{table.tree, "rows", "checking rows", table.oid};
+  std::deque<IndexSum> indexes;
   for (const Index& index : table.indexes) {
-    if (!index.is_primary() && index.readable &&
-        check_structure(subject, index.tree, fmt::format("index \"{}\"", index.name))) {
-      indexes.emplace_back(subject, table, index, compiler);
+    if (!index.is_primary() && index.readable) {
+      indexes.emplace_back(index);
+      pass.is_shared = pass.is_shared && !catalog::calls_routines(index);
     }
   }
-  if (sound && check_rows(subject, table, indexes)) {
-    std::ranges::for_each(indexes, &IndexCheck::finish);
+  std::atomic<bool> has_all_rows = has_sound_values;
+  const bool is_sound = go_through(subject, pass, [&](const txn::KeyRange& range) {
+    if (has_sound_values && !check_rows(subject, table, range, compiler, indexes)) {
+      has_all_rows = false;
+    }
+  });
+  for (const IndexSum& each : indexes) {
+    IndexCheck(subject, table, each.index, compiler)
+        .run(is_sound && has_all_rows ? std::optional(each.expected.load()) : std::nullopt);
   }
 }
 

@@ -18,6 +18,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/triggers.h"
+#include "sql/ddl/validation.h"
 #include "sql/ddl/views.h"
 
 namespace baton::sql::ddl {
@@ -329,6 +330,9 @@ void alter_table(Edit& edit, const ast::AlterTable& statement) {
   const auto* attach = std::get_if<alter::AttachPartition>(&statement.actions.front());
   if (attach != nullptr && statement.kind == ast::ObjectKind::kTable) {
     return attach_table(edit, statement, *attach);
+  }
+  if (try_validate_beside_writers(edit, statement)) {
+    return;
   }
   const std::optional<Locked> target = edit.lock(statement.name, statement.if_exists);
   if (!target) {

@@ -55,6 +55,7 @@ class IndexedRows {
         cursor_(snapshot.view, table, index.uses),
         has_row_(cursor_.next()) {}
 
+  void count_rows_in(runtime::Progress& progress) { cursor_.count_rows_in(progress); }
   const txn::Entry* row() const { return has_row_ ? &cursor_.entry() : nullptr; }
   void advance() { has_row_ = cursor_.next(); }
 
@@ -154,7 +155,9 @@ void repair(Edit& edit, const Snapshot& first, const Table& table, const Index& 
   if (!published) {
     return;
   }
+  runtime::Progress progress(pass_over(first.view, table, "index validation: scanning table"));
   IndexedRows before(edit, first, table, built);
+  before.count_rows_in(progress);
   IndexedRows after(edit, second, *published->table, *published->index);
   std::deque<Repair> batch;
   for (find_repairs(before, after, batch); !batch.empty(); find_repairs(before, after, batch)) {

@@ -6,9 +6,16 @@
 
 #include "catalog/column_set.h"
 #include "catalog/row_reader.h"
+#include "runtime/progress.h"
 #include "txn/scan.h"
 
 namespace baton::sql::ddl {
+
+inline runtime::Progress::Phase pass_over(const txn::View& view, const catalog::Table& table,
+                                          std::string_view name) {
+  return {name, "rows", static_cast<std::uint64_t>(view.estimate_entries(table.tree, {})),
+          table.oid};
+}
 
 // Walks a table's rows in key order. The view and the table must outlive it.
 class RowCursor {
@@ -21,11 +28,16 @@ class RowCursor {
         reader_(table, columns),
         row_(std::max(width, table.columns.size())) {}
 
+  void count_rows_in(runtime::Progress& progress) { progress_ = &progress; }
+
   // False at the end. Whatever came from the last row, or from the arena, is no longer valid.
   bool next() {
     if (++position_ >= entries_.size()) {
       entries_ = scan_.next(kBatchRows);
       position_ = 0;
+      if (progress_ != nullptr) {
+        progress_->add(entries_.size());
+      }
     }
     if (arena_.reserved_bytes() > kArenaBytes) {
       arena_.reset();
@@ -52,6 +64,7 @@ class RowCursor {
   std::size_t position_ = 0;
   std::vector<types::Value> row_;
   Arena arena_;
+  runtime::Progress* progress_ = nullptr;
 };
 
 }  // namespace baton::sql::ddl

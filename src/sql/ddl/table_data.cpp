@@ -9,11 +9,11 @@
 #include "catalog/index_entries.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
-#include "catalog/parent_check.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
+#include "sql/ddl/orphan_search.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/shared_scan.h"
 #include "sql/exec/crew.h"
@@ -27,6 +27,8 @@ namespace {
 
 using catalog::Violations;
 using types::Value;
+
+constexpr std::size_t kEntriesInReport = 1024;
 
 txn::TreeKind tree_kind_of(const Table& table) {
   return table.is_temporary() ? txn::TreeKind::kPrivate : txn::TreeKind::kLogged;
@@ -45,8 +47,10 @@ void check_rows(Edit& edit, const txn::View& view, const Table& table, catalog::
   if (!has_storage(table)) {
     return;
   }
+  runtime::Progress progress(pass_over(view, table, "validating a constraint"));
   SharedScan(edit, view, table, shared).run([&](std::size_t /*piece*/, const txn::KeyRange& range) {
     RowCursor rows(view, table, columns, range);
+    rows.count_rows_in(progress);
     check(rows, view);
   });
 }
@@ -203,20 +207,26 @@ std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, cons
 // There are sorters for each range between the cuts. `duplicate` makes the error for an entry whose
 // key has been seen already. That can need the session, which the ranges' fibers must not use.
 TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::string>& cuts,
-                    std::span<Sorters> sorters, const Index& index,
+                    std::span<Sorters> sorters, const Index& index, std::uint64_t entries,
                     absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
   struct Duplicate : std::exception {
     explicit Duplicate(const txn::Entry& entry) : key(entry.key), value(entry.value) {}
     std::string key, value;
   };
   txn::TreeBuild build(edit.transaction(), cuts, tree_kind_of(table));
+  runtime::Progress progress(
+      {"building index: loading tuples in tree", "rows", entries, table.oid});
   const auto fill = [&](std::size_t range) {
     Merged merged(sorters[range]);
     std::string previous;
     Pacer pacer(edit.transaction().store().log());
+    std::size_t given = 0;
     build.fill(range, [&] {
       watch_room(edit);
       const std::optional<txn::Entry> entry = merged.next();
+      if (++given % kEntriesInReport == 0) {
+        progress.add(kEntriesInReport);
+      }
       if (entry && !index.readable) {
         pacer.count(*entry);
       }
@@ -289,6 +299,8 @@ class NewRows {
         encoder_(table),
         context_{edit.context().session, view, rows_.arena(), edit.context().functions} {}
 
+  void count_rows_in(runtime::Progress& progress) { rows_.count_rows_in(progress); }
+
   std::optional<txn::Entry> next() {
     watch_room(edit_);
     if (!rows_.next()) {
@@ -321,7 +333,9 @@ class NewRows {
 };
 
 TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, const Table& table) {
+  runtime::Progress progress(pass_over(view, source.table, "rewriting table"));
   NewRows rows(edit, view, source, table);
+  rows.count_rows_in(progress);
   if (keeps_order(view, source, table)) {
     return edit.transaction().build_tree([&] { return rows.next(); }, tree_kind_of(table));
   }
@@ -331,9 +345,11 @@ TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, con
     sorter.add(entry->key, entry->value);
   }
   sorter.finish();
-  return build_sorted(edit, table, {}, sorters, *table.primary_key(), [&](const txn::Entry& entry) {
-    return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
-  });
+  return build_sorted(edit, table, {}, sorters, *table.primary_key(), progress.done(),
+                      [&](const txn::Entry& entry) {
+                        return duplicate_error(edit, table, *table.primary_key(), entry,
+                                               edit.transaction());
+                      });
 }
 
 // Every row will be written anew, in one layout.
@@ -425,10 +441,12 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
       of_range.emplace_back(edit.context().workspace);
     }
   }
+  runtime::Progress progress(pass_over(view, table, "building index: scanning table"));
   scan.run([&](std::size_t piece, const txn::KeyRange& range) {
     catalog::IndexEntries entries(table, index, compiler);
     std::string buffer;
-    for (RowCursor rows(view, table, index.uses, range); rows.next();) {
+    RowCursor rows(view, table, index.uses, range);
+    for (rows.count_rows_in(progress); rows.next();) {
       if (const auto entry =
               entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
         const auto above = std::ranges::upper_bound(cuts, entry->key, std::less());
@@ -438,12 +456,13 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
     std::ranges::for_each(sorters, [&](Sorters& of_range) { of_range[piece].finish(); });
   });
   schedule_point("ddl.index.scanned");
-  index.tree = build_sorted(edit, table, cuts, sorters, index, [&](const txn::Entry& entry) {
-    std::string buffer;
-    const bool found = view.read(table.tree, entry.value, buffer);
-    CHECK(found, "a row of table {} vanished from a view", table.oid);
-    return duplicate_error(edit, table, index, {entry.value, buffer}, view);
-  });
+  index.tree = build_sorted(
+      edit, table, cuts, sorters, index, progress.done(), [&](const txn::Entry& entry) {
+        std::string buffer;
+        const bool found = view.read(table.tree, entry.value, buffer);
+        CHECK(found, "a row of table {} vanished from a view", table.oid);
+        return duplicate_error(edit, table, index, {entry.value, buffer}, view);
+      });
   // Giving back that much memory would hold up the worker's other sessions.
   runtime::run_blocking([&] { sorters.clear(); });
 }
@@ -497,26 +516,15 @@ void validate_check(Edit& edit, const Table& table, const catalog::Check& check)
 
 // Printing a value can need the session, so the pieces only pass on the first key that fails.
 void validate_foreign_key(Edit& edit, const Table& table, const catalog::ForeignKey& key) {
-  struct Orphan : std::exception {
-    std::string packed;
-  };
   const CatalogPtr newest = edit.catalog();
   try {
     check_rows(edit, edit.transaction().newest_view(), table, key.columns, true,
                [&](RowCursor& rows, const txn::View& view) {
-                 catalog::ParentFinder parents(*newest, key);
-                 for (std::vector<Value> values; rows.next();) {
-                   const std::size_t nulls =
-                       catalog::gather_key(key.columns, rows.decode(), values);
-                   if (nulls == 0 ? !parents.exists(view, values)
-                                  : key.match_full && nulls != values.size()) {
-                     Orphan orphan;
-                     for (const Value value : values) {
-                       types::pack_value(value, orphan.packed);
-                     }
-                     throw std::move(orphan);
-                   }
+                 OrphanSearch search(*newest, key, view);
+                 while (rows.next()) {
+                   search.add(rows.decode());
                  }
+                 search.finish();
                });
   } catch (const Orphan& orphan) {
     ByteReader in(orphan.packed);

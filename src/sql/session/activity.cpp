@@ -24,6 +24,18 @@ std::vector<ActivityReport> Activities::list() {
   return reports;
 }
 
+std::vector<ProgressRow> Activities::list_progress() {
+  std::vector<ProgressRow> rows;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [pid, activity] : by_pid_) {
+    if (const auto progress = runtime::Progress::of(activity->task_)) {
+      const std::scoped_lock its_lock(activity->lock_);
+      rows.push_back({pid, activity->report_.role, *progress});
+    }
+  }
+  return rows;
+}
+
 std::vector<LockRow> Activities::list_locks(const txn::Transaction& asker) {
   std::vector<LockRow> rows;
   absl::flat_hash_map<const txn::Locker*, std::int32_t> pids;

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/spin_lock.h"
+#include "runtime/progress.h"
 #include "runtime/socket.h"
 #include "runtime/sync.h"
 #include "runtime/wait_event.h"
@@ -51,12 +52,19 @@ struct LockRow {
   std::optional<txn::AdvisoryLock> advisory;
 };
 
+struct ProgressRow {
+  std::int32_t pid = 0;
+  types::Oid role = 0;
+  runtime::Progress::Report progress;
+};
+
 class Activity;
 
 // Thread-safe.
 class Activities {
  public:
   std::vector<ActivityReport> list();
+  std::vector<ProgressRow> list_progress();
   std::vector<LockRow> list_locks(const txn::Transaction& asker);
   std::optional<types::Oid> role_of(std::int32_t pid);
   std::size_t count_sessions_of(types::Oid role);

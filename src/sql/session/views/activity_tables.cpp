@@ -131,6 +131,27 @@ class HeldIds {
   absl::flat_hash_map<std::string, TxnId> ids_;
 };
 
+bool may_watch(const catalog::Authority& viewer, types::Oid role) {
+  return viewer.has_privileges_of(role) || viewer.has_privileges_of(catalog::kReadAllStatsRole);
+}
+
+void progress_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const auto& [pid, role, progress] : activities_of(context).list_progress()) {
+    if (may_watch(context.facts.authority(), role)) {
+      rows.add({{"pid", pid},
+                {"relid", progress.subject != 0 ? Value::of_int(progress.subject) : Value::null()},
+                {"phase", progress.name},
+                {"unit", progress.unit},
+                {"done", Value::of_int(progress.done)},
+                {"total", Value::of_int(progress.total)},
+                {"seconds_left", progress.time_left
+                                     ? Value::of_int(*progress.time_left / std::chrono::seconds(1))
+                                     : Value::null()}});
+    }
+  }
+}
+
 void activity_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   const catalog::Authority& viewer = context.facts.authority();
@@ -159,8 +180,7 @@ void activity_rows(const VirtualContext& context, RowSink& sink) {
                 {"backend_xmin", snapshots.of(session.pid)},
                 {"query_id", Value::null()},
                 {"query", "<insufficient privilege>"}});
-    if (viewer.has_privileges_of(session.role) ||
-        viewer.has_privileges_of(catalog::kReadAllStatsRole)) {
+    if (may_watch(viewer, session.role)) {
       set_progress(rows, session);
       if (session.waits_for_lock && awaited.contains(session.pid)) {
         rows.set({{"wait_event_type", "Lock"}, {"wait_event", awaited[session.pid]}});
@@ -180,6 +200,9 @@ void add_activity_tables(std::vector<catalog::Table>& tables) {
        "backend_start:timestamptz xact_start:timestamptz query_start:timestamptz "
        "state_change:timestamptz wait_event_type:text wait_event:text state:text backend_xid:xid "
        "backend_xmin:xid query_id:int8 query:text backend_type:text"}));
+  tables.push_back(system::make_table(
+      {13900, "baton_progress", progress_rows,
+       "pid:int4 relid:regclass phase:text unit:text done:int8 total:int8 seconds_left:int8"}));
   tables.push_back(system::make_table(
       {12073, "pg_locks", lock_rows,
        "locktype:text database:oid relation:oid page:int4 tuple:int2 virtualxid:text "
