@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "replication/copying.h"
+
 namespace baton::replication {
 namespace {
 
@@ -85,7 +87,8 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
           : start_for(request, follower.whole ? kept_log_->longest_catch_up() : kAnyBytes);
   std::optional<log::Hold> hold = from ? log_.hold(*from) : std::nullopt;
   const log::Mark shared = log_.mark_at(log::shared_prefix(log_.history(), request.history));
-  if (shared.position == request.history.end && shared.contradicts(request.checksum)) {
+  if (request.has_folder && shared.position == request.history.end &&
+      shared.contradicts(request.checksum)) {
     spdlog::error("{} has other commits than this node, in the same epoch", follower.name);
     send(channel, Answer{.wait = kPatience, .shared = shared});
     return std::nullopt;
@@ -101,7 +104,7 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
     leases_->extend(follower.name, Clock::now());
   }
   if (answer.wait != Duration::zero() || !answer.relay.name.empty()) {
-    send(channel, answer);
+    answer_with_missed_log(channel, log_, request, answer);
     return std::nullopt;
   }
   placement = answer.placement;

@@ -6,7 +6,6 @@
 #include <limits>
 
 #include "base/error.h"
-#include "pages/folder_copy.h"
 #include "runtime/thread.h"
 #include "txn/core.h"
 
@@ -20,14 +19,7 @@ constexpr Duration kReportInterval = 100ms;
 constexpr Duration kRelayedStandingInterval = 350ms;
 // Beyond this much unreplayed log, a replica leaves the rest with its source.
 constexpr std::uint64_t kMostBacklogBytes = 1 << 30;
-constexpr Duration kAnswerLimit = 2s;
 constexpr Duration kConfirmationLimit = 10s;  // Long enough for a failover.
-
-// With nothing to send meanwhile, this end would not learn that the other has been reset.
-Answer ask(Channel& channel, const Request& request) {
-  send(channel, request);
-  return Answer::read(channel.receive(after(kAnswerLimit)));
-}
 
 }  // namespace
 
@@ -206,16 +198,6 @@ bool Follower::confirm_pin(TxnId xmin) {
 void Follower::stop_confirming() {
   held_ = TxnId{};
   answered_.advance(std::numeric_limits<std::uint64_t>::max());
-}
-
-Answer request_copy(Channel& channel, bool guest) {
-  return ask(channel, {.has_folder = false, .guest = guest});
-}
-
-void receive_copy(Channel& channel, const pages::StorageOptions& folder) {
-  pages::FolderSink sink(folder);
-  while (!sink.accept(channel.receive(after(kPatience)))) {
-  }
 }
 
 }  // namespace baton::replication

@@ -87,10 +87,4 @@ class Follower {
   std::atomic<TxnId> held_{};  // Stored before answered_ rises.
 };
 
-// Asks for a copy, for a node whose folder cannot be opened or that the primary has told to copy.
-Answer request_copy(Channel& channel, bool guest = false);
-
-// After an answer to copy: replaces the folder, which must be closed, with the peer's.
-void receive_copy(Channel& channel, const pages::StorageOptions& folder);
-
 }  // namespace baton::replication

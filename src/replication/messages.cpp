@@ -29,6 +29,7 @@ void Answer::write(std::string& out) const {
   writer.varint(guest).sized(relay.name).sized(relay.address.host).varint(relay.address.port);
   shared.write(writer);
   recent.write(writer);
+  writer.varint(sends_missed_log);
 }
 
 Answer Answer::read(std::string_view message) {
@@ -43,7 +44,15 @@ Answer Answer::read(std::string_view message) {
       .relay = {.name = std::string(in.sized()),
                 .address = {.host = std::string(in.sized()), .port = in.varint<std::uint16_t>()}},
       .shared = log::Mark::read(in),
-      .recent = log::Mark::read(in)};
+      .recent = log::Mark::read(in),
+      .sends_missed_log = in.varint<bool>()};
+}
+
+// With nothing to send meanwhile, this end would not learn that the other has been reset.
+Answer ask(Channel& channel, const Request& request) {
+  constexpr Duration kAnswerLimit = std::chrono::seconds(2);
+  send(channel, request);
+  return Answer::read(channel.receive(after(kAnswerLimit)));
 }
 
 void Batch::write(std::string& out) const {

@@ -2,7 +2,7 @@
 //
 //   follower: Request    primary: Answer
 //   if the answer names a relay, the follower hangs up and makes its Request there
-//   if the answer is to copy, a folder's chunks follow, and then another Request and Answer
+//   if the answer is to copy, the copy follows (copying.h), and then another Request and Answer
 //   then, each at its own pace:   sender: Batch...    follower: Report...
 //
 // Reading a malformed message throws SqlError (XX001).
@@ -63,6 +63,7 @@ struct Answer {
   // From the primary: its log where the two histories end or part, and at a recent position.
   log::Mark shared;
   log::Mark recent;
+  bool sends_missed_log = false;  // To an unfinished copy, next, and then an empty message.
 
   void write(std::string& out) const;
   static Answer read(std::string_view message);
@@ -134,5 +135,7 @@ void send(Channel& channel, const Message& message) {
   message.write(channel.draft());
   channel.send_draft(after(kPatience));
 }
+
+Answer ask(Channel& channel, const Request& request);
 
 }  // namespace baton::replication

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/copying.h"
 #include "replication/relay_tree.h"
 
 namespace baton::replication {

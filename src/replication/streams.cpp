@@ -31,14 +31,6 @@ bool contains(const std::vector<std::string>& names, const std::string& name) {
 
 }  // namespace
 
-std::unique_ptr<pages::FolderSource> send_copy(pages::Storage& storage, Channel& channel) {
-  auto source = std::make_unique<pages::FolderSource>(storage);
-  for (std::string chunk; source->next(chunk);) {
-    channel.send(chunk, after(kPatience));
-  }
-  return source;
-}
-
 void Streams::serve(const std::string& follower, Channel& channel,
                     const std::function<std::optional<Start>()>& agree) {
   Stream stream{.name = follower, .channel = channel};

@@ -15,7 +15,6 @@
 
 #include "base/thread_mutex.h"
 #include "log/log.h"
-#include "pages/folder_copy.h"
 #include "replication/channel.h"
 #include "replication/messages.h"
 #include "replication/parcels.h"
@@ -24,9 +23,6 @@
 namespace baton::replication {
 
 enum class Seat : std::uint8_t { kNone, kVoter, kChild, kGuest };
-
-// Sends the whole folder. What it returns keeps the log that comes after the copy.
-std::unique_ptr<pages::FolderSource> send_copy(pages::Storage& storage, Channel& channel);
 
 class Streams {
  public:

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "replication/acceptor.h"
+#include "replication/copying.h"
 #include "replication/follower.h"
 
 namespace baton::replication {

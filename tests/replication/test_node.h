@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "replication/acceptor.h"
+#include "replication/copying.h"
 #include "replication/feed.h"
 #include "replication/follower.h"
 #include "support/temp_dir.h"

@@ -1,8 +1,7 @@
 #include "cluster/recovery/rescue.h"
 
 #include "cluster/json.h"
-#include "replication/follower.h"
-#include "replication/streams.h"
+#include "replication/copying.h"
 
 namespace baton::cluster {
 namespace {

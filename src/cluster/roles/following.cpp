@@ -7,6 +7,7 @@
 #include "cluster/etcd/pace.h"
 #include "cluster/recovery/given_up.h"
 #include "cluster/recovery/rescue.h"
+#include "replication/copying.h"
 
 namespace baton::cluster {
 namespace {
@@ -126,7 +127,8 @@ void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json&
 
 Answer Following::ask_primary(const Duty& duty, Channel& channel) {
   if (std::exchange(asks_for_copy_, false) || given_up_ || !keeper_.store()) {
-    return replication::request_copy(channel);
+    return keeper_.store() ? replication::request_copy(channel)
+                           : replication::request_rest_of_copy(channel, keeper_.storage_options());
   }
   try {
     Answer place =
@@ -191,6 +193,7 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
     desk_.update([&]() REQUIRES_DESK {
       upstream_ = nullptr;
       upstream_name_.clear();
+      copy_progress_.clear();
     });
   };
   bool votes = false;
@@ -226,8 +229,18 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
     if (const std::optional<Tip> tip = std::exchange(given_up_, std::nullopt)) {
       spdlog::warn("the commits that baton recover gave up are kept in {}",
                    set_aside(keeper_.storage_options().dir, tip->epoch, tip->end).string());
+      // Those are links to the same files, which a copy must not patch.
+      const pages::Folder emptied(keeper_.storage_options(), pages::Folder::Purpose::kReplace);
     }
-    replication::receive_copy(channel, keeper_.storage_options());
+    const auto show = [this](std::string text) {
+      const DeskLock lock(desk_);
+      copy_progress_ = std::move(text);
+    };
+    replication::receive_copy(
+        channel, keeper_.storage_options(), [&](const pages::CopyProgress& progress) {
+          show(progress.total_bytes > 0 ? replication::describe(progress) : "");
+        });
+    show({});
     folder_.set_damaged(false);
     keeper_.set_stranded(false);
     differs_in_.reset();

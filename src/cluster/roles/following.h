@@ -30,6 +30,8 @@ class Following {
   bool connected() const REQUIRES_DESK { return connected_; }
   // Empty unless it is taking log.
   const std::string& upstream() const REQUIRES_DESK { return upstream_name_; }
+  // Empty unless it is taking a copy.
+  std::string copy_progress() const REQUIRES_DESK { return copy_progress_; }
   // It has been told to copy, and may not.
   bool keeps_only_copy() const REQUIRES_DESK { return keeps_only_copy_; }
   // It has saved log that the primary lacks.
@@ -69,6 +71,7 @@ class Following {
 
   replication::Channel* upstream_ GUARDED_BY_DESK = nullptr;
   std::string upstream_name_ GUARDED_BY_DESK;
+  std::string copy_progress_ GUARDED_BY_DESK;
   bool stranded_ GUARDED_BY_DESK = false;
   std::optional<Errand> errand_ GUARDED_BY_DESK;
   // The steward's thread alone writes these, under the desk's lock.

@@ -77,6 +77,7 @@ void Steward::obey(const Orders& orders, const Record& record, const std::string
 void Steward::describe(NodeStatus& status) {
   keeper_.describe(status, [&]() REQUIRES_DESK {
     status.upstream = following_.upstream();
+    status.mention(!following_.copy_progress().empty(), following_.copy_progress());
     status.mention(following_.keeps_only_copy(),
                    "it keeps its folder, which may have the only copy of some shards");
     status.mention(following_.stranded(),
