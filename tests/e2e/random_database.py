@@ -240,7 +240,39 @@ class History:
                 assert error.sqlstate and not error.sqlstate.startswith("XX"), sql
 
 
+class HistoryWithPartitions(History):
+    """Also has materialized views, which are left fresh, since a restore refreshes them."""
+
+    def relation(self, kinds="r"):
+        return super().relation(kinds.replace("r", "rp"))
+
+    def create(self):
+        new, parent = f"{self.schema()}.{self.new_name()}", self.relation("p")
+        _, kind, oid = self.columns(parent)[0]
+        bound = self.pick([
+            "DEFAULT", f"FOR VALUES IN ({self.value(kind, oid)}, {self.value(kind, oid)})",
+            f"FOR VALUES FROM ({self.value(kind, oid)}) TO (MAXVALUE)",
+            f"FOR VALUES WITH (MODULUS 2, REMAINDER {self.pick('01')})"])
+        partition = f"CREATE TABLE {new} PARTITION OF {parent} {bound}"
+        return self.pick([
+            super().create(), super().create(), super().create(), partition, partition, partition,
+            f"CREATE TABLE {new} (key {self.column()}, other {self.column()}) "
+            f"PARTITION BY {self.pick(['LIST', 'RANGE', 'HASH'])} (key)",
+            f"CREATE MATERIALIZED VIEW {new} AS TABLE {self.relation()}"])
+
+    def run(self, steps):
+        super().run(steps)
+        views = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm'"
+        for view, in self.session.execute(views).fetchall():
+            self.session.execute(f"ALTER MATERIALIZED VIEW {view} OWNER TO CURRENT_USER; "
+                                 f"REFRESH MATERIALIZED VIEW {view}")
+
+
 FACTS = [
+    "SELECT oid::regclass::text, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) "
+    "FROM pg_class WHERE oid >= 16384",
+    "SELECT inhrelid::regclass::text, inhparent::regclass::text FROM pg_inherits "
+    "WHERE inhrelid NOT IN (SELECT indexrelid FROM pg_index)",  # Twin indexes may swap parents.
     "SELECT rolname, rolsuper, rolinherit, rolconfig, rolcanlogin, rolcreaterole, rolconnlimit, "
     "rolvaliduntil::text FROM pg_roles",
     "SELECT pg_get_userbyid(roleid), pg_get_userbyid(member), admin_option FROM pg_auth_members",
@@ -282,8 +314,8 @@ FACTS = [
 def describe(session):
     """All that a dump must bring back."""
     relations = session.execute("SELECT oid::regclass::text, relkind FROM pg_class "
-                                "WHERE oid >= 16384 AND relkind IN ('r', 'S')").fetchall()
-    queries = FACTS + [f"SELECT ROW(t.*)::text FROM {relation} t" if kind == "r" else
+                                "WHERE oid >= 16384 AND relkind IN ('r', 'm', 'S')").fetchall()
+    queries = FACTS + [f"SELECT ROW(t.*)::text FROM {relation} t" if kind != "S" else
                        f"SELECT last_value, is_called, {literal(relation)} FROM {relation}"
                        for relation, kind in relations]
     return Counter(f"{query[:50]}: {row!r}" for query in queries for row in session.execute(query))

@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from harness import PATIENCE_SECONDS, wait_until
-from random_database import History, describe
+from random_database import History, HistoryWithPartitions, describe
 from relay import Relay
 
 OLD_DUMPS = Path(__file__).with_name("old_dumps")
@@ -36,9 +36,10 @@ def assert_same(source, target):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_random_database_comes_back(standalone, move, seed):
+@pytest.mark.parametrize("history", [History, HistoryWithPartitions])
+def test_a_random_database_comes_back(standalone, move, history, seed):
     with standalone.connect() as session:
-        History(session, seed).run(600)
+        history(session, seed).run(600)
     assert_same(standalone, move())
 
 
@@ -49,6 +50,20 @@ def test_what_once_spoiled_dumps_comes_back(standalone, move):
         CREATE TABLE fees (amount int, fee numeric(9,1) GENERATED ALWAYS AS (amount / 3.0) STORED);
         INSERT INTO fees VALUES (1); ALTER TABLE fees ALTER fee TYPE numeric(9,3)""")
     assert_same(standalone, move())
+
+
+def test_what_a_partition_has_of_its_own_comes_back(standalone, move):
+    standalone.psql("""
+        CREATE TABLE known (id int PRIMARY KEY);
+        CREATE TABLE t (id serial REFERENCES known) PARTITION BY LIST (id);
+        CREATE TABLE middle PARTITION OF t DEFAULT PARTITION BY LIST (id);
+        ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0) NOT VALID;
+        CREATE TABLE leaf PARTITION OF middle (id DEFAULT 7) DEFAULT;
+        COMMENT ON CONSTRAINT positive ON middle IS 'a';
+        COMMENT ON CONSTRAINT t_id_fkey ON leaf IS 'b'""")
+    assert_same(standalone, move())
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        standalone.rows("CREATE TABLE u (key regclass) PARTITION BY RANGE (key)")
 
 
 def test_values_at_their_limits_come_back(standalone, move):

@@ -368,19 +368,23 @@ class SchemaReader {
   // Returns the indexes that the constraints create by themselves.
   std::set<Oid> read_constraints() {
     std::set<Oid> implied_indexes;
+    std::map<std::string, Row> by_oid;
+    std::vector<std::string> inherited;
     for (const Row& row : connection_.query(
              "SELECT conrelid, conname, contype, condeferrable, conindid, "
              "pg_catalog.pg_get_constraintdef(oid), oid, confrelid, conparentid, conislocal FROM "
              "pg_catalog.pg_constraint")) {
       Table* table = find_table(row[0]);
       const std::string& kind = row[2];
-      // NOT NULL is written with its column, and a constraint trigger is a trigger. A partition
-      // gets its parent's foreign keys again.
-      if (table == nullptr || kind == "n" || kind == "t" || (kind == "f" && row[8] != "0") ||
+      // NOT NULL is written with its column, and a constraint trigger is a trigger.
+      if (table == nullptr || kind == "n" || kind == "t" ||
           skipped_.contains("constraint " + row[6])) {
         continue;
       }
-      if (kind == "c" && row[9] == "f" && row[5].ends_with(" NOT VALID")) {
+      by_oid[row[6]] = {row[0], row[1]};
+      if ((kind == "f" && row[8] != "0") ||
+          (kind == "c" && row[9] == "f" && row[5].ends_with(" NOT VALID"))) {
+        inherited.push_back(row[6]);
         continue;  // It comes with its parent's, once the partition is attached.
       }
       schema_.constraints.insert(row[6]);
@@ -403,7 +407,35 @@ class SchemaReader {
         table->indexes.push_back(alter);
       }
     }
+    keep_comments_of(inherited, by_oid);
     return implied_indexes;
+  }
+
+  // Those come back that a dumped ancestor hands down by the same name. A Row is a table and a
+  // name.
+  void keep_comments_of(const std::vector<std::string>& inherited,
+                        const std::map<std::string, Row>& by_oid) {
+    std::set<Row> dumped;
+    for (const auto& [oid, constraint] : by_oid) {
+      if (schema_.constraints.contains(oid)) {
+        dumped.insert(constraint);
+      }
+    }
+    std::map<std::string, std::string> parents;
+    for (const Row& row :
+         connection_.query("SELECT inhrelid, inhparent FROM pg_catalog.pg_inherits")) {
+      if (find_table(row[1]) != nullptr) {
+        parents[row[0]] = row[1];
+      }
+    }
+    for (const std::string& oid : inherited) {
+      for (Row above = by_oid.at(oid); parents.contains(above[0]);) {
+        above[0] = parents.at(above[0]);
+        if (dumped.contains(above)) {
+          schema_.constraints.insert(oid);
+        }
+      }
+    }
   }
 
   void read_indexes(const std::set<Oid>& implied_indexes) {

@@ -35,7 +35,7 @@ void postpone_references_in(Step& step, Definitions& definitions) {
       kept.push_back(sql.text({element.from, clause.from}) + " " +
                      sql.text({clause.to, element.to}));
       definitions.after_views.emplace_back(
-          fmt::format("ALTER TABLE {} ALTER COLUMN {} SET {}", table.name,
+          fmt::format("ALTER TABLE ONLY {} ALTER COLUMN {} SET {}", table.name,
                       sql.text({element.from, element.from + 1}), sql.text(clause)),
           step.needs);
     } else {
@@ -46,6 +46,7 @@ void postpone_references_in(Step& step, Definitions& definitions) {
 }
 
 // By the time that a postponed check is added, its table has partitions, and they get it too.
+// One may be valid in a partition though it is not in the whole table.
 void forget_inherited_checks(Definitions& definitions) {
   std::map<Object, Object> parents;
   for (const Step& step : definitions.views) {
@@ -58,15 +59,28 @@ void forget_inherited_checks(Definitions& definitions) {
     const std::size_t word = sql.find({0, sql.size()}, "check");
     return word == sql.size() || step.needs.empty() ? std::string() : sql[word - 1].text;
   };
-  std::set<std::pair<Object, std::string>> checks;
+  const auto is_valid = [](const Step& step) { return !step.sql.ends_with(" NOT VALID"); };
+  std::map<std::pair<Object, std::string>, bool> checks;
   for (const Step& step : definitions.after_indexes) {
     if (std::string name = check_of(step); !name.empty()) {
-      checks.emplace(step.needs[0], std::move(name));
+      checks[{step.needs[0], std::move(name)}] = is_valid(step);
     }
   }
   std::erase_if(definitions.after_indexes, [&](const Step& step) {
-    const auto parent = step.needs.empty() ? parents.end() : parents.find(step.needs[0]);
-    return parent != parents.end() && checks.contains({parent->second, check_of(step)});
+    for (auto parent = step.needs.empty() ? parents.end() : parents.find(step.needs[0]);
+         parent != parents.end(); parent = parents.find(parent->second)) {
+      if (const auto above = checks.find({parent->second, check_of(step)}); above != checks.end()) {
+        if (is_valid(step) && !above->second) {
+          definitions.after_views.emplace_back(
+              fmt::format("ALTER TABLE {}.{} VALIDATE CONSTRAINT {}",
+                          quote_identifier(step.needs[0].schema),
+                          quote_identifier(step.needs[0].name), quote_identifier(check_of(step))),
+              step.needs);
+        }
+        return true;
+      }
+    }
+    return false;
   });
 }
 

@@ -170,7 +170,7 @@ void replace_defaults(Step& step, const SqlText& sql, const TableText& table,
   }
   if (!actions.empty()) {
     step.sql = table.with(elements);
-    later.emplace_back(fmt::format("ALTER TABLE {} {}", table.name, fmt::join(actions, ", ")),
+    later.emplace_back(fmt::format("ALTER TABLE ONLY {} {}", table.name, fmt::join(actions, ", ")),
                        step.needs);
   }
 }

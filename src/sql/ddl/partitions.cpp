@@ -251,6 +251,14 @@ Partitioning define_partitioning(Edit& edit, const Table& table, const ast::Part
   }
   for (catalog::IndexPart& part : partitioning.key.parts) {
     part.nullable = true;
+    // A restore gives the objects other numbers, and the rows would be outside their bounds.
+    if (const types::TypeId scalar =
+            types::is_array(part.type.id) ? types::element_of(part.type.id) : part.type.id;
+        partitioning.strategy == PartitionStrategy::kRange && types::is_object_id(scalar) &&
+        scalar != types::TypeId::kOid) {
+      throw unsupported(
+          fmt::format("partitioning by ranges of type {}", types::format_type(part.type.id)));
+    }
     if (partitioning.strategy == PartitionStrategy::kHash &&
         !catalog::has_partition_hash(part.type.id)) {
       throw unsupported(
