@@ -194,7 +194,8 @@ std::size_t PrivateTree::insert_run(PrivatePages& pages, std::span<const Entry> 
   std::size_t done = 0;
   for (std::size_t least = 0; done < rising.size(); ++done) {
     const Entry& entry = rising[done];
-    const std::size_t slot = leaf.lower_bound(entry.key);
+    const bool appends = done > 0 && least == leaf.count() && rising[done - 1].key < entry.key;
+    const std::size_t slot = appends ? least : leaf.lower_bound(entry.key);
     if (slot < least || leaf.has(slot, entry.key) ||
         (path.upper != nullptr && entry.key >= *path.upper)) {
       break;
@@ -224,8 +225,7 @@ void PrivateTree::replace(PrivatePages& pages, const Entry& entry, PrivateStamp 
 // stays full.
 void PrivateTree::put_in_full_leaf(PrivatePages& pages, const Path& path, const Entry& entry,
                                    PrivateStamp stamp) {
-  const auto before = std::make_unique<const PrivateBuffer>(*path.buffer);
-  const PrivateLeaf old(*before);
+  const PrivateLeaf old(*path.buffer);
   const std::size_t place = old.lower_bound(entry.key);
   const std::size_t added = old.has(place, entry.key) ? 0 : 1;
   const std::size_t count = old.count() + added;

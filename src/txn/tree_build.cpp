@@ -13,15 +13,22 @@ TreeBuild::TreeBuild(Transaction& transaction, std::vector<std::string> cuts, Tr
     : transaction_(transaction),
       core_(transaction.store().core()),
       tree_(transaction.create_tree(kind)),
-      writer_(transaction.id()),
-      cuts_(std::move(cuts)) {
+      writer_(transaction.id()) {
   if (is_private(tree_)) {
-    private_runs_.assign(cuts_.size() + 1, PrivateTree::Run(transaction.private_trees().pages()));
-    return;
+    private_runs_.emplace_back(transaction.private_trees().pages());
   }
-  for (const std::string& cut : cuts_) {
+  for (std::string& cut : cuts) {
+    add_cut(std::move(cut));
+  }
+}
+
+void TreeBuild::add_cut(std::string cut) {
+  if (is_private(tree_)) {
+    private_runs_.emplace_back(transaction_.private_trees().pages());
+  } else {
     tree::add_empty_leaf(core_.forest, tree_, {cut});
   }
+  cuts_.push_back(std::move(cut));
 }
 
 void TreeBuild::fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next) {

@@ -20,6 +20,8 @@ class TreeBuild {
   TreeBuild(Transaction& transaction, std::vector<std::string> cuts,
             TreeKind kind = TreeKind::kLogged);
 
+  // Adds a range, before the last one is filled and while none is being filled.
+  void add_cut(std::string cut);
   // Once for each range, on any fiber. The keys rise strictly, and an entry must stay valid until
   // the next call.
   void fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next);
@@ -30,7 +32,7 @@ class TreeBuild {
   Core& core_;
   const TreeId tree_;
   const TxnId writer_;
-  const std::vector<std::string> cuts_;
+  std::vector<std::string> cuts_;
   std::vector<PrivateTree::Run> private_runs_;
 };
 

@@ -5,6 +5,7 @@
 #include "catalog/batch_encoder.h"
 #include "catalog/row_encoder.h"
 #include "sql/ddl/create_table.h"
+#include "sql/ddl/shared_fill.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/views.h"
 #include "sql/exec/execution.h"
@@ -80,7 +81,7 @@ std::uint64_t store_result(Edit& edit, const txn::View& view, exec::Execution& e
   const Table old = table;
   table.large_value_tree = edit.transaction().create_tree();
   ResultEntries entries(edit, view, execution, table);
-  table.tree = edit.transaction().build_tree([&] { return entries.next(); });
+  table.tree = build_tree_shared(edit, [&] { return entries.next(); });
   for (Index& index : table.indexes) {
     build_index(edit, table, index);
   }
