@@ -262,7 +262,8 @@ class Reader(Client):
         self.node = node
 
     def step(self) -> None:
-        form = self.chance.choice([self.glance] * 3 + [self.wait_then_glance] * 3 + [self.report])
+        form = self.chance.choice([self.glance] * 3 + [self.wait_then_glance] * 3
+                                  + [self.report, self.glance_at_a_copy])
         self.read(form)
         self.shared.rest(self.chance.uniform(0, 0.01))
 
@@ -272,6 +273,10 @@ class Reader(Client):
 
     def glance(self, session: Session, operation: Operation) -> None:
         operation.views.append(read_view(session))
+
+    def glance_at_a_copy(self, session: Session, operation: Operation) -> None:
+        session.ask("DISCARD TEMP", f"CREATE TEMP TABLE seen (lanes, shape) AS {statements.VIEW}")
+        operation.views.append(read_view(session, query="TABLE seen"))
 
     def wait_then_glance(self, session: Session, operation: Operation) -> None:
         if not operation.on_primary:

@@ -7,8 +7,12 @@ from .model import LANES, SHAPE_LANE, SHAPED_ROWS, SLOTS, WINDOW
 PADDING = "repeat(txn::text, 40)"
 
 
+def shaped_rows(txn: int) -> str:
+    return f"SELECT n, {txn} FROM generate_series(1, {SHAPED_ROWS}) n"
+
+
 def fill_shaped(txn: int) -> str:
-    return f"INSERT INTO audit_shaped SELECT n, {txn} FROM generate_series(1, {SHAPED_ROWS}) n"
+    return f"INSERT INTO audit_shaped {shaped_rows(txn)}"
 
 
 CREATE = [
@@ -31,7 +35,9 @@ CREATE = [
     fill_shaped(0),
     "CREATE TABLE audit_bulk (batch int, n int, size int, pad text, PRIMARY KEY (batch, n))",
     "CREATE INDEX ON audit_bulk (n)",
-    "CREATE TABLE audit_orders (txn bigint PRIMARY KEY)",
+    "CREATE TABLE audit_orders (txn bigint PRIMARY KEY) PARTITION BY HASH (txn)",
+    *(f"CREATE TABLE audit_orders_{n} PARTITION OF audit_orders "
+      f"FOR VALUES WITH (MODULUS 3, REMAINDER {n})" for n in range(3)),
     """CREATE TABLE audit_receipts (txn bigint PRIMARY KEY
                                     REFERENCES audit_orders DEFERRABLE INITIALLY DEFERRED)""",
 ]
@@ -145,6 +151,10 @@ def reshape(chance: random.Random, count: int, txn: int) -> list[str]:
         [rename, f"{alter} ALTER {new} DROP DEFAULT",
          f"{alter} ALTER {new} TYPE numeric USING {txn}"],
         [rename, "TRUNCATE audit_shaped", fill_shaped(txn)],
+        [rename, "TRUNCATE audit_shaped",
+         f"CREATE MATERIALIZED VIEW audit_made AS {shaped_rows(txn)}",
+         "CREATE TEMP TABLE audit_staged ON COMMIT DROP AS TABLE audit_made",
+         "DROP MATERIALIZED VIEW audit_made", "INSERT INTO audit_shaped TABLE audit_staged"],
         recreate])
 
 
