@@ -15,7 +15,14 @@ namespace {
 
 constexpr std::size_t kPagesInRead = 128;
 constexpr std::size_t kPagesBetweenYields = 64 * kPagesInRead;
-constexpr std::size_t kReadsAtOnce = 3;
+constexpr std::size_t kReadsAtOnce = 4;
+
+// A share is a whole file, which can be read in order. But the first is all that a small folder
+// has.
+std::uint64_t share_of(PageId page) {
+  return raw(page) /
+         (pages::slice_start(page) == PageId{} ? kPagesInRead : pages::pages_in_slice(page));
+}
 
 // Those that fail their checksum when they are read together are read again, each by itself.
 std::vector<PageId> find_damaged(pages::Storage& storage,
@@ -71,16 +78,18 @@ void check_stored_pages(pages::Storage& storage, std::uint64_t part, std::uint64
   const pages::LocalStore& local = storage.local();
   for (auto page = storage.holdings().first_stored_from({}); page;
        page = storage.holdings().first_stored_from(pages::slice_end(*page))) {
-    if (raw(*page) / pages::pages_in_slice(*page) % parts == part) {
+    const bool is_first = pages::slice_start(*page) == PageId{};
+    if (is_first || share_of(*page) % parts == part) {
       slices.push_back(pages::slice_start(*page));
       const auto slice = local.locate(*page).slice;
-      bytes += slice ? slice->live_bytes() : 0;
+      bytes += slice ? slice->live_bytes() / (is_first ? parts : 1) : 0;
     }
   }
   runtime::Progress progress({"checking stored pages", "bytes", bytes});
   for (const PageId first : slices) {
     std::vector<pages::Slice::Stored> stored;
     runtime::run_blocking([&] { stored = local.list_in_file_order(first); });
+    std::erase_if(stored, [&](const auto& each) { return share_of(each.page) % parts != part; });
     for (std::span left(stored); !left.empty();) {
       runtime::yield_point();
       const auto step = left.first(std::min(left.size(), kPagesBetweenYields));
