@@ -25,7 +25,4 @@ The new server also caches all its pages in that memory, which the old one could
 At a tenth of the size on 32 cores, the two servers took 3.0 cores beside 20,000 writes, 9,900 reports and 471 MB of dump a second. The replicas
 were then the limit. That run came before the last changes here, and the changes were not timed one by one.
 
-## Left
-
-Rows or columns are not lent alone. A range summary still moves 100 bytes a row to use about 8, and costs the replica 7 µs a page to receive.
-Text is the last part of a packed leaf, so a leaf cut short there would do. The pool then needs a third form, which any reader of text replaces.
+[Rows and columns](lending-rows-and-columns.md) came next.

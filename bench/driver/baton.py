@@ -69,4 +69,4 @@ class BatonUp:
         primary, *replicas = [Node(node["host"], node["port"], node["pid"]) for node in status]
         return Cluster(primary, replicas, self.env(), client_bin,
                        [Node(node["host"], node["port"], node["pid"]) for node in everyone
-                        if node["role"] == "pages"])
+                        if node["role"] == "pages"], self.status)

@@ -1,6 +1,7 @@
 """A running primary and its replicas, whichever engine they are."""
 
 import os
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,7 @@ class Cluster:
     login: dict[str, str] = field(default_factory=dict)  # PGUSER, PGDATABASE and PGPASSWORD.
     client_bin: Path | None = None  # Where psql and pgbench are, if not on the PATH.
     page_servers: list[Node] = field(default_factory=list)
+    status: Callable[[], list[dict[str, Any]]] = list  # Of each node of a local Baton cluster.
 
     @property
     def nodes(self) -> list[Node]:

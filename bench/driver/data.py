@@ -1,13 +1,15 @@
 """Loading the night's data, and reading how much log and space a run used."""
 
+import contextlib
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from .cluster import Cluster, Node, value_of
 from .processes import NIGHT, RunError, run, started
+from .usage import CpuMeter
 
 HOLDS = 100_000
 ROWS_PER_STREAM = 50_000
@@ -59,7 +61,7 @@ def load(cluster: Cluster, accounts: int, most_streams: int, postgres: bool = Fa
 
     def load_table(table: str) -> None:
         count = streams * -(-accounts // (streams * MOST_ROWS_IN_PART))
-        with ThreadPoolExecutor(streams) as pool:
+        with step(table), ThreadPoolExecutor(streams) as pool:
             parts = pool.map(lambda part: load_part(cluster, table, accounts, f"{part}/{count}"),
                              range(1, count + 1))
             for done, _ in enumerate(parts, 1):
@@ -70,15 +72,25 @@ def load(cluster: Cluster, accounts: int, most_streams: int, postgres: bool = Fa
         if progress:
             progress(f"{time.monotonic() - start:.0f} s, {text}")
 
+    @contextlib.contextmanager
+    def step(name: str) -> Iterator[None]:
+        nodes = {"primary": [cluster.primary], "replicas": cluster.replicas,
+                 "page servers": cluster.page_servers}
+        meter = CpuMeter({group: [node.pid for node in some if node.pid]
+                          for group, some in nodes.items()})
+        yield
+        say(f"{name} done; cores: "
+            + ", ".join(f"{group} {cores:.1f}" for group, cores in meter.cores_used().items()))
+
     psql("-f", "schema.sql", *(["-f", "postgresql.sql"] if postgres else []))
     streams = max(1, min(most_streams, accounts // ROWS_PER_STREAM))
     start, first_position = time.monotonic(), log_position(cluster, cluster.primary)
     load_part(cluster, "holds", accounts, "1/1")
     load_table("transfers")
     index_start = time.monotonic()
-    psql("-f", "indexes.sql")
+    with step("index"):
+        psql("-f", "indexes.sql")
     index_seconds = time.monotonic() - index_start
-    say("the index is built")
     load_table("accounts")
     times = LoadTimes(streams, time.monotonic() - start - index_seconds, index_seconds,
                       log_position(cluster, cluster.primary) - first_position)

@@ -35,7 +35,7 @@ class Outcome:
     logged_bytes_each: float | None = None
     stored_bytes_each: float | None = None
     costs: Costs | None = None
-    page_files: tuple[int, int] | None = None  # The page servers' bytes, before and after.
+    page_files: tuple[int, int] | None = None  # The page servers' bytes, live and in all.
     reports: figures.Reports | None = None
     lag: figures.Lag | None = None
     settled_lag: figures.Lag | None = None
@@ -83,7 +83,6 @@ class Night:
         os.sync()  # What a build or a load left unwritten is no part of the run.
         data.wait_for_replicas(cluster)
         rows_before = data.count_rows(cluster, cluster.primary, self.uncounted)
-        page_bytes = self.page_file_bytes()
         logged, stored = data.log_position(cluster, cluster.primary), data.stored_bytes(cluster)
         with self.stack:
             self.connect_clients()
@@ -92,8 +91,8 @@ class Night:
             # Read while the snapshot is still held, so that the versions that it keeps count.
             logged = data.log_position(cluster, cluster.primary) - logged
             stored = data.stored_bytes(cluster) - stored
-            if page_bytes:
-                self.outcome.page_files = page_bytes, self.page_file_bytes()
+            if live := self.count_on_page_servers("page_file_bytes_live"):
+                self.outcome.page_files = live, self.count_on_page_servers("page_file_bytes")
             self.say("the run is over; the dump finishes its pass, and is compared")
             self.finish_purge()
             self.finish_reports(start, end)
@@ -116,13 +115,9 @@ class Night:
         if self.options.checks_in_ranges:  # Each step then takes minutes.
             print(f"{time.strftime('%T')}  {text}", flush=True)
 
-    def page_file_bytes(self) -> int:
-        folder = self.options.folder if self.cluster.page_servers else None
-        total = 0
-        for file in folder.glob("node*/pages/*") if folder else []:
-            with contextlib.suppress(FileNotFoundError):
-                total += file.stat().st_size
-        return total
+    def count_on_page_servers(self, counter: str) -> int:
+        return sum(node["counters"].get(counter, 0) for node in self.cluster.status()
+                   if node["role"] == "pages")
 
     def connect_clients(self) -> None:
         cluster, options, enter = self.cluster, self.options, self.stack.enter_context

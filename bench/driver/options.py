@@ -17,9 +17,9 @@ SMALL = {"accounts": 100_000, "replicas": 2, "sessions": 8, "dump_workers": 4, "
          "rates": [1000], "seconds": 15, "memory": "512MB", "replica_memory": "512MB"}
 # Each is run on page servers, with one copy of each page, and its data is kept for the next run.
 LARGE = {"100gb": {"accounts": 410_000_000, "memory": "10GB", "replica_memory": "2GB",
-                   "page_server_memory": "32GB", "seconds": 180},
+                   "page_server_memory": "38GB", "seconds": 180},
          "10gb": {"accounts": 41_000_000, "memory": "1GB", "replica_memory": "400MB",
-                  "page_server_memory": "3200MB", "seconds": 60}}
+                  "page_server_memory": "3800MB", "seconds": 60}}
 LARGE_TOGETHER = {"page_servers": 2, "replica_workers": 2, "clients": 512, "p99_ms": 25}
 MOST_ACCOUNTS_TO_SORT = 100_000_000
 PAY_SCRIPTS = {"zipfian": "pay.sql", "uniform": "pay_uniform.sql", "house": "pay_house.sql"}

@@ -127,9 +127,9 @@ def show_figures(outcome: Outcome) -> None:
     if outcome.costs:
         show_costs(outcome.costs)
     if outcome.page_files:
-        before, after = outcome.page_files
-        show("Pages", f"the page servers' files went from {before / 1e6:,.0f} to "
-             f"{after / 1e6:,.0f} MB, {after / before:.2f} times")
+        live, files = outcome.page_files
+        show("Pages", f"the page servers' tables take {files / 1e6:,.0f} MB of files, "
+             f"{files / live:.2f} times what is live in them")
     if reports := outcome.reports:
         show("Reports", f"{reports.per_second:,.0f}/s, p50 {reports.p50_ms:.1f} ms, p99 "
              f"{reports.p99_ms:.1f}, {reports.cancelled} cancelled")

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import psycopg
 from driver.cluster import Node, value_of
-from driver.processes import RunError
+from driver.processes import RunError, run
 
 from .lab import Lab, Status, wait_until
 
@@ -153,6 +153,31 @@ def slow_relay(lab: Lab) -> Timing:
     return timing
 
 
+def lost_pages(lab: Lab) -> Timing:
+    """A page server comes back with an empty disk, while the writers go as fast as they can."""
+    def count_shards() -> int:
+        return sum(len(node["shards"]) for node in lab.with_role("pages") if node["serving"])
+
+    victim, shards = lab.with_role("pages")[0], count_shards()
+    for node in lab.cluster.nodes[:3]:  # Or it would replay the log from its start.
+        run(lab.cluster.psql(node, "-c", "CHECKPOINT"), env=lab.cluster.environment)
+    with lab.paying(FEW_SESSIONS) as payers:
+        payers.offer(-1, lab.options.load_seconds + WARM_UP_SECONDS)
+        start = time.monotonic()
+        lab.end(victim, signal.SIGKILL)
+        (lab.up.folder / victim["name"]).rename(lab.folder / f"lost-{start}")
+        lab.start(victim)
+        wait_until(lambda: count_shards() >= shards, "the shards are rebuilt")
+        end = time.monotonic()
+    record = payers.record
+    before, during = record.rate(start - WARM_UP_SECONDS, start), record.rate(start, end)
+    return Timing(
+        figures=f"{record.p99(start - 3, start) * 1000:10.1f}"
+                f"{record.longest_gap(start, end):10.2f}",
+        remark=f"{during / before:.0%} of {before:,.0f} a second for the {end - start:.0f} s of "
+               f"rebuilding, at a p99 of {record.p99(start, end) * 1000:.1f} ms")
+
+
 def lost_zone(lab: Lab) -> Timing:
     """The primary's, whose machines all fall silent."""
     zone = lab.primary()["zone"]
@@ -181,5 +206,5 @@ def upgrade(lab: Lab) -> Timing:
 CASES = {"overload": overload, "stall": stall, "failover": failover, "pause": pause,
          "slow-disk": slow("primary", disk=True), "slow-link": slow("primary", link=True),
          "slow-voter": slow("sync", disk=True, link=True), "slow-relay": slow_relay,
-         "slow-pages": slow("pages", disk=True, link=True), "lost-zone": lost_zone,
-         "upgrade": upgrade}
+         "slow-pages": slow("pages", disk=True, link=True), "lost-pages": lost_pages,
+         "lost-zone": lost_zone, "upgrade": upgrade}

@@ -62,7 +62,7 @@ struct Fetcher::Peer {
   std::uint64_t process = 0;
   std::optional<Report> report;
   bool connected = false;
-  bool has_unsent = false;
+  std::size_t unsent = 0;  // Among the unanswered.
   Deadline heard = Clock::now();
   Deadline moved = Clock::now();
   const Deadline began = Clock::now();
@@ -138,9 +138,12 @@ void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
 }
 
 void Fetcher::flush() {
+  const auto has_earlier = [](const auto& peer) { return peer->unanswered.size() > peer->unsent; };
+  const auto asker =
+      std::ranges::any_of(peers_, has_earlier) ? Line::Asker::kInCompany : Line::Asker::kAlone;
   for (const auto& peer : peers_) {
-    if (std::exchange(peer->has_unsent, false)) {
-      peer->line->flush();
+    if (std::exchange(peer->unsent, 0) > 0) {
+      peer->line->flush(asker);
     }
   }
 }
@@ -187,7 +190,7 @@ void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
   const Loan& loan = *job->loan;
   peer->line->ask(
       {tickets_, loan.page, loan.needed, urgent_, loan.saved, loan.wish, loan.more_pages});
-  peer->has_unsent = true;
+  ++peer->unsent;
   look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency, kSoonestHedge, kLatestHedge));
 }
 

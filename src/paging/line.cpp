@@ -8,6 +8,13 @@
 #include "paging/urgency.h"
 
 namespace baton::paging {
+namespace {
+
+// A message costs both ends about ten times what one more row in it does.
+constexpr Duration kBetweenUrgentMessages = std::chrono::microseconds(200);
+constexpr Duration kBetweenMessages = std::chrono::milliseconds(1);
+
+}  // namespace
 
 Line::Line(Dial dial, Callbacks callbacks)
     : dial_(std::move(dial)),
@@ -22,6 +29,11 @@ void Line::ask(const Question& question) {
   ByteWriter out(messages_.back());
   question.write(out);
   is_urgent_.store(question.urgent, std::memory_order_relaxed);
+}
+
+void Line::flush(Asker asker) {
+  asker_.store(asker, std::memory_order_relaxed);
+  asked_.notify_one();
 }
 
 void Line::run(const std::stop_token& stop) {
@@ -58,17 +70,24 @@ void Line::converse(replication::Channel& channel) {
 void Line::send_questions(replication::Channel& channel, const std::stop_token& stop) {
   Urgency urgency("page asker");
   try {
-    for (Deadline report_due{}; !stop.stop_requested();) {
+    for (Deadline report_due{}, next_message{}; !stop.stop_requested();) {
       if (Clock::now() >= report_due) {
         channel.send({}, after(kSilenceLimit));
         report_due = after(kReportInterval);
       }
       std::unique_lock lock(mutex_);
       if (asked_.wait_until(lock, stop, report_due, [this] { return !messages_.empty(); })) {
+        if (asker_.load(std::memory_order_relaxed) == Asker::kInCompany && messages_.size() == 1) {
+          lock.unlock();
+          std::this_thread::sleep_until(next_message);
+          lock.lock();
+        }
         const std::string message = std::move(messages_.front());
         messages_.pop_front();
         lock.unlock();
-        urgency.set(is_urgent_.load(std::memory_order_relaxed));
+        const bool is_urgent = is_urgent_.load(std::memory_order_relaxed);
+        urgency.set(is_urgent);
+        next_message = after(is_urgent ? kBetweenUrgentMessages : kBetweenMessages);
         channel.send(message, kNever);  // If the lender is silent too, the other thread hangs up.
       }
     }

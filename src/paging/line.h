@@ -33,7 +33,9 @@ class Line {
 
   // Call only between `heard` and `broke`. The question may not leave until flush().
   void ask(const Question& question);
-  void flush() { asked_.notify_one(); }
+  // In company, it waits a moment for others to share its message. One reader alone never waits.
+  enum class Asker : bool { kAlone, kInCompany };
+  void flush(Asker asker);
 
  private:
   void run(const std::stop_token& stop);
@@ -44,7 +46,8 @@ class Line {
   const Callbacks callbacks_;
   std::mutex mutex_;
   std::condition_variable_any asked_;
-  std::deque<std::string> messages_;     // Guarded by mutex_.
+  std::deque<std::string> messages_;  // Guarded by mutex_.
+  std::atomic<Asker> asker_ = Asker::kAlone;
   std::atomic<bool> is_urgent_ = false;  // As the last question was.
   std::jthread thread_;
 };

@@ -137,6 +137,12 @@ void PageService::describe(txn::Store& store, NodeStatus& status) const {
   status.counters["hedged_page_reads"] = fetcher_.hedges();
   status.damaged_pages = storage.holdings().lost_pages().size();
   if (keeping_ == Keeping::kShards) {
+    for (const auto& slice : storage.local().tree_slices()) {
+      slice->file().with_blocks([&](const pages::BlockAllocator& blocks) {
+        status.counters["page_file_bytes"] += std::uint64_t{blocks.size()} * io::kBlockBytes;
+        status.counters["page_file_bytes_live"] += blocks.live_bytes();
+      });
+    }
     return describe_shards(storage.holdings().held(), status);
   }
   if (keeping_ == Keeping::kEverything) {

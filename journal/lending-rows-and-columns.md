@@ -1,0 +1,48 @@
+# Lending rows and columns
+
+## Problem
+
+At a tenth of 100 GB, twelve replicas made 9,900 reports a second where the night needs 20,000. A range summary borrowed 1.6 MB to use
+0.2, and a statement a leaf of 7 kB for each row. All those leaves passed through the replica's pool, and pushed out its cache of rows.
+
+## Method
+
+20 million accounts on two page servers, and a replica with 400 MB, all on four cores of a loaded Xeon. Each kind of work ran alone for 4 s, once.
+CPU is from `/proc/*/schedstat`, and bytes from the sockets. **Trust the bytes; CPU moves by a tenth or more.**
+
+| µs on the borrower + on the servers; kB | Whole leaves | Excerpts, in batches | And shared messages |
+|---|---|---|---|
+| A statement | 136 + 36; 16 | 101 + 27; 1.0 | 45 + 9; 0.8 |
+| A range summary | 6,100 + 1,850; 1,576 | 3,620 + 2,360; 393 | 2,460 + 1,440; 386 |
+| A dumped MB | 3,910 + 640; 455 | 3,490 + 710; 481 | 2,510 + 650; 463 |
+| A write transaction | 92 + 32; 8.1 | Not comparable | 73 + 17; 7.9 |
+
+The last column had a quieter machine, fewer earlier payments, and that hour's other work on the executor and the pool. Its summary leaves out 1,100 µs in which the servers
+packed freshly loaded leaves. What shared messages gained by themselves shows in the threads that carry them: 41 µs became 7 for a statement, and 27 became 15 for a
+write. A statement's packets fell from 0.97 to 0.04, and a write's from 0.58 to 0.28. A third of a summary's bytes are the tenth of its leaves that missed three times, which is rare at full size.
+
+## What was built
+
+| Option | Verdict |
+|---|---|
+| Part of a leaf as a third form in the pool | Replay, splits, eviction and every reader would have to know of it |
+| Run the filter and the sums on the page server | Fewest bytes, but a page server knows no schema, and its CPU is what writers wait for |
+| **An excerpt: a reader's own copy, which never enters the pool** | A scan already works on such copies, and their stamps and fences say whether they are good. Replay need not know |
+
+- **A row** comes with its stamp, and goes into the row cache if nothing has changed its leaf meanwhile.
+- **Columns** come as a packed leaf with fewer fields, so there is no second decoder. Its tails are cut to the wanted text. They overlap, so the text in front of that takes no room.
+- **A loan** has up to 16 neighbouring leaves, and a batch of loans wakes the sender once. Before, it woke at the first question and preempted the asker, so 214 leaves took 61 packets. Now they take 17.
+- **A leaf enters the pool at its third recent miss,** or while the pool has room. So a table that fits still ends up cached, and a dump displaces nothing.
+- **Questions wait for company,** 0.2 ms after the last message on a primary and 1 ms on a replica, but only while others are unanswered.
+- The threads that carry a primary's loans go before queries.
+
+**Wrong guess: the bytes were the cost.** A leaf of a range summary cost 35 µs, and copying it only 5 of those. Wake-ups, the pool and each loan's bookkeeping took 19.
+Trimming moves the decoding of text to the page server, whose CPU for a summary therefore did not fall.
+
+## Not built: a writer's rows
+
+A payment still borrows whole leaves, 8 kB in all, so 40,000 a second need 330 MB/s. On one machine their copying is about 5 µs of a payment's 90.
+
+A writer needs a frame, so this is the third form after all. The trimmed leaf with only its keys and lengths would do, with the row in its overlay: about 600 bytes.
+Since a packed leaf loses no entries, it can be completed at any time by putting its overlay's rows into a newer copy. What stands in the way is that
+`BufferPool::unpack()` is called with latches held, and even after the log record is appended. It could then not wait for a page server that may be away.
