@@ -1,10 +1,9 @@
-// Rows that come from no tree: VALUES, system tables, COPY's data and set-returning functions.
+// Rows that come from no tree: VALUES, COPY's data and set-returning functions.
 #include <optional>
 #include <utility>
 
 #include "runtime/heap.h"
 #include "sql/exec/operator.h"
-#include "sql/exec/row_store.h"
 #include "types/array.h"
 
 namespace baton::sql::exec {
@@ -52,58 +51,6 @@ class ExternalRows final : public Operator {
  private:
   void start() override {}
   Batch produce(std::size_t wanted) override { return state_.context->external_rows->next(wanted); }
-};
-
-// Computes the table once, however often it is scanned.
-class VirtualScan final : public Operator, private catalog::RowSink {
- public:
-  VirtualScan(const plan::VirtualScan& step, const plan::Node& node, State& state)
-      : Operator(node, state),
-        table_(*step.table->table),
-        positions_(positions_of(step.table->columns, layout())),
-        rows_(layout().size()) {}
-
- private:
-  void start() override { next_row_ = 0; }
-
-  Batch produce(std::size_t wanted) override {
-    if (!stored_) {
-      runtime::heap::favour();
-      const Context& context = *state_.context;
-      stored_.emplace(context.workspace, positions_.size());
-      table_.virtual_rows(
-          {table_, *state_.plan->catalog, context.view, context.session, context.facts, bytes_},
-          *this);
-      store_rows();
-    }
-    const Batch batch =
-        next_row_ < stored_->size() ? reader_.read(*stored_, next_row_, wanted) : Batch{};
-    next_row_ += batch.rows;
-    return batch;
-  }
-
-  void store_rows() { stored_->append(rows_.batch(std::exchange(count_, 0))); }
-
-  void add(std::span<const Value> row) override {
-    rows_.reserve(count_ + 1, count_);
-    for (std::size_t column = 0; column < positions_.size(); ++column) {
-      rows_[column][count_] = row[positions_[column]];
-    }
-    if (++count_ == kBatchRows) {
-      store_rows();
-    }
-  }
-
-  bool release() override { return false; }
-
-  const catalog::Table& table_;
-  const std::vector<std::size_t> positions_;
-  Arena bytes_;
-  Columns rows_;  // The `count_` that are not stored yet.
-  std::size_t count_ = 0;
-  std::optional<RowStore> stored_;
-  RowStore::Reader reader_;
-  std::size_t next_row_ = 0;
 };
 
 // One function's rows for one input row.
@@ -280,9 +227,6 @@ OperatorPtr make_step(const plan::Values& step, const plan::Node& node, State& s
 }
 OperatorPtr make_step(const plan::ExternalRows& /*step*/, const plan::Node& node, State& state) {
   return std::make_unique<ExternalRows>(node, state);
-}
-OperatorPtr make_step(const plan::VirtualScan& step, const plan::Node& node, State& state) {
-  return std::make_unique<VirtualScan>(step, node, state);
 }
 OperatorPtr make_step(const plan::ExpandSets& step, const plan::Node& node, State& state) {
   return std::make_unique<ExpandSets>(step, node, state);

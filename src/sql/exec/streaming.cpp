@@ -6,6 +6,7 @@
 #include "sql/exec/last_key.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/partition_scan.h"
+#include "sql/exec/virtual_scan.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -15,7 +16,9 @@ class Filter final : public Operator {
   Filter(const plan::Filter& step, const plan::Node& node, State& state)
       : Operator(node, state),
         condition_(make_evaluator(step.condition, input_scope())),
-        output_(input().layout(), layout()) {}
+        output_(input().layout(), layout()) {
+    narrow_virtual_scan(input(), *step.condition);
+  }
 
  private:
   Batch produce(std::size_t wanted) override {
