@@ -80,6 +80,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [report-cpu](report-cpu.md) | Nodes are searched by interpolation, and lookups descend in batches |
 | [planner-statistics](planner-statistics.md) | A column is sampled when a plan asks, so there is no ANALYZE |
 | [plans-against-postgresql](plans-against-postgresql.md) | Generated queries find slow plans, and a range on a parameter keeps two plans |
+| [plans-across-literals](plans-across-literals.md) | Literals become parameters where that cannot change the meaning or the best plan |
 | [shared-plans](shared-plans.md) | Each worker has one cache of plans for all its sessions |
 | [planner-rewrites](planner-rewrites.md) | The planner rewrites subqueries, outer joins and conditions, and plans again for bound values |
 | [repeated-work](repeated-work.md) | What is the same for every row is worked out once |
