@@ -42,13 +42,20 @@ constexpr Aggregate accumulate() {
     const Step step{call, states.arena};
     const States places = states;
     const Argument first = call.args.empty() ? Argument{} : call.args[0];
-    for (std::size_t row = 0, rows = call.rows; row < rows; ++row) {
-      State& state = *reinterpret_cast<State*>(places[row]);
-      if constexpr (requires { &State::add_row; }) {
-        state.add_row(Row{call, row}, step);
-      } else if (const Value value = first[row]; !value.is_null()) {
-        state.add(value, step);
+    const auto add_each = [&](const auto state_of) {
+      for (std::size_t row = 0, rows = call.rows; row < rows; ++row) {
+        State& state = *reinterpret_cast<State*>(state_of(row));
+        if constexpr (requires { &State::add_row; }) {
+          state.add_row(Row{call, row}, step);
+        } else if (const Value value = first[row]; !value.is_null()) {
+          state.add(value, step);
+        }
       }
+    };
+    if (places.mask == 0) {
+      add_each([only = places[0]](std::size_t /*row*/) { return only; });
+    } else {
+      add_each([places](std::size_t row) { return places.rows[row] + places.offset; });
     }
   };
   Aggregate aggregate{sizeof(State), update, [](const Call& call, const char* state) {
@@ -120,6 +127,8 @@ class NumericSum {
         !__builtin_add_overflow(recent_.as_int(), value.as_int(), &sum) && sum != INT64_MIN)
         [[likely]] {
       recent_ = Value::of_decimal(sum, value.scale());
+    } else if (recent_.is_null() && !value.has_bytes()) {
+      recent_ = value;
     } else {
       add_slowly(value, step);
     }

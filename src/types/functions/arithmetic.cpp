@@ -109,6 +109,53 @@ template <Value (*kOperation)(Value, Value, Arena&)>
 constexpr auto kOnNumerics =
     [](const Call& call, Value a, Value b) { return kOperation(a, b, call.arena()); };
 
+// A batch's rows mostly have the scales that its first has, so what follows from those is worked
+// out once. `quickly` gives a mantissa from two, or false on an overflow.
+template <Value (*kOperation)(Value, Value, Arena&), typename Quickly>
+void on_like_numerics(const Call& call, Value* out, std::uint32_t scale, const Quickly quickly) {
+  const Argument left = call.args[0];
+  const Argument right = call.args[1];
+  const auto is_like = [](Value value, std::uint32_t its_scale) {
+    return value.identical(Value::of_decimal(value.as_int(), its_scale));
+  };
+  const std::uint32_t left_scale = left[0].scale();
+  const std::uint32_t right_scale = right[0].scale();
+  for (std::size_t row = 0, rows = call.rows; row < rows; ++row) {
+    const Value a = left[row];
+    const Value b = right[row];
+    if (Int result = 0; is_like(a, left_scale) && is_like(b, right_scale) &&
+                        quickly(a.as_int(), b.as_int(), result) && result != INT64_MIN) [[likely]] {
+      out[row] = Value::of_decimal(result, scale);
+    } else {
+      out[row] = a.is_null() || b.is_null() ? Value::null() : kOperation(a, b, call.arena());
+    }
+  }
+}
+
+template <Value (*kOperation)(Value, Value, Arena&), int kSign>
+void sum_numerics(const Call& call, Value* out) {
+  Value left = Value::of_decimal(1, call.rows > 1 ? call.args[0][0].scale() : 0);
+  Value right = Value::of_decimal(kSign, call.rows > 1 ? call.args[1][0].scale() : 0);
+  if (call.rows <= 1 || !numeric::align(left, right)) {
+    return strict_kernel(kOnNumerics<kOperation>)(call, out);
+  }
+  on_like_numerics<kOperation>(
+      call, out, left.scale(), [x = left.as_int(), y = right.as_int()](Int a, Int b, Int& sum) {
+        return !__builtin_mul_overflow(a, x, &a) && !__builtin_mul_overflow(b, y, &b) &&
+               !__builtin_add_overflow(a, b, &sum);
+      });
+}
+
+void multiply_numerics(const Call& call, Value* out) {
+  const std::uint32_t scale = call.rows > 1 ? call.args[0][0].scale() + call.args[1][0].scale() : 0;
+  if (call.rows <= 1 || scale > numeric::kMaxScale) {
+    return strict_kernel(kOnNumerics<numeric::multiply>)(call, out);
+  }
+  on_like_numerics<numeric::multiply>(call, out, scale, [](Int a, Int b, Int& product) {
+    return !__builtin_mul_overflow(a, b, &product);
+  });
+}
+
 // The result is not negative, and has the larger of the arguments' scales.
 Value like_arguments(Value result, Value left, Value right, Arena& arena) {
   return numeric::round(numeric::sign(result) < 0 ? numeric::negate(result, arena) : result,
@@ -147,9 +194,12 @@ void add_numerics(Registry& registry) {
   const auto absolute = [](const Call& call, Value a) {
     return numeric::sign(a) < 0 ? numeric::negate(a, call.arena()) : a;
   };
-  registry.op("+", pair, kNumeric, kOnNumerics<numeric::add>);
-  registry.op("-", pair, kNumeric, kOnNumerics<numeric::subtract>);
-  registry.op("*", pair, kNumeric, kOnNumerics<numeric::multiply>);
+  const auto add_kernel = [&](Text name, Kernel kernel) {
+    registry.add(FunctionKind::kOperator, name, std::array{kNumeric, kNumeric}, kNumeric, kernel);
+  };
+  add_kernel("+", sum_numerics<numeric::add, 1>);
+  add_kernel("-", sum_numerics<numeric::subtract, -1>);
+  add_kernel("*", multiply_numerics);
   registry.op("/", pair, kNumeric, kOnNumerics<numeric::divide>);
   registry.op("%", pair, kNumeric, kOnNumerics<numeric::modulo>);
   registry.op("^", pair, kNumeric, kOnNumerics<numeric::power>);
