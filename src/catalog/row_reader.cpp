@@ -1,5 +1,7 @@
 #include "catalog/row_reader.h"
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace baton::catalog {
@@ -35,6 +37,15 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
   }
 }
 
+[[gnu::always_inline]] inline Value RowReader::decode(const Slot& slot, Cell cell,
+                                                      LargeValueSource source, Arena& arena) const {
+  std::string_view bytes = cell.value.as_bytes();
+  if (cell.large) [[unlikely]] {
+    bytes = source.read(large_value_tree_, LargePointer::decode(bytes), arena);
+  }
+  return cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
+}
+
 [[gnu::always_inline]] inline Value RowReader::read_value(const Slot& slot, const txn::Entry& entry,
                                                           LargeValueSource source,
                                                           Arena& arena) const {
@@ -44,12 +55,7 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
   if (slot.place != Slot::Place::kVariable) {
     return slot.place == Slot::Place::kKey ? slot.load_key(entry.key.data()) : slot.missing;
   }
-  const Cell cell = slot.load_variable(entry.value.data());
-  std::string_view bytes = cell.value.as_bytes();
-  if (cell.large) [[unlikely]] {
-    bytes = source.read(large_value_tree_, LargePointer::decode(bytes), arena);
-  }
-  return cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
+  return decode(slot, slot.load_variable(entry.value.data()), source, arena);
 }
 
 // The slot is a copy so that it stays in registers across the stores to `out`.
@@ -100,14 +106,24 @@ void RowReader::read_batch(std::span<const txn::Entry> entries, const txn::View&
   }
 }
 
-void RowReader::read_run(const tree::ColumnRun& run, std::size_t rows,
+void RowReader::read_run(tree::ColumnRun& run, std::size_t rows,
+                         std::span<const std::uint16_t> picked, const txn::View& view, Arena& arena,
                          std::span<Value* const> out) {
-  words_.resize(rows);
+  const std::size_t count = picked.empty() ? rows : picked.size();
+  const auto keep_picked = [&](std::vector<std::uint64_t>& words) {
+    std::ranges::transform(picked, words.begin(), [&](std::size_t row) { return words[row]; });
+    return std::span<const std::uint64_t>(words.data(), count);
+  };
+  const auto read_words = [&](std::size_t offset, std::size_t bytes, auto& words) {
+    words.resize(std::max(words.size(), rows));
+    run.read_values(offset, bytes, {words.data(), rows});
+    return keep_picked(words);
+  };
   for (std::size_t i = 0; i < columns_.size(); ++i) {
-    const Slot slot = layouts_.newest().slots[columns_[i]];
-    const std::span values(out[i], rows);
-    const auto convert = [&](const auto& load_value) {
-      std::ranges::transform(words_, values.begin(), [&](const std::uint64_t& word) {
+    Slot slot = layouts_.newest().slots[columns_[i]];
+    const std::span values(out[i], count);
+    const auto convert = [&](std::span<const std::uint64_t> words, const auto& load_value) {
+      std::ranges::transform(words, values.begin(), [&](const std::uint64_t& word) {
         return load_value(reinterpret_cast<const char*>(&word));
       });
     };
@@ -116,20 +132,41 @@ void RowReader::read_run(const tree::ColumnRun& run, std::size_t rows,
       continue;
     }
     if (slot.place == Slot::Place::kKey) {
-      run.read_keys(slot.offset, words_);
-      Slot alone = slot;
-      alone.offset = 0;
-      convert([&](const char* word) { return alone.load_key(word); });
+      words_.resize(std::max(words_.size(), rows));
+      run.read_keys(std::exchange(slot.offset, 0), {words_.data(), rows});
+      convert(keep_picked(words_), [&](const char* word) { return slot.load_key(word); });
       continue;
     }
-    CHECK(slot.place == Slot::Place::kFixed, "a run of columns has no variable ones");
-    run.read_values(slot.offset, slot.storage.width(), words_);
-    slot.storage.with_loader(convert);
-    if ((run.shared_byte(slot.null_byte).value_or(slot.null_mask) & slot.null_mask) != 0) {
-      run.read_values(slot.null_byte, 1, words_);
-      for (std::size_t row = 0; row < rows; ++row) {
-        values[row] = (words_[row] & slot.null_mask) != 0 ? Value::null() : values[row];
+    bool needs_decoding = false;
+    if (slot.place == Slot::Place::kFixed) {
+      const auto words = read_words(slot.offset, slot.storage.width(), words_);
+      slot.storage.with_loader([&](const auto& load_value) { convert(words, load_value); });
+    } else {
+      constexpr std::size_t kEndBytes = sizeof(Slot::kLargeFlag);
+      const char* const* stored = run.read_variable(rows, picked);
+      const auto ends = read_words(slot.offset, kEndBytes, words_);
+      const std::uint64_t* starts =
+          slot.start == 0 ? read_words(slot.offset - kEndBytes, kEndBytes, starts_).data()
+                          : nullptr;
+      std::uint64_t flags = 0;
+      for (std::size_t row = 0; row < count; ++row) {
+        const char* bytes = stored[picked.empty() ? row : picked[row]];
+        values[row] = Value::of_bytes(
+            {bytes + (starts != nullptr ? starts[row] & tree::Wanted::kEndMask : slot.start),
+             bytes + (ends[row] & tree::Wanted::kEndMask)});
+        flags |= ends[row];
       }
+      needs_decoding =
+          (flags & Slot::kLargeFlag) != 0 || slot.storage.kind() != types::StorageKind::kBytes;
+    }
+    if (run.may_have_bits(slot.null_byte, slot.null_mask)) {
+      const auto nulls = read_words(slot.null_byte, 1, starts_);
+      for (std::size_t row = 0; row < count; ++row) {
+        values[row] = (nulls[row] & slot.null_mask) != 0 ? Value::null() : values[row];
+      }
+    }
+    for (std::size_t row = 0; needs_decoding && row < count; ++row) {
+      values[row] = decode(slot, {values[row], (words_[row] & Slot::kLargeFlag) != 0}, view, arena);
     }
   }
 }

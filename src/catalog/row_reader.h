@@ -29,8 +29,10 @@ class RowReader {
   void read_batch(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
                   std::span<types::Value* const> out);
 
-  // The same for the first entries of a run that was taken with add_wanted().
-  void read_run(const tree::ColumnRun& run, std::size_t rows, std::span<types::Value* const> out);
+  // The same for the first entries of a run that was taken with add_wanted(), or only for those of
+  // them that are `picked`, if any are. The values last until the run drops those.
+  void read_run(tree::ColumnRun& run, std::size_t rows, std::span<const std::uint16_t> picked,
+                const txn::View& view, Arena& arena, std::span<types::Value* const> out);
 
   // Writes the i-th chosen column to out[i].
   void read(const txn::Entry& entry, LargeValueSource source, Arena& arena, types::Value* out);
@@ -42,6 +44,7 @@ class RowReader {
  private:
   types::Value read_value(const Slot& slot, const txn::Entry& entry, LargeValueSource source,
                           Arena& arena) const;
+  types::Value decode(const Slot& slot, Cell cell, LargeValueSource source, Arena& arena) const;
   void read_column(Slot slot, std::span<const txn::Entry> entries, LargeValueSource source,
                    Arena& arena, types::Value* out) const;
 
@@ -49,6 +52,7 @@ class RowReader {
   std::vector<ColumnPosition> columns_;
   RowLayouts layouts_;
   std::vector<std::uint64_t> words_;
+  std::vector<std::uint64_t> starts_;
 };
 
 // A key-share lock does not keep a row's large values from being replaced. This reads the row's

@@ -37,14 +37,14 @@ Unpacked unpack_needed(const char* packed, const char* overlay, const Need& need
   if (need.upper && (!fences.upper || *need.upper < *fences.upper)) {
     end = std::max(made.first, node.find(*(made.bounds.upper = need.upper)).slot);
   }
+  if (need.columns != nullptr && need.wanted != nullptr &&
+      need.columns->try_copy(packed, overlay, made.first, end, *need.wanted, need.seen_below)) {
+    made.is_sound = node.unpack(copy.bytes, made.first, made.first);
+    return made;
+  }
   const bool is_narrow =
       need.wanted != nullptr && view.can_be_narrowed(*need.wanted, need.seen_below);
   const Wanted* wanted = is_narrow ? need.wanted : nullptr;
-  const bool is_unchanged = PackedLeafView::overlay_bytes(overlay) == PackedNode::kHeaderBytes;
-  if (need.columns != nullptr && is_narrow && is_unchanged &&
-      need.columns->try_copy(packed, made.first, end, *wanted, need.seen_below)) {
-    end = made.first;
-  }
   made.is_sound = node.unpack(copy.bytes, made.first, end, wanted);
   made.whole_entries = is_narrow ? 0 : end - made.first;
   return made;

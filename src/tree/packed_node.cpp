@@ -137,6 +137,14 @@ Fences PackedNode::fences() const {
   return fences;
 }
 
+void PackedNode::expect_tails(std::size_t count) const {
+  constexpr std::size_t kWorthWidening = 8;
+  if (count >= kWorthWidening && layout_.tail_form == TailForm::kSymbols) {
+    has_symbols_ = true;
+    symbols_.open_for_many(page_ + layout_.symbols_at);
+  }
+}
+
 bool PackedNode::read_tail(int slot, char* to, std::size_t bytes, const char* limit) const {
   const std::size_t start = slot == 0 ? 0 : layout_.tail_ends.at(page_, rows_, slot - 1) & 0xFFFF;
   std::string_view tails(page_ + layout_.tails_at,
@@ -345,6 +353,7 @@ bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) co
   made.live = live;
   made.heap = kPageBytes - live;
 
+  expect_tails(wanted == nullptr || wanted->end_at != 0 ? end - first : 0);
   bool is_whole = true;
   char* cell = page + made.heap;
   for (int row = first; row < end; ++row) {
@@ -399,6 +408,7 @@ bool PackedNode::trim_tails(const Wanted& wanted, std::span<Number> ends,
   thread_local const auto decoded = std::make_unique_for_overwrite<char[]>(2 * kPageBytes);
   const std::size_t most = layout_.tails_end - layout_.symbols_at;
   tails.resize(most + kPaddingBytes);
+  expect_tails(wanted.end_at != 0 ? rows_ : 0);
   std::size_t used = 0;
   for (int row = 0; row < rows_; ++row) {
     const std::size_t of_key = cells.key_bytes[row] - layout_.key_head;

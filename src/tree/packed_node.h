@@ -126,6 +126,12 @@ class PackedNode : NodeView {
   // Fills `entry` with the key and then the payload. Those are as long as the calls above said.
   void read(int slot, std::size_t key_bytes, std::span<char> entry) const;
 
+  // The first bytes past the heads: the key's, and then the payload's. It may write further, but
+  // not from `limit` on. Returns false if they are malformed.
+  bool read_tail(int slot, char* to, std::size_t bytes, const char* limit) const;
+  // Makes reading so many of those quicker.
+  void expect_tails(std::size_t count) const;
+
   // Up to eight bytes of each entry.
   struct Stretch {
     bool of_key = false;
@@ -163,7 +169,6 @@ class PackedNode : NodeView {
   }
   void read_key(int slot, std::span<char> key) const;
   void add_field(const Field& field, int slot, char* part) const;
-  bool read_tail(int slot, char* to, std::size_t bytes, const char* limit) const;
   bool lay_out(int slot, char* key, std::size_t key_bytes, std::size_t payload_bytes,
                const char* limit) const;
   bool trim_tails(const Wanted& wanted, std::span<std::uint64_t> ends, std::string& tails) const;

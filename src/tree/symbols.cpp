@@ -162,7 +162,25 @@ std::size_t SymbolReader::stored_bytes(const char* table) {
   return bytes;
 }
 
+void SymbolReader::open_for_many(const char* table) {
+  is_wide_ = true;
+  const char* symbol = table + kLongestSymbol;
+  std::size_t code = 0;
+  for (std::size_t length = 1; length <= kLongestSymbol; ++length) {
+    const std::size_t end =
+        std::min<std::size_t>(code + static_cast<std::uint8_t>(table[length - 1]), kVerbatimCode);
+    std::fill(lengths_.begin() + code, lengths_.begin() + end, length);
+#pragma GCC unroll 4
+    for (; code < end; ++code, symbol += length) {
+      words_[code] = load<std::uint64_t>(symbol);
+    }
+  }
+  std::fill(lengths_.begin() + code, lengths_.end(), 0);
+  std::fill(words_.begin() + code, words_.end(), 0);
+}
+
 void SymbolReader::open(const char* table) {
+  is_wide_ = false;
   symbols_ = table + kLongestSymbol;
   std::size_t code = 0;
   std::size_t offset = 0;

@@ -8,10 +8,12 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -62,8 +64,9 @@ class SymbolReader {
  public:
   static std::size_t stored_bytes(const char* table);
 
-  // Call before decode().
+  // Call one before decode(). The second takes longer, and decodes more quickly.
   void open(const char* table);
+  void open_for_many(const char* table);
 
   // Writes `bytes`, or fewer if the codes end first, and returns whether it wrote all. It may write
   // further, but not from `limit` on, and reads up to eight bytes past the table or the codes.
@@ -71,36 +74,66 @@ class SymbolReader {
     if (!codes.empty() && static_cast<std::uint8_t>(codes[0]) == kVerbatimCode) [[unlikely]] {
       return codes.copy(to, bytes, 1) == bytes;
     }
-    const char* const end = to + bytes;
-    const auto put = [&to, this, symbols = symbols_](std::uint8_t code, std::size_t length) {
-      const std::size_t place = places_[code];
-      std::memcpy(to, symbols + (place >> kLengthBits), length);
-      to += place & ((1 << kLengthBits) - 1);
-    };
-    for (const char* next = codes.data(); to < end && next < codes.end();) {
-      constexpr std::uint64_t kOnes = 0x0101010101010101;
-      const auto eight = load<std::uint64_t>(next);
-      const bool has_escape = ((~eight - kOnes) & eight & kOnes << 7) != 0;
-      if (!has_escape && limit - to >= 64) [[likely]] {
-#pragma GCC unroll 8
-        for (int shift = 0; shift < 64; shift += 8) {
-          put(eight >> shift, kLongestSymbol);
-        }
-        next += sizeof eight;
-      } else if (const auto code = static_cast<std::uint8_t>(*next++); code == kEscapeCode) {
-        *to++ = *next++;
-      } else {
-        limit - to >= 8 ? put(code, kLongestSymbol) : put(code, limit - to);
-      }
+    if (is_wide_) {
+      return decode(codes, to, to + bytes, limit, [this](std::uint8_t code) {
+        return std::pair<std::uint64_t, std::size_t>(words_[code], lengths_[code]);
+      });
     }
-    return to >= end;
+    return decode(codes, to, to + bytes, limit, [this, symbols = symbols_](std::uint8_t code) {
+      const std::size_t place = places_[code];
+      return std::pair(load<std::uint64_t>(symbols + (place >> kLengthBits)),
+                       place & ((1 << kLengthBits) - 1));
+    });
   }
 
  private:
   static constexpr int kLengthBits = 4;
 
+  // `symbol_of` gives a code's bytes and their number.
+  template <typename SymbolOf>
+  static bool decode(std::string_view codes, char* to, const char* end, const char* limit,
+                     const SymbolOf symbol_of) {
+    const auto put = [&](char code) {
+      const auto [word, length] = symbol_of(code);
+      store(to, word);
+      to += length;
+    };
+    const char* next = codes.data();
+    constexpr std::ptrdiff_t kMostInOneStep = 8 * kLongestSymbol;
+    while (to < end && next < codes.end() && limit - to >= kMostInOneStep) {
+      constexpr std::uint64_t kOnes = 0x0101010101010101;
+      const auto eight = load<std::uint64_t>(next);
+      const std::uint64_t escapes = (~eight - kOnes) & eight & kOnes << 7;  // The lowest is exact.
+      if (escapes == 0) [[likely]] {
+#pragma GCC unroll 8
+        for (int index = 0; index < 8; ++index) {
+          put(*next++);
+        }
+      } else {
+        for (int before = std::countr_zero(escapes) / 8; before > 0; --before) {
+          put(*next++);
+        }
+        *to++ = next[1];
+        next += 2;
+      }
+    }
+    while (to < end && next < codes.end()) {
+      if (const auto code = static_cast<std::uint8_t>(*next++); code == kEscapeCode) {
+        *to++ = *next++;
+      } else {
+        const auto [word, length] = symbol_of(code);
+        limit - to >= 8 ? store(to, word) : void(std::memcpy(to, &word, limit - to));
+        to += length;
+      }
+    }
+    return to >= end;
+  }
+
+  bool is_wide_;
   const char* symbols_;
   std::array<std::uint16_t, 256> places_;  // Each code's offset and length.
+  std::array<std::uint64_t, 256> words_;   // These two take the place of those if it is wide.
+  std::array<std::uint8_t, 256> lengths_;
 };
 
 }  // namespace baton::tree

@@ -47,6 +47,8 @@ def test_columns_and_rows_agree(start_cluster):
         totals = "SELECT count(*), sum(small), sum(id), sum(shard) FROM wide"
         before = old.execute(totals).fetchall()
         session.execute("UPDATE wide SET small = 100 WHERE id % 3001 = 0")
+        session.execute("UPDATE wide SET state = 'held for longer' WHERE id % 4001 = 0")
+        session.execute("UPDATE wide SET small = NULL, code = 'z' WHERE id % 5003 = 0")
         deleted = session.execute("DELETE FROM wide WHERE id % 2003 = 0").rowcount
         session.execute("CHECKPOINT")
         assert session.execute("SELECT count(*) FROM wide").fetchall() == [(ROWS - deleted,)]

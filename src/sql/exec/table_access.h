@@ -37,10 +37,11 @@ class EntryDecoder {
   // The values point into the entries or the arena.
   void decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
               std::span<Value* const> out);
-  // For the first rows of a run, if add_wanted() has allowed one.
-  void decode(const tree::ColumnRun& run, std::size_t rows, std::span<Value* const> out) {
+  // As RowReader::read_run(), if add_wanted() has allowed a run.
+  void decode(tree::ColumnRun& run, std::size_t rows, std::span<const RowIndex> picked,
+              const txn::View& view, Arena& arena, std::span<Value* const> out) {
     if (reader_) {
-      reader_->read_run(run, rows, out);
+      reader_->read_run(run, rows, picked, view, arena, out);
     }
   }
 

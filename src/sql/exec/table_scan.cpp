@@ -34,9 +34,10 @@ class EntryFilter {
     return {passed, rows.size()};
   }
 
-  std::span<const RowIndex> select(const tree::ColumnRun& run, std::size_t rows, Arena& arena) {
+  std::span<const RowIndex> select(tree::ColumnRun& run, std::size_t rows, const txn::View& view,
+                                   Arena& arena) {
     columns_.reserve(rows);
-    decoder_.decode(run, rows, columns_.starts());
+    decoder_.decode(run, rows, {}, view, arena, columns_.starts());
     return condition_->select(columns_.batch(rows), arena);
   }
 
@@ -123,14 +124,13 @@ class TableScan final : public Operator {
   Batch from_columns(std::size_t wanted) {
     const std::size_t rows = std::min(wanted, run_.size());
     uses_->add(Usage::kRowsRead, rows);
-    const auto passed = filter_ ? filter_->select(run_, rows, arena_) : std::span<const RowIndex>();
+    const auto passed =
+        filter_ ? filter_->select(run_, rows, state_.view(), arena_) : std::span<const RowIndex>();
     const std::size_t count = filter_ ? passed.size() : rows;
     if (count != 0) {
-      output_.reserve(rows);
-      decoder_.decode(run_, rows, output_.starts());
-    }
-    for (Value* column : count != rows ? output_.starts() : std::span<Value* const>()) {
-      std::ranges::transform(passed, column, [column](RowIndex row) { return column[row]; });
+      output_.reserve(count);
+      decoder_.decode(run_, rows, passed.first(count == rows ? 0 : count), state_.view(), arena_,
+                      output_.starts());
     }
     run_.drop_front(rows);
     return output_.batch(count);
