@@ -34,6 +34,8 @@ class BufferPool {
   Borrower& borrower() const { return borrower_; }
   Room& room() const { return room_; }
   std::size_t capacity() const { return frames_.capacity(); }
+  // Then a test wants small tables to be treated as large ones are.
+  bool always_packs() const { return always_packs_; }
 
   // These wait for the disk, for a peer if this node lacks the page, and for another holder of the
   // latch. They throw SqlError if the page is not to be had. Only a read can be interrupted, and

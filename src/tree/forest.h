@@ -8,6 +8,7 @@
 #include "tree/dead_ranges.h"
 #include "tree/full_groups.h"
 #include "tree/row_cache.h"
+#include "tree/stripe_cache.h"
 #include "tree/unseen_ranges.h"
 #include "tree/version_store.h"
 
@@ -24,6 +25,7 @@ struct Forest {
   DeadRanges dead_ranges;
   UnseenRanges unseen_ranges;
   RowCache rows{pool};
+  StripeCache stripes{pool};
   FullGroups without_free_page;
   FullGroups without_free_run;
   // Splits, merges and root changes made or replayed since the node started.

@@ -268,6 +268,7 @@ Lsn PageChange::commit() {
   for (std::size_t index = 0; index < pages_.size(); ++index) {
     mark_changed(pages_[index].guard, position, edits_, index);
     forest_.rows.forget(pages_[index].guard.id());
+    forest_.stripes.note_change(pages_[index].guard.id());
   }
   forest_.structure_changes += pages_.size() >= kPagesInStructureChange ? 1 : 0;
   pages_.clear();
@@ -347,6 +348,7 @@ void PageChange::replay(Forest& forest, const log::Record& record) {
   redo_edits(forest, edits, record.end, pages);
   for (const Named& page : named) {
     forest.rows.forget(page.id);
+    forest.stripes.note_change(page.id);
   }
   forest.structure_changes += pages.size() >= kPagesInStructureChange ? 1 : 0;
 }

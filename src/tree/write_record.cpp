@@ -46,6 +46,7 @@ void WriteRecord::forget_outdated(Forest& forest) const {
     forest.dead_ranges.cut(version.tree, version.key);
     version.for_each_other_key([&](auto key) { forest.dead_ranges.cut(version.tree, key); });
   }
+  forest.stripes.note_change(leaf);
 }
 
 LeafChange WriteRecord::leaf_change() const {

@@ -67,6 +67,7 @@ class [[nodiscard]] View {
 
  private:
   friend class Scan;
+  friend class Stripes;
   friend class Transaction;
   friend class RowAccess;
   friend class PrivateScan;

@@ -13,6 +13,8 @@ class Gather final : public Operator {
   Gather(const plan::Node& node, State& state)
       : Operator(node, state, Leaf()), team_{state}, stage_(node, team_), reader_(stage_.rows()) {}
 
+  void offer(OfferedKeys keys) override { stage_.offer(keys); }
+
  private:
   static constexpr std::size_t kWaveBytes = 32 << 20;
 

@@ -103,7 +103,14 @@ class HashJoin final : public Operator {
         tested_layout_(tested_columns()),
         tested_(probe_layout_, build_layout_, tested_layout_),
         condition_(make_evaluator(step.condition, {state, tested_layout_})),
-        output_(probe_layout_, build_layout_, layout()) {}
+        output_(probe_layout_, build_layout_, layout()) {
+    const bool is_shared = state.team != nullptr && state.team->joins.contains(&node);
+    const JoinFilters& filters =
+        is_shared ? *state.team->joins.at(&node) : filters_.emplace(node, state, step.keeps_table);
+    for (const OfferedKeys& keys : filters.offers()) {
+      input(0).offer(keys);
+    }
+  }
 
  private:
   enum class Phase : std::uint8_t { kBuild, kNextProbe, kMatch, kLoneBuildRows, kNextPart };
@@ -189,8 +196,15 @@ class HashJoin final : public Operator {
     holds_whole_input_ = has_more_slices_ = false;
     probe_ = {};
     probe_rows_read_ = 0;
+    JoinFilters* const filters = filters_ && !part_.build ? &*filters_ : nullptr;
+    if (filters != nullptr) {
+      filters->clear();
+    }
     while (const Batch batch = build_source().next(kBatchRows)) {
       add_build_rows(batch);
+      if (filters != nullptr) {
+        filters->add(batch);
+      }
       if (memory_.allows(table_.bytes())) {
         continue;
       }
@@ -204,6 +218,9 @@ class HashJoin final : public Operator {
       return has_more_slices_;
     }
     holds_whole_input_ = !part_.build;
+    if (filters != nullptr) {
+      filters->finish();
+    }
     return true;
   }
 
@@ -234,6 +251,9 @@ class HashJoin final : public Operator {
   }
 
   void split() {
+    if (filters_) {
+      filters_->clear();
+    }
     Partitions builds(state_.workspace(), build_layout_.size(), part_.depth);
     PairColumns stored({}, build_layout_, build_layout_);
     for (rewind(); take_build_rows([](const BuildRow& /*row*/) { return true; });
@@ -391,6 +411,7 @@ class HashJoin final : public Operator {
   PairColumns tested_;
   EvaluatorPtr condition_;
   PairColumns output_;
+  std::optional<JoinFilters> filters_;  // Unless its stage makes them, for all lanes.
 
   Phase phase_ = Phase::kBuild;
   Part part_;  // With no files, the inputs themselves.

@@ -13,6 +13,7 @@
 namespace baton::sql::exec {
 
 class ExchangedRows;
+class JoinFilters;
 struct State;
 
 struct Piece {
@@ -30,6 +31,7 @@ struct Team {
   State& owner;          // The Gather's. Lanes use it only for subqueries that run once.
   runtime::Mutex mutex;  // Guards `owner` while pieces run.
   absl::flat_hash_map<const plan::Node*, const ExchangedRows*> exchanges;
+  absl::flat_hash_map<const plan::Node*, const JoinFilters*> joins;  // Built from an Exchange.
 };
 
 }  // namespace baton::sql::exec

@@ -54,6 +54,13 @@ void Operator::expect_rows_of(const catalog::Table& table) {
   }
 }
 
+void Operator::offer(OfferedKeys keys) {
+  if (const std::optional<std::size_t> index = keys.pass_through(node_);
+      index && !inputs_.empty()) {
+    input(*index).offer(keys);
+  }
+}
+
 void Operator::start() { input().open(); }
 
 void Operator::fetch(std::size_t wanted) {

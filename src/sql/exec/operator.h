@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/exec/evaluator.h"
+#include "sql/exec/offered_keys.h"
 #include "sql/plan/node.h"
 
 namespace baton::sql::exec {
@@ -22,6 +23,9 @@ class Operator : public RowSource {
 
   // After open(): no more than this many rows will be read in all.
   virtual void limit_total(std::size_t /*rows*/) {}
+
+  // Before the first open().
+  virtual void offer(OfferedKeys keys);
 
   // Ends a run. Returns whether this and its inputs are small enough to keep for the next one.
   bool rest();

@@ -7,8 +7,10 @@
 
 #include "base/schedule_point.h"
 #include "runtime/idle_workers.h"
+#include "runtime/task.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/router.h"
+#include "txn/stripes.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -26,6 +28,23 @@ PieceSource source_of(const plan::Node& node) {
   return scan != nullptr       ? scan->source
          : exchange != nullptr ? exchange->source
                                : PieceSource::kNone;
+}
+
+// Only a whole stripe can be read from its chunks. With very few, keeping the cores busy counts for
+// more.
+void move_to_stripes(const txn::Stripes& stripes, std::string_view lower,
+                     std::vector<std::string>& cuts) {
+  constexpr std::size_t kFewestCuts = 7;
+  std::vector<std::string> moved;
+  for (const std::string& cut : cuts) {
+    std::optional<txn::Stripe> stripe = stripes.at(cut);
+    if (stripe && stripe->lower > (moved.empty() ? lower : moved.back())) {
+      moved.push_back(std::move(stripe->lower));
+    }
+  }
+  if (moved.size() >= std::min({cuts.size(), kFewestCuts, std::size_t{runtime::worker_count()}})) {
+    cuts = std::move(moved);
+  }
 }
 
 std::unique_ptr<State> make_lane_state(Team& team, Activity& activity) {
@@ -51,7 +70,11 @@ class Stage::Lane {
         router_(
             stage.node_, owner_, stage.boundaries_,
             stage.step_.kind == Exchange::Kind::kDeal ? stage.inputs_.front()->rows_.rows() : 0),
-        writer_(stage.rows_) {}
+        writer_(stage.rows_) {
+    for (const OfferedKeys& keys : stage.offered_) {
+      root_->offer(keys);
+    }
+  }
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
 
@@ -60,6 +83,8 @@ class Stage::Lane {
       (*owner_.activity)[node].add(activity);
     }
   }
+
+  void offer(const OfferedKeys& keys) { root_->offer(keys); }
 
   void run(std::size_t number, const Piece& piece, plan::StackLimit stack) {
     if (own_state_) {
@@ -109,15 +134,55 @@ void Stage::find_leaves(const plan::Node& node) {
     }
     return;
   }
-  for (const plan::NodePtr& input : node.inputs) {
-    find_leaves(*input);
+  const auto* built = node.as<plan::HashJoin>() != nullptr ? node.input(1).as<Exchange>() : nullptr;
+  if (built == nullptr || built->kind == Exchange::Kind::kGather) {
+    for (const plan::NodePtr& input : node.inputs) {
+      find_leaves(*input);
+    }
+    return;
   }
+  // The table's side runs first, so that its keys are known before any row of the other is read.
+  find_leaves(node.input(1));
+  const JoinFilters& filters = inputs_.back()->filters_.emplace(node, team_.owner, true);
+  team_.joins[&node] = &filters;
+  find_leaves(node.input(0));
+  for (const OfferedKeys& keys : filters.offers()) {
+    offer_to_inputs(node.input(0), keys);
+  }
+}
+
+void Stage::offer(const OfferedKeys& keys) {
+  only_lane_ ? only_lane_->offer(keys) : offered_.push_back(keys);
+  offer_to_inputs(node_.input(), keys);
+}
+
+void Stage::offer_to_inputs(const plan::Node& node, OfferedKeys keys) {
+  for (const auto& input : inputs_) {
+    if (&input->node_ == &node) {
+      return input->offer(keys);
+    }
+  }
+  if (const std::optional<std::size_t> index = keys.pass_through(node)) {
+    offer_to_inputs(node.input(*index), keys);
+  }
+}
+
+void Stage::fill_filters() {
+  filters_->clear();
+  ExchangedRows::Reader reader(rows_);
+  for (reader.open(); const Batch batch = reader.next(kBatchRows); runtime::yield_point()) {
+    filters_->add(batch);
+  }
+  filters_->finish();
 }
 
 void Stage::start(Crew& crew) {
   for (const auto& input : inputs_) {
     input->start(crew);
     input->advance(crew, std::numeric_limits<std::size_t>::max());
+    if (input->filters_ && !input->filters_->offers().empty()) {
+      input->fill_filters();
+    }
   }
   if (step_.kind == Exchange::Kind::kRange) {
     boundaries_ = sample_boundaries(node_, team_.owner, inputs_.front()->rows_);
@@ -160,7 +225,11 @@ void Stage::cut_scan(const plan::TableScan& scan, std::size_t pieces) {
   const txn::KeyRange range = ranges.range();
   const std::size_t first = pieces_.size();
   std::string lower(range.lower);
-  for (std::string& cut : team_.owner.view().cut_range(scan.tree(), range, pieces)) {
+  std::vector<std::string> cuts = team_.owner.view().cut_range(scan.tree(), range, pieces);
+  if (scan.uses_stripes) {
+    move_to_stripes({team_.owner.view(), scan.tree()}, lower, cuts);
+  }
+  for (std::string& cut : cuts) {
     pieces_.push_back({scan.source, std::exchange(lower, cut), std::move(cut)});
   }
   pieces_.push_back({scan.source, std::move(lower), std::optional<std::string>(range.upper)});

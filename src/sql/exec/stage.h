@@ -18,6 +18,9 @@ class Stage {
   Stage& operator=(const Stage&) = delete;
   ~Stage();
 
+  // As Operator::offer().
+  void offer(const OfferedKeys& keys);
+
   // Runs the stages below to their ends, and cuts this one's work into pieces.
   void start(Crew& crew);
 
@@ -33,6 +36,8 @@ class Stage {
   class Lane;
 
   void find_leaves(const plan::Node& node);
+  void offer_to_inputs(const plan::Node& node, OfferedKeys keys);
+  void fill_filters();
   std::size_t affordable_pieces() const;
   void cut_scan(const plan::TableScan& scan, std::size_t pieces);
   void cut_parts(plan::PieceSource source, std::size_t pieces);
@@ -44,6 +49,8 @@ class Stage {
   std::vector<const plan::Node*> sources_;  // A leaf for each PieceSource, in the order of output.
   std::vector<std::unique_ptr<Stage>> inputs_;
   ExchangedRows rows_;
+  std::optional<JoinFilters> filters_;  // If a hash join builds its table from those.
+  std::vector<OfferedKeys> offered_;
   std::vector<std::string> boundaries_;  // For kRange.
   std::vector<Piece> pieces_;
   std::size_t next_piece_ = 0;

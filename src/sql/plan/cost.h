@@ -9,6 +9,7 @@ namespace baton::sql::plan {
 namespace cost {
 inline constexpr double kExpression = 5;
 inline constexpr double kScanRow = 20;
+inline constexpr double kChunkValue = 1;  // Of a steady stripe.
 inline constexpr double kSeek = 1200;
 inline constexpr double kLookup = 600;
 inline constexpr double kBatchedLookup = 300;

@@ -11,6 +11,7 @@
 #include "runtime/task.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/simplify.h"
+#include "txn/stripes.h"
 #include "types/array.h"
 #include "types/datetime/calendar.h"
 
@@ -142,6 +143,19 @@ double Estimator::measured_rows(const catalog::Table& table) {
   return found != sizes.end()
              ? found->rows
              : sizes.emplace_back(table.tree, view_.estimate_entries(table.tree, {})).rows;
+}
+
+double Estimator::steady_share(const catalog::Table& table) {
+  constexpr double kLeastRows =
+      20'000;  // A smaller table's plans do not depend on what ran before.
+  if (measured_rows(table) < kLeastRows) {
+    return 0;
+  }
+  TableSize& size = *std::ranges::find(plan_.assumed_sizes, table.tree, &TableSize::tree);
+  if (!size.steady_share) {
+    size.steady_share = txn::Stripes(view_, table.tree).steady_share(size.rows);
+  }
+  return *size.steady_share;
 }
 
 double Estimator::rows_of_commonest(ColumnId column) {

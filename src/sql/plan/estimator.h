@@ -37,6 +37,8 @@ class Estimator {
   double table_rows(const catalog::Table& table);
   // How many of those it has now, as a fraction.
   double share_present(const catalog::Table& table);
+  // How many of them a scan can take from chunks of their columns, as a fraction.
+  double steady_share(const catalog::Table& table);
   double rows_of_commonest(ColumnId column);
   // The entries that a scan's key conditions select, from the tree itself if their values are
   // known.

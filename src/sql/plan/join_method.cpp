@@ -100,6 +100,23 @@ class MethodFinder {
     return planner_.column_for(key, computed);
   }
 
+  // A scan of chunks drops the rows that have no partner (exec/offered_keys.h).
+  double cost_of_probing(const HashJoin& join, const Node& probe, const Node& build) const {
+    const auto* scan = probe.as<TableScan>();
+    const double rows = probe.estimate.rows;
+    if (scan == nullptr || scan->chunk_share == 0 || join.probe_rows == Lone::kUnmatched ||
+        std::ranges::none_of(join.probe_keys, [&](ColumnId key) {
+          return same_ordering(planner_.statement().type_of(key), types::TypeId::kInt8);
+        })) {
+      return rows * cost::kHashProbe;
+    }
+    const double partners =
+        build.estimate.rows * planner_.estimator().selectivity(step_.conditions);
+    const double dropped = rows * scan->chunk_share * std::max(0.0, 1 - partners);
+    return rows * cost::kChunkValue + (rows - dropped) * cost::kHashProbe -
+           dropped * cost::kChunkValue * probe.columns.size();
+  }
+
   NodePtr hash_join(const NodePtr& right, bool build_left) const {
     HashJoin join{.pairs = !only_tests(step_.kind),
                   .probe_rows = step_.kind == JoinKind::kInner  ? Lone::kNone
@@ -133,7 +150,7 @@ class MethodFinder {
     const double pairs = has_keys ? rows_ : probe->estimate.rows * build->estimate.rows;
     const double built = (build->estimate.total + build->estimate.rows * cost::kHashInsert) /
                          (join.keeps_table ? planner_.expected_runs() : 1);
-    const double total = built + probe->estimate.total + probe->estimate.rows * cost::kHashProbe +
+    const double total = built + probe->estimate.total + cost_of_probing(join, *probe, *build) +
                          pairs * cost::kJoinedRow;
     const bool streams = join.pairs || !build_left;
     const Estimate estimate{rows_, streams ? built + probe->estimate.startup : total, total};

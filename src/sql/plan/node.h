@@ -59,6 +59,8 @@ struct TableScan {
   KeyBound high;
   txn::Direction direction = txn::Direction::kForward;
   bool index_only = false;    // A secondary index's key holds every column that is read.
+  bool uses_stripes = false;  // It may cover whole stripes of the table (txn/stripes.h).
+  double chunk_share = 0;     // Of its entries, those that it expects to find in steady ones.
   Conditions key_conditions;  // What the prefix and bounds stand for.
   ExprPtr filter;
   PieceSource source = PieceSource::kNone;  // If it has one, it reads only the current piece.

@@ -1,13 +1,16 @@
 #include "sql/plan/plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
+#include "sql/plan/cost.h"
 #include "sql/plan/parallel.h"
 #include "sql/plan/planner.h"
 #include "sql/plan/side_effects.h"
 #include "sql/plan/simplify.h"
+#include "txn/stripes.h"
 
 namespace baton::sql::plan {
 
@@ -101,7 +104,10 @@ bool is_outgrown(const Plan& plan, const txn::View& view) {
   return std::ranges::any_of(plan.assumed_sizes, [&](const TableSize& assumed) {
     const double now = std::max(view.estimate_entries(assumed.tree, {}), kSmallTableRows);
     const double then = std::max(assumed.rows, kSmallTableRows);
-    return now > then * kTolerance || then > now * kTolerance;
+    return now > then * kTolerance || then > now * kTolerance ||
+           (assumed.steady_share && plan.root->estimate.total > cost::kWorthASecondLook &&
+            std::abs(txn::Stripes(view, assumed.tree).steady_share(now) - *assumed.steady_share) >
+                0.3);
   });
 }
 

@@ -23,6 +23,7 @@ using NodePtr = std::shared_ptr<const Node>;
 struct TableSize {
   TreeId tree;
   double rows;
+  std::optional<double> steady_share;  // If a cost depends on it.
 };
 
 // A subquery that stays inside an expression. Several expressions may share one, each with a test

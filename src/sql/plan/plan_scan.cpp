@@ -12,6 +12,7 @@ namespace baton::sql::plan {
 namespace {
 
 constexpr double kVirtualTableRows = 100;
+constexpr double kEntriesInStripe = 5000;
 constexpr std::size_t kMostAlternatives = 16;
 // The rows that pass a filter are often clustered in an index's order, so a scan for the first few
 // is charged this share of those that it may have to pass over.
@@ -235,15 +236,43 @@ class ScanPlanner {
     return filters;
   }
 
+  static double cost_of_test(const Expr& test) {
+    return cost::kExpression * (test.as<bound::Or>() != nullptr ? test.args.size() : 1.0);
+  }
+
+  // For each entry. A plain test of one column reads only codes. The chunks may have to be made
+  // first, which a statement that is short anyway should not risk.
+  double cost_in_chunks(const Conditions& tests, double entries, double fraction) const {
+    double each = cost::kWorthASecondLook / entries +
+                  cost::kChunkValue * (0.5 + (0.2 + fraction) * columns_.size());
+    for (const ExprPtr& test : tests) {
+      const bool is_plain = cannot_fail(*test) && free_columns(*test).list().size() == 1;
+      each += is_plain ? cost_of_test(*test) / 10 : cost_of_test(*test);
+    }
+    return each;
+  }
+
   void add_path(TableScan scan, Conditions rest, bool gives_order) {
     const double entries = std::max(1.0, planner_.estimator().scanned_entries(scan));
     const double start = scan.is_lookup() ? cost::kLookup : cost::kSeek;
     double row_cost = entry_cost(scan);
     for (const ExprPtr& test : rest) {
-      row_cost += cost::kExpression * (test->as<bound::Or>() != nullptr ? test->args.size() : 1.0);
+      row_cost += cost_of_test(*test);
     }
     const double fraction =
         entries > 1 ? planner_.estimator().selectivity(beyond_bounds(scan, rest)) : 1;
+    // A range loses about a stripe at its ends.
+    const double at_ends =
+        scan.has_key_range() ? kEntriesInStripe * planner_.estimator().range_count(scan) : 0;
+    scan.uses_stripes = scan.tree() == table_.tree && scan.direction == txn::Direction::kForward &&
+                        !scan.is_lookup() && !request_.needed.contains(scan_.row) &&
+                        entries > at_ends;
+    // A scan for each outer row would be ruinous with too many of those, or if the table changed.
+    if (scan.uses_stripes && ColumnSet(scan_.columns).contains(columns_of(request_.filters))) {
+      scan.chunk_share = planner_.estimator().steady_share(table_) * (1 - at_ends / entries);
+      row_cost +=
+          scan.chunk_share * std::min(0.0, cost_in_chunks(rest, entries, fraction) - row_cost);
+    }
     const double passed_over = gives_order ? entries * (1 - fraction) * kClusteringRisk : 0;
     const Estimate estimate{entries * fraction, start + passed_over * row_cost,
                             start * planner_.estimator().range_count(scan) + entries * row_cost};

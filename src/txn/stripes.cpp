@@ -1,0 +1,52 @@
+#include "txn/stripes.h"
+
+#include "log/file_format.h"
+#include "txn/core.h"
+#include "txn/scan.h"
+
+namespace baton::txn {
+namespace {
+
+// Its note has the snapshot's position, and the number of entries.
+constexpr std::uint64_t kSteadyTag = 0;
+
+}  // namespace
+
+std::optional<Stripe> Stripes::at(std::string_view key) const {
+  if (is_private(tree_)) {
+    return std::nullopt;
+  }
+  std::optional<Stripe> stripe = tree::stripe_at(view_.core_->forest, tree_, key);
+  view_.pin().check();
+  return stripe;
+}
+
+std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
+  tree::StripeCache& cache = view_.core_->forest.stripes;
+  const auto note = cache.find(stripe, kSteadyTag);
+  if (!note || static_cast<Lsn>(note->numbers[0]) > view_.pin().snapshot().position) {
+    return std::nullopt;
+  }
+  return SteadyStripe(cache, stripe, note->numbers[1]);
+}
+
+double Stripes::steady_share(double entries) const {
+  constexpr int kSamples = 8;
+  constexpr double kPoolBytesForEntry = 64;  // A few columns, in a quarter of the pool.
+  tree::Forest& forest = view_.core_->forest;
+  if (is_private(tree_) || !forest.stripes.is_in_use() ||
+      entries * kPoolBytesForEntry >
+          static_cast<double>(forest.pool.capacity() * pages::kPageBytes)) {
+    return 0;
+  }
+  double steady = 0;
+  log::is_undamaged([&] {
+    for (int sample = 0; sample < kSamples; ++sample) {
+      const auto stripe = tree::stripe_near(forest, tree_, (sample + 0.5) / kSamples);
+      steady += stripe && if_steady(*stripe) ? 1 : 0;
+    }
+  });
+  return steady / kSamples;
+}
+
+}  // namespace baton::txn

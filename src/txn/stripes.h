@@ -1,0 +1,70 @@
+// One view's way to a tree's stripes (tree/stripe_cache.h).
+//
+// A stripe is *steady* once a scan has read all of it and found that every entry's newest version
+// was by a writer that had finished in its saved snapshot. Until the stripe changes, that snapshot
+// and all later ones see the same entries there, and so can share whatever is made of them.
+//
+// Invariant: only a view for which a stripe is steady finds or keeps anything else of it. The view
+// was taken before the Stripe was, so each change that it may see has been counted.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "tree/stripe_cache.h"
+#include "txn/view.h"
+
+namespace baton::txn {
+
+class Scan;
+using tree::Stripe;
+
+// The Stripe must outlive it.
+class SteadyStripe {
+ public:
+  using Note = tree::StripeCache::Note;
+
+  std::size_t entries() const { return entries_; }
+
+  // As in StripeCache. The tag is not zero.
+  std::optional<Note> find(std::uint64_t tag) const { return cache_.find(stripe_, tag); }
+  void keep(std::uint64_t tag, const Note& note, std::string_view bytes) const {
+    ++cache_.columns_made;
+    cache_.keep(stripe_, tag, note, bytes);
+  }
+  bool copy_bytes(std::uint64_t tag, const Note& note, char* to) const {
+    return cache_.copy_bytes(stripe_, tag, note, to);
+  }
+  KeyRange range() const { return {stripe_.lower, stripe_.upper}; }
+
+  void count_as_read() const { ++cache_.stripes_read; }
+  void count_as_skipped() const { ++cache_.stripes_skipped; }
+
+ private:
+  friend class Stripes;
+  SteadyStripe(tree::StripeCache& cache, const Stripe& stripe, std::size_t entries)
+      : cache_(cache), stripe_(stripe), entries_(entries) {}
+
+  tree::StripeCache& cache_;
+  const Stripe& stripe_;
+  std::size_t entries_;
+};
+
+class Stripes {
+ public:
+  Stripes(const View& view, TreeId tree) : view_(view), tree_(tree) {}
+
+  // None if the tree has only one leaf, or is not the store's.
+  std::optional<Stripe> at(std::string_view key) const;
+  std::optional<SteadyStripe> if_steady(const Stripe& stripe) const;
+
+  // For planning: about what share of them were steady for the last scan. Zero for a tree that is
+  // too large for much of it to be kept.
+  double steady_share(double entries) const;
+
+ private:
+  const View& view_;
+  TreeId tree_;
+};
+
+}  // namespace baton::txn
