@@ -244,12 +244,17 @@ void take_memory(const Config& config) {
 }
 
 txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
-  return {.storage = {.dir = config.data_dir,
-                      .memory_bytes = storage_memory(config),
-                      .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
-                      .disk = &disk},
-          .retention_bytes = config.retention_bytes,
-          .slot_log_bytes = config.slot_retention_bytes};
+  // Lets small tests meet packed leaves and stripes. Off, since it packs a leaf at nearly every use
+  // (journal/column-chunks.md).
+  const bool always_packs = ::secure_getenv("BATON_DEBUG_PACKING") != nullptr;
+  return {
+      .storage = {.dir = config.data_dir,
+                  .memory_bytes = storage_memory(config),
+                  .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
+                  .disk = &disk,
+                  .packing = always_packs ? pages::Packing::kAlways : pages::Packing::kWhenShort},
+      .retention_bytes = config.retention_bytes,
+      .slot_log_bytes = config.slot_retention_bytes};
 }
 
 }  // namespace

@@ -72,6 +72,7 @@ std::span<const Entry> Scan::next(std::size_t limit) {
       pass_empty_leaf();
     }
   }
+  entries_given_ += entries_.size() + (columns_ != nullptr ? columns_->size() : 0);
   return entries_;
 }
 
@@ -82,7 +83,7 @@ tree::Need Scan::need() const {
 // Every step seeks the last leaf's fence from the root. Whatever has split or merged meanwhile, the
 // leaf that now covers the fence holds the next keys, and the part already read is skipped by key.
 bool Scan::load_next_leaf() {
-  if (!more_leaves_) {
+  if (!more_leaves_ || is_at_pause()) {
     return false;
   }
   runtime::yield_point();
@@ -95,7 +96,7 @@ bool Scan::load_next_leaf() {
   } else if (may_jump && upper_) {
     forest.dead_ranges.lower(tree_, saved_position, *upper_);
   }
-  if (upper_ && lower_ >= *upper_) {
+  if ((upper_ && lower_ >= *upper_) || is_at_pause()) {
     return false;
   }
   if (leaves_read_ == 0 && upper_ && load_short_range()) {
@@ -156,6 +157,11 @@ bool Scan::load_short_range() {
   return slots.has_value();
 }
 
+bool Scan::sees(const Stamp& stamp) {
+  is_settled_ = is_settled_ && view_->pin().snapshot().finished(stamp.writer);
+  return view_->sees(stamp);
+}
+
 void Scan::collect(std::size_t limit) {
   const tree::NodeView leaf(leaf_->bytes);
   const TxnId xmin = view_->pin().snapshot().xmin();
@@ -168,7 +174,7 @@ void Scan::collect(std::size_t limit) {
     const std::string_view payload = leaf.payload(slot);
     const Stamp stamp = Stamp::of(payload);
     *out = {leaf.key(slot), tree::value_of(payload)};
-    if (stamp.writer < xmin || view_->sees(stamp)) [[likely]] {
+    if (stamp.writer < xmin || sees(stamp)) [[likely]] {
       out += stamp.deleted() ? 0 : 1;
     } else if (stamp.previous != tree::VersionAddress{}) {
       walks_.push_back({out++, stamp});
@@ -230,6 +236,7 @@ void Scan::pass_empty_leaf() {
     const tree::UnseenRanges::Range gap =
         view_->core_->forest.unseen_ranges.add({tree_, view_->position(), lower, upper});
     reached = forward() ? gap.upper : gap.lower;
+    is_settled_ = false;
     std::atomic_ref(view_->met_newer_version_).store(true, std::memory_order_relaxed);
   }
 }

@@ -35,6 +35,23 @@ class Scan {
   // Starts again on another range, keeping its buffers.
   void restart(const KeyRange& range);
 
+  // Has next() be empty, without ending, before any leaf from that key on. Call it at the start, or
+  // in such a pause.
+  void pause_at(std::optional<std::string> key) {
+    pause_ = std::move(key);
+    entries_given_ = 0;
+    is_settled_ = true;
+  }
+  // Once next() has been empty: the key that it would go on from. None at the end.
+  std::optional<std::string_view> paused_at() const {
+    return more_leaves_ && is_at_pause() ? std::optional<std::string_view>(lower_) : std::nullopt;
+  }
+  // How many entries it has given since the start or pause_at(), if every version that it has met
+  // since then was by a writer that had finished in the view's saved snapshot.
+  std::optional<std::size_t> settled_entries() const {
+    return is_settled_ ? std::optional(entries_given_) : std::nullopt;
+  }
+
   // Up to `limit` further entries, and at most one leaf's. Empty only at the end. They are valid
   // until the next call. Includes a yield point.
   std::span<const Entry> next(std::size_t limit);
@@ -47,11 +64,13 @@ class Scan {
   };
 
   bool forward() const { return direction_ == Direction::kForward; }
+  bool is_at_pause() const { return pause_ && lower_ >= *pause_ && !(upper_ && lower_ >= *upper_); }
   tree::Need need() const;
   bool load_next_leaf();
   bool borrow_leaf(const tree::Target& target);
   bool load_short_range();
   void collect(std::size_t limit);
+  bool sees(const tree::Stamp& stamp);
   void find_old_versions();
   void fetch_versions() const;
   void note_if_dead();
@@ -67,6 +86,9 @@ class Scan {
   std::string lower_;
   std::optional<std::string> upper_;
   bool more_leaves_ = true;
+  std::optional<std::string> pause_;
+  std::size_t entries_given_ = 0;
+  bool is_settled_ = true;
   std::size_t leaves_read_ = 0;
   bool notes_dead_leaves_ = true;  // Until a note only pushes another out.
   // Leaves in a row that have given nothing, with the current one, and where the first ended.

@@ -30,6 +30,14 @@ std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
   return SteadyStripe(cache, stripe, note->numbers[1]);
 }
 
+void Stripes::note_read(const Stripe& stripe, const Scan& scan) const {
+  if (const std::optional<std::size_t> entries = scan.settled_entries()) {
+    view_.core_->forest.stripes.keep(stripe, kSteadyTag,
+                                     {{static_cast<std::int64_t>(view_.pin().snapshot().position),
+                                       static_cast<std::int64_t>(*entries)}});
+  }
+}
+
 double Stripes::steady_share(double entries) const {
   constexpr int kSamples = 8;
   constexpr double kPoolBytesForEntry = 64;  // A few columns, in a quarter of the pool.

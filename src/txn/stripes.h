@@ -57,6 +57,8 @@ class Stripes {
   // None if the tree has only one leaf, or is not the store's.
   std::optional<Stripe> at(std::string_view key) const;
   std::optional<SteadyStripe> if_steady(const Stripe& stripe) const;
+  // For a scan that has read exactly its keys since pause_at(), which came after at().
+  void note_read(const Stripe& stripe, const Scan& scan) const;
 
   // For planning: about what share of them were steady for the last scan. Zero for a tree that is
   // too large for much of it to be kept.

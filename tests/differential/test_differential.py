@@ -12,7 +12,7 @@ from comparison import compare
 from driver.cluster import Session
 from oracle import postgres_session
 from outcomes import Statement
-from workloads import WORKLOADS, Workload
+from workloads import ON_MANY_LEAVES, WORKLOADS, Workload
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("BATON_SEEDS", "1-10").split("-"))
 
@@ -23,15 +23,13 @@ def postgres() -> Iterator[Session]:
         yield session
 
 
-@pytest.mark.sanitize
-@pytest.mark.parametrize("workload", WORKLOADS)
-def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: Any) -> None:
+def assert_agrees(workload: Workload, last_seed: int, postgres: Session, node: Any) -> None:
     queries = answered = 0
-    with standalone.connect() as baton:
-        for seed in range(FIRST_SEED, LAST_SEED + 1):
+    with node.connect() as baton:
+        for seed in range(FIRST_SEED, last_seed + 1):
             # Even seeds split every query that can be split, however small its tables.
             baton.execute(f"SET debug_parallel_query = {seed % 2 == 0}")
-            report = compare(WORKLOADS[workload], seed, postgres, baton)
+            report = compare(workload, seed, postgres, baton)
             if report.differences:
                 shortest = min(report.differences, key=lambda found: len(found.statement.sql))
                 schema = ";\n".join(report.schema)
@@ -40,6 +38,25 @@ def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: An
             queries += report.queries
             answered += report.answered
     assert answered > queries / 10, "too few queries gave rows to prove anything"
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("workload", WORKLOADS)
+def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: Any) -> None:
+    assert_agrees(WORKLOADS[workload], LAST_SEED, postgres, standalone)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("workload", ON_MANY_LEAVES)
+def test_agrees_on_packed_leaves_and_chunks(workload: str, postgres: Session,
+                                            start_cluster: Any, monkeypatch: Any) -> None:
+    monkeypatch.setenv("BATON_DEBUG_PACKING", "1")
+    node = start_cluster(replicas=0)
+    last_seed = LAST_SEED if "BATON_SEEDS" in os.environ else 4
+    assert_agrees(ON_MANY_LEAVES[workload], last_seed, postgres, node)
+    counters = dict(node.rows("SELECT name, value FROM baton_counters"))
+    assert counters["pages_packed"] > 0
+    assert counters["stripes_read"] > 0 or workload != "reports"
 
 
 def test_a_different_answer_is_noticed(postgres: Session, standalone: Any) -> None:

@@ -213,6 +213,45 @@ def changes(queries: Queries) -> Iterator[Statement]:
                        f"WHERE {queries.expressions.condition(source.values, 0)}")
 
 
+def reports(queries: Queries) -> Iterator[Statement]:
+    """Filters and joins over whole tables, and then a change to a few of their rows."""
+    random, maker = queries.random, queries.expressions
+
+    def some_tests(table: Table, alias: str) -> str:
+        def one() -> str:
+            column = random.choice(table.columns[1:])
+            operator = random.choice(("=", "<", "<=", ">", ">=", "<>"))
+            return random.choice((
+                f"{alias}.{column.name} {operator} {random_cell(random, column)}",
+                f"{random.randrange(2600)} {operator} {alias}.id",
+                maker.condition(table_source(table, alias).values, 0)))
+        return " AND ".join(one() for _ in range(random.randint(1, 2)))
+
+    for _ in range(6):
+        queries.start_statement()
+        maker.subquery_rate = 0
+        maker.use_parameters = False
+        table, other, third = random.choices(queries.tables, k=3)
+        shown = ", ".join(f"r.{column.name}" for column in random.sample(table.columns, 2))
+        key = random.choice(table.columns[:2]).name
+        kind, next_kind = random.choices(("", "", "LEFT", "RIGHT", "FULL"), k=2)
+        some = f"(SELECT * FROM {other.name} j WHERE {some_tests(other, 'j')}) j"
+        more = f"(SELECT * FROM {third.name} k WHERE {some_tests(third, 'k')}) k"
+        yield Statement.of(random.choice((
+            f"SELECT {shown} FROM {table.name} r WHERE {some_tests(table, 'r')}",
+            f"SELECT {shown}, j.id, k.id FROM {table.name} r {kind} JOIN {some} ON j.id = r.{key} "
+            f"{next_kind} JOIN {more} ON k.id + 1 = {random.choice('rj')}.id",
+            f"SELECT {shown} FROM {table.name} r WHERE {random.choice(('', 'NOT'))} "
+            f"EXISTS (SELECT FROM {some} WHERE j.id - 1 = r.{key})",
+            f"SELECT j.id, n FROM (SELECT {key} AS g, count(*) AS n FROM {table.name} GROUP BY "
+            f"{random.choice(('', 'ROLLUP'))} ({key})) r {kind} JOIN {some} ON j.id - 1 = g")))
+    column = random.choice(table.columns[1:])
+    few = f"id % 400 = {random.randrange(400)}"
+    update = f"UPDATE {table.name} SET {column.name} = {random_cell(random, column)}"
+    change = update if queries.chance(0.75) else f"DELETE FROM {table.name}"
+    yield Statement.of(f"{change} WHERE {few}")
+
+
 LARGE = (20, 300, 1300)
 WORKLOADS = {
     "expressions": Workload(expressions),
@@ -235,4 +274,11 @@ WORKLOADS = {
     "volatile_calls": Workload(volatile_calls, rounds=8, row_counts=(0,)),
     "set_returning": Workload(set_returning, rounds=40),
     "large_changes": Workload(changes, rounds=10, row_counts=LARGE),
+}
+# A table's only leaf is never packed, and is in no stripe.
+ON_MANY_LEAVES = {
+    "reports": Workload(reports, rounds=12, row_counts=(1300, 2500)),
+    **{name: WORKLOADS[name] for name in (
+        "large_selects", "first_rows", "keys_and_pages", "join_orders", "correlated_aggregates",
+        "large_changes")},
 }

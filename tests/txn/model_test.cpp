@@ -1,9 +1,12 @@
 // Random histories, judged by maps. Writers interleave, roll back and use savepoints; readers hold
 // snapshots on the primary and on a replica; cleanup, checkpoints and restarts fall in between.
+#include <absl/hash/hash.h>
+
 #include <deque>
 #include <random>
 
 #include "txn/harness.h"
+#include "txn/stripes.h"
 
 namespace baton::txn {
 namespace {
@@ -148,6 +151,9 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
   void check(Client& client, const Rows& expected) {
     const View view = client.begin_statement(Intent::kRead);
     const auto direction = static_cast<Direction>(below(2));
+    if (GetParam().packing == pages::Packing::kAlways) {
+      check_stripes(view, expected);
+    }
     if (below(2) == 0) {
       ASSERT_EQ(differences(scan_rows(view, tree_, {}, direction), expected), "");
       return;
@@ -167,6 +173,30 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     for (std::size_t i = 0; i < keys.size(); ++i) {
       const auto found = expected.find(std::string(keys[i]));
       ASSERT_EQ(values[i], found == expected.end() ? std::nullopt : std::optional(found->second));
+    }
+  }
+
+  // What one view keeps of a steady stripe must be right for every other that finds it.
+  void check_stripes(const View& view, const Rows& expected) {
+    const Stripes stripes(view, tree_);
+    for (auto stripe = stripes.at(""); stripe;
+         stripe = stripe->upper ? stripes.at(*stripe->upper) : std::nullopt) {
+      const auto end = stripe->upper ? expected.lower_bound(*stripe->upper) : expected.end();
+      std::int64_t digest = 0;
+      for (auto row = expected.lower_bound(stripe->lower); row != end; ++row) {
+        digest ^= static_cast<std::int64_t>(absl::HashOf(*row));
+      }
+      if (const std::optional<SteadyStripe> steady = stripes.if_steady(*stripe); !steady) {
+        Scan scan(view, tree_, {stripe->lower, stripe->upper}, Direction::kForward);
+        while (!scan.next(SIZE_MAX).empty()) {
+        }
+        stripes.note_read(*stripe, scan);
+      } else if (const auto note = steady->find(1)) {
+        ASSERT_EQ(note->numbers[0], digest);
+        ++notes_found_;
+      } else {
+        steady->keep(1, {{digest}}, {});
+      }
     }
   }
 
@@ -207,6 +237,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     return keys;
   }();
   Rows committed_;
+  int notes_found_ = 0;
   std::deque<Writer> writers_;
   std::deque<Reader> readers_;
 };
@@ -232,6 +263,7 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
   if (GetParam().packing == pages::Packing::kAlways) {
     check(*std::make_unique<Client>(primary(), tree_), committed_);
     EXPECT_GT(primary().storage().tally().pages_packed, 0U);
+    EXPECT_GT(notes_found_, 0);
   }
 
   // With everything deleted, nothing is left but the root.

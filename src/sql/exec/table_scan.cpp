@@ -6,6 +6,7 @@
 #include "runtime/task.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/operator.h"
+#include "sql/exec/stripe_reader.h"
 #include "sql/exec/table_access.h"
 #include "txn/scan.h"
 
@@ -81,9 +82,12 @@ class TableScan final : public Operator {
                  (!filter_ || filter_->decoder().add_wanted(wanted_));
   }
 
+  void offer(OfferedKeys keys) override { offered_.push_back(keys); }
+
  private:
   void start() override {
     run_.clear();
+    way_ = Way::kRows;
     if (step_.source != plan::PieceSource::kNone) {
       const Piece& piece = *state_.piece;
       in_range_ = piece.source == step_.source;
@@ -100,6 +104,13 @@ class TableScan final : public Operator {
   Batch produce(std::size_t wanted) override {
     for (;; arena_.reset()) {
       const Entries entries = is_lookup_ ? look_up(wanted) : scan(wanted);
+      if (way_ == Way::kChunks) {
+        if (const Batch batch = chunks_->next(wanted, arena_)) {
+          return batch;
+        }
+        pass_stripe();
+        continue;
+      }
       if (entries.empty() && run_.size() == 0) {
         return {};
       }
@@ -150,14 +161,18 @@ class TableScan final : public Operator {
     return {};
   }
 
-  // Also empty if the next rows are in `run_`.
+  // Also empty if the next rows are in `run_` or `chunks_`.
   Entries scan(std::size_t wanted) {
-    while (run_.size() == 0) {
+    while (run_.size() == 0 && way_ != Way::kChunks) {
+      if (in_range_ && way_ == Way::kUndecided) {
+        choose_way(wanted);
+        continue;
+      }
       if (const Entries entries = in_range_ ? scan_->next(wanted) : Entries(); !entries.empty()) {
         return fetcher_ ? fetcher_->rows_of(entries, state_.view(), arena_) : entries;
       }
-      if (run_.size() != 0) {
-        break;
+      if (run_.size() != 0 || (in_range_ && uses_stripes() && end_stripe_of_rows())) {
+        continue;
       }
       in_range_ = step_.source == plan::PieceSource::kNone && ranges_.advance();
       if (!in_range_) {
@@ -168,7 +183,68 @@ class TableScan final : public Operator {
     return {};
   }
 
+  bool uses_stripes() const { return step_.uses_stripes && is_narrow_; }
+  txn::Stripes stripes() const { return {state_.view(), step_.tree()}; }
+
+  // For the keys from `lower_` to the end of their stripe. A reader of a few rows may well stop
+  // within a leaf, and so is asked again after that.
+  void choose_way(std::size_t wanted) {
+    constexpr std::size_t kFewRows = 32;
+    runtime::yield_point();
+    stripe_ = wanted > kFewRows ? stripes().at(lower_) : std::nullopt;
+    const std::optional<std::string> pause = stripe_             ? stripe_->upper
+                                             : wanted > kFewRows ? std::nullopt
+                                                                 : std::optional(lower_ + '\0');
+    if (stripe_ &&
+        (stripe_->lower != lower_ || (upper_ && (!stripe_->upper || stripe_->upper > upper_)))) {
+      stripe_.reset();
+    }
+    if (const auto steady = stripe_ ? stripes().if_steady(*stripe_) : std::nullopt) {
+      if (!chunks_) {
+        chunks_ = std::make_unique<StripeReader>(step_, layout(), offered_, state_);
+      }
+      if (chunks_->open(*steady)) {
+        uses_->add(Usage::kRowsRead, chunks_->was_skipped() ? 0 : steady->entries());
+        way_ = Way::kChunks;
+        return;
+      }
+    }
+    if (!std::exchange(scan_is_there_, true)) {
+      restart_scan({lower_, upper_});
+    }
+    scan_->pause_at(pause);
+    way_ = Way::kRows;
+  }
+
+  void pass_stripe() {
+    in_range_ = stripe_->upper != upper_;
+    lower_ = stripe_->upper.value_or("");
+    scan_is_there_ = false;
+    way_ = Way::kUndecided;
+  }
+
+  // Returns false at the end of the range.
+  bool end_stripe_of_rows() {
+    const std::optional<std::string_view> next = scan_->paused_at();
+    if (stripe_ && stripe_->upper == (next ? next : std::optional<std::string_view>(upper_))) {
+      stripes().note_read(*stripe_, *scan_);
+    }
+    lower_ = next.value_or("");
+    way_ = Way::kUndecided;
+    return next.has_value();
+  }
+
   void scan_range(const txn::KeyRange& range) {
+    if (!uses_stripes()) {
+      return restart_scan(range);
+    }
+    lower_ = range.lower;
+    upper_ = range.upper;
+    scan_is_there_ = false;
+    way_ = Way::kUndecided;
+  }
+
+  void restart_scan(const txn::KeyRange& range) {
     if (scan_) {
       scan_->restart(range);
     } else {
@@ -183,6 +259,7 @@ class TableScan final : public Operator {
   bool release() override {
     scan_.reset();
     run_ = {};
+    chunks_.reset();
     return std::max({ranges_.release(), filter_ ? filter_->capacity() : 0,
                      fetcher_ ? fetcher_->capacity() : 0}) <= kKeptRows;
   }
@@ -201,6 +278,15 @@ class TableScan final : public Operator {
   std::optional<txn::Scan> scan_;
   bool in_range_ = false;
   bool more_keys_ = false;
+
+  // The rest is for a scan that uses stripes.
+  enum class Way : std::uint8_t { kUndecided, kRows, kChunks } way_ = Way::kRows;
+  std::string lower_;  // What is left of the range, with the current stripe.
+  std::optional<std::string> upper_;
+  std::optional<txn::Stripe> stripe_;  // If all of it is in the range.
+  bool scan_is_there_ = false;         // It keeps reading ahead from one stripe to the next.
+  std::vector<OfferedKeys> offered_;
+  std::unique_ptr<StripeReader> chunks_;
 };
 
 }  // namespace
