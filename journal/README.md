@@ -43,6 +43,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored packed, in 512-byte sectors |
 | [purging](purging.md) | Large deletes, cleanup and rollback sort their keys, and change each leaf once |
 | [slowing-writers](slowing-writers.md) | A large cache lists its changes too, and writers slow to the pace of checkpoints before they must stop |
+| [filling-gaps](filling-gaps.md) | Rewritten pages go into the gaps between others, by writes of single sectors |
 | [giving-space-back](giving-space-back.md) | A freed page is only its log position, and files shrink by moving pages |
 | [cache-pressure](cache-pressure.md) | Pages that keep changing stay cached longest, and queries' reads yield to replay's |
 | [memory-limit](memory-limit.md) | The whole heap is measured, and large statements take turns near the limit |
@@ -65,6 +66,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [replay](replay.md) | Replay is one thread that is fed ahead, since a parallel one was no faster |
 | [relay-tree](relay-tree.md) | The primary chooses every replica's parent, and alone keeps their leases |
 | [lending-packed-pages](lending-packed-pages.md) | A page server caches and lends leaves packed, and reads its misses in batches |
+| [lending-rows-and-columns](lending-rows-and-columns.md) | Readers borrow excerpts of leaves, which never enter the pool |
 | [page-servers](page-servers.md) | Repair, cache misses and rebuilding a shard all borrow a page in the same way |
 | [tls](tls.md) | TLS lies beneath the sockets, and peers key it by the cluster's secret |
 

@@ -107,7 +107,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A schema change starved behind slow writers](schema-change-starves.md)
 - [A schema change waited for the whole of a `pg_dump`](migration-waited-for-a-dump.md)
 - [A second loss gave the same sequence values as the first](second-loss-repeated-sequence-values.md)
-- [A second start on a disk with no room waits for room](second-start-without-a-reserve.md)
+- [A second start on a disk with no room waited for room](second-start-without-a-reserve.md)
 - [A shard that was copied before the first table had no catalog](shard-copy-without-catalog.md)
 - [A short burst of resets stopped commits for 20 s](lost-answer-stalled-a-follower.md)
 - [A short or missing log file was taken for the log's end](missing-log-taken-for-its-end.md)

@@ -107,6 +107,8 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   io::keep_or_spend_reserve(dir_);
 }
 
+Folder::~Folder() { io::regain_reserve(dir_); }
+
 std::string Folder::cluster_id() const { return bound_ ? cluster_id_ : ""; }
 
 std::string Folder::read_cluster_id(const fs::path& dir, const std::string& cluster_name) {

@@ -16,6 +16,9 @@ class Folder {
  public:
   // Creates the folder if need be. `cluster_name` is empty for a standalone node.
   Folder(std::filesystem::path dir, std::string cluster_name);
+  Folder(const Folder&) = delete;
+  Folder& operator=(const Folder&) = delete;
+  ~Folder();
 
   // Empty until the folder has been bound. Thread-safe.
   std::string cluster_id() const;

@@ -1,5 +1,7 @@
 #include "io/reserve.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -28,7 +30,17 @@ bool resize_reserve(const std::filesystem::path& dir, std::uint64_t bytes) {
 
 void keep_or_spend_reserve(const std::filesystem::path& dir) {
   if (free_bytes_at(dir) < 2 * kHalfBytes || !resize_reserve(dir, kHalfBytes)) {
-    system_disk().remove(dir / kReserveFile);
+    resize_reserve(dir, 0);
+  }
+}
+
+void regain_reserve(const std::filesystem::path& dir) {
+  try {
+    if (std::error_code missing; std::filesystem::file_size(dir / kReserveFile, missing) == 0) {
+      resize_reserve(dir, std::min(round_down_to_block(free_bytes_at(dir)), 2 * kHalfBytes));
+    }
+  } catch (const SqlError& error) {
+    spdlog::warn("no room is kept for the next start: {}", error.message);
   }
 }
 

@@ -11,6 +11,8 @@ namespace baton::io {
 
 // At a start, which writes a few small files. On a full disk, they get all that was kept.
 void keep_or_spend_reserve(const std::filesystem::path& dir);
+// Once such a start has done with them, takes back what is left, for the next. Never throws.
+void regain_reserve(const std::filesystem::path& dir);
 // While the node runs: takes the second half.
 void fill_reserve(const std::filesystem::path& dir);
 // Gives up a few blocks of that, or returns false if none is left, or less than the write is known

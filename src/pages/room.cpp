@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "io/long_wait.h"
+#include "io/reserve.h"
 #include "io/waiting_disk.h"
 #include "runtime/task.h"
 #include "runtime/wait_event.h"
@@ -81,6 +82,9 @@ void Room::note_committed(std::uint64_t pages) {
 void Room::settle(Mark pages, Lsn checkpoint) {
   io::raise(other_clean_pages_, excess(raw(pages), committed_pages_));
   io::raise(checkpoint_, checkpoint);
+  if (disk_.is_full()) {
+    io::regain_reserve(dir_);
+  }
 }
 
 void Room::look() {

@@ -5,6 +5,7 @@
 
 #include "base/crypto.h"
 #include "cluster/peers/call.h"
+#include "io/reserve.h"
 #include "replication/backup.h"
 
 namespace baton::server {
@@ -27,6 +28,7 @@ Standalone::Standalone(const Config& config, const txn::StoreOptions& options, c
   store_ = txn::Store::open_standalone(alone);
   runtime::Listener listener({config.host, config.peer_port});
   folder_.publish_peer_port(listener.port());
+  io::regain_reserve(config.data_dir);
   door_.list_nodes({identity_});
   door_.attach(*store_);
   operators_.emplace(

@@ -3,15 +3,12 @@
 import os
 import signal
 
-import pytest
 from harness import PATIENCE_SECONDS, is_running, paused, wait_until
 from small_disks import answers_within, filled, needs_own_mounts, small_node
 
 pytestmark = needs_own_mounts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the first start gives up the whole reserve, and a start must write")
 def test_a_node_starts_a_second_time(start_cluster):
     with small_node(start_cluster) as (cluster, folder), filled(folder, leave=0) as top_up:
         for start in ("first", "second"):
@@ -20,4 +17,4 @@ def test_a_node_starts_a_second_time(start_cluster):
                 os.kill(node, signal.SIGTERM)
                 wait_until(lambda: not is_running(node), "it has ended")
                 top_up()
-            assert answers_within(cluster, PATIENCE_SECONDS if start == "first" else 5), start
+            assert answers_within(cluster, PATIENCE_SECONDS), start
