@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "catalog/partitions.h"
+#include "runtime/heap_sizes.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -33,7 +34,12 @@ class PartitionScan final : public Operator {
   void limit_total(std::size_t rows) override { most_rows_ = rows; }
 
  private:
-  static constexpr std::size_t kKeptPartitions = 64;
+  // Beyond a few, as many as fit in a quarter of what the worker may keep.
+  static std::size_t most_kept() {
+    constexpr std::size_t kAlwaysKept = 64;
+    constexpr std::size_t kBytesForEach = 24 << 10;
+    return std::max(kAlwaysKept, runtime::heap::share_of_a_worker() / 4 / kBytesForEach);
+  }
 
   struct Source {
     OperatorPtr rows;
@@ -91,7 +97,7 @@ class PartitionScan final : public Operator {
     for (const std::size_t number : used_) {
       if (const auto found = sources_.find(number);
           found != sources_.end() &&
-          (sources_.size() > kKeptPartitions || !found->second.rows->rest())) {
+          (sources_.size() > most_kept() || !found->second.rows->rest())) {
         sources_.erase(found);
       }
     }
