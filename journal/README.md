@@ -112,6 +112,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [dump-by-key-range](dump-by-key-range.md) | A dump cuts tables at keys from their trees' inner pages |
 | [dump-on-several-machines](dump-on-several-machines.md) | Further machines call one leader, and take parts as they come free |
 | [partitions](partitions.md) | Each is a table, bounds are index keys, and a writer takes one lock |
+| [temporary-tables](temporary-tables.md) | Each session has copy-on-write trees of its own, with no log |
 | [incremental-catalog](incremental-catalog.md) | Catalogs share what they have in common, and notes say what changed |
 | [rehearsed-dumps](rehearsed-dumps.md) | A dump of PostgreSQL runs its definitions on an empty node, to name what a restore would refuse |
 | [restoring](restoring.md) | A dump stops unless all that it leaves out is named, and a restore records each step so that it can carry on |

@@ -16,4 +16,13 @@ for system tables and for "what is in this schema", and immer has none.
 
 Notes are undone, recovered and replicated with the rows that they describe. Old ones are erased, and a catalog from before them is read whole.
 
-**What is left.** A query of `pg_attribute` or `information_schema` still makes the rows of every table.
+The node's CPU for one change, in microseconds, as the median of three runs of 40:
+
+| Among | CREATE TABLE | ADD COLUMN | CREATE INDEX | RENAME | DROP TABLE |
+|---|---|---|---|---|---|
+| 10 tables | 625 | 297 | 358 | 260 | 416 |
+| 5,000 | 704 | 429 | 479 | 292 | 573 |
+
+**Describing one table** made the rows of every table. Now a filter tells the system table below it what its columns must equal (`wanted_tables.h`).
+The filter stays, so a table may ignore that. Values from another table's rows are not passed: the rows are made once for a run, and making them for
+each outer row would be quadratic for a table that ignores them. So a join from `pg_class` by name still lists every column.

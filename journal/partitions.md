@@ -16,4 +16,20 @@ with any number of partitions. The price is that DDL on one partition briefly st
 **Made when read.** A run builds a partition's operators when it reaches it. In a parallel run that happens on a helper's fiber, which must take the
 team's lock as any other construction does. Seeded histories against PostgreSQL (`tests/differential/test_partitions.py`) found that.
 
+**Kept between runs.** Past 64 partitions a run's operators were all thrown away. With 400, a lookup by key took 1.6 times a plain table's CPU even
+after keeping 64 of them, since most lookups still built one. Keeping as many as fit in a quarter of a worker's share made that 1.2, with `memory` at 4GB.
+
+The node's CPU in microseconds with the night's scripts, as the median of 11 runs in turn on a busy machine, where one payment's figure ranged from 57 to 115:
+
+| `transfers` | One table | 400 ranges of its key | 400 hashes |
+|---|---|---|---|
+| A payment | 81 | 86 | 101 |
+| A lookup by key | 11.1 | 13.1 | 13.5 |
+| An account's statement | 88 | 1,156 | 2,347 |
+
+Accounts had fewer transfers than a statement shows, so it looked in every partition. Only an index across partitions would avoid that.
+
+**Restores** add defaults and checks after partitions are attached, and so overwrote what a partition had of its own. A fixed schema had not shown that.
+Random ones did in 11 of 16 seeds.
+
 **PostgreSQL's hash.** `pg_dump` loads rows straight into their partitions, so any other hash would refuse them.

@@ -1,0 +1,45 @@
+# Temporary tables
+
+**Problem.** Analysts had no scratch space but the payments primary, and dbt's incremental models and snapshots could not run. Every write to a tree
+is logged and needs a primary, as do page numbers and OIDs.
+
+| Option | For | Against |
+|---|---|---|
+| Ordinary tables that end with the session | Little code | They write log to every node, and cannot be on replicas |
+| A second `txn::Store` on each node | The same trees | A second pool to carve out of `memory`, its own log, checkpoints and cleanup, and a second view in every execution |
+| **Copy-on-write trees for each session** (`txn/private_tree.h`) | A view, a savepoint and a commit are each one pointer. No versions, locks or cleanup. Pages spill as queries' do, so the limits on the disk hold already | A second B+-tree. Each statement copies the path that it changes |
+
+Only the last was built. A tree's number says which kind it is, so the executor, constraints and DDL do not know.
+
+**Shapes** lie in the same state as the trees, and are laid over the stored catalog. So they roll back with no code of their own, and a table can be
+dropped after its file has been lost. The result is a catalog of its own, which keeps its plans from other sessions.
+
+**What a temporary table uses is not protected.** A primary cannot know what sessions on replicas have made, and replay never waits. So the same
+holds on the primary: the drop succeeds and the use fails. A first test of that crashed in `pg_get_triggerdef`.
+
+**No tombstones.** An erased row leaves no stamp. If a statement meets a row twice, having deleted it, and its trigger has deleted another row of the
+table, it gets 27000 where a stored table would skip the row.
+
+## Speed
+
+`bench/time_scratch.py`, a million rows, as PostgreSQL 18's CPU time over Baton's. Each is the median of five runs in turn. The machine was busy, and its
+speed varied by half between columns, so only the ratios can be compared.
+
+| | At first | Rows encoded by the batch | Appends skip the search, and a split copies less (two runs) |
+|---|---|---|---|
+| `CREATE TEMP TABLE AS` | 0.8 | 1.9 | 2.2, 2.0 |
+| `INSERT ... SELECT` | 1.4 | 3.0 | 2.9, 3.6 |
+| The same with two indexes | 3.2 | 3.8 | 3.6, 4.0 |
+| One row a statement, in PL/pgSQL | 1.1 | 1.3 | 1.2, 1.3 |
+| `UPDATE` of every row | 1.4 | 1.4 | 1.5, 1.6 |
+| Refresh of a rollup | 3.5 | 2.8 | 3.6, 3.3 |
+| Refresh of a plain copy | 1.4 | 1.1 | 1.5, 1.5 |
+| The same with an index | 1.2 | 1.1 | 1.4, 1.5 |
+
+The wrong guess was that the tree would matter. It was 4% of the first profile. The rest went on a lock for each row number, an atomic count for each
+row, and holding back rows to sort them though they were in order.
+
+Batches did nothing measurable for a refresh, where making and packing leaves is over half of the work. Idle workers now do that (`shared_fill.h`). On
+two busy cores a copy's elapsed time went from 1.9 times as fast as PostgreSQL's to 1.8 and 2.3, so **that gain is not shown**.
+
+A one-row statement spends a third of its time copying its path. Letting an append share its leaf with older states would end most of that. It was not tried.
