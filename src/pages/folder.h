@@ -19,6 +19,8 @@ namespace baton::pages {
 
 inline constexpr const char* kCheckpointFile = "checkpoint";
 
+struct KeptPages;
+
 struct StorageOptions {
   std::filesystem::path dir;
   std::size_t memory_bytes = 256 << 20;                // The buffer pool and the log's buffer.
@@ -34,6 +36,7 @@ struct StorageOptions {
   Packing packing = Packing::kWhenShort;
   Keeping keeping = Keeping::kEverything;
   PageSource* peers = nullptr;  // Needed unless it keeps everything. Damaged pages come from here.
+  KeptPages* kept = nullptr;    // From the folder's last Storage. Opening empties it.
 };
 
 enum class FolderState { kEmpty, kPartialCopy, kWhole };

@@ -134,6 +134,7 @@ void FolderSink::start(ByteReader& in) {
   store_->forget_versions();
   store_->prepare();
   copy_->create_log(history, in.fixed<log::Checksum>());
+  copy_->log().raise_version(in.fixed<ClusterVersion>());
   commit_due_ = after(kCopyCommitInterval);
 }
 

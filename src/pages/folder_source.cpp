@@ -91,7 +91,7 @@ void FolderSource::start() {
       .varint(next_position_);
   log::write_epochs(out, history.epochs);
   log::write_epochs(out, history.losses);
-  out.fixed(log.mark_at(next_position_).checksum);
+  out.fixed(log.mark_at(next_position_).checksum).fixed(log.version());
 }
 
 ByteWriter FolderSource::add_chunk(CopyChunk kind) {

@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "pages/folder.h"
+#include "pages/kept_pages.h"
 #include "pages/local_store.h"
 #include "pages/page_source.h"
 #include "pages/shards.h"
@@ -48,6 +49,12 @@ class Holdings final : public PageStore {
   bool wants_fresh(PageId page) const {
     return keeping() != Keeping::kShards || covers(kept_.load(), page);
   }
+
+  // Whether it should leave the page alone for the record that ends at `position`.
+  bool was_kept_with(PageId page, Lsn position) const {
+    return kept_pages_ != nullptr && kept_pages_->has(page, position);
+  }
+  void set_kept_pages(const KeptPages& pages) { kept_pages_ = &pages; }
 
   Lsn needed_for(PageId page) const;
   void note_change(PageId page, Lsn position);
@@ -102,6 +109,7 @@ class Holdings final : public PageStore {
 
   const Folder& folder_;
   LocalStore& local_;
+  const KeptPages* kept_pages_ = nullptr;
 
   std::shared_mutex writing_;  // Shared while pages are written, and held to change kept_.
   std::atomic<ShardSet> kept_;

@@ -27,6 +27,9 @@ class Redo {
   // `describe` gives the page's part (guards.h) however long it is, in case the page is damaged.
   template <typename Describe>
   std::optional<WriteGuard> latch(PageId page, const Describe& describe, Form form = Form::kWhole) {
+    if (pool_.borrower().holdings().was_kept_with(page, record_.end)) {
+      return std::nullopt;
+    }
     const auto list = [&] {
       std::string change;
       std::string made;
@@ -62,7 +65,8 @@ class Redo {
   // Every other page of the record that must change with it has to be latched by now.
   template <typename Describe>
   bool defer(PageId page, const Describe& describe) {
-    if (pool_.is_cached(page)) [[likely]] {
+    if (pool_.borrower().holdings().was_kept_with(page, record_.end) || pool_.is_cached(page))
+        [[likely]] {
       return false;
     }
     thread_local std::string change;
@@ -71,6 +75,9 @@ class Redo {
     return !change.empty() && pool_.defer(page, record_.end, change);
   }
   std::optional<WriteGuard> create(PageId page) {
+    if (pool_.borrower().holdings().was_kept_with(page, record_.end)) {
+      return std::nullopt;
+    }
     if (!pool_.borrower().holdings().wants_fresh(page) &&
         pool_.borrower().skip(
             page, record_, Borrower::Part::kFresh, [] { return std::string(); }, held_)) {

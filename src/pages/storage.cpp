@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -35,12 +36,17 @@ Packing packing_of(const StorageOptions& options) {
 }  // namespace
 
 Storage::Storage(const StorageOptions& options)
-    : folder_(options, Folder::Purpose::kOpen),
-      frames_(std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames), options.format),
+    : kept_(options.kept != nullptr ? std::exchange(*options.kept, {}) : KeptPages{}),
+      folder_(options, Folder::Purpose::kOpen),
+      shared_frames_(kept_.frames
+                         ? kept_.frames
+                         : std::make_shared<Frames>(
+                               std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames),
+                               options.format)),
       chunks_(&frames_),
       local_(folder_, chunks_, tally_),
       store_(folder_, local_),
-      log_(folder_.log_options(), store_.last_checkpoint().redo),
+      log_(folder_.log_options(), std::max(store_.last_checkpoint().redo, kept_.saved)),
       evictor_(frames_, store_, chunks_, log_, *options.disk, tally_, packing_of(options)),
       room_(options, frames_, evictor_, chunks_, log_, tally_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
@@ -48,6 +54,9 @@ Storage::Storage(const StorageOptions& options)
       merger_(frames_, evictor_.offers(), pool_, local_, store_, chunks_, log_, tally_),
       warmer_(frames_, pool_, local_, tally_),
       checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
+  store_.set_kept_pages(kept_);
+  room_.settle(Room::Mark{frames_.dirtied() - std::min(frames_.dirtied(), kept_.dirty)},
+               store_.last_checkpoint().redo);
   store_.prepare();
   local_.prepare();
   merger_.start();
@@ -86,6 +95,25 @@ std::vector<std::string> Storage::check_own_files() {
     findings.emplace_back("the disk has no room, so the files that a start needs are not checked");
   });
   return findings;
+}
+
+void Storage::keep_pages() try {
+  io::Disk& disk = folder_.disk();
+  if (keep_in_ == nullptr || folder_.keeping() != Keeping::kEverything || disk.is_full() ||
+      disk.is_forfeit() || !store_.lost_pages().empty()) {
+    return;
+  }
+  const Lsn saved = log_.saved();
+  const auto remember_saved = [this] {
+    log_.remember_saved();
+    return true;
+  };
+  if (store_.commit(store_.last_checkpoint(), remember_saved)) {
+    *keep_in_ = KeptPages::sift(shared_frames_, saved);
+    spdlog::info("the cache is kept, but for {} pages", keep_in_->dropped.size());
+  }
+} catch (const std::exception& error) {
+  spdlog::warn("the cache is not kept: {}", error.what());
 }
 
 void Storage::begin_shutdown() {

@@ -8,6 +8,7 @@
 #include "pages/checkpointer.h"
 #include "pages/folder.h"
 #include "pages/holdings.h"
+#include "pages/kept_pages.h"
 #include "pages/local_store.h"
 #include "pages/merger.h"
 #include "pages/warmer.h"
@@ -50,18 +51,35 @@ class Storage {
   // room in a pool that is full of unsaved pages. If anyone did, no checkpoint succeeds again.
   // Whoever waits for a page from a peer gets an error.
   void begin_shutdown();
+  // Has the destructor leave the pool there, unless some page is lost or was spilled, room is
+  // short, or this node stores only some pages. That commits the last checkpoint again.
+  void keep_pages_in(KeptPages& kept) { keep_in_ = &kept; }
 
  private:
   friend class FolderSource;
 
+  // Runs once the members after it are gone, and so their threads.
+  struct ClosingStep {
+    ~ClosingStep() { run(); }
+    std::function<void()> run;
+  };
+
+  void keep_pages();
+
+  KeptPages kept_;
+  KeptPages* keep_in_ = nullptr;
   Folder folder_;
   Tally tally_;
-  Frames frames_;
+  const std::shared_ptr<Frames> shared_frames_;
+  Frames& frames_ = *shared_frames_;
   ChunkPool chunks_;
+  ClosingStep returns_chunks_{[this] { chunks_.shrink(); }};
   LocalStore local_;
   Holdings store_;
   log::Log log_;
+  ClosingStep keeps_pages_{[this] { keep_pages(); }};
   Evictor evictor_;
+  ClosingStep notes_spill_{[this] { keep_in_ = evictor_.has_spilled() ? nullptr : keep_in_; }};
   Room room_;
   Borrower borrower_;
   BufferPool pool_;

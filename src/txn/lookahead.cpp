@@ -50,6 +50,9 @@ void Lookahead::decode(std::size_t index) {
     tree::WriteRecord& write = decoded(index);
     std::destroy_at(&write);  // Assigning would cost as much as decoding.
     new (&write) tree::WriteRecord(tree::WriteRecord::decode(record.payload));
+    if (forest_.pool.borrower().holdings().was_kept_with(write.leaf, record.end)) {
+      return;
+    }
     if (const char* page = forest_.pool.guess_address(write.leaf)) {
       tree::NodeView(page).prefetch_slot(write.slot);
     }
@@ -61,7 +64,10 @@ void Lookahead::fetch_entry(std::size_t index) {
     return;
   }
   const tree::WriteRecord& write = decoded(index);
-  const char* page = forest_.pool.address_if_cached(write.leaf);
+  const char* page =
+      forest_.pool.borrower().holdings().was_kept_with(write.leaf, records_[index].end)
+          ? nullptr
+          : forest_.pool.address_if_cached(write.leaf);
   if (page == nullptr) {
     return;
   }
@@ -73,7 +79,9 @@ void Lookahead::fetch_entry(std::size_t index) {
 void Lookahead::fetch_pages() {
   std::vector<PageId> needed;
   for (const log::Record& record : records_) {
-    if (record.type == RecordType::kPages) {
+    // A page that was dropped is seldom among those of a record that the kept ones have.
+    if (record.type == RecordType::kPages &&
+        !forest_.pool.borrower().holdings().was_kept_with(pages::kNoPage, record.end)) {
       tree::PageChange::list_needed(forest_, record, needed);
     }
   }

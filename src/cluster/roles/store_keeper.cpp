@@ -23,6 +23,7 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder,
       pages_(pages),
       on_damage_(std::move(on_damage)) {
   pages_.configure(options_.storage);
+  options_.storage.kept = &kept_pages_;
   options_.storage.on_damage = std::bind_front(&StoreKeeper::mend_log, this);
 }
 
@@ -52,6 +53,7 @@ void StoreKeeper::open() {
     }
     note_damage();
   }
+  kept_pages_ = {};  // A folder that has not opened may be replaced.
   desk_.update([&]() REQUIRES_DESK {
     open_failure_ = failure;
     store_ = std::move(store);
@@ -70,6 +72,9 @@ void StoreKeeper::close() {
   desk_.update([&]() REQUIRES_DESK {
     kept_log_.reset();
     damage_before_.reset();
+    if (feed_ && !desk_.stopping && !folder_.damaged()) {
+      store_->storage().keep_pages_in(kept_pages_);
+    }
     store = std::move(store_);
     feed = std::move(feed_);
     readable_at_.reset();

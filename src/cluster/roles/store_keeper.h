@@ -37,10 +37,12 @@ class StoreKeeper {
 
   // For the steward's thread. The store is null while it is closed, or if it does not open.
   void open();
+  // One that has led cannot go back to being a follower, but leaves its cache to the next.
   void close();
   void close_for_new_data() {
     door_.refuse_for_new_data("this node is replacing its data");
     close();
+    kept_pages_ = {};
   }
   void empty_if_forfeit();
   // As in Folder. Such a node still answers queries, but vouches for no position and lends nothing.
@@ -80,6 +82,7 @@ class StoreKeeper {
   std::string mend_log(Lsn from, const log::History& history);
   std::string ask_primary_about_slot(const std::string& request);
 
+  pages::KeptPages kept_pages_;
   txn::StoreOptions options_;
   Desk& desk_;
   Folder& folder_;

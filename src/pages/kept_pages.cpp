@@ -1,0 +1,31 @@
+#include "pages/kept_pages.h"
+
+#include "base/check.h"
+
+namespace baton::pages {
+
+KeptPages KeptPages::sift(std::shared_ptr<Frames> frames, Lsn saved) {
+  KeptPages kept{.frames = std::move(frames), .saved = saved};
+  for (std::size_t index = 0; index < kept.frames->used(); ++index) {
+    Frame& frame = (*kept.frames)[index];
+    const PageId page = frame.page.load();
+    if (page == kNoPage) {
+      continue;
+    }
+    const bool was_idle = frame.try_latch(frame.version.load()) && !frame.claimed.load();
+    CHECK(was_idle, "page {} is in use after its pool has closed", raw(page));
+    // One with no position was blanked for a change that was never logged.
+    const Lsn position = page < kFirstScratchPage ? page_lsn(frame.bytes.data()) : Lsn{};
+    if (position != Lsn{} && position <= saved) {
+      kept.dirty += frame.dirty.load() ? 1 : 0;
+      frame.unlatch();
+    } else {
+      kept.dropped.insert(page);
+      kept.frames->remove(frame);
+      kept.frames->give_back(frame);
+    }
+  }
+  return kept;
+}
+
+}  // namespace baton::pages
