@@ -45,8 +45,10 @@ The first two are the benchmark's own, and gain the server nothing. Comparisons 
 With that driver 0.3.0 meets the p99 too, and misses only the lag ([figures](../docs/performance.md#with-the-data-in-memory)). The new
 code makes about a fifth fewer reports, probably because the voters' spare cores now serve no queries.
 
-What is left: the disk sometimes stalls all 13 nodes' syncs for 10 to 130 ms, with no cause seen in the guest. And when the host takes
-three to five cores, the hottest account's queue still forms, and stays.
+Two more showed at 60,000 a second. The hottest account's queue still formed, and stayed ([hot locks](hot-locks.md)). And 14 syncs a
+second took over 3 ms. Replicas that do not vote wrote their log once 512 kB had come, so all ten did so at the same instant, ahead of
+the voters' syncs. With 128 kB, switched in one run, 2 a second did, and p99 fell from 7-8 ms to 5-7. 64 kB gained no more, nor did
+filling new segments in 64 kB steps.
 
 ## The disk
 
@@ -63,10 +65,11 @@ three to five cores, the hottest account's queue still forms, and stays.
 | 256 reads in the idle I/O class | 1.07, 2.7, 6.1 |
 
 So a sync waits for whatever is ahead of it, and the kernel's I/O classes do not change that much. Hence `io/disk_budget.h`, which
-lowers each thread's depth while syncs are slow. Its effect on a night beyond memory has not been measured. Writing in smaller
-pieces was not tried.
+lowers each thread's depth while syncs are slow. Its effect on a night beyond memory has not been measured.
 
 ## Wrong guesses
 
 - That checkpoints made the cached night's lag.
 - That more clients could only help. 2,048 took eight seconds to start, and then overloaded the hottest account.
+- That the host limits the disk to the 450 MB/s that the night writes. `fio` wrote 2,100 for 24 s.
+- That pinning the primary's workers would end the hottest account's queue. It changed nothing that we could see.

@@ -14,7 +14,7 @@ namespace {
 // Long enough that a client which commits without pause never waits behind the extra write.
 constexpr Duration kIdleBeforeSeal = std::chrono::milliseconds(5);
 
-// The time that a longer one takes says little of how busy the disk is.
+// A longer batch counts as several, in judging the disk's speed.
 constexpr std::uint64_t kLongBatchBytes = 256 << 10;
 
 constexpr runtime::WaitEvent kLogSync{"IO", "WALSync"};
@@ -123,7 +123,8 @@ void Writer::write_batch(Lsn end, Awaited awaited) {
   write_steps(segments_, end);
   quickest_sync_.note((Clock::now() - began) /
                       static_cast<Duration::rep>(1 + (end - durable()) / kLongBatchBytes));
-  if (awaited == Awaited::kYes && end - durable() < kLongBatchBytes) {
+  // The time that a long batch takes says little of how busy the disk is.
+  if (awaited == Awaited::kYes && end - durable() < kUnpromptedBytes) {
     const Deadline now = Clock::now();
     io::DiskBudget::of_this_node().note_sync(now - began, now);
   }

@@ -76,7 +76,8 @@ class Writer {
   bool wait(Lsn position, Deadline deadline);
 
  private:
-  static constexpr std::size_t kUnpromptedBytes = 512 << 10;
+  // So much is written though nobody waits for it. A sync on the same disk waits for all of it.
+  static constexpr std::size_t kUnpromptedBytes = 128 << 10;
 
   void run();
   void sleep();
