@@ -48,6 +48,26 @@ The two were not measured apart.
 
 The preference for the releasing thread was later [removed](bugs/waiters-out-of-order.md), since the manual promises order.
 
+## Looking again in place of queueing
+
+With order restored, the cached night on 32 cores still collapsed between 55,000 and 70,000 a second: two thirds of 1,024 clients
+stood in one queue, with a quarter of the primary's cores idle. Counters in a scratch build gave the cost of a queued waiter: 120 to
+270 us from its grant to its running, and then a hold of 170 to 210 us, several times the usual one (we infer cold caches). Meanwhile a
+newcomer gave up after 24 us, which is less than one usual hold, so the queue took in more than it served.
+
+Settings were switched every four seconds in one unthrottled night, two windows each:
+
+| A newcomer that finds the row taken | Thousands a second | p99, ms | Queued a second |
+|---|---|---|---|
+| Spins for 24 us | 82, 91 | 229, 173 | 4,660 |
+| Spins for 200 us | 74, 84 | 262, 229 | 3,560 |
+| Lets its worker's other sessions run between spins, for 3 ms | 82, 94 | 152, 105 | 2,210 |
+| The same, with workers pinned | 91, 88 | 85, 46 | 1,900 |
+| That, for 20 ms | 80, 91 | 32, 25 | 80 |
+
+At 55,000 a second, with 5 ms, at most two a second queued, and p99 was 5 to 9 ms in all 15 windows, pinned or not. So 5 ms is kept
+(`txn/patience.h`), and pinning is not. A newcomer whose holder is asleep, as between an interactive client's statements, queues at once.
+
 ## What it gives up
 
 Strict order. A waiter can be passed while it wakes. If it arrives to find the row taken, it goes back to

@@ -140,6 +140,14 @@ void yield_if_due() {
   }
 }
 
+void yield() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->worker().yield(*fiber);
+  } else {
+    std::this_thread::yield();
+  }
+}
+
 void begin_short_work() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->begin_request();
@@ -190,10 +198,8 @@ void Backoff::pause() {
     relax_cpu();
   } else if (attempts_ > kYields) {
     sleep_for(std::chrono::microseconds(10 * (attempts_ - kYields)));
-  } else if (Fiber* fiber = Fiber::running()) {
-    fiber->worker().yield(*fiber);
   } else {
-    std::this_thread::yield();
+    yield();
   }
 }
 

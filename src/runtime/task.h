@@ -40,6 +40,9 @@ class Task : public std::enable_shared_from_this<Task> {
   // From any task. The caller keeps this one alive, by a shared_ptr or a lock that it must retake.
   void unpark(Turn turn = Turn::kInOrder);
 
+  // From any task, as a hint only.
+  bool is_parked() const { return state_.load(std::memory_order_relaxed) == kParked; }
+
   // From any task: makes the next check_interrupt() throw `error`, and unparks.
   void interrupt(SqlError error);
 
@@ -143,6 +146,9 @@ void yield_point();
 
 // The same for work that must finish, such as a rollback. It never throws.
 void yield_if_due();
+
+// Lets the others that are ready go first, whatever is left of the time slice.
+void yield();
 
 // Short work becomes long after about five milliseconds. Long work has a smaller share of the
 // worker, but any number of short requests cannot take that away.

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "runtime/wait_event.h"
+#include "txn/patience.h"
 
 namespace baton::txn {
 namespace {
@@ -27,25 +28,15 @@ enum class Blockers : bool { kHolders, kHoldersAndQueue };
 
 }  // namespace
 
-bool BriefSpin::pause() {
-  constexpr int kMostLooks = 6;
-  if (++looks_ > kMostLooks) {
-    return false;
-  }
-  for (const Deadline until = after(4us); Clock::now() < until;) {
-    relax_cpu();
-  }
-  return true;
-}
-
 // Guarded by its shard's lock.
 struct Lock {
   using Queue = boost::intrusive::list<Locker>;
   struct Holder {
     Locker* locker;
     LockMode mode;
-    std::uint64_t serial;  // Rises with each grant.
-    bool offered;          // The locker has been woken, and has yet to claim it.
+    std::uint64_t serial;                 // Rises with each grant.
+    bool offered;                         // The locker has been woken, and has yet to claim it.
+    std::shared_ptr<runtime::Task> task;  // That asked for it. Null if another entered it.
   };
 
   LockTable::Shard& shard;
@@ -59,8 +50,9 @@ struct Lock {
   LockModes awaited_modes;  // At any time in this lock's life.
 
   LockName name() const { return {tree, key, writer}; }
-  void add_holder(Locker& locker, LockMode mode, bool offered = false) {
-    holders.push_back({&locker, mode, next_serial++, offered});
+  void add_holder(Locker& locker, LockMode mode, runtime::Task* task, bool offered = false) {
+    holders.push_back({&locker, mode, next_serial++, offered,
+                       task != nullptr ? task->shared_from_this() : nullptr});
   }
   // An offer comes before a hold of the same mode.
   Holder* find_holder(const Locker& locker, LockMode mode) {
@@ -92,6 +84,12 @@ struct Lock {
       return holder.locker != &locker && !holder.offered && conflict(holder.mode, mode);
     });
   }
+  bool has_sleeper_against(const Locker& locker, LockMode mode) const {
+    return std::ranges::any_of(holders, [&](const Holder& holder) {
+      return holder.locker != &locker && conflict(holder.mode, mode) && holder.task &&
+             holder.task->is_parked();
+    });
+  }
   bool is_awaited_against(LockMode mode, const Queue::const_iterator& place) const {
     return std::any_of(waiters.cbegin(), place, [&](const Locker& waiter) {
       return !waiter.standing_aside && conflict(waiter.awaited_mode, mode);
@@ -115,7 +113,7 @@ struct Lock {
 
   void grant(Locker& waiter, runtime::WakeBatch& wakes) {
     waiters.erase(waiters.iterator_to(waiter));
-    add_holder(waiter, waiter.awaited_mode, !waiter.insists);
+    add_holder(waiter, waiter.awaited_mode, waiter.task, !waiter.insists);
     wakes.unpark(*waiter.task, runtime::Turn::kNext);
     waiter.awaited = nullptr;
     if (++grants_to_waiters % kGrantsBetweenNotices == 0) {
@@ -238,7 +236,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   // If it is held against the locker and not used, it is on offer.
   if (!is_used && (has_it || lock.is_held_against(locker, request.mode) ||
                    !lock.is_awaited_against(request.mode, place))) {
-    lock.add_holder(locker, request.mode);
+    lock.add_holder(locker, request.mode, &runtime::Task::current());
     shard.pass_legacy_to(locker, request.mode);
     return Result::kGranted;
   }
@@ -270,7 +268,7 @@ std::optional<Grant> LockTable::enter_holder(Locker& holder, const LockName& nam
   if (name.tree != TreeId{} && lock.barred_by_holds_of(holder).includes(barred_by(mode))) {
     return std::nullopt;
   }
-  lock.add_holder(holder, mode);
+  lock.add_holder(holder, mode, nullptr);
   return Grant{&lock, mode};
 }
 
@@ -280,6 +278,13 @@ bool LockTable::holds(const Locker& locker, const LockName& name, LockMode mode)
   const auto found = shard.locks.find(name);
   return found != shard.locks.end() &&
          found->second->barred_by_holds_of(locker).includes(barred_by(mode));
+}
+
+bool LockTable::is_held_asleep(const Locker& locker, const LockName& name, LockMode mode) {
+  Shard& shard = shard_of(name);
+  const std::scoped_lock guard(shard.lock);
+  const auto found = shard.locks.find(name);
+  return found != shard.locks.end() && found->second->has_sleeper_against(locker, mode);
 }
 
 // Grants what can be granted, and removes a lock that nobody needs.
@@ -321,7 +326,7 @@ void LockTable::leave_legacy_everywhere(const Locker& holder, LockMode mode) {
 // Returns whether the lock is now the locker's. If not, the locker is in its queue.
 bool LockTable::claim(Locker& locker, const Grant& grant) {
   Lock& lock = *grant.lock;
-  for (BriefSpin spin;;) {
+  for (Patience patience;;) {
     std::unique_lock guard(lock.shard.lock);
     if (locker.awaited != nullptr) {
       return false;
@@ -331,8 +336,9 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
       lock.shard.pass_legacy_to(locker, grant.mode);
       return true;
     }
+    const bool is_held_asleep = lock.has_sleeper_against(locker, grant.mode);
     guard.unlock();
-    if (!spin.pause()) {
+    if (is_held_asleep || !patience.pause()) {
       break;
     }
   }

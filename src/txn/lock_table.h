@@ -54,16 +54,6 @@ struct LockName {
 
 struct Lock;
 
-// Paces a few looks at a lock whose holder is probably running, and about to finish.
-class BriefSpin {
- public:
-  // Returns false, without a pause, once it is time to queue instead.
-  bool pause();
-
- private:
-  int looks_ = 0;
-};
-
 // One transaction, as the lock table knows it. It waits for one lock at a time.
 struct Locker : boost::intrusive::list_base_hook<> {
   Dependencies dependencies;  // They outlast each transaction, as its replies may leave later.
@@ -129,6 +119,8 @@ class LockTable {
   std::optional<Grant> enter_holder(Locker& holder, const LockName& name, LockMode mode);
 
   bool holds(const Locker& locker, const LockName& name, LockMode mode);
+  // Whether one who asked for it, and has it against `mode`, is waiting for something.
+  bool is_held_asleep(const Locker& locker, const LockName& name, LockMode mode);
   // Whether anybody is queued behind one of its locks. It looks at every lock.
   bool is_in_the_way(const Locker& holder);
 

@@ -64,6 +64,13 @@ bool Participants::is_writing(TxnId id) {
   return shard.writers.contains(id);
 }
 
+bool Participants::is_writing_but_asleep(TxnId id) {
+  Shard& shard = shard_of(id);
+  const std::scoped_lock lock(shard.lock);
+  const auto found = shard.writers.find(id);
+  return found != shard.writers.end() && (!found->second->task || found->second->task->is_parked());
+}
+
 TxnId Participants::oldest_writer() {
   TxnId oldest{UINT64_MAX};
   for (Shard& shard : shards_) {

@@ -63,6 +63,7 @@ class Participants {
   void hand_over(Participant& writer, Participant& heir, runtime::WakeBatch& wakes);
 
   bool is_writing(TxnId id);
+  bool is_writing_but_asleep(TxnId id);
   TxnId oldest_writer();  // The greatest ID if there is none but the stranded.
   // Enters the row lock of the writer `id`, unless that has finished. The row's leaf is latched.
   // Throws SqlError (XX001) for a stranded one.

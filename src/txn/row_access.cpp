@@ -6,6 +6,7 @@
 #include "log/file_format.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
+#include "txn/patience.h"
 
 namespace baton::txn {
 namespace {
@@ -126,12 +127,13 @@ bool RowAccess::is_held_elsewhere(LockMode mode, bool will_queue) {
 Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
                            std::optional<std::size_t> value_bytes, std::string& newest) {
   Locker& locker = transaction_.self_.locker;
-  BriefSpin spin;
+  Patience patience;
   for (bool may_queue = false;;) {
     latch(value_bytes);
     if (entry_->exists() && view_.is_own(entry_->stamp()) && mode_of(entry_->stamp()) >= mode) {
       return Outcome::kDone;
     }
+    const TxnId writer = entry_->exists() ? entry_->stamp().writer : TxnId{};
     const bool is_held = is_held_elsewhere(mode, may_queue);
     if (is_held) {
       give_back_lock();  // We may have been woken by a rollback to a savepoint that kept this row.
@@ -157,7 +159,8 @@ Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis ba
       if (policy != WaitPolicy::kWait) {
         return Outcome::kBusy;
       }
-      may_queue = !spin.pause();
+      may_queue = core_.participants.is_writing_but_asleep(writer) ||
+                  core_.locks.is_held_asleep(locker, row_, mode) || !patience.pause();
       continue;
     }
     schedule_point("row.before_wait");

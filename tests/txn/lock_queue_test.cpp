@@ -36,6 +36,31 @@ class RowLockTest : public StoreTest {
   const std::string b_ = key_of(1);
 };
 
+TEST_F(RowLockTest, NobodyQueuesBehindAHolderThatOnlyNeedsItsTurn) {
+  std::atomic<int> waits = 0;
+  const ScheduleHook hook("row.before_wait", [&] { ++waits; });
+  Client holder(primary(), tree_);
+  Client next(primary(), tree_);
+  {
+    runtime::Scheduler scheduler(1);
+    scheduler.spawn([&] {
+      EXPECT_EQ(holder.set(a_, "first"), Outcome::kDone);
+      bool has_asked = false;
+      scheduler.spawn([&] {
+        has_asked = true;
+        EXPECT_EQ(next.set(a_, "second"), Outcome::kDone);
+        next.commit();
+      });
+      while (!has_asked) {  // NOLINT(bugprone-infinite-loop): the other fiber sets it.
+        runtime::yield();
+      }
+      holder.commit();
+    });
+  }
+  EXPECT_EQ(waits, 0);
+  EXPECT_EQ(Client(primary(), tree_).get(a_), "second");
+}
+
 TEST_F(RowLockTest, APartialRollbackLetsNoWriterPastAKeptRow) {
   Client writer(primary(), tree_);
   writer.set(a_, "never committed");
