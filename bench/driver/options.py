@@ -107,7 +107,7 @@ def split_cores(cores: list[int], large: bool = False) -> tuple[list[int], list[
 def split_client_cores(options: Options) -> tuple[list[int], list[int]]:
     """For the writers and the other clients. A writer's wait for a core would count as latency."""
     cores = options.client_cores
-    if len(cores) < 8 or not (options.clients and options.sessions) or options.spread:
+    if len(cores) < 6 or not (options.clients and options.sessions) or options.spread:
         return cores, cores
     return cores[:len(cores) // 2], cores[len(cores) // 2:]
 
