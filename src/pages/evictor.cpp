@@ -30,12 +30,21 @@ constexpr int kDenseEnoughToTry = 4;
 
 enum class Visit { kUsed, kSpentCredit, kUnwanted };
 
+bool holds_inner_node(const Frame& frame) {
+  const PageFormat* format = frame.shared->format;
+  const io::RacyReads racy;
+  return !frame.is_packed() && frame.page.load(std::memory_order_relaxed) < kFirstVersionPage &&
+         format != nullptr && format->is_inner != nullptr && format->is_inner(frame.bytes.data());
+}
+
 Visit visit(Frame& frame) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   if (frame.page.load(kRelaxed) == kNoPage) {
     return Visit::kUnwanted;
   }
-  const int density = frame.density.load(kRelaxed);
+  // Missing an inner node costs several times as much as a leaf, and the leaf's read waits for it.
+  const bool is_inner = holds_inner_node(frame);
+  const int density = is_inner ? Frames::kMostFramesInBlock : frame.density.load(kRelaxed);
   const int held = frame.credit.load(kRelaxed);  // It may have been earned in another form.
   const int credit = held == kNewcomer ? held : std::min(held, kMostCreditForChanges * density);
   const auto earn = [&](int each, int most) {
@@ -52,9 +61,9 @@ Visit visit(Frame& frame) {
     frame.uses.store(1, kRelaxed);
   }
   if (credit == kNewcomer) {
-    const int each = is_changed ? kCreditForChange : kCreditForRead / 2;
+    const int each = is_changed || is_inner ? kCreditForChange : kCreditForRead / 2;
     earn(density >= kDenseEnoughToTry ? each : 0, kMostCreditForChanges);
-  } else if (is_changed) {
+  } else if (is_changed || (is_used && is_inner)) {
     earn(kCreditForChange, kMostCreditForChanges);
   } else if (is_used) {
     earn(kCreditForRead, kMostCreditForReads);

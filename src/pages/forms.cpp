@@ -53,6 +53,10 @@ bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stor
     return false;
   }
   apply_changes(format_, list, frame.bytes.data());
+  // A split or a purge in a queue makes every load this slow, until the page is merged.
+  if (keeps_packed(form) && !list.empty() && format_->can_stay_packed(frame.bytes.data())) {
+    frame.queue_units.store(UINT8_MAX, std::memory_order_relaxed);
+  }
   return true;
 }
 

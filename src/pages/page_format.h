@@ -51,6 +51,8 @@ struct PageFormat {
   // Writes what a page means, however its bytes lie, in at most as many. Returns how many, or zero
   // if the page itself is that.
   std::size_t (*spell_out)(const char* page, char* out) = nullptr;
+  // Whether the page is on the way to many others. It may be changing.
+  bool (*is_inner)(const char* page) = nullptr;
 };
 
 }  // namespace baton::pages

@@ -75,6 +75,8 @@ std::size_t spell_out(const char* page, char* out) {
   return to - out;
 }
 
+bool is_inner(const char* page) { return !NodeView(page).is_leaf(); }
+
 void apply(std::string_view change, char* page) {
   ByteReader from(change);
   if (const auto kind = from.fixed<ChangeKind>(); kind == ChangeKind::kEdits) {
@@ -92,8 +94,8 @@ void apply(std::string_view change, char* page) {
 
 const pages::PageFormat& page_format() {
   static constexpr pages::PageFormat kFormat{
-      pack,   unpack_node, apply,    can_stay_packed, make_overlay, PackedLeaf::overlay_bytes,
-      expand, repack,      spell_out};
+      pack,   unpack_node, apply,     can_stay_packed, make_overlay, PackedLeaf::overlay_bytes,
+      expand, repack,      spell_out, is_inner};
   return kFormat;
 }
 
