@@ -129,7 +129,8 @@ void Cleanup::gather_from(tree::VersionPageNumber page) {
   schedule_point("cleanup.before_page");
   const tree::VersionPage versions = core_.forest.versions.read_page(page);
   for (const tree::VersionPage::Item& item : versions.items) {
-    if (const auto version = tree::Version::decode(item.bytes); version.may_leave_tombstone) {
+    if (const auto version = tree::Version::decode(item.bytes);
+        version.may_leave_tombstone && sampler_.chooses(version)) {
       tombstones_.add(version.tree, version.key);
     }
   }

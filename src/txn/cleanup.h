@@ -12,6 +12,7 @@
 
 #include "txn/core.h"
 #include "txn/key_batch.h"
+#include "txn/tombstone_sampler.h"
 
 namespace baton::txn {
 
@@ -45,6 +46,7 @@ class Cleanup {
   Core& core_;
   tree::VersionPageNumber cleaned_;
   tree::VersionPageNumber gathered_;  // The pages from cleaned_ to here name tombstones_.
+  TombstoneSampler sampler_{core_.forest};
   KeyBatch tombstones_;
   std::vector<TxnId> stranded_;  // At least those below this step's floor.
   bool is_purging_ = false;      // Then no more are gathered until they have all gone.

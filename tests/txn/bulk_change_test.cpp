@@ -78,5 +78,37 @@ TEST_F(BulkChangeTest, CleanupVisitsALeafOnceForManyScatteredDeletes) {
   EXPECT_EQ(allocated_pages(), 1U);
 }
 
+class LargeIndexTest : public StoreTest {
+ protected:
+  LargeIndexTest() { options_.storage.memory_bytes = 16 << 20; }
+};
+
+TEST_F(LargeIndexTest, CleanupVisitsFewLeavesAndStillGivesTheSpaceBack) {
+  constexpr std::uint64_t kEntries = 45'000;
+  constexpr std::uint64_t kStride = 50;  // More than a leaf holds.
+  const auto key = [](std::uint64_t number) { return key_of(number) + std::string(350, 'k'); };
+  Client client(primary(), tree_);
+  for (std::uint64_t number = 0; number < kEntries; ++number) {
+    client.put_new(key(number), "8");
+  }
+  client.commit();
+  primary().clean_up();
+  const std::uint64_t leaves = allocated_pages();
+  std::uint64_t visits = 0;
+  const ScheduleHook hook("cleanup.before_leaf", [&] { ++visits; });
+  for (const bool is_sparse : {true, false}) {
+    for (std::uint64_t number = 0; number < kEntries; ++number) {
+      if ((number % kStride == 0) == is_sparse) {
+        client.remove(key(number));
+      }
+    }
+    client.commit();
+    primary().clean_up();
+    EXPECT_LT(visits, is_sparse ? kEntries / kStride / 2 : 3 * leaves);
+  }
+  EXPECT_LT(allocated_pages(), leaves / 50);
+  EXPECT_TRUE(client.rows().empty());
+}
+
 }  // namespace
 }  // namespace baton::txn
