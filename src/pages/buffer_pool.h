@@ -32,6 +32,7 @@ class BufferPool {
              Borrower& borrower, Room& room, Tally& tally);
 
   Borrower& borrower() const { return borrower_; }
+  Loader& loader() { return loader_; }
   Room& room() const { return room_; }
   std::size_t capacity() const { return frames_.capacity(); }
   // Then a test wants small tables to be treated as large ones are.

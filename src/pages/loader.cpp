@@ -14,6 +14,7 @@ namespace {
 struct Wanted {
   PageId page;
   LocalStore::Place place;
+  std::size_t index = 0;
 
   std::pair<const Slice*, std::uint64_t> on_disk() const {
     return {place.slice.get(), place.extent.offset()};
@@ -22,6 +23,15 @@ struct Wanted {
 
 io::Request request_for(const LocalStore::Place& place) {
   return {&place.slice->file().file(), place.extent.offset(), place.extent.bytes()};
+}
+
+// Puts them in the order of the disk.
+std::vector<io::Request> requests_for(std::vector<Wanted>& wanted) {
+  std::ranges::sort(wanted, {}, &Wanted::on_disk);
+  wanted.erase(std::ranges::unique(wanted, {}, &Wanted::page).begin(), wanted.end());
+  std::vector<io::Request> requests(wanted.size());
+  std::ranges::transform(wanted, requests.begin(), request_for, &Wanted::place);
+  return requests;
 }
 
 }  // namespace
@@ -44,18 +54,43 @@ io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
   if (wanted.empty() || evictor_.is_down_to_last_frames()) {
     return {};
   }
-  std::ranges::sort(wanted, {}, &Wanted::on_disk);
-  wanted.erase(std::ranges::unique(wanted, {}, &Wanted::page).begin(), wanted.end());
-  std::vector<io::Request> requests(wanted.size());
-  std::ranges::transform(wanted, requests.begin(), request_for, &Wanted::place);
+  std::vector<io::Request> requests = requests_for(wanted);
   return {std::move(requests), need,
           [this, wanted = std::move(wanted)](std::size_t index, std::string_view packed) {
-            const auto& [page, place] = wanted[index];
+            const auto& [page, place, unused] = wanted[index];
             Frame* frame =
                 frames_.find_quickly(page) == nullptr ? evictor_.try_take_frame() : nullptr;
             if (frame != nullptr &&
                 install(*frame, page, place.extent, packed, Form::kAny, OnDamage::kGiveUp)) {
               frame->unlatch();
+            }
+          }};
+}
+
+// With no frame for a page, the store has all of it.
+io::Reads Loader::start_passing(std::span<const PageId> pages, OnPassing on_passing) {
+  std::vector<Wanted> wanted;
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    if (LocalStore::Place place = store_.locate(pages[index]); place.extent.sectors > 0) {
+      wanted.push_back({pages[index], std::move(place), index});
+    }
+  }
+  std::vector<io::Request> requests = requests_for(wanted);
+  return {std::move(requests), io::Need::kSoon,
+          [this, wanted = std::move(wanted), on_passing = std::move(on_passing)](
+              std::size_t request, std::string_view stored) mutable {
+            const PageId page = wanted[request].page;
+            const Extent extent = wanted[request].place.extent;
+            tally_.misses += stored.empty() ? 0 : 1;
+            tally_.bytes_read += stored.size();
+            thread_local std::string list;
+            const auto copy_queue = [&] {
+              return store_.queue_for(page, extent, list) == LocalStore::Queue::kCopied;
+            };
+            if (is_intact(page, extent, stored) && frames_.if_absent(page, copy_queue) &&
+                !lacks(page)) {
+              ++tally_.pages_passed;
+              on_passing(wanted[request].index, packed_by_format(stored), list);
             }
           }};
 }

@@ -40,6 +40,7 @@ struct Tally {
             {"excerpts_borrowed", excerpts},
             {"page_bytes_borrowed", bytes_borrowed},
             {"pages_merged", merges},
+            {"pages_passed", pages_passed},
             {"pages_packed", pages_packed},
             {"pages_unpacked", pages_unpacked},
             {"change_bytes_queued", bytes_queued}};
@@ -47,6 +48,7 @@ struct Tally {
 
   Count hits = 0;
   Count misses = 0;
+  Count pages_passed = 0;  // Among misses: read for a scan, and not cached.
   Count bytes_read = 0;
   Count wait_microseconds = 0;  // Of tasks that waited for reads.
   Count evictions = 0;

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "tree/packed_leaf.h"
+#include "tree/page_format.h"
 
 namespace baton::tree {
 namespace {
@@ -20,6 +21,8 @@ enum class ExcerptKind : std::uint8_t {
   kLeaf,       // A sized overlay follows, and then a packed node.
   kWholeLeaf,  // One that cannot be packed.
 };
+
+constexpr std::size_t kUsualTrimmedBytes = 1000;
 
 struct ExcerptFrame {
   std::uint32_t bytes;
@@ -94,6 +97,18 @@ bool can_be_trimmed(const PackedLeafView& leaf, const Wanted& wanted, TxnId seen
           leaf.can_be_narrowed({.end_at = wanted.start_at}, seen_below));
 }
 
+void write_packed_leaf(std::string_view packed, const char* overlay, const Wish& wish,
+                       std::string& lent) {
+  const PackedLeafView view(packed.data(), overlay);
+  ByteWriter(lent)
+      .fixed(ExcerptKind::kLeaf)
+      .sized({overlay, PackedLeafView::overlay_bytes(overlay)});
+  if (!wish.wanted || !can_be_trimmed(view, *wish.wanted, wish.seen_below) ||
+      !view.node().append_trimmed(*wish.wanted, lent)) {
+    lent += packed;
+  }
+}
+
 bool write_leaf(const pages::ReadGuard& leaf, const Wish& wish, std::string& lent) {
   auto& [page, overlay, packed] = excerpt_buffers();
   std::size_t packed_bytes = 0;
@@ -112,14 +127,7 @@ bool write_leaf(const pages::ReadGuard& leaf, const Wish& wish, std::string& len
     ByteWriter(lent).fixed(ExcerptKind::kWholeLeaf).bytes({page.bytes, pages::kPageBytes});
     return true;
   }
-  const PackedLeafView view(packed.data(), overlay.data());
-  ByteWriter(lent)
-      .fixed(ExcerptKind::kLeaf)
-      .sized({overlay.data(), PackedLeafView::overlay_bytes(overlay.data())});
-  if (!wish.wanted || !can_be_trimmed(view, *wish.wanted, wish.seen_below) ||
-      !view.node().append_trimmed(*wish.wanted, lent)) {
-    lent.append(packed.data(), packed_bytes);
-  }
+  write_packed_leaf({packed.data(), packed_bytes}, overlay.data(), wish, lent);
   return true;
 }
 
@@ -182,6 +190,17 @@ void append_no_excerpt(PageId page, std::string& lent) {
     ByteWriter(lent).fixed(ExcerptKind::kNone);
     return true;
   });
+}
+
+std::string excerpt_of_stored(std::string_view packed, std::string_view changes, const Wish& wish) {
+  char* const overlay = excerpt_buffers().overlay.data();
+  std::string excerpt;
+  if (page_format().make_overlay(packed, changes, overlay) > 0 &&
+      NodeView(overlay).tree() == wish.tree) {
+    excerpt.reserve(kUsualTrimmedBytes);
+    write_packed_leaf(packed, overlay, wish, excerpt);
+  }
+  return excerpt;
 }
 
 Excerpts await_excerpts(pages::Borrower& borrower, pages::Loan& loan) {

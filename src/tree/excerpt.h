@@ -1,5 +1,5 @@
-// An excerpt is what one reader needs of a leaf that another node has: one entry, or the columns
-// that a scan wants. It never enters the pool, so replay need not know of it.
+// An excerpt is what one reader needs of a leaf that another node or the disk has: one entry, or
+// the columns that a scan wants. It never enters the pool, so replay need not know of it.
 //
 // It is good for the reasons that a reader's own copy of a leaf is. It shows the leaf at some
 // moment since the reader's snapshot was taken, and its stamps lead back from there. The page may
@@ -35,6 +35,9 @@ struct Wish {
 std::optional<Lsn> append_excerpt(const pages::ReadGuard& page, const Wish& wish,
                                   std::string& lent);
 void append_no_excerpt(PageId page, std::string& lent);
+
+// Of a page as this node stores it, with its queued changes. Empty if it cannot be used packed.
+std::string excerpt_of_stored(std::string_view packed, std::string_view changes, const Wish& wish);
 
 // Waits, as a page's read does, and gives an excerpt for each of the loan's pages.
 using Excerpts = absl::InlinedVector<std::string_view, 1>;

@@ -10,15 +10,34 @@ namespace baton::tree {
 namespace {
 
 constexpr std::size_t kMostLeavesInBatch = 256;
+constexpr std::size_t kMostLeavesFromDisk = 64;
 
 }  // namespace
 
-// Neighbours in one shard, which are one loan.
+// Neighbours in one shard, which are one loan, or a batch of reads.
 struct ScanLoans::Run {
-  explicit Run(pages::BufferPool& its_pool) : pool(its_pool) { ++pool.pages_ahead(); }
+  explicit Run(pages::BufferPool& its_pool) : pool(its_pool) {}
   Run(const Run&) = delete;
   Run& operator=(const Run&) = delete;
-  ~Run() { pool.pages_ahead() -= 1 + loan->more_pages.size(); }
+  ~Run() { pool.pages_ahead() -= leaves; }
+
+  // Returns its place.
+  std::size_t add_leaf() {
+    ++pool.pages_ahead();
+    return leaves++;
+  }
+
+  std::string_view await(std::size_t place) {
+    if (!loan) {
+      pool.wait(reads);
+      reads = {};  // No more arrive, even if this is another thread and could not wait.
+      return stored[place];
+    }
+    if (excerpts.empty()) {
+      excerpts = await_excerpts(pool.borrower(), *loan);
+    }
+    return excerpts[place];
+  }
 
   bool can_take(PageId page) const {
     return pages::shard_of(page) == pages::shard_of(loan->page) &&
@@ -26,8 +45,11 @@ struct ScanLoans::Run {
   }
 
   pages::BufferPool& pool;
-  const std::shared_ptr<pages::Loan> loan = std::make_shared<pages::Loan>();
+  std::size_t leaves = 0;
+  std::shared_ptr<pages::Loan> loan;
   Excerpts excerpts;  // Once it has been awaited.
+  std::vector<std::string> stored;
+  io::Reads reads;
 };
 
 ScanLoans::~ScanLoans() = default;
@@ -52,10 +74,12 @@ bool ScanLoans::copy_leaf(const Target& target, PageBuffer& copy, const Need& ne
   if (!leaf.run) {
     return false;
   }
-  if (leaf.run->excerpts.empty()) {
-    leaf.run->excerpts = await_excerpts(forest_.pool.borrower(), *leaf.run->loan);
-  }
-  return copy_needed(leaf.run->excerpts[leaf.place_in_run], target, need, copy);
+  const std::string_view excerpt = leaf.run->await(leaf.place_in_run);
+  return !excerpt.empty() && copy_needed(excerpt, target, need, copy);
+}
+
+bool ScanLoans::may_be_outdated() const {
+  return forest_.stripes.mark_of(leaves_.front().page) != leaves_.front().mark;
 }
 
 bool ScanLoans::is_passed(const Leaf& leaf, const Target& target) const {
@@ -71,13 +95,18 @@ bool ScanLoans::is_last(const Leaf& leaf, const Need& need) const {
 
 void ScanLoans::plan(const Target& from, const Need& need) {
   const std::size_t first = leaves_.size();
-  const std::size_t allowed = forest_.pool.capacity() / (need.wanted != nullptr ? 4 : 8);
+  const std::size_t allowed = forest_.pool.capacity() / (is_from_disk_            ? 32
+                                                         : need.wanted != nullptr ? 4
+                                                                                  : 8);
   const std::size_t room = allowed - std::min(allowed, forest_.pool.pages_ahead().load());
   list_leaves(from, need, std::min(next_batch_, std::max(room / 8, kFirstLeaves)));
   last_batch_ = leaves_.size() - first;
-  next_batch_ = std::min(4 * next_batch_, kMostLeavesInBatch);
+  next_batch_ = std::min(4 * next_batch_, is_from_disk_ ? kMostLeavesFromDisk : kMostLeavesInBatch);
   schedule_point("scan_loans.listed");
-  ask(first, need);
+  for (auto leaf = leaves_.begin() + first; leaf != leaves_.end(); ++leaf) {
+    leaf->mark = forest_.stripes.mark_of(leaf->page);
+  }
+  is_from_disk_ ? read(first, need) : ask(first, need);
 }
 
 // As far as their parent goes.
@@ -119,13 +148,13 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
     }
     if (run && run->can_take(leaf->page)) {
       run->loan->more_pages.push_back(leaf->page);
-      ++pool.pages_ahead();
     } else {
       run = std::make_shared<Run>(pool);
+      run->loan = std::make_shared<pages::Loan>();
       loans.emplace_back(run->loan)->page = leaf->page;
     }
     leaf->run = run;
-    leaf->place_in_run = run->loan->more_pages.size();
+    leaf->place_in_run = run->add_leaf();
   }
   if (!loans.empty()) {
     const auto wanted = need.wanted != nullptr ? std::optional(*need.wanted) : std::nullopt;
@@ -135,6 +164,34 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
     }
     pool.borrower().ask_for_excerpts(loans);
   }
+  pool.fetch(for_pool);
+}
+
+void ScanLoans::read(std::size_t first, const Need& need) {
+  pages::BufferPool& pool = forest_.pool;
+  const auto run = std::make_shared<Run>(pool);
+  std::vector<PageId> passing;
+  std::vector<PageId> for_pool;
+  for (auto leaf = leaves_.begin() + first; leaf != leaves_.end(); ++leaf) {
+    if (pool.is_cached(leaf->page)) {
+      continue;
+    }
+    if (pool.loader().should_pass(leaf->page)) {
+      leaf->run = run;
+      leaf->place_in_run = run->add_leaf();
+    }
+    (leaf->run ? passing : for_pool).push_back(leaf->page);
+  }
+  // Trimming text would cost more than copying it does.
+  const bool trims = need.wanted != nullptr && need.wanted->end_at == 0;
+  const Wish wish{tree_, std::nullopt, trims ? std::optional(*need.wanted) : std::nullopt,
+                  need.seen_below};
+  run->stored.resize(passing.size());
+  run->reads = pool.loader().start_passing(
+      passing, [wish, &stored = run->stored](std::size_t index, std::string_view packed,
+                                             std::string_view changes) {
+        stored[index] = excerpt_of_stored(packed, changes, wish);
+      });
   pool.fetch(for_pool);
 }
 

@@ -1,5 +1,6 @@
-// Keeps excerpts (excerpt.h) of the leaves ahead of a scan on their way from the page servers. It
-// takes the place of a ReadAhead, and its batches grow likewise. One serves one range of keys.
+// Keeps excerpts (excerpt.h) of the leaves ahead of a scan on their way, from the page servers or
+// from this node's disk, so that a long scan leaves a full pool alone. It takes the place of a
+// ReadAhead, and its batches grow likewise. One serves one range of keys.
 #pragma once
 
 #include <cstddef>
@@ -22,6 +23,8 @@ class ScanLoans {
 
   // As tree::copy_leaf(). Returns false if that should read this leaf, through the pool.
   bool copy_leaf(const Target& target, PageBuffer& copy, const Need& need);
+  // Whether the leaf that it last copied may have changed since its excerpt was made.
+  bool may_be_outdated() const;
 
  private:
   struct Run;
@@ -31,6 +34,7 @@ class ScanLoans {
     std::optional<std::string> far_fence;
     std::shared_ptr<Run> run;  // Null if it comes through the pool.
     std::size_t place_in_run = 0;
+    std::uint64_t mark = 0;
   };
   static constexpr std::size_t kFirstLeaves = 4;
 
@@ -39,10 +43,13 @@ class ScanLoans {
   void plan(const Target& from, const Need& need);
   void list_leaves(const Target& from, const Need& need, std::size_t most);
   void ask(std::size_t first, const Need& need);
+  void read(std::size_t first, const Need& need);
 
   Forest& forest_;
   const TreeId tree_;
   const Way way_;
+  const bool is_from_disk_ =
+      forest_.pool.borrower().holdings().keeping() != pages::Keeping::kNothing;
   std::deque<Leaf> leaves_;
   std::size_t last_batch_ = 0;
   std::size_t next_batch_ = kFirstLeaves;

@@ -9,8 +9,9 @@
 //   queued. Pages may share a count, which only makes more stripes look changed.
 // - A Stripe has its parent's count, and the sum of its leaves'. The first fixes which leaves those
 //   are, and then the second can only grow.
-// - A scan takes its Stripe before it reads the leaves. So it has seen each change that was
-// counted.
+// - A scan takes its Stripe before it reads the leaves, or else checks the marks of those that it
+// has
+//   copied ahead. So it has seen each change that was counted.
 #pragma once
 
 #include <array>
@@ -60,6 +61,10 @@ class StripeCache {
     if (is_in_use()) {
       ++changes_to(page);
     }
+  }
+  // It differs from an earlier one if the page may have changed meanwhile.
+  std::uint64_t mark_of(PageId page) const {
+    return is_in_use() ? std::uint64_t{changes_to(page).load()} + 1 : 0;
   }
   // Of that child. None if the parent has changed.
   std::optional<Stripe> stripe_of(const pages::ReadGuard& parent, int slot);

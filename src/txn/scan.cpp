@@ -138,11 +138,16 @@ bool Scan::load_next_leaf() {
 
 bool Scan::borrow_leaf(const Target& target) {
   Core& core = *view_->core_;
-  if (!loans_ &&
-      (only_reads_ ? core.forest.pool.borrower().takes_excerpts() : core.reads_excerpts())) {
+  pages::BufferPool& pool = core.forest.pool;
+  if (!loans_ && (only_reads_ || wanted_ != nullptr || !core.order.leading()) &&
+      (pool.borrower().takes_excerpts() || pool.loader().lets_pages_pass())) {
     loans_ = std::make_unique<tree::ScanLoans>(core.forest, tree_, tree::ScanLoans::Way{forward()});
   }
-  return loans_ && loans_->copy_leaf(target, *leaf_, need());
+  if (!loans_ || !loans_->copy_leaf(target, *leaf_, need())) {
+    return false;
+  }
+  is_settled_ = is_settled_ && !loans_->may_be_outdated();
+  return true;
 }
 
 // Copying a whole leaf would take longer than all else that a scan of a few rows does.
