@@ -57,6 +57,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 |---|---|
 | [failover-protocol](failover-protocol.md) | The voter with the best log takes the epoch, so nobody fetches log in an election |
 | [cluster-version](cluster-version.md) | It rises with an epoch, so raising it is a switchover |
+| [deposed-primary](deposed-primary.md) | It keeps its cache, and replays only the pages that had unsaved changes |
 | [slow-machines](slow-machines.md) | The quickest sync, the traffic and a short trial tell a slow primary from an overloaded one |
 | [zones](zones.md) | Zones guide the choice of voters, and no rule of safety rests on them |
 | [leases-and-firewalls](leases-and-firewalls.md) | A new primary always waits out the old one's lease, which is short |

@@ -36,7 +36,7 @@ All 493,384 acknowledged commits were kept, in an order that agrees with real ti
 
 The same run paused the primary for 4 s, twice. It served as a replica 1.6 s after waking the first time, and 14.7 s the second. Its log shows
 that it followed within 1.6 s, and then spent 13 s before it took clients, which fits replaying all log since its checkpoint: a store that has led is
-closed and opened again, because its pages hold changes that were never saved. Keeping the pages that hold none would be the cure, and was not tried.
+closed and opened again, because its pages hold changes that were never saved. Keeping the pages that hold none [was the cure](deposed-primary.md).
 
 ## A distant site
 
@@ -53,5 +53,4 @@ The node now greets every member in etcd's list first. An older release answers 
 not know of this. Waiting inside the node, with the reason in `baton status`, was rejected: a node whose log is not open would testify
 to an empty one in a recovery. It exits instead, and systemd tries again.
 
-The greeting now has a range of protocols. That is all that 0.4.0 must have for a later release to join it one node at a time. A cluster
-version, which would keep such a release to the old formats until an operator raises it, is not built.
+The greeting now has a range of protocols. The [cluster version](cluster-version.md) keeps a later release to the old formats.
