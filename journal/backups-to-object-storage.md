@@ -14,7 +14,7 @@ And after a gap in the archive, nothing could be restored until an operator took
 | Files copied from the source's disk | Slices hold up to twice their live pages, and reuse blocks while they are read |
 | **The chunks that a replica's copy is made of, stored in order** | No staging, and nothing but the source and the restore knows what a page is |
 
-The cost is that the chunks' version is now a stored format, which `FolderSink` must go on reading. The samples in `tests/formats` hold it to that.
+The cost is that the chunks' version is now a stored format, which `FolderSink` must go on reading. The samples in `tests/formats` hold it to that. The pages have since [left the chunks](incremental-backups.md).
 
 A bucket has no rename, and a backup's name is the position that it ends at, which is known last. So parts go under a random name, and the
 manifest that names them is written last. Parts that no manifest names are removed by the next holder of the lock, unless some manifest
@@ -75,15 +75,6 @@ libcurl signs requests, and pugixml reads the answers. The endpoint has no defau
 The archiver that has the slot's claim starts it, and only after it has seen that the vault agrees with its own log. Otherwise a node that was put back to an image
 could add a backup of another history. What is due is read from the vault, so nothing need be handed over at a failover.
 
-It is off unless `backup_interval` is set, and prunes only by `backups_kept`. An upgrade should not start copying 3 TB at an hour that nobody chose, or delete backups.
+It was at first off unless `backup_interval` was set. But an archive without a backup restores nothing, and one that is never pruned fills its disk. So it is on by default,
+and starts ten minutes after the node, when a rolling restart is over. Unless `backups_kept` is set it prunes none that was taken by hand, or an upgrade would cut an operator's thirty to seven.
 The backup after a gap needs no setting. A full folder could make that a loop of copies and gaps, so a failed one removes its parts at once, and the pauses double.
-
-## Not built: incremental backups
-
-| Option | |
-|---|---|
-| The source leaves out tree pages whose position is not past the base's checkpoint. A restore goes from the newest backup back, and takes each page once | Saves network and storage. But the position is inside the packed page, so every page is still read. And it is right only if the base is an ancestor, which a recovery or a node put back to an image can make untrue with no sign |
-| The taker compares each page's hash with the base's | Right whatever the history. Saves storage alone, and needs pages in a fixed order, or 16 bytes of memory for each |
-| A slice's map says in which checkpoint each run of pages was last written | The only one whose time follows the change. It needs a change to the maps' format, and the same proof of ancestry |
-
-The third is the one to build, with the log's checksum at the base's end as the proof.

@@ -250,7 +250,15 @@ void add_point_in_time(CLI::App& command, const std::shared_ptr<PlaceOptions>& w
   auto options = std::make_shared<PointInTime>();
   command.add_option("--data-dir", options->data_dir, "The empty folder to fill")->required();
   CLI::Option* time = command.add_option("--time", options->time, "Keep commits up to this time");
-  command.add_option("--position", options->position, "Or up to this log position")->excludes(time);
+  CLI::Option* position =
+      command.add_option("--position", options->position, "Or up to this log position")
+          ->excludes(time);
+  CLI::Option* voter = command.add_flag("--without-pages", options->without_pages,
+                                        "For a voter of a cluster with page servers");
+  command
+      .add_option("--page-server", options->page_server, "For one of its page servers, such as 2/8")
+      ->needs(position)
+      ->excludes(voter);
   command.add_option("--memory", options->memory_bytes, "For replaying the log (1GB)")
       ->transform(size_in_bytes());
   command.callback([options, where] {
@@ -274,9 +282,12 @@ void add_backup(CLI::App& app) {
   CLI::App& take = add("take", "Copy a running node's data");
   choice->add_to(take);
   take.add_option("--node", *node, "Which node (a replica)");
+  auto is_incremental = std::make_shared<bool>();
+  take.add_flag("--incremental", *is_incremental,
+                "Only the pages that have changed since the last");
   take.callback([=] {
     const server::Config any_node = choice->any_node();
-    take_backup(any_node, *node, where->place_or(any_node.archive));
+    take_backup(any_node, *node, where->place_or(any_node.archive), *is_incremental);
   });
   add("verify", "Check every backup and the log, without restoring").callback([where] {
     verify_backups(where->place());

@@ -54,6 +54,16 @@ void seal_chunk(std::uint64_t number, std::string& chunk);
 ByteReader open_chunk(std::uint64_t number, std::string_view chunk);
 [[noreturn]] void throw_bad_chunk();
 
+inline void write_stored_page(const StoredPage& page, std::string& to) {
+  ByteWriter(to).varint(page.id).fixed(page.extent).bytes(page.bytes).sized(page.queue);
+}
+inline StoredPage read_stored_page(ByteReader& from) {
+  StoredPage page{from.varint<PageId>(), from.fixed<Extent>()};
+  page.bytes = from.bytes(page.extent.bytes());
+  page.queue = from.sized();
+  return page;
+}
+
 // Where the log of an unfinished copy ends.
 struct CopiedLogEnd {
   log::History history;

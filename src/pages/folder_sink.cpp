@@ -235,16 +235,22 @@ void FolderSink::add_pages(ByteReader& in) {
 }
 
 void FolderSink::write_pages(std::string_view items) {
-  const PageFormat* format = store_->format();
-  const bool merges = static_cast<double>(queue_memory_.used_bytes()) >=
-                      kCopiedQueuesShare * static_cast<double>(copy_->folder().pool_bytes());
+  std::vector<StoredPage> pages;
+  for (ByteReader from(items); !from.done();) {
+    pages.push_back(read_stored_page(from));
+  }
+  store_copied_pages(copy_->folder(), *store_, queue_memory_, pages);
+}
+
+void store_copied_pages(const Folder& folder, LocalStore& store, const ChunkPool& queue_memory,
+                        std::span<const StoredPage> copied) {
+  const PageFormat* format = store.format();
+  const bool merges = static_cast<double>(queue_memory.used_bytes()) >=
+                      kCopiedQueuesShare * static_cast<double>(folder.pool_bytes());
   thread_local PackedPages pages;
   pages.clear();
   std::vector<StoredPage> queued;
-  for (ByteReader from(items); !from.done();) {
-    StoredPage page{from.varint<PageId>(), from.fixed<Extent>()};
-    page.bytes = from.bytes(page.extent.bytes());
-    page.queue = from.sized();
+  for (const StoredPage& page : copied) {
     if (alignas(kCacheLineBytes) std::array<char, kPageBytes> whole;
         merges && !page.queue.empty() && page.unpack(format, whole.data())) {
       pages.add(format, page.id, whole.data());
@@ -255,9 +261,9 @@ void FolderSink::write_pages(std::string_view items) {
       queued.push_back(page);
     }
   }
-  store_->write(pages);
+  store.write(pages);
   for (const StoredPage& page : queued) {
-    if (!store_->queue_anyway(page.id, page.queue)) {
+    if (!store.queue_anyway(page.id, page.queue)) {
       throw_bad_chunk();
     }
   }

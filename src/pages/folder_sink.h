@@ -26,6 +26,10 @@ struct CopyProgress {
   std::optional<Duration> time_left;
 };
 
+// Writes pages that have come from elsewhere, with their queues. Thread-safe.
+void store_copied_pages(const Folder& folder, LocalStore& store, const ChunkPool& queue_memory,
+                        std::span<const StoredPage> copied);
+
 class FolderSink {
  public:
   // Sends a message to the source. Without it, the folder is emptied first.

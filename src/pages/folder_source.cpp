@@ -26,8 +26,13 @@ FolderSource::FolderSource(Storage& storage, Hear hear)
   CopyOffer offer = hear_ ? CopyOffer::decode(this->hear()) : CopyOffer{};
   offered_ = std::move(offer.slices);
   if (!offer.unfinished || !try_resume(*offer.unfinished)) {
-    start();
+    start(storage.store_.keeping() == Keeping::kEverything);
   }
+}
+
+FolderSource::FolderSource(Storage& storage, OnlyLog /*only_log*/)
+    : storage_(storage), reading_(0, nullptr) {
+  start(false);
 }
 
 // An empty message says that the sink is still at work.
@@ -61,7 +66,7 @@ bool FolderSource::try_resume(const CopyOffer::Unfinished& copy) {
   return true;
 }
 
-void FolderSource::start() {
+void FolderSource::start(bool has_pages) {
   log::Log& log = storage_.log();
   Checkpoint checkpoint;
   // A newer checkpoint may release the log between these steps.
@@ -80,15 +85,14 @@ void FolderSource::start() {
     hold_ = log.hold(std::max(wanted, oldest));
     next_position_ = hold_ && wanted < oldest ? log.boundary_from(oldest, checkpoint.redo) : wanted;
   }
+  redo_ = checkpoint.redo;
   const std::string_view state = checkpoint.state;
   for (std::size_t at = 0; at < state.size(); at += kUsualCopyChunkBytes) {
     add_chunk(CopyChunk::kState).bytes(state.substr(at, kUsualCopyChunkBytes));
   }
   const log::History history = log.history().before(next_position_);
   ByteWriter out = add_chunk(CopyChunk::kStart);
-  out.fixed(storage_.store_.keeping() == Keeping::kEverything)
-      .varint(checkpoint.redo)
-      .varint(next_position_);
+  out.fixed(has_pages).varint(checkpoint.redo).varint(next_position_);
   log::write_epochs(out, history.epochs);
   log::write_epochs(out, history.losses);
   out.fixed(log.mark_at(next_position_).checksum).fixed(log.version());
@@ -122,6 +126,8 @@ void FolderSource::add_more() {
     add_pages();
   } else if (next_position_ < due_position_) {
     add_log(due_position_);
+  } else if (stage_ == Stage::kPause) {
+    stage_ = Stage::kDone;
   } else if (stage_ == Stage::kMark) {
     add_chunk(CopyChunk::kMark);
     stage_ = Stage::kSlice;
@@ -219,33 +225,29 @@ FolderSource::Chunks FolderSource::read(std::span<const PageId> pages, std::uint
     if (chunks.back().size() > kFullBytes) {
       begin();
     }
-    ByteWriter(chunks.back())
-        .varint(page.id)
-        .fixed(page.extent)
-        .bytes(page.bytes)
-        .sized(page.queue);
+    write_stored_page(page, chunks.back());
   };
   begin();
   for (const PageId page : read_neighbours(storage_.local_, pages, add)) {
-    const PackedPages one = read_page(page);
+    const PackedPages one = read_page(storage_, page);
     add({page, one.extents.front(), one.bytes});
   }
   return chunks;
 }
 
 // The pool repairs a damaged page, and a checkpoint then stores it.
-PackedPages FolderSource::read_page(PageId page) {
+PackedPages FolderSource::read_page(Storage& storage, PageId page) {
   PackedPages one;
   try {
-    storage_.local_.read(page, one);
+    storage.local_.read(page, one);
   } catch (const SqlError&) {
     schedule_point("copy.repairing");
     {
-      WriteGuard good = storage_.pool().write(page);
+      WriteGuard good = storage.pool().write(page);
       good.mark_for_writing();
     }
-    storage_.checkpoint_now(after(kCopyWaitLimit));
-    storage_.local_.read(page, one);
+    storage.checkpoint_now(after(kCopyWaitLimit));
+    storage.local_.read(page, one);
   }
   return one;
 }

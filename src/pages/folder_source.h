@@ -23,26 +23,36 @@ class FolderSource {
   // Waits for the sink's next message. Without it, everything is sent.
   using Hear = std::function<std::string_view()>;
   explicit FolderSource(Storage& storage, Hear hear = {});
+  // For a backup, which gets its pages apart.
+  enum class OnlyLog : bool { kYes };
+  FolderSource(Storage& storage, OnlyLog /*only_log*/);
 
   // Replaces `chunk` with the next one. Returns false when there are no more.
   bool next(std::string& chunk);
   // Of the copy's log, once there are no more.
   Lsn end() const { return next_position_; }
 
+  // With OnlyLog. After each call, next() gives the log that has been
+  // saved so far, and after the last one the copy's end too.
+  void give_only_log(bool is_last) { end_with_log(is_last ? Stage::kEnd : Stage::kPause); }
+  Lsn redo() const { return redo_; }
+
+  // With its queue merged. A damaged page is repaired, or this throws.
+  static PackedPages read_page(Storage& storage, PageId page);
+
  private:
-  enum class Stage { kSlice, kPages, kMark, kEnd, kDone };
+  enum class Stage { kSlice, kPages, kMark, kPause, kEnd, kDone };
   using Chunks = std::deque<std::string>;
 
   std::string_view hear();
   bool try_resume(const CopyOffer::Unfinished& copy);
-  void start();
+  void start(bool has_pages);
   ByteWriter add_chunk(CopyChunk kind);
   void add_more();
   void begin_slice();
   void add_pages();
   void start_reading();
   Chunks read(std::span<const PageId> pages, std::uint64_t bytes_left);
-  PackedPages read_page(PageId page);
   void add_log(Lsn limit);
   void end_with_log(Stage stage);
 
@@ -54,6 +64,7 @@ class FolderSource {
   Chunks ready_;
   std::uint64_t chunks_ = 0;
   PageId next_page_{};  // After the slice that is being sent.
+  Lsn redo_{};
   Lsn next_position_{};
   Lsn due_position_{};
   std::optional<SqlError> damage_;

@@ -116,6 +116,7 @@ std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
                                         ChunkPool::Force force) {
   const std::size_t index = index_of(page);
   const std::scoped_lock lock(mutex_);
+  unsettle(index);
   if (was_recovered(index, last_position(list))) {
     return 0;
   }
@@ -124,6 +125,29 @@ std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
   }
   has_new_changes_ = true;
   return queues_.bytes(index);
+}
+
+void Slice::settle(PageId page, Extent extent, std::string_view queue, Lsn position) {
+  const std::size_t index = index_of(page);
+  std::string found;
+  const std::scoped_lock lock(mutex_);
+  queues_.copy(index, found);
+  if (index < map_.size() && map_[index] == extent && found == queue) {
+    settled_.resize(pages_in_slice(first_));
+    settled_[index] = true;
+    settled_through_ = std::max(settled_through_, position);
+  }
+}
+
+void Slice::unsettle(std::size_t index) {
+  if (!settled_.empty()) {
+    settled_[index] = false;
+  }
+}
+
+bool Slice::is_settled(PageId page, Lsn position) const {
+  const std::scoped_lock lock(mutex_);
+  return !settled_.empty() && settled_[index_of(page)] && settled_through_ <= position;
 }
 
 void Slice::replace_queue(PageId page, Extent extent, std::string_view old, std::string_view list) {
@@ -165,6 +189,7 @@ void Slice::remap(std::size_t index, Extent extent) {
     map_.grow_to((map_page + 1) * kEntriesPerMapPage);
     map_page_changed_.resize(map_page + 1);
   }
+  unsettle(index);
   const Extent old = std::exchange(map_[index], extent);
   file_.with_blocks([&](BlockAllocator& blocks) { blocks.free(old); });
   stored_pages_ += (extent.sectors > 0 ? 1 : 0) - (old.sectors > 0 ? 1 : 0);

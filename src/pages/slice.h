@@ -81,6 +81,12 @@ class Slice {
   void erase(PageId page);
   void spoil(PageId page);
 
+  // A backup notes each page that it has read, with its position, so that the next need not read
+  // it. Any change to the page forgets that, and so does a restart.
+  void settle(PageId page, Extent extent, std::string_view queue, Lsn position);
+  // Whether it is known to have no change after the position.
+  bool is_settled(PageId page, Lsn position) const;
+
   struct Queued {
     std::uint64_t bytes = 0;
     std::uint64_t pages = 0;
@@ -140,6 +146,7 @@ class Slice {
   void note_remapped(std::size_t index);
   bool was_recovered(std::size_t index, Lsn position) const;
   void remap(std::size_t index, Extent extent);
+  void unsettle(std::size_t index);
   bool has_lost_many_pages() const;
   bool has_gaps() const;
 
@@ -155,6 +162,8 @@ class Slice {
   mutable std::mutex mutex_;
   PageArray<Extent> map_;               // Guarded by mutex_. Whole map pages.
   std::vector<bool> map_page_changed_;  // Guarded by mutex_. Since that page was stored.
+  std::vector<bool> settled_;           // Guarded by mutex_. Empty before the first backup.
+  Lsn settled_through_{};               // Guarded by mutex_. The newest position among those.
   std::vector<Index> remapped_;         // Guarded by mutex_. Since the last checkpoint.
   bool renews_map_ = false;             // Guarded by mutex_. In place of listing those.
   std::size_t stored_pages_ = 0;        // Guarded by mutex_.

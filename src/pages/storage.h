@@ -33,6 +33,7 @@ class Storage {
   const Tally& tally() const { return tally_; }
   std::uint64_t queued_change_bytes() const { return chunks_.used_bytes(); }
   Checkpoint last_checkpoint() const { return store_.last_checkpoint(); }
+  bool has_spilled() const { return evictor_.has_spilled(); }  // See begin_shutdown().
 
   // Starts continuous checkpoints. `capture` names a position whose records have all been applied
   // to their pages, or are being applied under a latch that is already held.

@@ -2,6 +2,9 @@
 
 #include <absl/time/clock.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>
+#endif
 
 #include "log/file_format.h"
 #include "pages/folder_source.h"
@@ -11,59 +14,197 @@
 namespace baton::replication {
 namespace {
 
-// A message is one of these, a checksum, and a body. The receiver does not look into a chunk, so
-// without the checksum it could store one that the network had changed.
-enum class BackupMessage : std::uint8_t { kChunk, kFacts, kDamage };
+// A message is one of these, a body, and a checksum. The receiver does not look into what it
+// stores, so without that it could store something that the network had changed.
+enum class BackupMessage : std::uint8_t {
+  kWantLog,    // The base's proof.
+  kWantPages,  // A PageSelection.
+  kWantMore,
+  kWantEnd,  // Sized proofs.
+  kAlive,
+  kData,  // A chunk, or a sized proof and a batch of pages.
+  kDone,  // Ends the answer to a request.
+  kDamage,
+  kRefusal,
+};
 
-void send_message(Channel& channel, BackupMessage kind, std::string_view body) {
-  ByteWriter(channel.draft()).fixed(kind).fixed(XXH3_64bits(body.data(), body.size())).bytes(body);
+void send_backup_message(Channel& channel, BackupMessage kind, std::string_view start = {},
+                         std::string_view rest = {}) {
+  std::string& draft = channel.draft();
+  const std::size_t first = draft.size();
+  ByteWriter out(draft);
+  out.fixed(kind).bytes(start).bytes(rest);
+  out.fixed(XXH3_64bits(draft.data() + first, draft.size() - first));
   channel.send_draft(after(kPatience));
 }
 
-}  // namespace
+std::pair<BackupMessage, ByteReader> receive_backup_message(Channel& channel) {
+  while (true) {
+    ByteReader whole(channel.receive(after(kPatience)));
+    const std::string_view checked = whole.bytes(whole.remaining() - sizeof(XXH64_hash_t));
+    if (whole.fixed<XXH64_hash_t>() != XXH3_64bits(checked.data(), checked.size())) {
+      throw runtime::NetworkError("a message was damaged on its way");
+    }
+    ByteReader in(checked);
+    const auto kind = in.fixed<BackupMessage>();
+    if (kind == BackupMessage::kDamage) {
+      throw SqlError(sqlstate::kDataCorrupted, "the node cannot be copied: {}", in.rest())
+          .with_hint("baton check names the table. Dump what can be read, and drop it.");
+    }
+    if (kind == BackupMessage::kRefusal) {
+      throw runtime::NetworkError(std::string(in.rest()));
+    }
+    if (kind != BackupMessage::kAlive) {
+      return {kind, in};
+    }
+  }
+}
 
-void send_backup(txn::Store& store, Channel& channel) try {
+LogProof proof_at(log::Log& log, Lsn end) {
+  LogProof proof;
+  ByteWriter out(proof);
+  log::write_epochs(out, log.history().before(end).epochs);
+  out.varint(end).fixed(log.mark_at(end).checksum);
+  return proof;
+}
+
+bool continues_proof(log::Log& log, std::string_view proof) {
+  ByteReader in(proof);
+  const pages::CopiedLogEnd other{{log::read_epochs(in), in.varint<Lsn>()},
+                                  in.fixed<log::Checksum>()};
+  if (const log::History own = log.history();
+      log::shared_prefix(own, other.history) == std::min(own.end, other.history.end)) {
+    log.wait_saved(other.history.end, after(kPatience / 3), runtime::Interruptible::kNo);
+  }
+  return other.is_prefix_of(log);
+}
+
+void require_checkpoint_past(txn::Store& store, Lsn position, Channel& channel) {
+  const Deadline deadline = after(std::chrono::minutes(5));
+  while (store.storage().last_checkpoint().redo < position) {
+    const Deadline turn = after(kPatience / 3);
+    if (!store.wait_published(position, turn) || turn > deadline ||
+        (!store.storage().await_checkpoint(turn) && Clock::now() < turn)) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "its pages are too far behind");
+    }
+    send_backup_message(channel, BackupMessage::kAlive);
+  }
+}
+
+// A fresh checkpoint keeps this backup's log short, and the next one's pages few.
+void send_backup_log(txn::Store& store, Channel& channel, std::string_view base) {
   const std::int64_t began = absl::ToUnixMicros(absl::Now());
-  pages::FolderSource source(store.storage());
-  for (std::string chunk; source.next(chunk);) {
-    send_message(channel, BackupMessage::kChunk, chunk);
+  log::Log& log = store.log();
+  const bool continues = !base.empty() && continues_proof(log, base);
+  store.storage().await_checkpoint(after(kPatience / 3));
+  pages::FolderSource source(store.storage(), pages::FolderSource::OnlyLog::kYes);
+  std::string answer;
+  ByteWriter(answer).varint(source.redo()).fixed(continues);
+  for (bool is_last = false; !is_last; answer.clear()) {
+    send_backup_message(channel, BackupMessage::kDone, answer);
+    auto [kind, proofs] = receive_backup_message(channel);
+    is_last = kind == BackupMessage::kWantEnd;
+    while (!proofs.done()) {
+      if (!continues_proof(log, proofs.sized())) {
+        throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "it lacks log that the pages have");
+      }
+    }
+    source.give_only_log(is_last);
+    for (std::string chunk; source.next(chunk);) {
+      send_backup_message(channel, BackupMessage::kData, chunk);
+    }
   }
   if (!store.wait_published(source.end(), after(kPatience))) {
     throw runtime::NetworkError("this node's replay is too far behind");
   }
   const std::int64_t last_commit = store.last_commit_time();
-  std::string facts;
-  ByteWriter(facts)
+  ByteWriter(answer)
       .varint(store.identifier())
-      .varint(store.log().numbering().number_of(source.end()))
+      .varint(log.numbering().number_of(source.end()))
       .varint(last_commit != 0 ? last_commit : began)
       .varint(store.slots().table().find(kArchiveSlot).has_value());
-  send_message(channel, BackupMessage::kFacts, facts);
-} catch (const SqlError& error) {
-  if (log::is_damage(error)) {
-    send_message(channel, BackupMessage::kDamage, error.message);
+  send_backup_message(channel, BackupMessage::kDone, answer, proof_at(log, source.end()));
+}
+
+void send_backup_pages(txn::Store& store, Channel& channel, const pages::PageSelection& selection) {
+  require_checkpoint_past(store, selection.redo, channel);
+  pages::BackupPages source(store.storage(), selection);
+  while (const std::optional<pages::PageBatch> batch = source.next()) {
+    std::string start;
+    ByteWriter(start).sized(proof_at(store.log(), store.log().saved())).fixed(batch->kind);
+    send_backup_message(channel, BackupMessage::kData, start, batch->body);
   }
+  send_backup_message(channel, BackupMessage::kDone);
+}
+
+}  // namespace
+
+void send_backup(txn::Store& store, Channel& channel) try {
+  auto [kind, in] = receive_backup_message(channel);
+  if (kind == BackupMessage::kWantPages) {
+    send_backup_pages(
+        store, channel,
+        {in.varint<pages::ShardSet>(), in.varint<PageId>(), in.varint<Lsn>(), in.varint<Lsn>()});
+  } else {
+    send_backup_log(store, channel, in.rest());
+  }
+} catch (const SqlError& error) {
+  send_backup_message(channel,
+                      log::is_damage(error) ? BackupMessage::kDamage : BackupMessage::kRefusal,
+                      error.message);
   throw;
 }
 
-BackupFacts receive_backup(Channel& channel, absl::FunctionRef<void(std::string_view)> take_chunk) {
+BackupLogReceiver::BackupLogReceiver(Channel& channel, const LogProof& base) : channel_(channel) {
+  send_backup_message(channel_, BackupMessage::kWantLog, base);
+  ByteReader in = receive_backup_message(channel_).second;
+  redo_ = in.varint<Lsn>();
+  continues_base_ = in.fixed<bool>();
+}
+
+ByteReader BackupLogReceiver::take_chunks(TakeChunk take) {
   while (true) {
-    ByteReader message(channel.receive(after(kPatience)));
-    const auto kind = message.fixed<BackupMessage>();
-    const auto checksum = message.fixed<XXH64_hash_t>();
-    const std::string_view body = message.rest();
-    if (checksum != XXH3_64bits(body.data(), body.size()) || kind > BackupMessage::kDamage) {
-      throw runtime::NetworkError("a message was damaged on its way");
+    auto [kind, in] = receive_backup_message(channel_);
+    if (kind == BackupMessage::kDone) {
+      return in;
     }
-    if (kind == BackupMessage::kDamage) {
-      throw SqlError(sqlstate::kDataCorrupted, "the node cannot be copied: {}", body)
-          .with_hint("baton check names the table. Dump what can be read, and drop it.");
+    take(in.rest());
+  }
+}
+
+void BackupLogReceiver::catch_up(TakeChunk take) {
+  send_backup_message(channel_, BackupMessage::kWantMore);
+  take_chunks(take);
+}
+
+std::pair<BackupFacts, LogProof> BackupLogReceiver::finish(std::span<const LogProof> of_pages,
+                                                           TakeChunk take) {
+  std::string request;
+  for (const LogProof& proof : of_pages) {
+    ByteWriter(request).sized(proof);
+  }
+  send_backup_message(channel_, BackupMessage::kWantEnd, request);
+  ByteReader in = take_chunks(take);
+  return {BackupFacts{in.varint(), in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<bool>()},
+          LogProof(in.rest())};
+}
+
+void receive_backup_pages(Channel& channel, const pages::PageSelection& selection, LogProof& proof,
+                          absl::FunctionRef<void(std::string_view)> take_batch) {
+  std::string request;
+  ByteWriter out(request);
+  out.varint(selection.shards)
+      .varint(selection.from)
+      .varint(selection.since)
+      .varint(selection.redo);
+  send_backup_message(channel, BackupMessage::kWantPages, request);
+  while (true) {
+    auto [kind, in] = receive_backup_message(channel);
+    if (kind == BackupMessage::kDone) {
+      return;
     }
-    if (kind == BackupMessage::kFacts) {
-      ByteReader in(body);
-      return {in.varint(), in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<bool>()};
-    }
-    take_chunk(body);
+    proof = in.sized();
+    take_batch(in.rest());
   }
 }
 

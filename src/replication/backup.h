@@ -1,5 +1,13 @@
-// The chunks of a copy of a node's folder (pages/copy_chunks.h), for one who stores them as they
-// are, followed by what a restore must know of it. Both ends block.
+// What a node sends for a backup. Each call gets one of two things, and both ends block.
+//
+//   the log     A checkpoint and the log after it, as a copy of the folder without its pages
+//               (pages/copy_chunks.h). It goes on until the caller has all the pages.
+//   some pages  As pages/backup_pages.h gives them, from this node or from page servers.
+//
+// Invariant: every page is at least as new as that checkpoint, and is from a log that is a prefix
+// of the one that is sent. That is all that recovery asks, whichever node and backup it came from.
+//
+// The caller's end throws runtime::NetworkError, or SqlError if the node cannot be copied.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -7,6 +15,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "pages/backup_pages.h"
 #include "replication/channel.h"
 #include "txn/store.h"
 
@@ -22,8 +31,37 @@ struct BackupFacts {
   bool has_archive = false;  // The cluster was archiving its log.
 };
 
+// Says where a log ended, so that a node can tell whether its own continues that.
+using LogProof = std::string;
+
 void send_backup(txn::Store& store, Channel& channel);
-// Throws runtime::NetworkError, or SqlError if the node cannot be copied.
-BackupFacts receive_backup(Channel& channel, absl::FunctionRef<void(std::string_view)> take_chunk);
+
+class BackupLogReceiver {
+ public:
+  using TakeChunk = absl::FunctionRef<void(std::string_view)>;
+
+  // `base` is of an earlier backup, or empty.
+  BackupLogReceiver(Channel& channel, const LogProof& base);
+
+  Lsn redo() const { return redo_; }
+  bool continues_base() const { return continues_base_; }
+
+  // Takes what has been saved so far. The node waits for half a minute at most.
+  void catch_up(TakeChunk take);
+  // Takes the rest, which covers all those logs.
+  std::pair<BackupFacts, LogProof> finish(std::span<const LogProof> of_pages, TakeChunk take);
+
+ private:
+  ByteReader take_chunks(TakeChunk take);
+
+  Channel& channel_;
+  Lsn redo_{};
+  bool continues_base_ = false;
+};
+
+// Each batch is its kind and its body. `proof` covers all that have been taken, even if this
+// throws.
+void receive_backup_pages(Channel& channel, const pages::PageSelection& selection, LogProof& proof,
+                          absl::FunctionRef<void(std::string_view)> take_batch);
 
 }  // namespace baton::replication

@@ -97,8 +97,7 @@ ClusterVersion raise_version(const Config& config) {
 
 void found_cluster(const Config& config) { registry_of(config).create(); }
 
-replication::BackupFacts fetch_backup(const Config& config, const std::string& node,
-                                      absl::FunctionRef<void(std::string_view)> take_chunk) {
+replication::Channel call_for_backup(const Config& config, const std::string& node) {
   const std::vector<Member> members = members_or_own(config, node);
   const auto found = std::ranges::find(members, node, &Member::name);
   if (found == members.end()) {
@@ -108,7 +107,7 @@ replication::BackupFacts fetch_backup(const Config& config, const std::string& n
   const Deadline deadline = after(replication::kPatience);
   replication::Channel channel(runtime::Socket::connect({source.host, source.peer_port}, deadline));
   cluster::place_call(channel, peer_secret(config), {.purpose = Purpose::kBackup}, deadline);
-  return replication::receive_backup(channel, take_chunk);
+  return channel;
 }
 
 void forget(const Config& config, const std::string& name) {

@@ -38,9 +38,8 @@ std::string recover(const Config& config, const std::vector<std::string>& vouche
 // Founds the cluster at once. Only for an etcd that is new, and that no running node can have used.
 void found_cluster(const Config& config);
 
-// Has the named node send a copy of its data. Throws runtime::NetworkError too.
-replication::BackupFacts fetch_backup(const Config& config, const std::string& node,
-                                      absl::FunctionRef<void(std::string_view)> take_chunk);
+// For the conversation of replication/backup.h. Throws runtime::NetworkError too.
+replication::Channel call_for_backup(const Config& config, const std::string& node);
 
 // Takes a node that is gone for good off the list of members. It must be down and not a voter. If
 // it ever starts again, it joins as a new one.

@@ -230,7 +230,9 @@ void read_archive(TableReader& top, const fs::path& folder, Config& config) {
   top.path("archive_key_file", config.archive_key_file, folder);
   config.archive.key = EnvelopeKey::read(config.archive_key_file);
   top.text("backup_interval", config.backup_interval);
-  top.number("backups_kept", config.backups_kept, 1'000'000U);
+  unsigned kept = UINT_MAX;
+  top.number("backups_kept", kept, 1'000'000U);
+  config.backups_kept = kept != UINT_MAX ? std::optional(kept) : std::nullopt;
   if (auto inner = top.table("s3")) {
     require(config.archive.is_bucket(), "s3", "left out unless archive_dir starts with s3://");
     S3Access& s3 = config.archive.s3;
@@ -244,14 +246,12 @@ void read_archive(TableReader& top, const fs::path& folder, Config& config) {
 }
 
 void validate_archive(const Config& config) {
-  require(config.archive.location.empty() || !config.cluster || config.cluster->page_copies == 0,
-          "archive_dir", "left out in a cluster with page servers, which has no backups");
-  require(!config.archive.location.empty() ||
-              (config.archive_key_file.empty() && config.backup_interval.empty() &&
-               config.backups_kept == 0),
-          "archive_dir", "given with archive_key_file, backup_interval or backups_kept");
-  require(config.backup_interval.empty() || backup_interval_of(config) >= std::chrono::seconds(1),
-          "backup_interval", R"(a time from "1s" to "24d", such as "12h")");
+  require(
+      !config.archive.location.empty() || (config.archive_key_file.empty() &&
+                                           config.backup_interval.empty() && !config.backups_kept),
+      "archive_dir", "given with archive_key_file, backup_interval or backups_kept");
+  require(config.backup_interval == "off" || backup_interval_of(config) >= std::chrono::seconds(1),
+          "backup_interval", R"(a time from "1s" to "24d", such as "12h", or "off")");
   Depot::open(config.archive);  // It checks a bucket's settings, and touches nothing.
 }
 
@@ -273,8 +273,8 @@ void write_archive(const Config& config, const fs::path& file, toml::table& tabl
   if (!config.backup_interval.empty()) {
     table.insert("backup_interval", config.backup_interval);
   }
-  if (config.backups_kept != 0) {
-    table.insert("backups_kept", config.backups_kept);
+  if (config.backups_kept) {
+    table.insert("backups_kept", *config.backups_kept);
   }
 }
 
@@ -394,9 +394,8 @@ std::uint64_t memory_of(const Config& config) {
 }
 
 std::optional<std::chrono::milliseconds> backup_interval_of(const Config& config) {
-  const std::string& text = config.backup_interval;
-  return !text.empty() && absl::ascii_isalpha(text.back()) ? sql::parse_milliseconds(text)
-                                                           : std::nullopt;
+  const std::string text = config.backup_interval.empty() ? "1d" : config.backup_interval;
+  return absl::ascii_isalpha(text.back()) ? sql::parse_milliseconds(text) : std::nullopt;
 }
 
 bool is_url(const std::string& text) {

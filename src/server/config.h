@@ -26,12 +26,11 @@ struct Config {
   // pruned. Set it wherever a mistake must be undone (journal/point-in-time.md).
   Place archive;
   std::filesystem::path archive_key_file;  // Where archive.key was read from.
-  // The node that archives takes a backup this often, and removes all but so many. Both are off
-  // because a copy of all data has a cost that an operator must plan for, and since nothing should
-  // delete backups unasked. Set them wherever no other scheduler runs `baton backup`
-  // (journal/backups-to-object-storage.md).
+  // The node that archives takes a backup this often, and removes all but so many. Unless they are
+  // set, that is daily, and seven. "off" and zero are for an operator who runs `baton backup`
+  // instead.
   std::string backup_interval;
-  unsigned backups_kept = 0;
+  std::optional<unsigned> backups_kept;
   std::string host = "127.0.0.1";  // Listened on, and given to peers.
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.
@@ -68,7 +67,7 @@ struct Config {
 // What `memory` comes to on this machine.
 std::uint64_t memory_of(const Config& config);
 
-// Nothing unless `backup_interval` is a time with a unit.
+// Nothing unless `backup_interval` is empty, or a time with a unit.
 std::optional<std::chrono::milliseconds> backup_interval_of(const Config& config);
 
 // What a caller on the peer port must know. A standalone node has only the one secret.

@@ -255,7 +255,7 @@ def test_a_pruned_backup_is_gone(standalone, vault):
         vault.run("take", "--dir", standalone.folder)
     assert "removed 1 of 2" in vault.run("prune", "--keep=1")
     assert len(re.findall("is sound", vault.run("verify"))) == 1
-    assert len(vault.keys("parts")) == 1
+    assert len({key.split("/")[-2] for key in vault.keys("parts")}) == 1
 
 
 @pytest.mark.parametrize("name, value, why", [

@@ -49,13 +49,26 @@ def test_a_restart_takes_none_before_its_time(standalone, vault):
     assert backups(vault) == by_hand
 
 
+def test_seven_are_kept_and_any_that_was_taken_by_hand(standalone, vault):
+    def go_on_until(condition, what):
+        wait_until(lambda: mark(standalone, 1) and condition(), what)
+
+    vault.receive_from(standalone, "backup_interval = '1s'")
+    first, *_ = wait_until(lambda: backups(vault), "it has taken the first")
+    standalone.psql("CREATE TABLE marks (n int)")
+    by_hand = int(vault.run("take", "--dir", standalone.folder).split("/")[1].split(",")[0], 16)
+    go_on_until(lambda: first not in backups(vault), "it has pruned")
+    go_on_until(lambda: sum(end > by_hand for end in backups(vault)) > 8, "there are more")
+    assert backups(vault)[0] == by_hand
+
+
 def test_nothing_is_pruned_for_a_backup_that_does_not_read_back(standalone, vault):
     vault.receive_from(standalone)
     for table in "ab":
         standalone.psql(f"CREATE TABLE {table} ()")
         older = set(vault.folder.glob("parts/*/*"))
         vault.run("take", "--dir", standalone.folder)
-    newest, = set(vault.folder.glob("parts/*/*")) - older
+    newest = max(set(vault.folder.glob("parts/*/*")) - older)
     newest.write_text("spoilt")
     before = backups(vault)
     standalone.stop()

@@ -32,13 +32,14 @@ void verify(const Vault& vault, std::span<const Lsn> backups) {
     throw SqlError(sqlstate::kUndefinedFile, "{} holds no backup", vault.name());
   }
   const Archive archive(vault);
+  server::BackupChecker checker(vault, backup_jobs());
   std::uint64_t cluster = 0;
   std::int64_t last_commit = 0;
   for (const Lsn backup : backups) {
     const BackupManifest manifest = vault.read_manifest(backup);
     vault.require_owner(cluster = manifest.facts.cluster);
     archive.require_for(manifest.facts);
-    check_backup(vault, manifest);
+    check_backup(vault, checker, manifest);
     last_commit = manifest.facts.time;
     fmt::print("the backup at {}, as of {}, is sound\n", format_position(backup),
                format_commit_time(manifest.facts.time));
@@ -60,15 +61,16 @@ void verify(const Vault& vault, std::span<const Lsn> backups) {
 }  // namespace
 
 void take_backup(const server::Config& any_node, const std::string& node,
-                 const server::Place& place) {
-  if (any_node.cluster && any_node.cluster->page_copies != 0) {
-    throw unsupported("a backup of a cluster with page servers").with_hint("Use baton dump.");
-  }
+                 const server::Place& place, bool is_incremental) {
   const Vault vault(place);
-  const auto [source, facts] =
-      server::take_backup(any_node, vault, *await_turn(vault), {.node = node});
-  fmt::print("backed up {} at {}, as of {}\n", source, format_position(facts.end),
-             format_commit_time(facts.time));
+  const auto [source, backup] =
+      server::take_backup(any_node, vault, *await_turn(vault),
+                          {.node = node, .jobs = backup_jobs(), .is_incremental = is_incremental});
+  if (is_incremental && backup.layers.size() == 1) {
+    fmt::print(stderr, "there was no backup to build on, so this is a full one\n");
+  }
+  fmt::print("backed up {} at {}, as of {}\n", source, format_position(backup.facts.end),
+             format_commit_time(backup.facts.time));
 }
 
 void verify_backups(const server::Place& place) {

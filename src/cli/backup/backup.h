@@ -11,7 +11,7 @@ namespace baton::cli {
 
 // From the node that is named, or else from the one that commits depend on least.
 void take_backup(const server::Config& any_node, const std::string& node,
-                 const server::Place& place);
+                 const server::Place& place, bool is_incremental);
 
 // Reads every backup, and all log after the oldest. Throws at the first thing that is wrong.
 void verify_backups(const server::Place& place);
@@ -25,9 +25,12 @@ struct PointInTime {
   std::string time;  // With neither of these, everything that the vault has.
   std::string position;
   std::uint64_t memory_bytes = 1ULL << 30;
+  // For a cluster with page servers: a voter's folder, or that of one server of so many, as "2/8".
+  bool without_pages = false;
+  std::string page_server;
 };
 
-// Makes the first data folder of a new cluster. One that is cut short never opens.
+// Makes a data folder of a new cluster. One that is cut short never opens.
 void restore_backup(const PointInTime& options);
 
 }  // namespace baton::cli

@@ -62,22 +62,56 @@ void check_data_files(const server::Vault& vault, const server::BackupManifest& 
   });
 }
 
-}  // namespace
-
-void check_backup(const server::Vault& vault, const server::BackupManifest& backup,
-                  const fs::path& target) {
-  if (backup.copy.empty()) {
-    return check_data_files(vault, backup, target);
-  }
-  if (target.empty()) {
-    return server::read_backup_chunks(vault, backup, kFilesAtOnce, [](std::string_view) {});
-  }
-  pages::FolderSink sink({.dir = target, .format = &tree::page_format()});
+// Makes the folder of a node that keeps no pages.
+void unpack_log(const server::Vault& vault, const server::BackupManifest& backup,
+                pages::StorageOptions options) {
+  options.keeping = pages::Keeping::kNothing;
+  pages::FolderSink sink(options);
   bool is_whole = false;
   server::read_backup_chunks(vault, backup, kFilesAtOnce,
                              [&](std::string_view chunk) { is_whole = sink.accept(chunk); });
   if (!is_whole) {
     throw SqlError(sqlstate::kDataCorrupted, "a backup in {} has no end", vault.name());
+  }
+}
+
+// Gives that a new page store, with the same checkpoint.
+void unpack_pages(const server::Vault& vault, const server::BackupManifest& backup,
+                  const pages::StorageOptions& options, pages::ShardSet shards) {
+  const pages::Folder folder(options, pages::Folder::Purpose::kFill);
+  pages::ChunkPool queue_memory(nullptr);
+  pages::Tally tally;
+  const pages::Checkpoint checkpoint =
+      pages::LocalStore(folder, queue_memory, tally).last_checkpoint();
+  folder.disk().remove(folder.pages_dir());
+  pages::write_shard_list(folder, shards);
+  pages::LocalStore store(folder, queue_memory, tally);
+  store.prepare();
+  server::read_page_layers(vault, backup, shards, backup_jobs(), [&](auto copied) {
+    pages::store_copied_pages(folder, store, queue_memory, copied);
+  });
+  store.commit(checkpoint, [] { return true; });
+}
+
+}  // namespace
+
+std::size_t backup_jobs() { return std::clamp<std::size_t>(runtime::allowed_cores() + 2, 4, 16); }
+
+void check_backup(const server::Vault& vault, server::BackupChecker& checker,
+                  const server::BackupManifest& backup) {
+  backup.layers.empty() ? check_data_files(vault, backup, {}) : checker.check(backup);
+}
+
+void unpack_backup(const server::Vault& vault, const server::BackupManifest& backup,
+                   pages::StorageOptions folder, pages::ShardSet shards) {
+  folder.format = &tree::page_format();
+  if (!backup.layers.empty()) {
+    unpack_log(vault, backup, folder);
+    unpack_pages(vault, backup, folder, shards);
+  } else if (folder.keeping == pages::Keeping::kEverything) {
+    check_data_files(vault, backup, folder.dir);
+  } else {
+    throw unsupported("restoring a backup of release 0.3.0 for page servers");
   }
 }
 

@@ -3,13 +3,19 @@
 
 #include <filesystem>
 
-#include "server/backup/vault.h"
+#include "server/backup/page_layers.h"
 
 namespace baton::cli {
 
-// Throws SqlError if any of it is missing or damaged. Unless `target` is empty, that folder then
-// holds it durably.
-void check_backup(const server::Vault& vault, const server::BackupManifest& backup,
-                  const std::filesystem::path& target = {});
+// Each throws SqlError if any of it is missing or damaged.
+void check_backup(const server::Vault& vault, server::BackupChecker& checker,
+                  const server::BackupManifest& backup);
+
+// The folder then holds it durably, with the pages of those shards.
+void unpack_backup(const server::Vault& vault, const server::BackupManifest& backup,
+                   pages::StorageOptions folder, pages::ShardSet shards);
+
+// How many parts a command reads or writes at once.
+std::size_t backup_jobs();
 
 }  // namespace baton::cli

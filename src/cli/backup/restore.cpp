@@ -17,6 +17,8 @@
 #include "cluster/folder.h"
 #include "io/background.h"
 #include "log/frame.h"
+#include "pages/folder_sink.h"
+#include "pages/folder_source.h"
 #include "txn/core.h"
 #include "txn/token.h"
 
@@ -52,6 +54,47 @@ Lsn parse_position(const std::string& text) {
   return Lsn{std::uint64_t{high} << 32 | low};
 }
 
+// The folder that the log is replayed in.
+struct Workplace {
+  pages::StorageOptions storage;
+  pages::ShardSet shards = pages::ShardSet::kAll;
+};
+
+pages::ShardSet parse_share(const std::string& text) {
+  const std::vector<std::string> halves = absl::StrSplit(text, '/');
+  unsigned number = 0;
+  unsigned servers = 0;
+  if (halves.size() != 2 || !absl::SimpleAtoi(halves[0], &number) ||
+      !absl::SimpleAtoi(halves[1], &servers) || number == 0 || number > servers ||
+      servers > pages::kShards) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "\"{}\" is not one page server of up to {}, such as 2/8", text, pages::kShards);
+  }
+  pages::ShardSet shards{};
+  for (unsigned shard = 0; shard < pages::kShards; ++shard) {
+    if (shard * servers / pages::kShards == number - 1) {
+      shards = shards | pages::only(shard);
+    }
+  }
+  return shards;
+}
+
+// A new cluster needs a new key for tokens, so even a voter's restore has that one shard for a
+// while.
+Workplace workplace_of(const PointInTime& options) {
+  Workplace place{{.dir = options.data_dir, .memory_bytes = options.memory_bytes}};
+  if (options.without_pages) {
+    place.storage.dir /= "draft";
+    place.shards = pages::only(pages::shard_of(tree::root_of(txn::kTokenKeyTree)));
+  } else if (!options.page_server.empty()) {
+    place.shards = parse_share(options.page_server);
+  } else {
+    return place;
+  }
+  place.storage.keeping = pages::Keeping::kShards;
+  return place;
+}
+
 // Where the restored log is to end.
 Lsn find_target(const PointInTime& options, const Vault& vault, const Archive& archive) {
   if (!options.position.empty()) {
@@ -65,7 +108,8 @@ Lsn find_target(const PointInTime& options, const Vault& vault, const Archive& a
 
 // Copies the newest sound backup from which the log leads to the target.
 BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const Archive& archive,
-                           Lsn target, std::optional<cluster::RestoredFolder>& folder) {
+                           Lsn target, const Workplace& place,
+                           std::optional<cluster::RestoredFolder>& folder) {
   std::vector<Lsn> backups = vault.backups();
   std::erase_if(backups, [&](Lsn backup) { return backup > target; });
   if (backups.empty()) {
@@ -93,7 +137,7 @@ BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const
       archive.require_for(backup.facts);
     }
     folder.emplace(options.data_dir);
-    if (is_sound([&] { check_backup(vault, backup, options.data_dir); })) {
+    if (is_sound([&] { unpack_backup(vault, backup, place.storage, place.shards); })) {
       return backup;
     }
   }
@@ -124,31 +168,59 @@ void become_a_new_cluster(txn::Store& store, const server::Fork& fork) {
   for (const txn::Slot& slot : store.slots().table().list()) {
     store.slots().table().erase(slot);
   }
+  log.wait_saved(log.appended(), kNever, runtime::Interruptible::kNo);
+}
+
+void checkpoint_restored(txn::Store& store) {
   CHECK(store.storage().checkpoint_now(kNever), "a restored folder could not be checkpointed");
+}
+
+// A voter keeps its log from its checkpoint on, which must be where the page servers' logs end.
+void make_voters_folder(txn::Store& draft, const server::Fork& fork,
+                        const std::filesystem::path& dir) {
+  draft.storage().stop_checkpoints();
+  checkpoint_restored(draft);
+  draft.core().chores_paused = true;  // Rollbacks need the other shards.
+  become_a_new_cluster(draft, fork);
+  pages::FolderSource source(draft.storage());
+  pages::FolderSink sink({.dir = dir, .keeping = pages::Keeping::kNothing});
+  for (std::string chunk; source.next(chunk);) {
+    sink.accept(chunk);
+  }
 }
 
 }  // namespace
 
 void restore_backup(const PointInTime& options) {
   io::exit_on_failure();
+  const Workplace place = workplace_of(options);
   const Vault vault(options.vault);
   const Archive archive(vault);
   const Lsn target = find_target(options, vault, archive);
   std::optional<cluster::RestoredFolder> folder;
-  const BackupManifest backup = copy_backup(options, vault, archive, target, folder);
+  const BackupManifest backup = copy_backup(options, vault, archive, target, place, folder);
   {
-    txn::Store store({.storage = {.dir = options.data_dir, .memory_bytes = options.memory_bytes},
-                      .background_cleanup = false});
+    txn::Store store({.storage = place.storage, .background_cleanup = false});
     archive.read(backup.facts.cluster, backup.facts.end, target,
                  [&](const Archive::Stretch& each) { return !append_up_to(target, each, store); });
     store.wait_published(store.log().appended(), kNever);
     const txn::Snapshot last = *store.core().order.published();
     const Lsn end = store.log().numbering().number_of(store.log().appended());
-    become_a_new_cluster(store, begin_fork(vault, backup.facts.cluster, store));
+    if (options.without_pages) {
+      make_voters_folder(store, begin_fork(vault, backup.facts.cluster, store), options.data_dir);
+    } else {
+      if (options.page_server.empty()) {  // A page server follows the voter into the new cluster.
+        become_a_new_cluster(store, begin_fork(vault, backup.facts.cluster, store));
+      }
+      checkpoint_restored(store);
+    }
     fmt::print("restored up to {}; {}\n", format_position(end),
                last.commit_time == 0
                    ? "it has no commit"
                    : "the last commit is of " + format_commit_time(last.commit_time));
+  }
+  if (options.without_pages) {
+    io::system_disk().remove(place.storage.dir);
   }
   folder->finish();
 }

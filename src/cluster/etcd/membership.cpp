@@ -121,8 +121,9 @@ void Membership::require_same_cluster(const RegistryContents& contents) {
     roster_ = {};
     throw RegistryError("etcd has lost this cluster, and holds another of the same name");
   }
-  // Any election that it took no part in has made another history.
-  if (folder_.is_restored() &&
+  // Any election that it took no part in has made another history. A page server's
+  // folder has none of its own.
+  if (folder_.is_restored() && !peers_.self().page_server &&
       (contents.state.record.epoch != Epoch{} || contents.state.note.epoch != Epoch{} ||
        !contains(contents.state.record.voters, peers_.self().name))) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,

@@ -33,12 +33,14 @@ class BackupKeeper {
   void collect();
 
   const Config config_;
+  const Deadline started_ = Clock::now();
   std::mutex mutex_;  // Guards the rest.
   std::jthread thread_;
   std::future<Duration> outcome_;  // How long nothing will be due.
   Deadline attended_{};
   Deadline next_attempt_{};
   bool had_gap_ = false;
+  bool has_met_damage_ = false;
   int failures_ = 0;  // In a row.
 };
 

@@ -3,53 +3,56 @@
 #include "base/bytes.h"
 
 namespace baton::server {
-namespace {
 
-// A machine with room for more jobs has more data too, and so gets fewer, larger files.
-constexpr std::size_t kPartBytesForEachJob = 2 << 20;
+BackupPartsWriter::BackupPartsWriter(const Vault& vault, std::string copy, std::uint64_t first_part,
+                                     std::size_t jobs, std::size_t part_bytes)
+    : vault_(vault),
+      copy_(std::move(copy)),
+      first_part_(first_part),
+      jobs_(jobs),
+      part_bytes_(part_bytes),
+      writing_(jobs, [] {}) {}
 
-}  // namespace
-
-void BackupPartsWriter::add(std::string_view chunk) {
-  const std::size_t part_bytes = jobs_ * kPartBytesForEachJob;
-  if (!filling_.empty() && filling_.size() + kMostVarintBytes + chunk.size() > part_bytes) {
+void BackupPartsWriter::add(std::string_view item) {
+  if (filling_.size() + kMostVarintBytes + item.size() > part_bytes_) {
     write_part();
   }
-  filling_.reserve(part_bytes);
-  ByteWriter(filling_).sized(chunk);
+  filling_.reserve(part_bytes_);
+  ByteWriter(filling_).sized(item);
 }
 
-void BackupPartsWriter::finish(BackupManifest& manifest) {
+std::uint64_t BackupPartsWriter::finish() {
   write_part();
-  await_writes(0);
-  manifest.copy = copy_;
-  manifest.parts = parts_;
-}
-
-void BackupPartsWriter::write_part() {
-  await_writes(jobs_ - 1);
-  writing_.push_back(std::async(std::launch::async,
-                                [this, number = parts_++, chunks = std::exchange(filling_, {})] {
-                                  vault_.write_part(copy_, number, chunks);
-                                }));
-}
-
-void BackupPartsWriter::await_writes(std::size_t most_left) {
-  for (; writing_.size() > most_left; writing_.pop_front()) {
-    writing_.front().get();
+  while (writing_.size() > 0) {
+    writing_.take();
   }
+  return parts_;
+}
+
+// Buffers are used again, since fresh memory costs more than filling it.
+void BackupPartsWriter::write_part() {
+  if (filling_.empty()) {
+    return;
+  }
+  std::string spare = writing_.size() == jobs_ ? writing_.take() : "";
+  spare.clear();
+  writing_.add([this, number = first_part_ + parts_++,
+                items = std::exchange(filling_, std::move(spare))]() mutable {
+    vault_.write_part(copy_, number, items);
+    return std::move(items);
+  });
 }
 
 void read_backup_chunks(const Vault& vault, const BackupManifest& manifest, std::size_t jobs,
                         absl::FunctionRef<void(std::string_view)> take_chunk) {
-  std::deque<std::future<std::string>> reading;
-  std::string chunks;  // Used again, since fresh memory costs more than decompressing into it.
-  for (std::uint64_t next = 0; next < manifest.parts || !reading.empty(); reading.pop_front()) {
-    while (next < manifest.parts && reading.size() < jobs) {
-      reading.push_back(std::async(std::launch::async, &Vault::read_part, &vault, manifest.copy,
-                                   next++, std::exchange(chunks, {})));
+  WorkLine<std::string> reading(jobs, [] {});
+  for (std::uint64_t next = 0; next < manifest.log_parts || reading.size() > 0;) {
+    while (next < manifest.log_parts && reading.size() < jobs) {
+      reading.add([&, number = next++] {
+        return vault.read_part(manifest.layers.front().copy, number, {});
+      });
     }
-    chunks = reading.front().get();
+    const std::string chunks = reading.take();
     for (ByteReader in(chunks); !in.done();) {
       take_chunk(in.sized());
     }

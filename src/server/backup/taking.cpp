@@ -1,5 +1,6 @@
 #include "server/backup/taking.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +9,7 @@
 
 #include "server/admin.h"
 #include "server/backup/backup_parts.h"
+#include "server/backup/page_gatherer.h"
 
 namespace baton::server {
 namespace {
@@ -67,15 +69,56 @@ Lsn newest_position(const Vault& vault) {
                   backups.empty() ? Lsn{} : backups.back());
 }
 
+PageGatherer::Holders page_holders(const Config& any_node, const std::string& source) {
+  if (!any_node.cluster || any_node.cluster->page_copies == 0) {
+    return {{source, pages::ShardSet::kAll}};
+  }
+  PageGatherer::Holders holders;
+  for (const cluster::NodeStatus& node : query_cluster(any_node)) {
+    for (const unsigned shard : node.shards) {
+      holders[node.name] = holders[node.name] | pages::only(shard);
+    }
+  }
+  return holders;
+}
+
+BackupManifest newest_manifest(const Vault& vault) {
+  const std::vector<Lsn> backups = vault.backups();
+  return backups.empty() ? BackupManifest() : unless_damaged([&] {
+                                                return vault.read_manifest(backups.back());
+                                              }).value_or(BackupManifest());
+}
+
 BackupManifest copy_node(const Config& any_node, const std::string& source, const Vault& vault,
                          const BackupOrder& order) try {
-  BackupManifest manifest{.began = absl::ToUnixMicros(absl::Now())};
-  BackupPartsWriter parts(vault, order.jobs);
-  manifest.facts = fetch_backup(any_node, source, [&](std::string_view chunk) {
+  BackupManifest manifest{.began = absl::ToUnixMicros(absl::Now()),
+                          .is_scheduled = order.is_scheduled};
+  BackupManifest base = order.is_incremental ? newest_manifest(vault) : BackupManifest();
+  PageGatherer pages(any_node, vault, order, page_holders(any_node, source));
+  const std::string copy = vault.begin_copy();
+  replication::Channel channel = call_for_backup(any_node, source);
+  replication::BackupLogReceiver log(channel, base.proof);
+  manifest.redo = log.redo();
+  if (!log.continues_base()) {
+    base = {};
+  }
+
+  std::future<PageLayer> layer =
+      std::async(std::launch::async, &PageGatherer::gather, &pages, copy, base.redo, log.redo());
+  const absl::Cleanup give_up = [&] { pages.give_up(); };
+  BackupPartsWriter parts(vault, copy, 0, 1, order.part_bytes());
+  const auto take_chunk = [&](std::string_view chunk) {
     order.throw_if_stopped();
     parts.add(chunk);
-  });
-  parts.finish(manifest);
+  };
+  do {
+    order.throw_if_stopped();
+    log.catch_up(take_chunk);
+  } while (layer.wait_for(std::chrono::seconds(1)) != std::future_status::ready);
+  manifest.layers = std::move(base.layers);
+  manifest.layers.insert(manifest.layers.begin(), layer.get());
+  std::tie(manifest.facts, manifest.proof) = log.finish(pages.proofs(), take_chunk);
+  manifest.log_parts = parts.finish();
   return manifest;
 } catch (const runtime::NetworkError& error) {
   throw SqlError(sqlstate::kConnectionFailure, "the backup from {} was cut short: {}", source,
@@ -104,8 +147,11 @@ TakenBackup take_backup(const Config& any_node, const Vault& vault, Depot::Lock&
     }
     throw;
   }
+  if (const BackupManifest last = newest_manifest(vault); last.facts.end == manifest.facts.end) {
+    manifest.is_scheduled &= last.is_scheduled;  // It takes that one's place.
+  }
   vault.finish_backup(manifest, lock);
-  return {source, manifest.facts};
+  return {source, manifest};
 }
 
 }  // namespace baton::server

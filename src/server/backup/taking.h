@@ -12,8 +12,12 @@ namespace baton::server {
 struct BackupOrder {
   std::string node;  // Empty for the one that commits depend on least.
   std::size_t jobs = 4;
+  bool is_incremental = false;  // It is full all the same if the newest cannot be built on.
+  bool is_scheduled = false;
   std::stop_token stop;
 
+  // A machine with room for more jobs has more data too, and so gets fewer, larger files.
+  std::size_t part_bytes() const { return std::min<std::size_t>(jobs, 4) * (2 << 20); }
   void throw_if_stopped() const {
     if (stop.stop_requested()) {
       throw SqlError(sqlstate::kAdminShutdown, "the node is stopping");
@@ -23,7 +27,7 @@ struct BackupOrder {
 
 struct TakenBackup {
   std::string node;
-  replication::BackupFacts facts;
+  BackupManifest manifest;
 };
 
 // `lock` is from Vault::begin_change(). If this throws, the earlier backups are unchanged.

@@ -33,7 +33,7 @@ std::string part_file(const std::string& copy, std::uint64_t number) {
   return inside(inside(kPartsDir, copy), log::numbered_name(number));
 }
 
-// Says that the copy is whole, and that a manifest for it may appear at any time.
+// A manifest that may be put in its place at any time.
 std::string claim_file(const std::string& copy, Lsn backup) {
   return inside(kPartsDir, fmt::format("{}-{}", copy, log::numbered_name(raw(backup))));
 }
@@ -192,19 +192,7 @@ std::vector<Lsn> Vault::backups() const {
 
 BackupManifest Vault::read_manifest(Lsn backup) const {
   const Contents file = read(manifest_file(backup));
-  ByteReader in(file.body);
-  BackupManifest manifest{
-      {in.varint(), in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<bool>()}};
-  if (file.is_old) {
-    manifest.began = manifest.facts.time;
-    while (!in.done()) {
-      manifest.files.push_back({std::string(in.sized()), in.varint(), in.varint()});
-    }
-  } else {
-    manifest.began = in.varint<std::int64_t>();
-    manifest.copy = in.sized();
-    manifest.parts = in.varint();
-  }
+  BackupManifest manifest = BackupManifest::decode(file.body, file.is_old);
   if (manifest.facts.end != backup) {
     throw_damaged(depot_->full_name(manifest_file(backup)));
   }
@@ -238,20 +226,16 @@ std::string Vault::begin_copy() const {
 void Vault::write_part(const std::string& copy, std::uint64_t number,
                        std::string_view chunks) const {
   const std::string file = part_file(copy, number);
-  depot_->put(file, put_in_envelope(key_, file, chunks));
+  depot_->put(file, put_in_envelope(key_, file, chunks, {}, Compression::kQuick));
 }
 
 // A backup of an idle cluster can end where the last one does, and then takes its place. The lock
 // can lapse between any two steps, but whoever has it after the confirmation finds the claim.
 void Vault::finish_backup(const BackupManifest& manifest, Depot::Lock& lock) const {
-  std::string body;
-  ByteWriter out(body);
-  out.varint(manifest.facts.cluster).varint(manifest.facts.end).varint(manifest.facts.time);
-  out.varint(manifest.facts.has_archive).varint(manifest.began);
-  out.sized(manifest.copy).varint(manifest.parts);
+  const std::string body = manifest.encode();
   const std::string file = manifest_file(manifest.facts.end);
-  const std::string claim = claim_file(manifest.copy, manifest.facts.end);
-  depot_->put(claim, put_in_envelope(key_, claim, {}));
+  const std::string claim = claim_file(manifest.layers.front().copy, manifest.facts.end);
+  depot_->put(claim, put_in_envelope(key_, claim, body));
   try {
     lock.confirm();
   } catch (const SqlError&) {
@@ -288,17 +272,19 @@ void Vault::remove_strays(Depot::Lock& lock) const {
   const std::vector<std::string> copies = depot_->list(kPartsDir);
   std::set<std::string> strays;
   std::ranges::copy_if(copies, std::inserter(strays, strays.end()), is_named_as_ours);
+  const auto spare = [&](const std::optional<BackupManifest>& manifest) {
+    std::erase_if(strays, [&](const std::string& copy) {
+      return !manifest || std::ranges::count(manifest->layers, copy, &PageLayer::copy) != 0;
+    });
+  };
   for (const std::string& name : copies) {
     if (backup_claimed_by(name)) {
-      strays.erase(name.substr(0, name.find('-')));
+      spare(unless_damaged(
+          [&] { return BackupManifest::decode(read(inside(kPartsDir, name)).body); }));
     }
   }
   for (const Lsn backup : backups()) {
-    if (const auto manifest = unless_damaged([&] { return read_manifest(backup); })) {
-      strays.erase(manifest->copy);
-    } else {
-      strays.clear();
-    }
+    spare(unless_damaged([&] { return read_manifest(backup); }));
   }
   lock.confirm();
   for (const std::string& copy : strays) {

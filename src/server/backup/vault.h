@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "replication/backup.h"
+#include "server/backup/manifest.h"
 #include "server/depot/envelope.h"
 
 namespace baton::server {
@@ -57,20 +57,6 @@ struct PieceName {
 struct Piece {
   Lsn position{};  // Of their start in the log itself, which their checksums depend on.
   std::string records;
-};
-
-struct BackupFile {
-  std::string name;  // Within the data folder.
-  std::uint64_t bytes = 0;
-  std::uint64_t checksum = 0;
-};
-
-struct BackupManifest {
-  replication::BackupFacts facts;
-  std::int64_t began = 0;  // Microseconds since 1970, by the clock of whoever took it.
-  std::string copy;        // The random name of the parts that hold its chunks.
-  std::uint64_t parts = 0;
-  std::vector<BackupFile> files;  // Up to release 0.3.0, it was a data folder instead.
 };
 
 // A history that a restore or a recovery has begun from this one's.

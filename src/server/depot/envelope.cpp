@@ -26,7 +26,6 @@ static_assert(kEnvelopeMark.size() == kEnvelopeMarkBytes);
 // or followed by a checksum.
 constexpr std::size_t kFrameBytes = 256 << 10;
 constexpr std::size_t kMostStoredFrameBytes = ZSTD_COMPRESSBOUND(kFrameBytes) + 64;
-constexpr int kCompressionLevel = 1;
 
 std::string proof_of(const EnvelopeKey& key, std::string_view salt) {
   return hmac_sha256(key.bytes, "proof" + std::string(salt)).substr(0, kProofBytes);
@@ -51,9 +50,11 @@ XXH64_hash_t checksum_of_frame(const std::string& frame_key, std::string_view pa
 
 bool is_envelope(std::string_view start) { return start.starts_with(kEnvelopeMark); }
 
-EnvelopeWriter::EnvelopeWriter(const EnvelopeKey& key, const std::string& name, Output output)
+EnvelopeWriter::EnvelopeWriter(const EnvelopeKey& key, const std::string& name, Output output,
+                               Compression compression)
     : output_(std::move(output)),
       encrypts_(!key.empty()),
+      compression_(compression),
       compressor_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   const std::string salt = random_bytes(kSaltBytes);
   std::string header(kEnvelopeMark);
@@ -79,8 +80,9 @@ void EnvelopeWriter::finish() { write_frame(true); }
 
 void EnvelopeWriter::write_frame(bool is_last) {
   packed_.resize(ZSTD_compressBound(plain_.size()));
-  const std::size_t length = ZSTD_compressCCtx(compressor_.get(), packed_.data(), packed_.size(),
-                                               plain_.data(), plain_.size(), kCompressionLevel);
+  const std::size_t length =
+      ZSTD_compressCCtx(compressor_.get(), packed_.data(), packed_.size(), plain_.data(),
+                        plain_.size(), static_cast<int>(compression_));
   CHECK(ZSTD_isError(length) == 0, "zstd failed");
   packed_.resize(length);
   plain_.clear();
@@ -97,9 +99,10 @@ void EnvelopeWriter::write_frame(bool is_last) {
 }
 
 std::string put_in_envelope(const EnvelopeKey& key, const std::string& name, std::string_view start,
-                            std::string_view rest) {
+                            std::string_view rest, Compression compression) {
   std::string file;
-  EnvelopeWriter writer(key, name, [&](std::string_view bytes) { file.append(bytes); });
+  EnvelopeWriter writer(
+      key, name, [&](std::string_view bytes) { file.append(bytes); }, compression);
   // It may be megabytes of a node's heap, so it must not grow by doubling.
   file.reserve(file.size() + ZSTD_compressBound(start.size() + rest.size()) + 64);
   writer.append(start);

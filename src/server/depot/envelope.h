@@ -23,10 +23,15 @@ inline constexpr std::size_t kEnvelopeMarkBytes = 8;
 // Whether a file that begins so is in an envelope.
 bool is_envelope(std::string_view start);
 
+// The values are zstd's levels. On pages, which are packed already, the quick one stores an eighth
+// more and is 3.5 times as fast (journal/incremental-backups.md).
+enum class Compression : int { kThorough = 1, kQuick = -8 };
+
 class EnvelopeWriter {
  public:
   using Output = std::function<void(std::string_view)>;
-  EnvelopeWriter(const EnvelopeKey& key, const std::string& name, Output output);
+  EnvelopeWriter(const EnvelopeKey& key, const std::string& name, Output output,
+                 Compression compression = Compression::kThorough);
 
   void append(std::string_view bytes);
   void finish();
@@ -36,6 +41,7 @@ class EnvelopeWriter {
 
   const Output output_;
   const bool encrypts_;
+  const Compression compression_;
   std::string file_key_;
   std::uint64_t frames_ = 0;
   std::string plain_;
@@ -45,7 +51,8 @@ class EnvelopeWriter {
 
 // A whole file, of `start` and then `rest`.
 std::string put_in_envelope(const EnvelopeKey& key, const std::string& name, std::string_view start,
-                            std::string_view rest = {});
+                            std::string_view rest = {},
+                            Compression compression = Compression::kThorough);
 
 class EnvelopeReader {
  public:

@@ -1,0 +1,53 @@
+// Reads a live node's stored pages for a backup: those of some shards, and of them only the ones
+// that have changed since a position. It blocks, so use it from a plain thread.
+//
+// Each page is at least as new as the node's last checkpoint. Its position decides whether it is
+// given, and Slice::is_settled() only spares reading it to find that out.
+#pragma once
+
+#include "base/work_line.h"
+#include "pages/neighbour_reads.h"
+#include "pages/storage.h"
+
+namespace baton::pages {
+
+struct PageSelection {
+  ShardSet shards = ShardSet::kAll;
+  PageId from{};  // The start of a slice.
+  Lsn since{};    // Zero for all pages.
+  Lsn redo{};     // Of the backup, and so the next one's `since`.
+};
+
+// Backups store these.
+struct PageBatch {
+  enum class Kind : std::uint8_t {
+    kPages = 1,  // As write_stored_page() gives them.
+    kSlice = 2,  // After a slice's pages: its first, and a bit for each that exists, given or not.
+  };
+  Kind kind;
+  std::string body;
+};
+
+class BackupPages {
+ public:
+  BackupPages(Storage& storage, const PageSelection& selection);
+
+  // Nothing at the end. Throws SqlError if the node lacks one of the pages.
+  std::optional<PageBatch> next();
+
+ private:
+  bool begin_slice();
+  void start_reading();
+  std::string read(std::span<const PageId> pages);
+  void require_shards() const;
+
+  Storage& storage_;
+  const PageSelection selection_;
+  PageId next_slice_ = selection_.from;
+  std::string slice_;  // The body that will end the present one.
+  std::vector<Slice::Stored> unread_;
+  std::size_t started_ = 0;
+  WorkLine<std::string> reading_;
+};
+
+}  // namespace baton::pages

@@ -1,0 +1,43 @@
+// Stores one backup's pages, from a node that has them all or from several page servers at once. If
+// a server fails, another that has its shards goes on from the same slice.
+#pragma once
+
+#include <atomic>
+
+#include "server/backup/taking.h"
+
+namespace baton::server {
+
+class PageGatherer {
+ public:
+  using Holders = std::map<std::string, pages::ShardSet>;
+
+  // Throws SqlError if nobody has some shard.
+  PageGatherer(const Config& any_node, const Vault& vault, const BackupOrder& order,
+               Holders holders);
+
+  // Blocks.
+  PageLayer gather(const std::string& copy, Lsn since, Lsn redo);
+  // From another thread: makes that throw soon.
+  void give_up() { is_given_up_ = true; }
+  // Afterwards: of the logs that the pages are from.
+  const std::vector<replication::LogProof>& proofs() const { return proofs_; }
+
+ private:
+  using Shares = std::vector<std::pair<std::string, pages::ShardSet>>;
+  using TakeBatch = absl::FunctionRef<void(std::string_view)>;
+
+  void fetch(const std::string& node, pages::PageSelection selection, Holders others,
+             TakeBatch take);
+
+  const Config& any_node_;
+  const Vault& vault_;
+  const BackupOrder& order_;
+  const Holders holders_;
+  Shares shares_;
+  std::atomic<bool> is_given_up_ = false;
+  std::mutex mutex_;
+  std::vector<replication::LogProof> proofs_;  // Guarded by mutex_.
+};
+
+}  // namespace baton::server

@@ -1,0 +1,170 @@
+#include "server/backup/page_layers.h"
+
+#include "base/parallel.h"
+#include "pages/copy_chunks.h"
+#include "server/backup/backup_parts.h"
+
+namespace baton::server {
+namespace {
+
+using pages::ShardSet;
+using pages::StoredPage;
+
+struct PartContents {
+  std::vector<StoredPage> pages;
+  std::vector<ByteReader> listings;
+};
+
+PartContents decode_part(std::string_view part, ShardSet shards) {
+  PartContents contents;
+  for (ByteReader items(part); !items.done();) {
+    ByteReader batch(items.sized());
+    if (batch.fixed<pages::PageBatch::Kind>() == pages::PageBatch::Kind::kSlice) {
+      contents.listings.push_back(batch);
+      continue;
+    }
+    while (!batch.done()) {
+      if (const StoredPage page = pages::read_stored_page(batch); covers(shards, page.id)) {
+        if (page.id >= pages::kFirstScratchPage || page.bytes.size() > pages::kPageBytes ||
+            !pages::is_intact(page.id, page.extent, page.bytes)) {
+          pages::throw_bad_chunk();
+        }
+        contents.pages.push_back(page);
+      }
+    }
+  }
+  return contents;
+}
+
+void for_each_part(const Vault& vault, const PageLayer& layer, ShardSet shards, std::size_t jobs,
+                   absl::FunctionRef<void(PartContents)> visit) {
+  std::vector<std::string> buffers(jobs);  // Fresh memory costs more than decompressing into it.
+  for (const PartRun& run : layer.runs) {
+    run_tasks(jobs, (run.shards & shards) == ShardSet::kNone ? 0 : run.count,
+              [&](std::size_t worker, std::size_t number) {
+                std::string& part = buffers[worker];
+                part = vault.read_part(layer.copy, run.first + number, std::move(part));
+                visit(decode_part(part, shards));
+              });
+  }
+}
+
+void require_none_missing(const Vault& vault, const PageSet& missing, ShardSet shards) {
+  if (const std::optional<PageId> page = missing.first_in(shards)) {
+    throw SqlError(sqlstate::kDataCorrupted, "a backup in {} lacks page {}", vault.name(),
+                   raw(*page));
+  }
+}
+
+}  // namespace
+
+bool PageSet::add(PageId page) {
+  std::string& bits = slices_[pages::slice_start(page)];
+  bits.resize(pages::pages_in_slice(page) / 8);
+  char& byte = bits[raw(page) % pages::pages_in_slice(page) / 8];
+  const char before = byte;
+  byte = static_cast<char>(byte | 1 << raw(page) % 8);
+  return byte != before;
+}
+
+bool PageSet::remove(PageId page) {
+  const auto slice = slices_.find(pages::slice_start(page));
+  if (slice == slices_.end()) {
+    return false;
+  }
+  char& byte = slice->second[raw(page) % pages::pages_in_slice(page) / 8];
+  const char before = byte;
+  byte = static_cast<char>(byte & ~(1 << raw(page) % 8));
+  return byte != before;
+}
+
+void PageSet::add_slice(ByteReader listing) {
+  const PageId first = pages::slice_start(listing.varint<PageId>());
+  const std::string_view added = listing.bytes(pages::pages_in_slice(first) / 8);
+  std::string& bits = slices_[first];
+  bits.resize(added.size());
+  std::ranges::transform(bits, added, bits.begin(), std::bit_or<>());
+}
+
+void PageSet::remove_all(const PageSet& other) {
+  for (auto& [first, bits] : slices_) {
+    if (const auto theirs = other.slices_.find(first); theirs != other.slices_.end()) {
+      std::ranges::transform(bits, theirs->second, bits.begin(),
+                             [](char own, char taken) { return static_cast<char>(own & ~taken); });
+    }
+  }
+}
+
+// The pages of one byte are of one shard.
+std::optional<PageId> PageSet::first_in(ShardSet shards) const {
+  static_assert(pages::kPagesInRun % 8 == 0);
+  for (const auto& [first, bits] : slices_) {
+    for (std::size_t i = 0; i < bits.size(); ++i) {
+      if (bits[i] != 0 && covers(shards, PageId{raw(first) + 8 * i})) {
+        return PageId{raw(first) + 8 * i + std::countr_zero(static_cast<std::uint8_t>(bits[i]))};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void read_page_layers(const Vault& vault, const BackupManifest& manifest, ShardSet shards,
+                      std::size_t jobs, absl::FunctionRef<void(std::span<const StoredPage>)> take) {
+  std::mutex mutex;  // Guards the sets.
+  PageSet taken;
+  PageSet missing;
+  for (const PageLayer& layer : manifest.layers) {
+    const bool is_own = &layer == &manifest.layers.front();
+    for_each_part(vault, layer, shards, jobs, [&](PartContents part) {
+      std::unique_lock lock(mutex);
+      for (const ByteReader listing : is_own ? part.listings : std::vector<ByteReader>()) {
+        missing.add_slice(listing);
+      }
+      std::erase_if(part.pages, [&](const StoredPage& page) {
+        return !(is_own ? taken.add(page.id) : missing.remove(page.id));
+      });
+      lock.unlock();
+      take(part.pages);
+    });
+    missing.remove_all(std::exchange(taken, {}));
+    if (!missing.first_in(shards)) {
+      break;
+    }
+  }
+  require_none_missing(vault, missing, shards);
+}
+
+const BackupChecker::Contents& BackupChecker::contents_of(const PageLayer& layer) {
+  if (!layers_.contains(layer.copy)) {
+    std::mutex mutex;
+    Contents contents;
+    for_each_part(vault_, layer, ShardSet::kAll, jobs_, [&](const PartContents& part) {
+      if (stop_.stop_requested()) {
+        throw SqlError(sqlstate::kAdminShutdown, "the node is stopping");
+      }
+      const std::scoped_lock lock(mutex);
+      for (const ByteReader listing : part.listings) {
+        contents.listed.add_slice(listing);
+      }
+      for (const StoredPage& page : part.pages) {
+        contents.stored.add(page.id);
+      }
+    });
+    layers_.emplace(layer.copy, std::move(contents));
+  }
+  return layers_.at(layer.copy);
+}
+
+void BackupChecker::check(const BackupManifest& manifest) {
+  std::erase_if(layers_, [&](const auto& known) {
+    return std::ranges::count(manifest.layers, known.first, &PageLayer::copy) == 0;
+  });
+  read_backup_chunks(vault_, manifest, jobs_, [](std::string_view /*chunk*/) {});
+  PageSet missing = contents_of(manifest.layers.front()).listed;
+  for (const PageLayer& layer : manifest.layers) {
+    missing.remove_all(contents_of(layer).stored);
+  }
+  require_none_missing(vault_, missing, ShardSet::kAll);
+}
+
+}  // namespace baton::server

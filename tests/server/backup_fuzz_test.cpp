@@ -1,0 +1,104 @@
+// A damaged backup is refused, or gives sound pages. That holds behind a good envelope too.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "pages/copy_chunks.h"
+#include "server/backup/page_layers.h"
+#include "support/temp_dir.h"
+
+namespace baton::server {
+namespace {
+
+std::string mutated(std::string bytes, std::mt19937& random) {
+  const std::size_t at =
+      random() % (random() % 2 == 0 ? bytes.size() : std::min(bytes.size(), 40UL));
+  switch (random() % 4) {
+    case 0:
+      return bytes.substr(0, at);
+    case 1:
+      return bytes.insert(at, 1 + random() % 10, '\xff');
+    case 2:
+      return bytes.erase(at, 1 + random() % 4);
+    default:
+      bytes[at] = static_cast<char>(bytes[at] ^ (1 + random() % 255));
+      return bytes;
+  }
+}
+
+// It has these pages, and says that the first four exist.
+std::string part_with(std::initializer_list<std::uint64_t> numbers) {
+  std::string stored(1, static_cast<char>(pages::PageBatch::Kind::kPages));
+  for (const std::uint64_t number : numbers) {
+    pages::PackedPages one;
+    one.add(nullptr, PageId{number}, std::string(pages::kPageBytes, 'x').data());
+    pages::write_stored_page({PageId{number}, one.extents.front(), one.bytes}, stored);
+  }
+  std::string listing = {static_cast<char>(pages::PageBatch::Kind::kSlice), 0, 0b1111};
+  listing.resize(2 + pages::pages_in_slice({}) / 8);
+  std::string part;
+  ByteWriter(part).sized(stored).sized(listing);
+  return part;
+}
+
+class BackupFuzz : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    for (const std::string& part : {part_with({1}), part_with({0, 1, 2, 3, 4})}) {
+      manifest.layers.push_back({vault.begin_copy(), 0, {{0, 1, pages::ShardSet::kAll}}});
+      vault.write_part(manifest.layers.back().copy, 0, part);
+    }
+  }
+
+  std::optional<std::multiset<std::uint64_t>> restore(const std::string& stored) {
+    return unless_damaged([&] {
+      std::multiset<std::uint64_t> found;
+      read_page_layers(vault, BackupManifest::decode(stored), pages::ShardSet::kAll, 1,
+                       [&](std::span<const pages::StoredPage> some) {
+                         for (const pages::StoredPage& page : some) {
+                           std::string whole(pages::kPageBytes, '\0');
+                           EXPECT_TRUE(pages::unpack_page(nullptr, page.id, page.extent, page.bytes,
+                                                          whole.data()));
+                           found.insert(raw(page.id));
+                         }
+                       });
+      return found;
+    });
+  }
+
+  test::TempDir dir;
+  Vault vault{Place{.location = dir.path()}};
+  BackupManifest manifest;
+  std::mt19937 random{static_cast<unsigned>(GetParam())};
+};
+
+TEST_P(BackupFuzz, EachListedPageComesOnceOrTheBackupIsRefused) {
+  EXPECT_EQ(restore(manifest.encode()), (std::multiset<std::uint64_t>{0, 1, 2, 3}));
+  int refused = 0;
+  for (int round = 0; round < 200; ++round) {
+    const std::string damaged = mutated(manifest.encode(), random);
+    unless_damaged([&] { return BackupManifest::decode(damaged, true); });
+    refused += restore(damaged) ? 0 : 1;
+  }
+  EXPECT_GT(refused, 100);
+  manifest.layers.pop_back();
+  EXPECT_EQ(restore(manifest.encode()), std::nullopt);
+  EXPECT_THROW(BackupChecker(vault, 1).check(manifest), SqlError);
+}
+
+TEST_P(BackupFuzz, DamagedPartsGiveNoDamagedPage) {
+  const std::string& copy = manifest.layers.front().copy;
+  const std::string name = fmt::format("parts/{}/{:016}", copy, 0);
+  const std::string file = vault.depot().read(name)->read_rest();
+  for (int round = 0; round < 60; ++round) {
+    vault.depot().put(name, mutated(file, random));
+    EXPECT_EQ(restore(manifest.encode()), std::nullopt);
+    vault.write_part(copy, 0, mutated(part_with({1, 2}), random));
+    restore(manifest.encode());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BackupFuzz, testing::Range(1, 4));
+
+}  // namespace
+}  // namespace baton::server
