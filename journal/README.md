@@ -118,6 +118,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [rehearsed-dumps](rehearsed-dumps.md) | A dump of PostgreSQL runs its definitions on an empty node, to name what a restore would refuse |
 | [restoring](restoring.md) | A dump stops unless all that it leaves out is named, and a restore records each step so that it can carry on |
 | [point-in-time](point-in-time.md) | A slot keeps the log for the archive |
+| [subscriptions](subscriptions.md) | A subscription is a session in the primary, which applies many transactions as one |
+| [incremental-backups](incremental-backups.md) | A backup is one node's log, and layers of pages from any nodes |
 | [backups-to-object-storage](backups-to-object-storage.md) | A backup is the chunks of a copy, in an envelope that compresses and encrypts, in a folder or a bucket |
 | [change-stream](change-stream.md) | Published changes get log records of their own, which name their shape by its hash |
 
