@@ -21,6 +21,9 @@ The last column had a quieter machine, fewer earlier payments, and that hour's o
 packed freshly loaded leaves. What shared messages gained by themselves shows in the threads that carry them: 41 µs became 7 for a statement, and 27 became 15 for a
 write. A statement's packets fell from 0.97 to 0.04, and a write's from 0.58 to 0.28. A third of a summary's bytes are the tenth of its leaves that missed three times, which is rare at full size.
 
+With 41 million accounts on 32 quiet cores, and before messages were shared, 20,000 writes a second ran beside 22,700 reports with a p99 of 359 ms, and a dump of 550 MB/s. Lag's p99 was 39 ms. Only the
+writers' p99 missed, at 30 to 60 ms, while they shared cores with the report clients. That is one run.
+
 ## What was built
 
 | Option | Verdict |
