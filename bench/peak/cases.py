@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+import psutil
 import psycopg
 from driver.cluster import Node, value_of
 from driver.processes import RunError, run
@@ -69,23 +70,31 @@ def act_as_operator(lab: Lab, primary: Status) -> None:
                 raise RunError("a statement was not cancelled")
 
 
+def busy_cores(node: Status, seconds: float) -> float:
+    return float(psutil.Process(node["pid"]).cpu_percent(seconds)) / 100
+
+
 def overload(lab: Lab) -> Timing:
     primary = lab.primary()
     with lab.paying(FEW_SESSIONS) as payers:
-        payers.offer(-1, 2 * WARM_UP_SECONDS)
+        payers.offer(-1, WARM_UP_SECONDS)
+        few_cores = busy_cores(primary, lab.options.overload_seconds)
         end = time.monotonic()
-    capacity = payers.record.rate(end - WARM_UP_SECONDS, end)
+    capacity = payers.record.rate(end - lab.options.overload_seconds, end)
     with lab.paying(lab.options.sessions) as payers:
         payers.offer(2 * capacity, 3)
         start = time.monotonic()
         operator = seconds_for(lambda: act_as_operator(lab, primary)) - 0.6
-        time.sleep(lab.options.overload_seconds)
+        cores = busy_cores(primary, lab.options.overload_seconds)
         end = time.monotonic()
+        blocked = lab.cluster.ask(address(primary), "SELECT count(*) FROM pg_stat_activity "
+                                                    "WHERE wait_event_type = 'Lock'")
     rate = payers.record.rate(start, end)
     return Timing(
         figures=f"{payers.record.p99(start, end) * 1000:10.0f}"
                 f"{payers.record.longest_gap(start, end):10.2f}",
-        remark=f"{rate:,.0f} a second, {rate / capacity:.0%} of capacity; the operator waited "
+        remark=f"{rate:,.0f} a second on {cores:.1f} cores, {rate / capacity:.0%} of "
+               f"{capacity:,.0f} on {few_cores:.1f}; {blocked} waited for a lock, and the operator "
                f"{operator:.1f} s; {lab.primary()['epoch'] - primary['epoch']} handovers")
 
 
