@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <spdlog/spdlog.h>
+#include "log/file_format.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -33,6 +34,26 @@ Packing packing_of(const StorageOptions& options) {
   return only_lends && options.packing == Packing::kWhenShort ? Packing::kOnLoad : options.packing;
 }
 
+// A slice's map, with what it knows of its blocks and queues, takes about a megabyte. The pool
+// leaves room for those of all but the first.
+std::size_t count_frames(const Folder& folder) {
+  constexpr std::size_t kBytesForASlice = 16 * pages_in_slice(PageId{});
+  std::size_t for_maps = 0;
+  if (folder.disk().exists(folder.pages_dir())) {
+    for (const std::string& name : folder.disk().list(folder.pages_dir())) {
+      const PageId first{log::parse_numbered_name(name).value_or(0)};
+      for_maps += first != PageId{} && !is_version_page(first) ? kBytesForASlice : 0;
+    }
+  }
+  const std::size_t most = folder.pool_bytes() / 2;
+  if (for_maps > most && most > 0) {
+    spdlog::warn("the page maps take {} MB, of which this node's memory has room for only {}",
+                 for_maps >> 20, most >> 20);
+  }
+  return std::max((folder.pool_bytes() - std::min(for_maps, most)) / Frames::kBytesEach,
+                  kFewestFrames);
+}
+
 }  // namespace
 
 Storage::Storage(const StorageOptions& options)
@@ -40,9 +61,7 @@ Storage::Storage(const StorageOptions& options)
       folder_(options, Folder::Purpose::kOpen),
       shared_frames_(kept_.frames
                          ? kept_.frames
-                         : std::make_shared<Frames>(
-                               std::max(folder_.pool_bytes() / Frames::kBytesEach, kFewestFrames),
-                               options.format)),
+                         : std::make_shared<Frames>(count_frames(folder_), options.format)),
       chunks_(&frames_),
       local_(folder_, chunks_, tally_),
       store_(folder_, local_),

@@ -156,6 +156,21 @@ TEST_F(StoredPages, ANewerFormatIsRefusedUntouched) {
   EXPECT_NO_THROW(open());
 }
 
+TEST(Folder, ItsPageMapsComeOutOfThePool) {
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.memory_bytes = 32 << 20;
+  std::optional<Counters> node(options);
+  const std::size_t whole = node->storage.pool().capacity();
+  node->lead();
+  for (std::uint64_t slice = 1; slice <= 8; ++slice) {
+    node->add(PageId{1}, PageId{slice * pages_in_slice(PageId{})});
+  }
+  ASSERT_TRUE(node->storage.checkpoint_now(kNever));
+  node.emplace(options);
+  EXPECT_NEAR((whole - node->storage.pool().capacity()) * Frames::kBytesEach, 8 << 20, 1 << 15);
+}
+
 // A node with two epochs, whose first log is gone.
 class Copy : public testing::Test {
  protected:
