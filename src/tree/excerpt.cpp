@@ -22,8 +22,6 @@ enum class ExcerptKind : std::uint8_t {
   kWholeLeaf,  // One that cannot be packed.
 };
 
-constexpr std::size_t kUsualTrimmedBytes = 1000;
-
 struct ExcerptFrame {
   std::uint32_t bytes;
   std::uint32_t checksum;
@@ -192,13 +190,14 @@ void append_no_excerpt(PageId page, std::string& lent) {
   });
 }
 
-std::string excerpt_of_stored(std::string_view packed, std::string_view changes, const Wish& wish) {
+// Trimming it would cost as much as copying it does.
+std::string excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree) {
   char* const overlay = excerpt_buffers().overlay.data();
   std::string excerpt;
-  if (page_format().make_overlay(packed, changes, overlay) > 0 &&
-      NodeView(overlay).tree() == wish.tree) {
-    excerpt.reserve(kUsualTrimmedBytes);
-    write_packed_leaf(packed, overlay, wish, excerpt);
+  if (const std::size_t bytes = page_format().make_overlay(packed, changes, overlay);
+      bytes > 0 && NodeView(overlay).tree() == tree) {
+    excerpt.reserve(sizeof(ExcerptFrame) + bytes + packed.size());
+    write_packed_leaf(packed, overlay, {tree}, excerpt);
   }
   return excerpt;
 }

@@ -263,6 +263,14 @@ std::size_t PackedNode::read_column(Stretch stretch, int first, std::span<Number
         next.first + next.bytes <= offset) {
       continue;
     }
+    // Most fields lie within the stretch, or at least start there, and can simply be added.
+    if (!of_keys && next.first >= offset) {
+      next.column.spread(page_, rows_, first, first + out.size(),
+                         [first, to = out.data(),
+                          unit = Number{1} << next.shift % 64 << 8 * (next.first - offset)](
+                             int row, Number above) { to[row - first] += above * unit; });
+      continue;
+    }
     const Window window(next, head);
     const int bytes_up = static_cast<int>(window.at) - static_cast<int>(offset);
     if (std::abs(bytes_up) >= 8) {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMostLeavesInBatch = 256;
 constexpr std::size_t kMostLeavesFromDisk = 64;
+constexpr std::size_t kFewLeavesFromDisk = 16;
 
 }  // namespace
 
@@ -99,14 +100,16 @@ void ScanLoans::plan(const Target& from, const Need& need) {
                                                          : need.wanted != nullptr ? 4
                                                                                   : 8);
   const std::size_t room = allowed - std::min(allowed, forest_.pool.pages_ahead().load());
-  list_leaves(from, need, std::min(next_batch_, std::max(room / 8, kFirstLeaves)));
+  list_leaves(
+      from, need,
+      std::min(next_batch_, std::max(room / 8, is_from_disk_ ? kFewLeavesFromDisk : kFirstLeaves)));
   last_batch_ = leaves_.size() - first;
   next_batch_ = std::min(4 * next_batch_, is_from_disk_ ? kMostLeavesFromDisk : kMostLeavesInBatch);
   schedule_point("scan_loans.listed");
   for (auto leaf = leaves_.begin() + first; leaf != leaves_.end(); ++leaf) {
     leaf->mark = forest_.stripes.mark_of(leaf->page);
   }
-  is_from_disk_ ? read(first, need) : ask(first, need);
+  is_from_disk_ ? read(first) : ask(first, need);
 }
 
 // As far as their parent goes.
@@ -167,7 +170,7 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
   pool.fetch(for_pool);
 }
 
-void ScanLoans::read(std::size_t first, const Need& need) {
+void ScanLoans::read(std::size_t first) {
   pages::BufferPool& pool = forest_.pool;
   const auto run = std::make_shared<Run>(pool);
   std::vector<PageId> passing;
@@ -182,15 +185,11 @@ void ScanLoans::read(std::size_t first, const Need& need) {
     }
     (leaf->run ? passing : for_pool).push_back(leaf->page);
   }
-  // Trimming text would cost more than copying it does.
-  const bool trims = need.wanted != nullptr && need.wanted->end_at == 0;
-  const Wish wish{tree_, std::nullopt, trims ? std::optional(*need.wanted) : std::nullopt,
-                  need.seen_below};
   run->stored.resize(passing.size());
   run->reads = pool.loader().start_passing(
-      passing, [wish, &stored = run->stored](std::size_t index, std::string_view packed,
-                                             std::string_view changes) {
-        stored[index] = excerpt_of_stored(packed, changes, wish);
+      passing, [tree = tree_, &stored = run->stored](std::size_t index, std::string_view packed,
+                                                     std::string_view changes) {
+        stored[index] = excerpt_of_stored(packed, changes, tree);
       });
   pool.fetch(for_pool);
 }

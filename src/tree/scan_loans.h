@@ -43,7 +43,7 @@ class ScanLoans {
   void plan(const Target& from, const Need& need);
   void list_leaves(const Target& from, const Need& need, std::size_t most);
   void ask(std::size_t first, const Need& need);
-  void read(std::size_t first, const Need& need);
+  void read(std::size_t first);
 
   Forest& forest_;
   const TreeId tree_;

@@ -95,7 +95,11 @@ class GroupAggregate final : public Accumulating {
   GroupAggregate(const plan::Aggregate& step, const plan::Node& node, State& state)
       : Accumulating(step, node, state),
         step_(step),
-        grouper_(state.workspace(), input(), step.keys, types_of(step.keys), group_bytes_) {}
+        grouper_(state.workspace(), input(), step.keys, types_of(step.keys), group_bytes_) {
+    if (state.team == nullptr) {  // A piece has far fewer.
+      grouper_.table().expect(node.estimate.rows);
+    }
+  }
 
  private:
   void start() override {

@@ -208,6 +208,7 @@ void call_kernel(State& state, types::Kernel kernel, const types::Call& call, Va
       if (arg.is_constant()) {
         bytes += bytes_of(arg[0]) * (end - first);
       } else if (may_have_bytes(arg.type.id)) {
+#pragma GCC unroll 4
         for (const Value value : std::span(arg.values + first, arg.values + end)) {
           bytes += bytes_of(value);
         }

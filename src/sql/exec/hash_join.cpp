@@ -292,8 +292,10 @@ class HashJoin final : public Operator {
     }
     const Batch keys = probe_keys_.all(probe_);
     char* const* groups = table_.find(keys);
+    const bool keeps_nulls = step_.build_rows == Lone::kUnmatched;
     for (std::size_t row = 0; row < probe_.rows; ++row) {
-      const bool found = groups[row] != nullptr && !has_null(keys, step_.probe_keys.size(), row);
+      const bool found =
+          groups[row] != nullptr && !(keeps_nulls && has_null(keys, step_.probe_keys.size(), row));
       candidates_[row] = found ? chain_of(groups[row]).first : nullptr;
       matched_[row] = probe_rows_read_ + row < matched_earlier_.size() &&
                       matched_earlier_[probe_rows_read_ + row];

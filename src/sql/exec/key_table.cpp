@@ -19,7 +19,8 @@ constexpr std::uint64_t kInexact = std::uint64_t{1} << 63;
 
 // Each `code` function gives a number that identifies a value, or else a hash with kInexact set.
 template <bool kIgnorePadding>
-std::uint64_t string_code(Value value, const types::Ordering& ordering) {
+[[gnu::always_inline]] inline std::uint64_t string_code(Value value,
+                                                        const types::Ordering& ordering) {
   std::string_view bytes = value.as_bytes();
   while (kIgnorePadding && bytes.ends_with(' ')) {
     bytes.remove_suffix(1);
@@ -47,7 +48,7 @@ void add_column(const Value* values, std::span<std::uint64_t> codes, int bits,
     const Value value = *values++;
     const std::uint64_t own = value.is_null() ? null : code_of(value);
     if (code < kInexact && (own < null || value.is_null())) [[likely]] {
-      code = code << bits | own;
+      code = code * (null + 1) + own;
     } else {
       code = types::combine_hashes(code, own) | kInexact;
     }
@@ -68,7 +69,7 @@ KeyHasher::KeyHasher(std::span<const types::Type> key_types) {
   }
 }
 
-const std::uint64_t* KeyHasher::hash(const Batch& keys) {
+[[gnu::flatten]] const std::uint64_t* KeyHasher::hash(const Batch& keys) {
   static const types::Ordering& padded = types::ordering_of(types::TypeId::kBpchar);
   const std::span hashes(hashes_.reserve(keys.rows), keys.rows);
   std::ranges::fill(hashes, 0);
@@ -195,7 +196,9 @@ inline char* KeyTable::search(const Batch& keys, std::size_t row, bool may_add) 
 
 char* const* KeyTable::look_up(const Batch& keys, bool may_add) {
   hash(keys);
-  resize(slots_for(size_ + (may_add ? keys.rows : 0)));
+  // A second batch shows that the input is not tiny, and so that growing by steps would cost more.
+  const std::size_t groups = size_ + (may_add ? keys.rows : 0);
+  resize(slots_for(may_add && size_ > kChunkGroups ? std::max(groups, expected_groups_) : groups));
   if (slots_.size() > kSlotsInCache) {
     prefetch_slots(keys.rows);
   }
@@ -243,7 +246,14 @@ std::size_t KeyTable::bytes() const {
   return arena_.reserved_bytes() + slots_for(size_ + kBatchRows) * sizeof(Slot);
 }
 
+void KeyTable::expect(double groups) {
+  expected_groups_ = static_cast<std::size_t>(std::min(groups, kSlotsInCache / 4.0 - 1));
+}
+
 void KeyTable::clear() {
+  if (size_ != 0) {
+    expect(size_);
+  }
   slots_ = std::vector<Slot>();
   chunks_.clear();
   size_ = 0;

@@ -60,6 +60,8 @@ class KeyTable {
   Arena& arena() { return arena_; }
   // What it will hold once it has room for another batch of groups.
   std::size_t bytes() const;
+  // Either makes it start out larger: for about that many groups, or as many as it had.
+  void expect(double groups);
   void clear();
 
  private:
@@ -92,6 +94,7 @@ class KeyTable {
   std::vector<Slot> slots_;
   std::vector<char*> chunks_;
   std::size_t size_ = 0;
+  std::size_t expected_groups_ = 0;
   Arena arena_;
   Buffer<char*> found_;
   Buffer<RowIndex> added_;

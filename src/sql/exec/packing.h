@@ -43,10 +43,11 @@ inline std::uint64_t short_word(std::string_view bytes) {
     return load<std::uint32_t>(data) | std::uint64_t{load<std::uint32_t>(data + size - 4)}
                                            << 8 * (size - 4);
   }
-  const auto byte = [data](std::size_t at) {
-    return std::uint64_t{load<std::uint8_t>(data + at)} << 8 * at;
+  const auto byte = [data](std::size_t at) -> std::uint32_t {
+    return load<std::uint8_t>(data + at);
   };
-  return size == 0 ? 0 : byte(0) | byte(size / 2) | byte(size - 1);
+  static constexpr std::uint32_t kMasks[] = {0, 0xFF, 0xFFFF, 0xFFFFFF};
+  return size == 0 ? 0 : (byte(0) | byte(size / 2) << 8 | byte(size - 1) << 16) & kMasks[size];
 }
 
 // Bytes that grow without being cleared.
