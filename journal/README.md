@@ -86,6 +86,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [plans-across-literals](plans-across-literals.md) | Literals become parameters where that cannot change the meaning or the best plan |
 | [shared-plans](shared-plans.md) | Each worker has one cache of plans for all its sessions |
 | [planner-rewrites](planner-rewrites.md) | The planner rewrites subqueries, outer joins and conditions, and plans again for bound values |
+| [column-chunks](column-chunks.md) | Runs of leaves that do not change keep their columns in the cache |
+| [scans-beyond-memory](scans-beyond-memory.md) | A long scan reads columns from leaves with updates, and goes past a full pool |
 | [repeated-work](repeated-work.md) | What is the same for every row is worked out once |
 | [regex-preferences](regex-preferences.md) | RE2 finds a match's possible ends, and Baton chooses among them as PostgreSQL does |
 | [enums](enums.md) | An enum's value is its type and a rank of any length |
