@@ -36,6 +36,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [log-writes](log-writes.md) | One direct, synchronous write at a time, into segments that were written before |
 | [damaged-log](damaged-log.md) | A seal in each write tells damage from a torn end, and a voter's copy mends it |
 | [page-store](page-store.md) | Pages are never overwritten, in place of a double-write buffer, and checkpoints are a rolling sweep |
+| [copies-that-resume](copies-that-resume.md) | A copy goes on from any peer, and compares pages by their contents |
+| [long-work](long-work.md) | Checks use idle cores, and validation lets writers go on |
 | [terabytes](terabytes.md) | Neighbouring pages share their queues' memory, maps are amended, and log is kept for absent members |
 | [queued-changes](queued-changes.md) | A page's few changes wait in memory and in a journal, so that the page is not written for each |
 | [asynchronous-reads](asynchronous-reads.md) | Workers read pages in batches from their own loops, through io_uring or AIO, with no threads for it |

@@ -38,6 +38,29 @@ Cleanup after that delete took 14 s. With 64 MB and two replicas, beside 3,000 p
 7,000 rows a second there: so little query memory gives a leaf about four entries in each pass. With 128 MB, 5 million
 accounts and batched reads it made 27,000, beside 4,000 payments.
 
+## An index far larger than the cache
+
+Sorting gains nothing when each deleted row is in a leaf of its own, as at 3 TB. Cleanup's one thread then read each leaf again, unpacked it and logged a
+removal. That stayed in the leaf's queue on every node, and made each later load unpack it.
+
+| Option | |
+|---|---|
+| Queue "remove whatever is dead" beside the unread leaf | A new record, and later changes would still name slots, so each load would unpack. Not built |
+| Remove tombstones only when a leaf would split | A range that gets no more inserts would never shrink. Not built |
+| More threads for cleanup | The same CPU. Not built |
+| Visit for every twentieth tombstone | Deletes that alternate between two leaves would never reach one of them. Not built |
+| **Visit at random, once for each kilobyte of tombstones** | Built. A visit removes all that is dead, so a leaf keeps about a sixteenth |
+
+Deletes of 20,000 transfers, with 12 million accounts and 82 MB, and no writers. For each row:
+
+| | The delete's CPU, µs | Its reads | Cleanup's CPU, µs | Its reads |
+|---|---|---|---|---|
+| Before | 50 to 64 | 1.4 to 1.5 | 31 to 48 | 1.0 to 1.1 |
+| With sampling | 47 to 55 | 1.4 | 3.5 | Up to 0.06 |
+| And merging a leaf whose queue made it unpack | 36 to 41, after four more deletes | 1.3 | 4 | Up to 0.07 |
+
+The last row's leaves still had the first's removals in their queues. Tables and unique indexes are cleaned exactly, as before.
+
 ## A node that stops serving
 
 A deposed primary used to roll back its open transactions before it reopened, in pages that could never be written.

@@ -38,6 +38,24 @@ Four cores would make that 60,000 a second, which was not run.
 
 One thread merges until the queues are 93.5% full, and another joins at each further half percent. What the helpers gain was not measured by itself.
 
+## What a merge costs
+
+A replica at the second row took 29 µs a transaction on a quiet machine, and its merger 45% of that, or 46 µs a page. A merge unpacked the heads of all rows
+and packed them again, to change six fields in five rows.
+
+| Option | Verdict |
+|---|---|
+| **Copy the columns that have not changed, and make the others from the old ones** | Kept. With it came a search for a field's range that does not branch. Together they took repacking from 14 µs a page to 6, by profiles of different runs |
+| Patch the bits in place when the new numbers fit | Not built. Writers' IDs only rise, so the least would never move, and columns would widen for good |
+
+The rest is the kernel, copies into cold memory, and index leaves with inserts, which are still packed whole.
+
+## Inner nodes
+
+At fifty times the memory, descents took a ninth of a standalone node's CPU, mostly to unpack inner nodes. A changed index leaf earned 64 turns of the clock and an
+inner node 2. With the same credit for both, reads fell from 2.26 to 2.07 a transaction. Less credit for changed leaves gave 2.12 and 1.96 in two settings, on data that
+grew between the runs, so that was left alone.
+
 ## Maps
 
 A checkpoint stored each changed page of a map twice, and 34 scattered writes change most of a slice's 32.
@@ -74,7 +92,8 @@ A row that changes too seldom to keep its place, and whose versions leave memory
 In the test, a snapshot 700 changes back read 699 versions without the remembered anchors, and reads under 100 with them.
 
 A base is renewed once 16 GiB of versions lie after it, which had never been run. With the limit lowered to 3 pages every answer was right, but the oldest snapshot followed
-the renewed base's links and read 28 versions for 11 bases. It now goes from base to base. The real limit has still not been reached.
+the renewed base's links and read 28 versions for 11 bases. It now goes from base to base. `bench/time_long_snapshot.py` has since passed the real limit once, with 19 GiB. Every answer was right, and 200 hot rows
+took at most 5 ms for the oldest snapshot and 44 for a younger one, on either side of it. The 879 MB of files were gone 3 s after the snapshots.
 
 ## Smaller things
 
@@ -82,9 +101,11 @@ the renewed base's links and read 28 versions for 11 bases. It now goes from bas
 - An estimate of a range's entries follows both of its ends, and samples up to eight paths between them. One path had stood for the whole tree.
   Two tables of 4.0 and 4.05 million rows were estimated at 4.09 and 4.33.
 - `baton check` and a copy read neighbouring pages in one request, also those with queues. Four sessions checked 716 MB of pages in 0.7 s, which `dd`
-  read in 0.42. The check of tables still gives each one session, and a copy was not timed.
+  read in 0.42. [Checks](long-work.md) and [copies](copies-that-resume.md) have their own pages.
+- A start takes the maps' memory out of the pool. Giving the pool's memory back as maps grow would split its huge pages, and was not built.
+- A checkpoint still writes two blocks for each slice that has changed: 39 MB at 3 TB, and by arithmetic 130 at 10.
 
 ## Left
 
-A copy still erases first, does not resume, and sends its log last. Skipping pages whose 32-bit checksums match would be wrong in one copy of twenty at 3 TB, so that needs a longer hash. Page maps are still outside
-`memory`. Index inserts and purges still read their leaf.
+Index inserts and deletes still read their leaf. Without the night's index, a transaction at fifty times reads 1.34 pages and not 2.05, and 0.15 of that difference
+is merges. So inserts that read nothing could save at most 0.55 reads. [Cleanup](purging.md#an-index-far-larger-than-the-cache) now reads few.
