@@ -28,7 +28,9 @@ void Arena::reset() {
     *this = Arena();
     return;
   }
-  blocks_.erase(blocks_.begin(), blocks_.end() - 1);
+  if (blocks_.size() > 1) [[unlikely]] {
+    blocks_.erase(blocks_.begin(), blocks_.end() - 1);
+  }
 }
 
 }  // namespace baton

@@ -20,8 +20,10 @@ constexpr std::size_t kShortestGap = 3;
 
 std::size_t next_difference(std::string_view a, std::string_view b, std::size_t at) {
   using Word = std::uint64_t;
-  while (at + sizeof(Word) <= a.size() && load<Word>(&a[at]) == load<Word>(&b[at])) {
-    at += sizeof(Word);
+  for (; at + sizeof(Word) <= a.size(); at += sizeof(Word)) {
+    if (const Word differing = load<Word>(&a[at]) ^ load<Word>(&b[at])) {
+      return at + std::countr_zero(differing) / 8;
+    }
   }
   while (at < a.size() && a[at] == b[at]) {
     ++at;

@@ -28,8 +28,14 @@ Word first_word(std::string_view key) {
   return word;
 }
 
+// The same for a key in a page, where the bytes before it may be read. Separators are short.
+Word first_word_in_page(std::string_view key) {
+  const std::size_t missing = sizeof(Word) - std::min(key.size(), sizeof(Word));
+  return key.empty() ? 0 : __builtin_bswap64(load<Word>(key.data() - missing)) << 8 * missing;
+}
+
 bool is_before(std::string_view a, std::string_view b, Word first_b) {
-  const Word first_a = first_word(a);
+  const Word first_a = first_word_in_page(a);
   if (first_a != first_b) [[likely]] {
     return first_a < first_b;
   }
@@ -49,6 +55,23 @@ int first_failing(int low, int high, const Test& test) {
     }
   }
   return low;
+}
+
+// The same from zero up to `end`. It steps away from the guess, twice as far each time, so a poor
+// one at most doubles the search.
+template <typename Test>
+int first_failing_near(int guess, int end, const Test& test) {
+  int step = 1;
+  if (guess < end && test(guess)) {
+    for (; guess + step < end && test(guess + step); step *= 2) {
+      guess += step;
+    }
+    return first_failing(guess + 1, std::min(guess + step, end), test);
+  }
+  for (; guess - step >= 0 && !test(guess - step); step *= 2) {
+    guess -= step;
+  }
+  return first_failing(std::max(guess - step + 1, 0), guess, test);
 }
 
 }  // namespace
@@ -73,6 +96,14 @@ int NodeView::lower_bound(std::string_view wanted) const {
   if (header().has_upper == 0 && end > 0 && precedes(end - 1)) {
     return end;
   }
+  // There, as in every root, the heads of 64-bit numbers are all alike.
+  if (end > 2 && slots()[1].head == slots()[end - 1].head) {
+    const Word least = first_word_in_page(key(1));
+    const auto spread = static_cast<std::uint32_t>(first_word_in_page(key(end - 1)) - least);
+    const Word above = first_word(wanted) - least;
+    return above < spread ? first_failing_near(1 + above * (end - 2) / spread, end, precedes)
+                          : first_failing(0, end, precedes);
+  }
   const std::uint32_t head = head_of(wanted);
   const int first = guess_slot(wanted);
   if (first >= end || slots()[first].head != head) {
@@ -95,24 +126,10 @@ int NodeView::estimate_slot(std::string_view wanted) const {
   return static_cast<int>(std::uint64_t{head - least} * last / (greatest - least));
 }
 
-// Steps away from the estimate, twice as far each time, so a poor one at most doubles the search.
 int NodeView::guess_slot(std::string_view wanted) const {
-  const auto precedes = [this, head = head_of(wanted)](int slot) {
-    return slots()[slot].head < head;
-  };
-  const int end = count();
-  int slot = estimate_slot(wanted);
-  int step = 1;
-  if (slot < end && precedes(slot)) {
-    for (; slot + step < end && precedes(slot + step); step *= 2) {
-      slot += step;
-    }
-    return first_failing(slot + 1, std::min(slot + step, end), precedes);
-  }
-  for (; slot - step >= 0 && !precedes(slot - step); step *= 2) {
-    slot -= step;
-  }
-  return first_failing(std::max(slot - step + 1, 0), slot, precedes);
+  return first_failing_near(
+      estimate_slot(wanted), count(),
+      [this, head = head_of(wanted)](int slot) { return slots()[slot].head < head; });
 }
 
 bool NodeView::copy_entry_to(int slot, char* page) const {

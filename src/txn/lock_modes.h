@@ -34,7 +34,7 @@ class LockModes {
   std::uint8_t bits_ = 0;
 };
 
-constexpr LockModes barred_by(LockMode mode) {
+constexpr LockModes list_barred_by(LockMode mode) {
   using enum LockMode;
   switch (mode) {
     case kKeyShare:
@@ -58,6 +58,17 @@ constexpr LockModes barred_by(LockMode mode) {
   return {kKeyShare,   kShare,           kTableWrite,  kTableShareUpdate,
           kTableShare, kTableShareWrite, kNoKeyUpdate, kUpdate};
 }
+
+// g++ 12 would build each of those lists at every call.
+inline constexpr auto kBarredModes = [] {
+  std::array<LockModes, 8> barred;
+  for (std::size_t mode = 0; mode < barred.size(); ++mode) {
+    barred[mode] = list_barred_by(static_cast<LockMode>(mode));
+  }
+  return barred;
+}();
+
+constexpr LockModes barred_by(LockMode mode) { return kBarredModes[raw(mode)]; }
 
 constexpr bool conflict(LockMode a, LockMode b) { return barred_by(a).has(b); }
 

@@ -14,9 +14,12 @@ struct Piece {
   std::size_t size;
 };
 
-bool is_digit(char c) { return absl::ascii_isdigit(c); }
-bool is_in_tag(char c) { return absl::ascii_isalnum(c) || c == '_' || (c & 0x80) != 0; }
-bool is_in_name(char c) { return is_in_tag(c) || c == '$'; }
+constexpr auto is_digit = [](char c) { return absl::ascii_isdigit(c); };
+constexpr auto is_space = [](char c) { return absl::ascii_isspace(c); };
+constexpr auto is_in_tag = [](char c) {
+  return absl::ascii_isalnum(c) || c == '_' || (c & 0x80) != 0;
+};
+constexpr auto is_in_name = [](char c) { return is_in_tag(c) || c == '$'; };
 
 template <typename Test>
 std::size_t skip(std::string_view text, std::size_t from, Test test) {
@@ -63,8 +66,8 @@ Piece after_dollar(std::string_view text) {
 Piece first_piece(std::string_view text) {
   const char first = text[0];
   const char second = text.size() > 1 ? text[1] : '\0';
-  if (absl::ascii_isspace(first) || first == ';') {
-    return {Kind::kSpace, 1};
+  if (is_space(first) || first == ';') {
+    return {Kind::kSpace, first == ';' ? 1 : skip(text, 1, is_space)};
   }
   if (is_digit(first) || (first == '.' && is_digit(second))) {
     return {Kind::kConstant, end_of_number(text)};
