@@ -27,6 +27,8 @@ The test `Gaps` with 30,000 pages, of which 2% are rewritten one by one between 
 
 Of what is left, 0.02 is the last checkpoint's pages and up to 0.03 the file's last growth. The rest is slivers that no page fits. The goal of 1.05 would need pages to be moved as well.
 
+The search takes the best fit within 512 blocks of the first. With 2,048 the files were no smaller, and it cost 6 µs a page. With 128 or 32 they were 1.16 and 1.17 times.
+
 ## Memory
 
 A bit for each sector, for the live pages and for two checkpoints, would take 1.1 GB at 1.5 TB of pages. So only live sectors have bits, in the byte that used to count

@@ -15,7 +15,7 @@ constexpr std::uint32_t kMostGrowthBlocks = 2048;
 // Gaps are filled once more than the slack is not live. A file that only grows stays below that.
 constexpr std::uint32_t kLeastWastedSectors = 128 * kSectorsInBlock;
 // So far past a gap that fits, the search for a better one ends.
-constexpr std::uint32_t kBlocksCompared = 2048;
+constexpr std::uint32_t kBlocksCompared = 512;
 constexpr std::uint32_t kLongestGapSectors = 64 * kSectorsInBlock;
 
 static_assert(kSectorsInBlock == 8);
