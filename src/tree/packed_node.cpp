@@ -69,6 +69,34 @@ bool is_wanted(const Field& field, const Wanted& wanted) {
   return is_named;
 }
 
+// Keys are alike up to their first field, so for a key that is too, that field settles most
+// comparisons.
+class FirstField {
+ public:
+  FirstField(const Field& field, const char* model, std::string_view key)
+      : field_(field),
+        is_usable_(field.in_key != 0 && key.size() >= std::size_t{field.first} + field.bytes &&
+                   key.starts_with({model, field.first})) {
+    for (int at = field.first; is_usable_ && at < field.first + field.bytes; ++at) {
+      least_ = least_ << 8 | static_cast<std::uint8_t>(model[at]);
+      wanted_ = wanted_ << 8 | static_cast<std::uint8_t>(key[at]);
+    }
+  }
+
+  // Zero if it does not tell.
+  int compare(const char* node, int rows, int slot) const {
+    const Number its =
+        is_usable_ ? least_ + (field_.column.at(node, rows, slot) << field_.shift % 64) : wanted_;
+    return static_cast<int>(its > wanted_) - static_cast<int>(its < wanted_);
+  }
+
+ private:
+  const Field field_;
+  const bool is_usable_;
+  Number least_ = 0;
+  Number wanted_ = 0;
+};
+
 // What a thread last took out of LZ4.
 struct Inflated {
   const PackedNode* node = nullptr;
@@ -200,12 +228,16 @@ void PackedNode::read_key(int slot, std::span<char> key) const {
 
 PackedNode::Found PackedNode::find(std::string_view wanted) const {
   std::array<char, kMaxKeyBytes + kPaddingBytes> key;
+  const FirstField first(layout_.fields > 0 ? field(0) : Field{}, model_, wanted);
   Found found{0, false};
   for (int end = rows_; found.slot < end;) {
     const int middle = (found.slot + end) / 2;
-    const std::size_t bytes = std::min(key_bytes(middle), kMaxKeyBytes);
-    read_key(middle, {key.data(), bytes});
-    const int order = std::string_view(key.data(), bytes).compare(wanted);
+    int order = first.compare(page_, rows_, middle);
+    if (order == 0) {
+      const std::size_t bytes = std::min(key_bytes(middle), kMaxKeyBytes);
+      read_key(middle, {key.data(), bytes});
+      order = std::string_view(key.data(), bytes).compare(wanted);
+    }
     if (order == 0) {
       return {middle, true};
     }
