@@ -205,18 +205,11 @@ void Store::clean_up() {
 }
 
 void Store::fetch_leaves(std::span<const KeyInTree> keys) {
-  pages::BufferPool& pool = core_->forest.pool;
-  absl::InlinedVector<PageId, 8> absent;
+  absl::InlinedVector<std::pair<TreeId, std::string_view>, 8> views;
   for (const auto& [tree, key] : keys) {
-    if (const auto leaf = tree::guess_leaf(core_->forest, tree, key);
-        leaf && !pool.is_cached(*leaf)) {
-      absent.push_back(*leaf);
-    }
+    views.emplace_back(tree, key);
   }
-  pool.fetch(absent);
-  for (const PageId leaf : absent) {
-    pool.read(leaf, pages::Form::kAny);  // One that is borrowed has only been asked for.
-  }
+  tree::fetch_leaves(core_->forest, views);
 }
 
 void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {
