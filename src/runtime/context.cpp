@@ -10,8 +10,6 @@
 #include <system_error>
 #include <utility>
 
-#include "base/cpu.h"
-
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
 #define WITH_ASAN(statement) statement
@@ -38,7 +36,6 @@ constexpr std::size_t kStackBytes = 8 << 20;  // Red zones make frames several t
 constexpr std::size_t kStackBytes = 1920 << 10;
 #endif
 constexpr std::size_t kGuardBytes = 64 << 10;
-constexpr std::size_t kKeptStackBytes = 32 << 10;
 
 // Pages take memory only once they are touched.
 char* map_stack() {
@@ -58,26 +55,17 @@ char* map_stack() {
 // reads as zeros and takes no memory, so one look there saves most switches a system call.
 [[maybe_unused]] void trim_stack(char* bottom) {
   constexpr std::size_t kPageBytes = 4 << 10;
+  constexpr std::size_t kKeptBytes = 32 << 10;
   static constexpr std::array<char, kPageBytes> kUntouched{};
   const std::size_t unused = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) -
                              reinterpret_cast<std::uintptr_t>(bottom);
-  if (unused < kKeptStackBytes + kPageBytes) {
+  if (unused < kKeptBytes + kPageBytes) {
     return;
   }
-  const std::size_t spare = (unused - kKeptStackBytes) / kPageBytes * kPageBytes;
+  const std::size_t spare = (unused - kKeptBytes) / kPageBytes * kPageBytes;
   if (std::memcmp(bottom + spare - kPageBytes, kUntouched.data(), kPageBytes) != 0) {
     madvise(bottom, spare, MADV_DONTNEED);
   }
-}
-
-// A session lives on its stack, and with hundreds on a worker it has left the CPU's cache by its
-// next turn. Asking for all of it at once overlaps the misses.
-void warm_stack(const char* frame, const char* top) {
-  constexpr std::size_t kBelowBytes = 1 << 10;
-  constexpr std::ptrdiff_t kMostAboveBytes = 8 << 10;
-  prefetch_bytes(frame, std::min(top - frame, kMostAboveBytes));
-  prefetch_bytes(frame - kBelowBytes, kBelowBytes);
-  prefetch_bytes(frame - kKeptStackBytes - (4 << 10), 1);
 }
 
 }  // namespace
@@ -107,7 +95,6 @@ void Context::start(fcontext::transfer_t transfer) {
 }
 
 void Context::resume() {
-  warm_stack(static_cast<const char*>(other_side_), stack_ + kStackBytes);
   swap_exception_state();
   WITH_ASAN(void* fake_stack = nullptr);
   WITH_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kStackBytes));

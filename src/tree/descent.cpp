@@ -172,47 +172,6 @@ std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view k
   return path->node.valid() ? std::optional(leaf) : std::nullopt;
 }
 
-// A step for all keys at a time, so that their cache misses overlap.
-void fetch_leaves(Forest& forest, std::span<const std::pair<TreeId, std::string_view>> keys) {
-  struct Search {
-    std::string_view key;
-    pages::ReadGuard parent;
-    Step step{};
-  };
-  pages::BufferPool& pool = forest.pool;
-  absl::InlinedVector<Search, 4> searches;
-  for (const auto& [tree, key] : keys) {
-    if (const std::optional<Path> path = descend(forest, tree, {key}, 1)) {
-      searches.push_back({key, path->node, look(path->node, {key}, 0)});
-      if (!path->node.valid()) {
-        searches.pop_back();
-      }
-    }
-  }
-  absl::InlinedVector<PageId, 4> absent;
-  for (const Search& search : searches) {
-    if (!pool.is_cached(search.step.child)) {
-      absent.push_back(search.step.child);
-    }
-  }
-  pool.fetch(absent);
-  for (const Search& search : searches) {
-    NodeView(search.parent.data()).prefetch_slot(search.step.slot);
-    prefetch_bytes(pool.guess_address(search.step.child), 1);
-  }
-  for (const PageId leaf : absent) {
-    pool.read(leaf, pages::Form::kAny);  // One that is borrowed has only been asked for.
-  }
-  for (const Search& search : searches) {
-    if (const auto leaf = pool.read_if_cached(search.step.child, pages::Form::kAny)) {
-      NodeView(leaf->data()).prefetch_slots();
-      prefetch_packed(*leaf);
-    }
-    const pages::RacyReads racy;
-    NodeView(search.parent.data()).prefetch_child(search.step.slot);
-  }
-}
-
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
                  std::span<std::optional<pages::ReadGuard>> leaves, RowLoans* loans) {
   std::ranges::fill(leaves, forest.pool.read(root_of(tree)));

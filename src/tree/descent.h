@@ -44,10 +44,6 @@ std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& t
 // The leaf that covered the key a moment ago, without reading it. None if the root is a leaf.
 std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key);
 
-// Brings in the leaves for a few keys, each of any tree, that are about to be changed. What a
-// descent will read first is then on its way to the CPU.
-void fetch_leaves(Forest& forest, std::span<const std::pair<TreeId, std::string_view>> keys);
-
 inline constexpr std::size_t kLookupsInFlight = 64;
 
 // Finds each key's leaf and brings the entry towards the CPU, a step for all keys at a time so that

@@ -205,11 +205,18 @@ void Store::clean_up() {
 }
 
 void Store::fetch_leaves(std::span<const KeyInTree> keys) {
-  absl::InlinedVector<std::pair<TreeId, std::string_view>, 8> views;
+  pages::BufferPool& pool = core_->forest.pool;
+  absl::InlinedVector<PageId, 8> absent;
   for (const auto& [tree, key] : keys) {
-    views.emplace_back(tree, key);
+    if (const auto leaf = tree::guess_leaf(core_->forest, tree, key);
+        leaf && !pool.is_cached(*leaf)) {
+      absent.push_back(*leaf);
+    }
   }
-  tree::fetch_leaves(core_->forest, views);
+  pool.fetch(absent);
+  for (const PageId leaf : absent) {
+    pool.read(leaf, pages::Form::kAny);  // One that is borrowed has only been asked for.
+  }
 }
 
 void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {
