@@ -1,0 +1,43 @@
+# The primary's CPU for a payment
+
+## Problem
+
+[Packed leaves](packed-leaves.md) took the unpacking out of a miss, yet at ten times the memory a transaction still cost the primary 117 µs, against 120.
+
+## Method
+
+A standalone node with two workers, 8.4 or 10.5 million accounts and 250 to 300 MB, after merging had begun, under the night's pipelined writes from 128 clients.
+The machine was shared and has no hardware counters, so totals moved by 10% and more. A step's gain is therefore its functions' part of a
+`perf record -e cpu-clock` profile, in which all was about 84 to 110 µs. Instructions are from callgrind: 71,600 for a cached transaction, with no function above 4%.
+
+## What gained
+
+| Step | Before, µs | After | Cause |
+|---|---|---|---|
+| Several chains for a group of queues | 6.4 | 2.2 | Eight pages shared one chain, and a miss followed all 16 chunks of it at 180 ns each. Now a chain is 3 to 6 chunks long, whatever the memory |
+| Clearing the wide registers after the checksum | 6.7 | 3.6 | That is the time to apply a queue. Debian's xxHash returns from AVX-512 code without `vzeroupper`, and two thirds of one function's samples lay on its first SSE store. AMD's cores have no such stall |
+| Applying a queue in slot order | 3.6 | 2.6 | Each change searched the overlay and moved its end |
+| Room for the next change at a load | 0.6 | under 0.25 | The overlay was moved at once |
+| The evictor offers long queues to the merger | 2.8 | 1.6 | That is the merger's thread. Reads fell from 1.34 to 1.29 |
+
+Fewer steps through a root, a table of lock modes, and searching a packed leaf by one field were not measured apart: each is under the noise.
+
+For the chains, larger chunks would waste a third of the queues' memory at fifty times, and links kept apart stay in the CPU's cache only on a small node.
+The evictor could have written such pages itself, but a few at a time, and with every miss waiting behind its writes.
+
+## What did not
+
+| Try | Result |
+|---|---|
+| A build guided by a profile of this very load | 67 and 71 µs against 74 and 74, in turn. Not worth two builds and a training run: the misses are of data, not of code |
+| The same with link-time optimization | g++ 12 grew to 42 GB and was killed |
+| Prefetching 8 KiB of a fiber's stack as it resumes, where its session lives | 84 µs against 82, as medians of 14 alternating windows |
+| Prefetching the slots, overlays and headers that look-ahead had found | 84 against 82 |
+| Handing look-ahead's leaves to the statements | Not built. The later descents are 2.5 µs, and half of that is misses on the leaf itself |
+| Allocating nothing for a miss | Not built. `malloc` is 0.3 µs in all |
+| A cache of rows for writers | Not built. By arithmetic it saves 0.14 read and 2.5 µs, and the payer's read is waited for anyway |
+
+## What is left
+
+Of 74 µs: the statements' execution 18, the session and protocol 11, sockets 6, look-ahead 5, submitting reads 6, taking pages in 8, the log's writer 8 on that busy disk,
+eviction 4 (half of it packing index leaves again) and merging 2.
