@@ -21,6 +21,7 @@ enum class RecordType : std::uint8_t {
   kChanges = 32,
   kChangeShape = 33,
   kSlot = 34,
+  kNotifications = 36,  // txn: its writer, then what NOTIFY has packed.
 };
 
 inline constexpr std::size_t kMaxPayloadBytes = 256 << 10;

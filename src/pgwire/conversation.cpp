@@ -239,7 +239,19 @@ void Conversation::judge_stall(Duration stalled) const {
   }
 }
 
+void Conversation::write_notifications(sql::Notifications& notifications) {
+  for (const auto& each : notifications.take()) {
+    channel_.write('A').int32(each->sender).string(each->channel).string(each->payload).finish();
+    ignoring_cancel([&] { channel_.flush_if_full(); });
+  }
+}
+
 void Conversation::become_ready() {
+  sql::Notifications* const notifications = session_.notifications();
+  if (notifications != nullptr) [[unlikely]] {
+    notifications->listener()->catch_up();
+    write_notifications(*notifications);
+  }
   session_.report_settings([&](std::string_view name, std::string_view value) {
     channel_.write('S').string(name).string(value).finish();
   });
@@ -249,7 +261,18 @@ void Conversation::become_ready() {
   if (request_began_ != Deadline{}) {
     traffic_.count_request(Clock::now() - request_began_);
   }
-  ignoring_cancel([&] { channel_.await_input(); });
+  ignoring_cancel([&] {
+    if (notifications != nullptr) [[unlikely]] {
+      do {
+        write_notifications(*notifications);
+        channel_.flush();
+      } while (!notifications->listener()->start_interrupting());
+    }
+    channel_.await_input();
+  });
+  if (notifications != nullptr) [[unlikely]] {
+    notifications->listener()->stop_interrupting();
+  }
   request_began_ = Clock::now();
   session_.end_idle();
   const bool says_goodbye = channel_.unread().starts_with('X');

@@ -30,7 +30,8 @@ class Conversation {
   void judge_stall(Duration stalled) const;
   void flush_as_idle_time();
   void flush_between_steps();
-  void become_ready();
+  void write_notifications(sql::Notifications& notifications);
+void become_ready();
   void look_ahead();
   template <typename Wait>
   void ignoring_cancel(Wait wait);

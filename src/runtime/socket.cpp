@@ -392,6 +392,8 @@ void Socket::shutdown() { ::shutdown(fd_.get(), SHUT_RDWR); }
 
 void Socket::on_hang_up(std::function<void()> action) { watch()->on_hang_up = std::move(action); }
 
+Address Socket::local() const { return address_of(fd_, &getsockname); }
+
 Address Socket::peer() const { return address_of(fd_, &getpeername); }
 
 Listener::Listener(const Address& address, Congestion congestion)

@@ -90,6 +90,7 @@ class Socket {
   void on_hang_up(std::function<void()> action);
 
   Address peer() const;
+  Address local() const;
 
  private:
   friend class Listener;

@@ -175,8 +175,8 @@ Lsn CommitOrder::append_locked(log::RecordType type, Ending ending) {
   return ending.position;
 }
 
-Lsn CommitOrder::append_commit(TxnId id, bool changed_schema) {
-  return append_ending(log::RecordType::kCommit, {id, {}, changed_schema});
+Lsn CommitOrder::append_commit(TxnId id, bool changed_schema, Lsn notified_from) {
+  return append_ending(log::RecordType::kCommit, {.id = id, .changed_schema = changed_schema, .notified_from = notified_from});
 }
 
 void CommitOrder::secure(TxnId id) {

@@ -68,7 +68,7 @@ class CommitOrder {
   // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
   // once all that has been appended is saved, though `id` may have no record yet.
   void secure(TxnId id);
-  Lsn append_commit(TxnId id, bool changed_schema);
+  Lsn append_commit(TxnId id, bool changed_schema, Lsn notified_from = {});
   Lsn append_abort(TxnId id);
   void append_stranding(TxnId id);
   void append_floor(const FloorRecord& record);

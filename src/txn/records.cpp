@@ -34,7 +34,10 @@ std::string encode_ending(const Ending& ending) {
   if (ending.commit_time != 0) {
     payload.append(reinterpret_cast<const char*>(&ending.commit_time), kTimeBytes);
   }
-  if (ending.skipped_from != TxnId{} || ending.is_unmarked) {
+  if (ending.notified_from != Lsn{}) {
+    ByteWriter(payload).varint(ending.notified_from);
+  }
+if (ending.skipped_from != TxnId{} || ending.is_unmarked) {
     ByteWriter(payload).varint(ending.skipped_from).varint(encode_loss(ending.after_loss));
   }
   return payload;
@@ -51,6 +54,7 @@ Ending decode_ending(const log::Record& record) {
     ending.is_unmarked = ending.skipped_from == TxnId{};
   } else if (!from.done()) {
     std::memcpy(&ending.commit_time, from.bytes(kTimeBytes).data(), kTimeBytes);
+    ending.notified_from = from.done() ? Lsn{} : from.varint<Lsn>();
   }
   return ending;
 }

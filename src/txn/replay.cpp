@@ -102,6 +102,7 @@ void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
     case RecordType::kEpoch:
     case RecordType::kChanges:
     case RecordType::kChangeShape:
+    case RecordType::kNotifications:
       return;
     case RecordType::kSlot:
       return core_.slots.table().replay(record);

@@ -423,6 +423,7 @@ void Transaction::rollback_to(const Savepoint& savepoint) {
 
 // Locks pass on here, when the last record has been appended and long before it is saved.
 void Transaction::finish() {
+  notified_from_ = {};
   runtime::WakeBatch wakes;
   if (id() != TxnId{}) {
     core_.participants.remove_writer(self_, wakes);
@@ -489,7 +490,7 @@ Lsn Transaction::commit_logged() {
       throw;
     }
   }
-  const Lsn position = core_.order.append_commit(id(), changed_schema_);
+  const Lsn position = core_.order.append_commit(id(), changed_schema_, notified_from_);
   depend_on(position);  // Before any lock passes on.
   finish();
   schedule_point("commit.appended");

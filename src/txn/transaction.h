@@ -167,6 +167,8 @@ class Transaction {
   void log_change(std::string_view change) { changes_.add(id(), change); }
   // The same for something that changes no entry.
   void log_message(std::string_view message);
+  // For listeners on every node. Only the commit or a whole rollback may follow.
+  void log_notifications(std::string_view packed);
   void name_shape(const ChangeShapePtr& shape) { changes_.name_shape(shape); }
 
   // Counters lie outside transactions: a write takes effect at once and is never undone. The
@@ -213,7 +215,8 @@ class Transaction {
   Isolation isolation_ = Isolation::kReadCommitted;
   bool has_snapshot_ = false;
   bool reads_appended_ = false;
-  bool changed_schema_ = false;
+  Lsn notified_from_{};
+bool changed_schema_ = false;
   bool id_is_shown_ = false;
   std::uint32_t statements_ = 0;
   std::optional<Pin> snapshot_pin_;  // Under REPEATABLE READ.

@@ -115,6 +115,21 @@ void Transaction::log_message(std::string_view message) {
   log_change(message);
 }
 
+void Transaction::log_notifications(std::string_view packed) {
+  constexpr std::size_t kBytesInRecord = 32 << 10;
+  require_primary();
+  require_room(core_, TreeId{tree::kFixedTrees + 1}, id());
+  if (id() == TxnId{}) {
+    secure_id();
+  }
+  notified_from_ = core_.log.appended();
+  for (std::size_t at = 0; at < packed.size(); at += kBytesInRecord) {
+    std::string record;
+    ByteWriter(record).varint(id()).bytes(packed.substr(at, kBytesInRecord));
+    core_.log.append(log::RecordType::kNotifications, record);
+  }
+}
+
 Lsn Transaction::write_counter(std::string_view key, std::string_view value) {
   require_primary();
   RowAccess::check_sizes(key, value.size());

@@ -142,6 +142,15 @@ struct Do {
   std::string body;
 };
 
+struct Listen {
+  std::string channel;
+};
+
+struct Notify {
+  std::string channel;
+  std::string payload;
+};
+
 struct Unlisten {
   std::string channel;  // Empty for *.
 };
@@ -165,7 +174,7 @@ struct Statement {
   std::variant<QueryPtr, Ddl, AccessControl, SubscriptionCommand, Copy, Transaction, SetTransaction,
                SetSnapshot, SetConstraints, Set, Reset, Show, Prepare, Execute, Deallocate,
                DeclareCursor, Fetch, CloseCursor, Discard, Lock, Vacuum, Checkpoint, Explain,
-               Unlisten, WaitForLsn, Call, Do>
+               Listen, Notify, Unlisten, WaitForLsn, Call, Do>
       node;
   // Where it lies in the parsed text, without its semicolon.
   std::size_t offset = 0;

@@ -265,7 +265,11 @@ std::optional<Statement> convert_statement(const Node& node) {
       return Statement{ast::Checkpoint{}};
     case T_ExplainStmt:
       return convert_explain(as<ExplainStmt>(&node));
-    case T_UnlistenStmt:
+    case T_ListenStmt:
+      return Statement{ast::Listen{as<ListenStmt>(&node).conditionname}};
+    case T_NotifyStmt:
+      return Statement{ast::Notify{as<NotifyStmt>(&node).conditionname, text(as<NotifyStmt>(&node).payload)}};
+case T_UnlistenStmt:
       return Statement{ast::Unlisten{text(as<UnlistenStmt>(&node).conditionname)}};
     case T_CallStmt:
       return convert_procedure_call(as<CallStmt>(&node));

@@ -18,6 +18,7 @@
 #include "sql/session/plan_cache.h"
 #include "sql/session/query_memory.h"
 #include "sql/session/statement_log.h"
+#include "stream/notification_hub.h"
 #include "txn/store.h"
 
 namespace baton::sql {
@@ -74,6 +75,7 @@ class Engine {
   exec::Usage usage;
   StatementLog statement_log;
   LogClock log_clock{store};
+  stream::NotificationHub notifications{store};
   const std::shared_ptr<subscriptions::Subscribers> subscribers;
 
  private:

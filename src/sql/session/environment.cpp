@@ -83,6 +83,7 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
                {.pid = login.pid,
                 .role = identity.session_role(),
                 .client = login.client,
+.server = login.server,
                 .session_start = types::current_timestamp()}),
       functions{.host = this},
       settings(login_settings(engine, identity, login, client), [this] { apply_settings(); }),

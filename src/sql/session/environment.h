@@ -36,6 +36,7 @@ struct Login {
   std::vector<std::pair<std::string, std::string>> settings;
   std::string user;          // Already authenticated. Empty for the bootstrap superuser.
   bool replication = false;  // Whether it takes replication commands too.
+  runtime::Address server;  // Where the client reached it.
 };
 
 class Environment final : public system::Host,
@@ -155,6 +156,7 @@ class Environment final : public system::Host,
   PreparedStatements statements;
   Portals portals;  // After the transaction, so that their views end first.
   routines::Triggers triggers{*this};
+  Notifications notifications{*this};
   TransactionBlock block;
   runtime::Timeout statement_timeout;
   const bool takes_replication_commands;

@@ -90,7 +90,12 @@ class Session {
   // Lists the settings that the client must be told of, which at first is all that are reported.
   void report_settings(absl::FunctionRef<void(std::string_view, std::string_view)> report);
 
-  // Call around the wait that follows run() or sync().
+  // Null inside a transaction, and unless it listens.
+  Notifications* notifications() {
+    return env_.notifications.listener() != nullptr && status() == TransactionStatus::kIdle ? &env_.notifications : nullptr;
+  }
+
+// Call around the wait that follows run() or sync().
   void begin_idle();
   void end_idle();
   // Then, before the request's first step: waits while the node is overloaded. If that is cut

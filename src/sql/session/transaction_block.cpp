@@ -43,7 +43,7 @@ txn::Isolation engine_isolation(Isolation isolation) {
 
 TransactionBlock::TransactionBlock(Environment& env)
     : env_(env),
-      parts_(env.portals, {env.transaction}, {env.catalogs}, env.triggers, env.settings),
+      parts_(env.portals, {env.transaction}, {env.catalogs}, env.triggers, env.notifications, env.settings),
       timeout_(transaction_timed_out) {}
 
 TransactionBlock::Modes TransactionBlock::default_modes() const {
@@ -92,7 +92,8 @@ void TransactionBlock::commit() {
     }
     env_.catalogs.temporary().close_if_unused();
   }
-  runtime::Task& task = runtime::Task::current();
+  env_.notifications.prepare_to_commit();
+runtime::Task& task = runtime::Task::current();
   const absl::Cleanup resume = [&] { task.resume_interrupts(); };
   if (env_.transaction.id() == TxnId{}) {
     // A cancel has nothing left to stop or undo, and its error would wait for the same log.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "catalog/session.h"
+#include "sql/session/notifications.h"
 #include "sql/session/portal.h"
 #include "sql/session/routines/triggers.h"
 #include "sql/session/setting_scopes.h"
@@ -63,6 +64,6 @@ struct ShapesAndChecks {
 
 // In the order of undoing. Portals come first, since their views must end before rows are restored.
 using TransactionParts =
-    PartList<Portals&, RowsAndLocks, ShapesAndChecks, routines::Triggers&, SettingScopes&>;
+    PartList<Portals&, RowsAndLocks, ShapesAndChecks, routines::Triggers&, Notifications&, SettingScopes&>;
 
 }  // namespace baton::sql

@@ -35,8 +35,18 @@ void start(Environment& env, Portal& portal, const ast::Checkpoint& /*checkpoint
   portal.start_command("CHECKPOINT");
 }
 
-// LISTEN is refused, so there is never anything to stop. Connection pools send this anyway.
-void start(Environment& /*env*/, Portal& portal, const ast::Unlisten& /*unlisten*/) {
+void start(Environment& env, Portal& portal, const ast::Listen& listen) {
+  env.notifications.listen(listen.channel);
+  portal.start_command("LISTEN");
+}
+
+void start(Environment& env, Portal& portal, const ast::Notify& notify) {
+  env.notifications.notify(notify.channel, notify.payload);
+  portal.start_command("NOTIFY");
+}
+
+void start(Environment& env, Portal& portal, const ast::Unlisten& unlisten) {
+  env.notifications.unlisten(unlisten.channel);
   portal.start_command("UNLISTEN");
 }
 
@@ -48,6 +58,7 @@ void start(Environment& env, Portal& portal, const ast::Discard& discard) {
     env.portals.close_opened_after(0);
     env.statements.remove_named();
     env.settings.reset_all();
+    env.notifications.unlisten({});
     env.transaction.advisory_locks().unlock_all();
   }
   if (discard.kind == Kind::kAll || discard.kind == Kind::kSequences) {

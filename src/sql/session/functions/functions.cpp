@@ -7,6 +7,7 @@
 #include "sql/session/replication.h"
 #include "types/array.h"
 #include "types/io.h"
+#include "types/row_list.h"
 
 namespace baton::sql {
 namespace {
@@ -23,12 +24,29 @@ std::string version(const Call& /*call*/) {
   return fmt::format("PostgreSQL {}, 64-bit", find_setting("server_version")->initial);
 }
 
-Value client_host(const Call& call) {
-  const std::string& host = env_of(call).activity.report().client.host;
+template <runtime::Address ActivityReport::*kEnd>
+Value host_at(const Call& call) {
+  const std::string& host = (env_of(call).activity.report().*kEnd).host;
   return types::from_text(host.substr(0, host.find('%')), kInet, call.context);
 }
 
-int client_port(const Call& call) { return env_of(call).activity.report().client.port; }
+template <runtime::Address ActivityReport::*kEnd>
+int port_at(const Call& call) { return (env_of(call).activity.report().*kEnd).port; }
+
+Value send_notification(types::Row row) {
+  env_of(row.call).notifications.notify(row[0].as_bytes(), row[1].is_null() ? "" : row[1].as_bytes());
+  return void_value();
+}
+
+double notification_usage(const Call& call) { return env_of(call).engine.notifications.share_used(); }
+
+std::unique_ptr<types::RowSource> list_channels(const Call& call) {
+  auto rows = std::make_unique<types::RowList>();
+  for (const auto& [channel, from] : env_of(call).notifications.channels()) {
+    rows->add(Value::of_bytes(channel));
+  }
+  return rows;
+}
 
 std::optional<std::string> current_query(const Call& call) {
   const SqlText& text = env_of(call).activity.report().query;
@@ -165,8 +183,10 @@ void add_session_functions(types::Registry& registry) {
   add<first_schema>(registry, "current_schema", {}, kName).stable();
   add<all_schemas>(registry, "current_schemas", {kBool}, kNameArray).stable();
   add<pid>(registry, "pg_backend_pid", {}, kInt4).stable();
-  add<client_host>(registry, "inet_client_addr", {}, kInet).stable();
-  add<client_port>(registry, "inet_client_port", {}, kInt4).stable();
+  add<host_at<&ActivityReport::client>>(registry, "inet_client_addr", {}, kInet).stable();
+  add<port_at<&ActivityReport::client>>(registry, "inet_client_port", {}, kInt4).stable();
+  add<host_at<&ActivityReport::server>>(registry, "inet_server_addr", {}, kInet).stable();
+  add<port_at<&ActivityReport::server>>(registry, "inet_server_port", {}, kInt4).stable();
   add<current_query>(registry, "current_query", {}, kText);
   add<start_time>(registry, "pg_postmaster_start_time", {}, kTimestampTz).stable();
   add<database_size>(registry, "pg_database_size", {kName}, kInt8);
@@ -177,6 +197,10 @@ void add_session_functions(types::Registry& registry) {
 
   add<sleep_seconds>(registry, "pg_sleep", {kFloat8}, kVoid);
   add_advisory_functions(registry);
+
+  registry.function("pg_notify", {kText, kText}, kVoid, [](types::Row row) { return send_notification(row); }).varying();
+  registry.set_function("pg_listening_channels", {}, kText, list_channels).stable();
+  add<notification_usage>(registry, "pg_notification_queue_usage", {}, kFloat8);
 
   add<is_replica>(registry, "pg_is_in_recovery", {}, kBool);
   add<current_position>(registry, "pg_current_wal_lsn", {}, kLsn);
