@@ -153,6 +153,9 @@ const Subscription* Catalog::find_subscription(Oid oid) const {
 }
 
 void Catalog::add(const RoutinePtr& routine) {
+  if (routine->is_for_events()) {
+    event_routines_.set(routine->oid, routine);
+  }
   routines_.set(routine->oid, routine);
   routine_names_.set({routine->name, routine->oid}, routine.get());
   for (const Oid object : objects_used_by(*routine)) {
@@ -161,6 +164,9 @@ void Catalog::add(const RoutinePtr& routine) {
 }
 
 void Catalog::remove(const RoutinePtr& routine) {
+  if (routine->is_for_events()) {
+    event_routines_.erase(routine->oid);
+  }
   routines_.erase(routine->oid);
   routine_names_.erase({routine->name, routine->oid});
   for (const Oid object : objects_used_by(*routine)) {

@@ -75,6 +75,7 @@ class Catalog {
   auto subscriptions() const { return pointees(values_of(subscriptions_)); }
   std::size_t subscription_count() const { return subscriptions_.size(); }
   auto enums() const { return pointees(values_of(enums_)); }
+  auto routines_for_events() const { return pointees(values_of(event_routines_)); }
   auto routines() const { return pointees(values_of(routines_)); }
   // The OIDs of the relations and routines that use an enum, a routine or a relation's row type.
   auto users_of(Oid object) const { return users_.between({object, kNoOid}, {object + 1, kNoOid}); }
@@ -149,6 +150,7 @@ class Catalog {
   SharedMap<Oid, std::shared_ptr<const types::EnumType>> enums_;
   SharedMap<Name, const types::EnumType*> enum_names_;
   SharedMap<Oid, RoutinePtr> routines_;
+  SharedMap<Oid, RoutinePtr> event_routines_;
   SharedMap<std::pair<std::string, Oid>, const Routine*> routine_names_;
   SharedMap<Oid, const Table*> trigger_tables_;
   SharedMap<std::pair<Oid, Oid>, Oid> users_;

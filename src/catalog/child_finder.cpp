@@ -18,7 +18,8 @@ constexpr std::size_t kAlwaysSortedBytes = 1 << 20;
 // An index whose first parts are the key's columns, in any order.
 const Index* index_over(const Table& table, Columns columns, ExpressionCompiler* compiler) {
   const auto found = std::ranges::find_if(table.indexes, [&](const Index& index) {
-    if (!index.readable || is_postponed(table, index) || index.parts.size() < columns.size()) {
+    if (!index.readable || index.is_inverted() || is_postponed(table, index) ||
+        index.parts.size() < columns.size()) {
       return false;
     }
     return std::ranges::all_of(std::span(index.parts).first(columns.size()),

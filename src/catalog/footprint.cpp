@@ -25,7 +25,7 @@ std::size_t bytes_of(const Table& table) {
                       text_bytes(table.options) + bytes_of(table.columns) +
                       bytes_of(table.indexes) + bytes_of(table.checks) +
                       bytes_of(table.foreign_keys) + bytes_of(table.listings) +
-                      bytes_of(table.view_uses);
+                      bytes_of(table.view_uses) + bytes_of(table.rules);
   if (table.partitioning) {
     bytes += bytes_of(table.partitioning->slots);
   }
@@ -47,6 +47,10 @@ std::size_t bytes_of(const Table& table) {
   for (const ForeignKey& key : table.foreign_keys) {
     bytes += key.comment.size();
   }
+  for (const Policy& policy : table.row_security.policies) {
+    bytes += sizeof(policy) + kLookupBytes + policy.of_old_rows.query.size() +
+             policy.of_new_rows.query.size();
+  }
   for (const Trigger& trigger : table.triggers) {
     bytes += sizeof(trigger) + kLookupBytes + trigger.when_sql.size() + trigger.comment.size() +
              text_bytes(trigger.arguments);
@@ -57,7 +61,7 @@ std::size_t bytes_of(const Table& table) {
 std::size_t bytes_of(const Routine& routine) {
   std::size_t bytes = sizeof(routine) + kLookupBytes + routine.body.size() +
                       routine.comment.size() + bytes_of(routine.parameters) +
-                      text_bytes(routine.settings);
+                      text_bytes(routine.settings) + bytes_of(routine.event_triggers);
   for (const RoutineParameter& parameter : routine.parameters) {
     bytes += parameter.default_sql.size();
   }

@@ -1,5 +1,7 @@
 #include "catalog/index_entries.h"
 
+#include "base/check.h"
+
 namespace baton::catalog {
 
 IndexEntries::IndexEntries(const Table& table, const Index& index, ExpressionCompiler& compiler)
@@ -16,10 +18,33 @@ IndexEntries::IndexEntries(const Table& table, const Index& index, ExpressionCom
 std::optional<txn::Entry> IndexEntries::entry_of(std::span<const types::Value> row,
                                                  std::string_view row_key, Arena& arena,
                                                  std::string& buffer) {
+  CHECK(!is_inverted_, "a row can have many entries in index {}", index_.oid);
   if (predicate_ && !predicate_->evaluate(row, arena).is_true()) {
     return std::nullopt;
   }
   return builder_.build(parts_of(row, arena), row_key, buffer);
+}
+
+types::Tokens IndexEntries::tokens_of(std::span<const types::Value> row, Arena& arena) {
+  types::Tokens all;
+  if (predicate_ && !predicate_->evaluate(row, arena).is_true()) {
+    return all;
+  }
+  for (std::size_t i = 0; const types::Value value : parts_of(row, arena)) {
+    for (const std::uint64_t token :
+         types::tokens_of(index_.parts[i].tokens, value, index_.parts[i].type.id)) {
+      all.push_back(token_in_part(token, i));
+    }
+    ++i;
+  }
+  return types::distinct_tokens(std::move(all));
+}
+
+txn::Entry IndexEntries::entry_of(std::uint64_t token, std::string_view row_key,
+                                  std::string& buffer) {
+  constexpr std::size_t kWorkInEntry = 1024;
+  pace_.step(kWorkInEntry);
+  return builder_.build(token, row_key, buffer);
 }
 
 std::span<const types::Value> IndexEntries::parts_of(std::span<const types::Value> row,

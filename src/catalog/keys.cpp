@@ -6,9 +6,7 @@
 #include "base/error.h"
 
 namespace baton::catalog {
-namespace {
 
-// Makes `key` the first string after all those that start with it. False if there is none.
 bool skip_past(std::string& key) {
   while (!key.empty() && key.back() == '\xFF') {
     key.pop_back();
@@ -19,6 +17,8 @@ bool skip_past(std::string& key) {
   key.back() = static_cast<char>(static_cast<unsigned char>(key.back()) + 1);
   return true;
 }
+
+namespace {
 
 bool ends_with_primary_key(const Table& table, const Index& index) {
   const Index* primary = table.primary_key();
@@ -92,8 +92,10 @@ IndexEntryBuilder::IndexEntryBuilder(const Table& table, const Index& index)
     : index_(index),
       is_unique_(index.is_declared_unique()),
       ends_with_row_key_(ends_with_primary_key(table, index)) {
-  columns_.reserve(index.parts.size());
-  std::ranges::transform(index.parts, std::back_inserter(columns_), key_column);
+  if (!index.is_inverted()) {
+    columns_.reserve(index.parts.size());
+    std::ranges::transform(index.parts, std::back_inserter(columns_), key_column);
+  }
 }
 
 txn::Entry IndexEntryBuilder::build(std::span<const types::Value> parts, std::string_view row_key,
@@ -107,6 +109,17 @@ txn::Entry IndexEntryBuilder::build(std::span<const types::Value> parts, std::st
   if (!identifies_row && !ends_with_row_key_) {
     buffer += row_key;
   }
+  return with_value(row_key, buffer);
+}
+
+txn::Entry IndexEntryBuilder::build(std::uint64_t token, std::string_view row_key,
+                                    std::string& buffer) const {
+  buffer.clear();
+  append_number(token, buffer);
+  return with_value(row_key, buffer += row_key);
+}
+
+txn::Entry IndexEntryBuilder::with_value(std::string_view row_key, std::string& buffer) const {
   check_key_size(index_, buffer);
   const std::size_t key_bytes = buffer.size();
   if (is_unique_) {

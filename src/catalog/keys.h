@@ -4,6 +4,7 @@
 //   unique index       key: parts                        value: the row's key
 //     distinct NULL    key: parts, then the row's key    value: the row's key
 //   other index        key: parts, then the row's key    value: the length of the row's key
+//   inverted index     key: a token, then the row's key  value: the same
 //
 // Parts that end with the primary key's columns are not followed by the row's key again.
 #pragma once
@@ -58,14 +59,26 @@ class IndexEntryBuilder {
   txn::Entry build(std::span<const types::Value> parts, std::string_view row_key,
                    std::string& buffer) const;
 
+  txn::Entry build(std::uint64_t token, std::string_view row_key, std::string& buffer) const;
+
  private:
+  txn::Entry with_value(std::string_view row_key, std::string& buffer) const;
+
   const Index& index_;
   std::vector<types::KeyColumn> columns_;
   bool is_unique_;
   bool ends_with_row_key_;
 };
 
+// Keeps the tokens of an inverted index's parts apart.
+constexpr std::uint64_t token_in_part(std::uint64_t token, std::size_t part) {
+  return token + part;
+}
+
 types::KeyColumn key_column(const IndexPart& part);
+
+// Makes `key` the first string after all those that start with it. False if there is none.
+bool skip_past(std::string& key);
 
 // Big-endian, so that keys sort as the numbers do.
 void append_number(std::uint64_t number, std::string& key);

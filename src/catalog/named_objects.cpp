@@ -9,8 +9,10 @@ namespace {
 
 void add_objects(std::vector<Oid>& uses, std::string_view sql, types::Type type = {}) {
   std::ranges::copy(objects_in(sql), std::back_inserter(uses));
-  if (types::object_of(type.id) != kNoOid) {
-    uses.push_back(types::object_of(type.id));
+  for (const types::TypeId id : {type.id, type.domain}) {
+    if (types::object_of(id) != kNoOid) {
+      uses.push_back(types::object_of(id));
+    }
   }
 }
 
@@ -62,6 +64,16 @@ std::vector<Oid> objects_used_by(const Trigger& trigger) {
   return uses;
 }
 
+std::vector<Oid> objects_used_by(const Policy& policy) {
+  std::vector<Oid> uses;
+  for (const RowTest* test : {&policy.of_old_rows, &policy.of_new_rows}) {
+    add_objects(uses, test->query);
+    std::ranges::transform(test->uses, std::back_inserter(uses), &Dependency::relation);
+  }
+  std::erase_if(uses, [](Oid oid) { return oid < kFirstUserOid; });
+  return uses;
+}
+
 std::vector<Oid> objects_used_by(const Table& table) {
   std::vector<Oid> uses = objects_in(table.view_sql);
   for (const ColumnPosition position : table.live_columns()) {
@@ -74,6 +86,9 @@ std::vector<Oid> objects_used_by(const Table& table) {
   for (const Index& index : table.indexes) {
     std::ranges::copy(objects_used_by(index), std::back_inserter(uses));
   }
+  for (const Policy& policy : table.row_security.policies) {
+    std::ranges::copy(objects_used_by(policy), std::back_inserter(uses));
+  }
   for (const Trigger& trigger : table.triggers) {
     std::ranges::copy(objects_used_by(trigger), std::back_inserter(uses));
   }
@@ -83,6 +98,9 @@ std::vector<Oid> objects_used_by(const Table& table) {
 std::vector<Oid> objects_used_by(const Routine& routine) {
   std::vector<Oid> uses;
   add_objects(uses, "", routine.result);
+  if (const auto& parts = routine.aggregation) {
+    add_objects(uses, '"' + parts->transition + "\" \"" + parts->final + '"', parts->state);
+  }
   for (const RoutineParameter& parameter : routine.parameters) {
     add_objects(uses, parameter.default_sql, parameter.type);
   }

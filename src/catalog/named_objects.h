@@ -16,6 +16,7 @@ Oid stored_oid(std::string_view name, std::string_view prefix);
 std::vector<Oid> objects_in(std::string_view sql);
 std::vector<Oid> objects_used_by(const Index& index);
 std::vector<Oid> objects_used_by(const Trigger& trigger);
+std::vector<Oid> objects_used_by(const Policy& policy);  // With the relations that it reads.
 std::vector<Oid> objects_used_by(const Table& table);
 std::vector<Oid> objects_used_by(const Routine& routine);
 

@@ -310,9 +310,7 @@ std::string_view kind_name(const Table& table) {
   if (table.is_materialized()) {
     return "materialized view";
   }
-  return table.kind == TableKind::kComposite ? "type"
-         : table.kind == TableKind::kView    ? "view"
-                                             : "table";
+  return table.is_type() ? "type" : table.kind == TableKind::kView ? "view" : "table";
 }
 
 SqlError permission_denied(std::string_view kind, std::string_view name) {

@@ -57,6 +57,10 @@ class Authority {
   Privileges held_on_any_column(const Table& table) const;
   Privileges grantable(const Acl& acl) const;
   bool meets(const Need& need) const;
+  bool is_bound_by_policies(const Table& table) const {
+    return table.row_security.enabled && !is_superuser() && !role_->bypass_row_security &&
+           (table.row_security.forced || !owns(table.oid));
+  }
 
   // These throw 42501. Where several privileges are given, one is enough.
   void require(const Table& table, Privileges privileges) const;

@@ -25,6 +25,24 @@ struct RoutineParameter {
   std::string default_sql;
 };
 
+// An aggregate has this in place of a body. Its functions are named as in stored text, unquoted.
+struct Aggregation {
+  std::string transition;
+  types::Type state;
+  std::optional<std::string> initial;
+  std::string final;  // May be empty.
+};
+
+struct EventTrigger {
+  Oid oid = kNoOid;
+  std::string name;
+  bool at_start = false;          // Of a command, and not at its end.
+  std::vector<std::string> tags;  // Empty for all.
+  char state = 'O';               // As a Trigger's.
+
+  std::string_view event() const { return at_start ? "ddl_command_start" : "ddl_command_end"; }
+};
+
 struct Routine {
   enum class Language : std::uint8_t { kSql, kPlpgsql };
 
@@ -34,6 +52,8 @@ struct Routine {
   std::vector<const RoutineParameter*> passed_parameters() const;
   // With a name for each.
   std::vector<RoutineParameter> outputs() const;
+  bool is_for_events() const { return result.id == types::TypeId::kEventTrigger; }
+  bool returns_nothing() const { return result.id == types::TypeId::kVoid || is_for_events(); }
   bool is_volatile() const { return volatility == 'v'; }
   std::string_view kind_name() const { return is_procedure ? "procedure" : "function"; }
 
@@ -56,6 +76,9 @@ struct Routine {
   std::vector<std::string> settings;  // As "name=value".
   std::string comment;
   std::uint64_t revision = 0;
+  Oid extension = kNoOid;  // That it comes and goes with.
+  std::optional<Aggregation> aggregation;
+  std::vector<EventTrigger> event_triggers;  // That call it.
 };
 
 using RoutinePtr = std::shared_ptr<const Routine>;

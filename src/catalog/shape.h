@@ -16,6 +16,7 @@
 
 #include "base/ids.h"
 #include "txn/types.h"
+#include "types/tokens.h"
 #include "types/type.h"
 
 namespace baton::catalog {
@@ -48,10 +49,18 @@ inline constexpr std::size_t kMaxColumns = 1600;
 inline constexpr std::size_t kMaxIndexParts = 32;
 inline constexpr std::size_t kMaxNameBytes = 63;
 
+// One of those in extensions.h, as CREATE EXTENSION has put it in a schema.
+struct Extension {
+  Oid oid = kNoOid;
+  std::string name;
+  std::string comment;
+};
+
 struct Schema {
   Oid oid = kNoOid;
   std::string name;
   std::string comment;
+  std::vector<Extension> extensions;
 };
 
 enum class Identity : std::uint8_t { kNone, kByDefault, kAlways };
@@ -91,13 +100,14 @@ struct IndexPart {
   bool nulls_first = false;
   // False for the columns of the primary key, which are encoded without a NULL marker.
   bool nullable = true;
+  types::TokenKind tokens = types::TokenKind::kNone;  // Set for every part of an inverted index.
 };
 
 // When a constraint is checked. SET CONSTRAINTS can move the last two to the end of the statement
 // or to the commit, which is where they start.
 enum class Timing : std::uint8_t { kNotDeferrable, kImmediate, kDeferred };
 
-enum class IndexConstraint : std::uint8_t { kNone, kUnique, kPrimaryKey };
+enum class IndexConstraint : std::uint8_t { kNone, kUnique, kPrimaryKey, kExclusion };
 
 // Why an index that is not being built is not readable.
 enum class IndexFault : std::uint8_t {
@@ -129,6 +139,11 @@ struct Index {
   IndexFault fault = IndexFault::kNone;
   Oid inherits = kNoOid;  // In a partition: the index of its parent that it is a part of.
 
+  bool excludes_overlaps = false;  // In a kExclusion, the last part has && in place of =.
+
+  // It has an entry for each token of a row (keys.h), and gives no order.
+  bool is_inverted() const { return !parts.empty() && parts[0].tokens != types::TokenKind::kNone; }
+  bool is_exclusion() const { return constraint == IndexConstraint::kExclusion; }
   // Whether a unique key's entry is there whenever a row has that key.
   bool has_every_key() const { return readable || fault == IndexFault::kMisfits; }
   bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }
@@ -272,13 +287,48 @@ struct Trigger {
   Oid inherits = kNoOid;  // In a partition: the trigger of its parent that it is a copy of.
 };
 
+// An expression over a table's row, which may read other relations. As a view of it would be kept.
+struct RowTest {
+  bool operator==(const RowTest& other) const { return query == other.query; }
+
+  std::string query;  // Empty if there is none.
+  std::vector<Dependency> uses;
+};
+
+struct Policy {
+  bool operator==(const Policy&) const = default;
+
+  Oid oid = kNoOid;
+  std::string name;
+  char command = '*';  // pg_policy.polcmd.
+  bool permissive = true;
+  std::vector<Oid> roles;  // Zero is PUBLIC.
+  RowTest of_old_rows;
+  RowTest of_new_rows;
+};
+
+struct RowSecurity {
+  bool operator==(const RowSecurity&) const = default;
+
+  bool enabled = false;
+  bool forced = false;  // It binds the table's owner too.
+  std::vector<Policy> policies;
+};
+
+// A rule that says DO INSTEAD NOTHING.
+struct Rule {
+  Oid oid = kNoOid;
+  std::string name;
+  ChangeKind ignored{};
+};
+
 // How a change names the row that it replaces. The values are pg_class.relreplident.
 enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
 
 // Before a table's name, it keeps queries from finding the table.
 inline constexpr char kHiddenNamePrefix = '\0';
 
-enum class TableKind : std::uint8_t { kTable, kView, kSequence, kSystem, kComposite };
+enum class TableKind : std::uint8_t { kTable, kView, kSequence, kSystem, kComposite, kDomain };
 
 enum class OnCommit : std::uint8_t { kPreserveRows, kDeleteRows, kDrop };
 
@@ -307,6 +357,8 @@ struct Table {
   std::vector<ForeignKey> foreign_keys;
   std::vector<Oid> referenced_by;  // The tables with a foreign key to this one.
   std::vector<Trigger> triggers;   // In the order of their names, which is that of firing.
+  RowSecurity row_security;
+  std::vector<Rule> rules;
   std::vector<Listing> listings;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
   Oid identity_index = kNoOid;  // For kIndex. It may have been dropped since.
@@ -333,6 +385,8 @@ struct Table {
 
   bool is_temporary() const { return schema == kTemporarySchema; }
   bool is_materialized() const { return kind == TableKind::kTable && !view_sql.empty(); }
+  // A domain has the one column "value", with its default, and checks.
+  bool is_type() const { return kind == TableKind::kComposite || kind == TableKind::kDomain; }
   // One that statements can write to.
   bool is_base_table() const { return kind == TableKind::kTable && view_sql.empty(); }
   bool is_publishable() const { return is_base_table() && !is_temporary(); }

@@ -74,10 +74,13 @@ auto fields(Trigger& t) {
                   t.timing, t.state, t.comment, t.inherits);
 }
 auto fields(RoutineParameter& p) { return std::tie(p.name, p.type, p.mode, p.default_sql); }
+auto fields(Aggregation& a) { return std::tie(a.transition, a.state, a.initial, a.final); }
+auto fields(EventTrigger& t) { return std::tie(t.oid, t.name, t.at_start, t.tags, t.state); }
 auto fields(Routine& r) {
   return std::tie(r.oid, r.schema, r.name, r.is_procedure, r.parameters, r.result, r.returns_set,
                   r.language, r.body, r.volatility, r.parallel, r.strict, r.security_definer,
-                  r.leakproof, r.cost, r.rows, r.settings, r.comment, r.revision);
+                  r.leakproof, r.cost, r.rows, r.settings, r.comment, r.revision, r.extension,
+                  r.aggregation, r.event_triggers);
 }
 auto fields(Subscription& s) {
   return std::tie(s.oid, s.name, s.revision, s.connection, s.publications, s.slot, s.enabled,
@@ -101,6 +104,13 @@ auto later_fields(Index& i) { return std::tie(i.timing, i.named_primary); }
 auto later_fields(ForeignKey& k) { return std::tie(k.timing); }
 auto later_fields(Check& c) { return std::tie(c.immutable); }
 
+auto fields(Extension& e) { return std::tie(e.oid, e.name, e.comment); }
+auto fields(RowTest& t) { return std::tie(t.query, t.uses); }
+auto fields(Policy& p) {
+  return std::tie(p.oid, p.name, p.command, p.permissive, p.roles, p.of_old_rows, p.of_new_rows);
+}
+auto fields(RowSecurity& s) { return std::tie(s.enabled, s.forced, s.policies); }
+auto fields(Rule& r) { return std::tie(r.oid, r.name, r.ignored); }
 auto fields(PartitionSlot& s) { return std::tie(s.from, s.to, s.table); }
 auto fields(Partitioning& p) {
   return std::tie(p.strategy, p.key, p.slots, p.default_partition, p.membership_changes);
@@ -110,11 +120,15 @@ auto fields(PartitionBound& b) { return std::tie(b.from, b.to, b.modulus, b.rema
 
 // And format 4 these.
 auto fields_of_format_4(auto& /*shape*/) { return std::tie(); }
-auto fields_of_format_4(Index& i) { return std::tie(i.inherits); }
+auto fields_of_format_4(Index& i) { return std::tie(i.inherits, i.excludes_overlaps); }
+auto fields_of_format_4(IndexPart& p) { return std::tie(p.tokens); }
+auto fields_of_format_4(Schema& s) { return std::tie(s.extensions); }
+auto fields_of_format_4(types::Type& t) { return std::tie(t.domain); }
 auto fields_of_format_4(ForeignKey& k) { return std::tie(k.inherits); }
 auto fields_of_format_4(Publication& p) { return std::tie(p.via_partition_root); }
 auto fields_of_format_4(Table& t) {
-  return std::tie(t.partitioning, t.partition_of, t.bound, t.is_populated, t.triggers);
+  return std::tie(t.partitioning, t.partition_of, t.bound, t.is_populated, t.triggers,
+                  t.row_security, t.rules);
 }
 
 // These follow a table, if any of them is set.

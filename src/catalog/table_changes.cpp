@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "catalog/deferrable_key.h"
+#include "catalog/exclusion.h"
 #include "catalog/misfit_index.h"
 #include "catalog/postponed.h"
 #include "catalog/table_writer_impl.h"
@@ -150,6 +151,9 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
                                     const txn::Entry& entry) {
   txn::Transaction& transaction = context.transaction();
   const Index& shape = index.index();
+  if (shape.is_exclusion()) [[unlikely]] {
+    Exclusion(transaction, table_, index, context.arena).release(before_);
+  }
   if (shape.is_deferrable() && DeferrableKey(context, table_, shape).erase_aside(entry)) {
     return;
   }
@@ -217,9 +221,34 @@ Outcome TableWriter::Impl::write_update(const WriteContext& context, const txn::
                                                                    : txn::LockMode::kNoKeyUpdate);
 }
 
+// Writes only the difference, unless the row has moved.
+void TableWriter::Impl::change_tokens(const WriteContext& context, IndexEntries& index,
+                                      std::string_view old_key, std::string_view new_key) {
+  const bool moves = old_key != new_key;
+  if (!moves && !differ(index.index().uses, before_, after_)) {
+    return;
+  }
+  const types::Tokens was = index.tokens_of(before_, context.arena);
+  const types::Tokens now = index.tokens_of(after_, context.arena);
+  for (const std::uint64_t token : was) {
+    if (moves || !std::ranges::binary_search(now, token)) {
+      erase_entry(context, index, index.entry_of(token, old_key, old_entry_));
+    }
+  }
+  for (const std::uint64_t token : now) {
+    if (moves || !std::ranges::binary_search(was, token)) {
+      insert_entry(context, index, after_, index.entry_of(token, new_key, new_entry_));
+    }
+  }
+}
+
 void TableWriter::Impl::follow_update(const WriteContext& context, std::string_view old_key,
                                       std::string_view new_key, bool moves_own_row) {
   for (IndexEntries* index : update_->indexes) {
+    if (index->index().is_inverted()) {
+      change_tokens(context, *index, old_key, new_key);
+      continue;
+    }
     const auto was = old_entry_of(context, *index, old_key);
     const auto now = index->entry_of(after_, new_key, context.arena, new_entry_);
     if (was && now && old_entry_ == new_entry_) {
@@ -273,8 +302,13 @@ Outcome TableWriter::Impl::erase_row(const WriteContext& context, const txn::Ent
   encoder_.write_large_values(context);
   const bool holds_back = later != nullptr && may_hold_back();
   for (std::size_t i = 0; i < indexes_.size(); ++i) {
-    if (const auto entry = old_entry_of(context, indexes_[i], old.key)) {
-      holds_back ? later->add(i + 1, *entry) : erase_entry(context, indexes_[i], *entry);
+    const auto erase = [&](const txn::Entry& entry) {
+      holds_back ? later->add(i + 1, entry) : erase_entry(context, indexes_[i], entry);
+    };
+    if (indexes_[i].index().is_inverted()) {
+      indexes_[i].for_each_entry(before_, old.key, context.arena, old_entry_, erase);
+    } else if (const auto entry = old_entry_of(context, indexes_[i], old.key)) {
+      erase(*entry);
     }
   }
   ++changed_rows_;

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "catalog/deferrable_key.h"
+#include "catalog/exclusion.h"
 #include "catalog/postponed.h"
 #include "catalog/table_writer_impl.h"
 #include "catalog/unfinished_index.h"
@@ -53,15 +54,17 @@ void TableWriter::Impl::insert_row(const WriteContext& context, Row row, const t
 
 void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                                      std::string_view row_key) {
-  if (const auto entry = index.entry_of(row, row_key, context.arena, new_entry_)) {
-    insert_entry(context, index, row, *entry);
-  }
+  index.for_each_entry(row, row_key, context.arena, new_entry_,
+                       [&](const txn::Entry& entry) { insert_entry(context, index, row, entry); });
 }
 
 void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                                      const txn::Entry& entry) {
   const Index& shape = index.index();
   txn::Transaction& transaction = context.transaction();
+  if (shape.is_exclusion()) [[unlikely]] {
+    Exclusion(transaction, table_, index, context.arena).admit(row);
+  }
   if (shape.has_every_key() ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
                             : UnfinishedIndex(transaction, table_, index).put(entry)) [[likely]] {
     return;
@@ -142,9 +145,8 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
   }
   later.add(0, stored);
   for (std::size_t i = 0; i < indexes_.size(); ++i) {
-    if (const auto entry = indexes_[i].entry_of(row, stored.key, context.arena, new_entry_)) {
-      later.add(i + 1, *entry);
-    }
+    indexes_[i].for_each_entry(row, stored.key, context.arena, new_entry_,
+                               [&](const txn::Entry& entry) { later.add(i + 1, entry); });
   }
   for (ParentCheck& parent : parents_) {
     parent.check(context, row, stored.key);

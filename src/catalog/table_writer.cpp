@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/domains.h"
 #include "catalog/key_reach.h"
 #include "catalog/named_objects.h"
 #include "catalog/postponed.h"
@@ -23,6 +24,7 @@ constexpr int kMaxActionDepth = 500;
 bool can_hold_back(const Catalog& catalog, const Table& table) {
   return std::ranges::all_of(table.indexes, &Index::readable) &&
          std::ranges::none_of(table.indexes, &Index::is_deferrable) &&
+         std::ranges::none_of(table.indexes, &Index::is_exclusion) &&
          !refers_to_own_tree(catalog, table);
 }
 
@@ -57,6 +59,9 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
       has_deferrable_key_ |= index.is_deferrable();
     }
   }
+  for (const Check& check : domain_checks_ = checks_of_domains(table, catalog)) {
+    checks_.push_back({&check, nullptr});
+  }
   for (const Check& check : table.checks) {
     checks_.push_back({&check, nullptr});
   }
@@ -65,7 +70,11 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     parents_.emplace_back(catalog, table, key, changed_rows_);
   }
   contest_keys_taken_by(*this);
-  if (calls_routines(table)) {
+  const auto calls_through_domain = [&](const Check& check) {
+    return std::ranges::any_of(domains_of(table.columns[check.uses[0]].type, catalog),
+                               [](const Table* domain) { return calls_routines(*domain); });
+  };
+  if (calls_routines(table) || std::ranges::any_of(domain_checks_, calls_through_domain)) {
     expect_functions();
   }
   if (table.partition_of != kNoOid) {

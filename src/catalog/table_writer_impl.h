@@ -148,6 +148,8 @@ class TableWriter::Impl {
                     const txn::Entry& entry);
   std::optional<txn::Entry> old_entry_of(const WriteContext& context, IndexEntries& index,
                                          std::string_view row_key);
+  void change_tokens(const WriteContext& context, IndexEntries& index, std::string_view old_key,
+                     std::string_view new_key);
   void erase_entry(const WriteContext& context, IndexEntries& index, const txn::Entry& entry);
   void finish_insert(const WriteContext& context, Row row, const txn::Entry& stored);
   std::optional<std::string_view> claim(const WriteContext& context, const Index& arbiter, Row row,
@@ -172,7 +174,8 @@ class TableWriter::Impl {
   bool has_triggered_row_ = false;  // The triggers have the last row's new values.
   std::vector<ColumnPosition> required_;
   std::vector<const Index*> postponed_keys_;  // No row may be given a value for these.
-  std::vector<IndexEntries> indexes_;         // The secondary ones.
+  std::vector<Check> domain_checks_;
+  std::vector<IndexEntries> indexes_;  // The secondary ones.
   std::vector<CompiledCheck> checks_;
   std::optional<PartitionCheck> bounds_;
   std::vector<ParentCheck> parents_;

@@ -61,8 +61,10 @@ bool UnfinishedIndex::is_stale(const txn::Entry& entry) {
   std::vector<types::Value> row(table_.columns.size());
   RowReader(table_, index.uses).read_row({row_key, stored}, newest, arena, row);
   std::string buffer;
-  const std::optional<txn::Entry> right = entries_.entry_of(row, row_key, arena, buffer);
-  return !right || right->key != entry.key;
+  bool is_right = false;
+  entries_.for_each_entry(row, row_key, arena, buffer,
+                          [&](const txn::Entry& right) { is_right |= right.key == entry.key; });
+  return !is_right;
 }
 
 void UnfinishedIndex::erase(std::string_view key) {

@@ -340,8 +340,12 @@ class Server::Service {
   }
 
   void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
-    const sql::Login login{key.pid, channel.socket().peer(), request.settings,
-                           request.user == options_.user ? "" : request.user, request.replication, channel.socket().local()};
+    const sql::Login login{key.pid,
+                           channel.socket().peer(),
+                           request.settings,
+                           request.user == options_.user ? "" : request.user,
+                           request.replication,
+                           channel.socket().local()};
     {
       const std::scoped_lock lock(mutex_);
       strangers_.erase(connections_.at(key.pid).arrival);

@@ -71,7 +71,8 @@ void NotificationHub::Listener::remove(const std::string& channel) {
 }
 
 void NotificationHub::Listener::catch_up() {
-  hub_.delivered_.wait(raw(hub_.store_.published()), after(std::chrono::seconds(5)), runtime::Interruptible::kNo);
+  hub_.delivered_.wait(raw(hub_.store_.published()), after(std::chrono::seconds(5)),
+                       runtime::Interruptible::kNo);
 }
 
 Notifications NotificationHub::Listener::take() {
@@ -95,7 +96,9 @@ NotificationHub::~NotificationHub() {
   changed_.notify_all();
 }
 
-double NotificationHub::share_used() const { return static_cast<double>(queued_bytes_) / kMostQueuedBytes; }
+double NotificationHub::share_used() const {
+  return static_cast<double>(queued_bytes_) / kMostQueuedBytes;
+}
 
 Notifications NotificationHub::take_queue(Listener& listener) {
   queued_bytes_ -= listener.queue_.size() * kBytesInQueue;
@@ -105,7 +108,10 @@ Notifications NotificationHub::take_queue(Listener& listener) {
 void NotificationHub::end(Listener& listener, const SqlError& cause) {
   take_queue(listener);
   listener.has_missed_ = true;
-  listener.task_.interrupt(SqlError(cause.state, "terminating connection because it has missed notifications").with_detail(cause.message).fatal());
+  listener.task_.interrupt(
+      SqlError(cause.state, "terminating connection because it has missed notifications")
+          .with_detail(cause.message)
+          .fatal());
 }
 
 void NotificationHub::run(const std::stop_token& stop) {
@@ -150,10 +156,13 @@ void NotificationHub::follow(Lsn start, const std::stop_token& stop) {
       add_if_notifications(record, packed);
       if (record.type == log::RecordType::kEpoch) {
         packed.clear();  // Their writers will never commit, and others may get their IDs.
-      } else if (record.type == log::RecordType::kCommit || record.type == log::RecordType::kAbort) {
+      } else if (record.type == log::RecordType::kCommit ||
+                 record.type == log::RecordType::kAbort) {
         const txn::Ending ending = txn::decode_ending(record);
         if (ending.notified_from != Lsn{}) {
-          deliver(ending.notified_from < start ? read_again(store_.log(), ending) : std::move(packed[ending.id]), position);
+          deliver(ending.notified_from < start ? read_again(store_.log(), ending)
+                                               : std::move(packed[ending.id]),
+                  position);
         }
         packed.erase(ending.id);
       }
@@ -163,7 +172,8 @@ void NotificationHub::follow(Lsn start, const std::stop_token& stop) {
 
 void NotificationHub::deliver(std::string_view packed, Lsn commit) {
   for (ByteReader in(packed); !in.done();) {
-    Notification read{in.fixed<std::int32_t>(), std::string(in.sized()), std::string(in.sized()), commit};
+    Notification read{in.fixed<std::int32_t>(), std::string(in.sized()), std::string(in.sized()),
+                      commit};
     const std::scoped_lock lock(mutex_);
     const auto channel = channels_.find(read.channel);
     if (channel == channels_.end()) {
@@ -171,10 +181,11 @@ void NotificationHub::deliver(std::string_view packed, Lsn commit) {
     }
     const std::size_t bytes = sizeof read + read.channel.size() + read.payload.size();
     queued_bytes_ += bytes;
-    const std::shared_ptr<const Notification> shared(new Notification(std::move(read)), [this, bytes](const Notification* taken) {
-      queued_bytes_ -= bytes;
-      delete taken;
-    });
+    const std::shared_ptr<const Notification> shared(new Notification(std::move(read)),
+                                                     [this, bytes](const Notification* taken) {
+                                                       queued_bytes_ -= bytes;
+                                                       delete taken;
+                                                     });
     for (Listener* listener : channel->second) {
       if (!listener->has_missed_) {
         listener->queue_.push_back(shared);
@@ -185,8 +196,12 @@ void NotificationHub::deliver(std::string_view packed, Lsn commit) {
       }
     }
     if (queued_bytes_ > kMostQueuedBytes) {
-      const auto oldest = [](const Listener* each) { return each->queue_.empty() ? Lsn{UINT64_MAX} : each->queue_.front()->commit; };
-      end(*std::ranges::min(listeners_, {}, oldest), SqlError(sqlstate::kProgramLimitExceeded, "Too many were waiting for it to end its transaction, or to read them."));
+      const auto oldest = [](const Listener* each) {
+        return each->queue_.empty() ? Lsn{UINT64_MAX} : each->queue_.front()->commit;
+      };
+      end(*std::ranges::min(listeners_, {}, oldest),
+          SqlError(sqlstate::kProgramLimitExceeded,
+                   "Too many were waiting for it to end its transaction, or to read them."));
     }
   }
 }

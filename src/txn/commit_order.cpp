@@ -176,7 +176,9 @@ Lsn CommitOrder::append_locked(log::RecordType type, Ending ending) {
 }
 
 Lsn CommitOrder::append_commit(TxnId id, bool changed_schema, Lsn notified_from) {
-  return append_ending(log::RecordType::kCommit, {.id = id, .changed_schema = changed_schema, .notified_from = notified_from});
+  return append_ending(
+      log::RecordType::kCommit,
+      {.id = id, .changed_schema = changed_schema, .notified_from = notified_from});
 }
 
 void CommitOrder::secure(TxnId id) {

@@ -37,7 +37,7 @@ std::string encode_ending(const Ending& ending) {
   if (ending.notified_from != Lsn{}) {
     ByteWriter(payload).varint(ending.notified_from);
   }
-if (ending.skipped_from != TxnId{} || ending.is_unmarked) {
+  if (ending.skipped_from != TxnId{} || ending.is_unmarked) {
     ByteWriter(payload).varint(ending.skipped_from).varint(encode_loss(ending.after_loss));
   }
   return payload;

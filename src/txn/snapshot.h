@@ -29,7 +29,7 @@ struct Ending {
   Loss after_loss{};         // Of such a one.
   bool strands = false;      // It is an abort that leaves the transaction unfinished (stranded.h).
   bool is_unmarked = false;  // It is an abort that a damaged page kept out of outcomes.h.
-  Lsn notified_from{};  // If not zero, the commit's kNotifications records lie beyond this.
+  Lsn notified_from{};       // If not zero, the commit's kNotifications records lie beyond this.
 };
 
 // IDs that no transaction in this log has had, though ones that were lost or dumped may have.

@@ -216,7 +216,7 @@ class Transaction {
   bool has_snapshot_ = false;
   bool reads_appended_ = false;
   Lsn notified_from_{};
-bool changed_schema_ = false;
+  bool changed_schema_ = false;
   bool id_is_shown_ = false;
   std::uint32_t statements_ = 0;
   std::optional<Pin> snapshot_pin_;  // Under REPEATABLE READ.

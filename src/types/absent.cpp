@@ -27,7 +27,7 @@ constexpr std::string_view kFunctions =
     "gin_* has_foreign_data_wrapper_privilege has_language_privilege "
     "has_parameter_privilege has_server_privilege has_tablespace_privilege has_type_privilege "
     "height hostmask inet_merge inet_same_family "
-    "inet_server_addr inet_server_port int4inc int4multirange int4range_subdiff int8dec "
+    "int4inc int4multirange int4range_subdiff int8dec "
     "int8dec_any int8inc int8inc_any int8multirange int8range_subdiff is_normalized "
     "isclosed ishorizontal isopen isparallel isperp isvertical json_object "
     "json_populate_record json_populate_recordset json_to_record "
@@ -53,9 +53,9 @@ constexpr std::string_view kFunctions =
     "pg_import_system_collations pg_index_column_has_property pg_index_has_property "
     "pg_indexam_has_property pg_indexam_progress_phasename "
     "pg_is_wal_replay_paused pg_isolation_test_session_is_blocked pg_jit_available "
-    "pg_last_committed_xact pg_last_xact_replay_timestamp pg_listening_channels pg_lock_status "
+    "pg_last_committed_xact pg_last_xact_replay_timestamp pg_lock_status "
     "pg_log_backend_memory_contexts pg_logical_* pg_ls_* pg_mcv_list_items "
-    "pg_nextoid pg_notification_queue_usage pg_notify "
+    "pg_nextoid "
     "pg_prepared_statement pg_prepared_xact pg_promote pg_read_binary_file pg_read_file "
     "pg_read_file_old pg_relation_filenode pg_relation_filepath pg_relation_is_updatable "
     "pg_reload_conf pg_replication_origin_* pg_rotate_logfile pg_rotate_logfile_old "
@@ -68,7 +68,7 @@ constexpr std::string_view kFunctions =
     "pg_walfile_name pg_walfile_name_offset pg_xact_commit_timestamp "
     "pg_xact_commit_timestamp_origin phraseto_tsquery plainto_tsquery point popen "
     "query_to_xml query_to_xml_and_xmlschema query_to_xmlschema querytree radius range_agg "
-    "range_intersect_agg range_intersect_agg_transfn row_security_active "
+    "range_intersect_agg range_intersect_agg_transfn "
     "schema_to_xml schema_to_xml_and_xmlschema schema_to_xmlschema "
     "setseed setweight sind slope spg_poly_quad_compress strip table_to_xml "
     "table_to_xml_and_xmlschema table_to_xmlschema tand text textlen timeofday to_ascii "
@@ -83,8 +83,8 @@ constexpr std::string_view kOperators =
 
 // Each is a name and its parameters' types.
 constexpr std::string_view kOverloads =
-    "!~~,bytea,bytea +,_aclitem,aclitem +,numeric,pg_lsn -,_aclitem,aclitem <>,xid,int4 "
-    "=,xid,int4 @>,_aclitem,aclitem age,xid array_to_json,anyarray,bool btrim,bytea,bytea "
+    "!~~,bytea,bytea +,_aclitem,aclitem +,numeric,pg_lsn -,_aclitem,aclitem "
+    "@>,_aclitem,aclitem age,xid array_to_json,anyarray,bool btrim,bytea,bytea "
     "length,bytea,name ltrim,bytea,bytea "
     "overlaps,time,interval,time,interval overlaps,time,interval,time,time "
     "overlaps,time,time,time,interval overlay,bytea,bytea,int4 overlay,bytea,bytea,int4,int4 "
@@ -93,7 +93,7 @@ constexpr std::string_view kOverloads =
     "~~,bytea,bytea like_escape,bytea,bytea bit_count,bytea set_bit,bytea,int8,int4";
 
 constexpr std::string_view kSystemTables =
-    "pg_aggregate pg_available_extension_versions pg_available_extensions "
+    "pg_available_extension_versions pg_available_extensions "
     "pg_backend_memory_contexts pg_config pg_file_settings pg_group pg_hba_file_rules "
     "pg_ident_file_mappings pg_largeobject pg_prepared_xacts "
     "pg_replication_origin pg_replication_origin_status pg_rules pg_shdepend pg_shmem_allocations "

@@ -46,6 +46,8 @@ class EnumHost : public Host {
  public:
   // Of a row type (record.h). Nothing if there is none.
   virtual std::optional<RowShape> find_row_shape(TypeId /*id*/) { return std::nullopt; }
+  // Gives a value of the base type the domain's modifier, and throws unless the domain allows it.
+  virtual Value fit_domain(Value value, Type /*type*/, Context& /*context*/) { return value; }
   // Null if there is none. The result lasts until the next call.
   virtual const EnumType* find_enum(TypeId id, EnumUse use) = 0;
 };

@@ -39,7 +39,14 @@ Value conform_record(Value record, const RowShape& shape, Context& context) {
   return make_record(fields, *context.arena);
 }
 
+Value fit_domain(Value value, Type type, Context& context) {
+  return type.has_domain() ? context.host_as<EnumHost>().fit_domain(value, type, context) : value;
+}
+
 Value convert_loosely(Value value, Type from, Type to, Context& context) {
+  if (to.has_domain()) {
+    return fit_domain(convert_loosely(value, from, {to.id, to.typmod}, context), to, context);
+  }
   if (value.is_null() || (from.id == to.id && (to.typmod < 0 || to.typmod == from.typmod))) {
     return value;
   }

@@ -17,6 +17,9 @@ Value make_record(const RowShape& shape, std::span<const Value> values, Arena& a
 // Gives each field the shape's name and type. Throws 42846 if their numbers differ.
 Value conform_record(Value record, const RowShape& shape, Context& context);
 
+// As EnumHost::fit_domain(), if the type has one.
+Value fit_domain(Value value, Type type, Context& context);
+
 // By an assignment cast if there is one, and otherwise through text.
 Value convert_loosely(Value value, Type from, Type to, Context& context);
 

@@ -13,6 +13,7 @@ Registry::Registry() {
   add_math_functions(*this);
   add_string_functions(*this);
   add_like(*this);
+  add_loose_text(*this);
   add_byte_functions(*this);
   add_bit_strings(*this);
   add_network_functions(*this);

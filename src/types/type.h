@@ -93,11 +93,14 @@ struct Type {
   constexpr Type(TypeId type_id, std::int32_t modifier = -1) : id(type_id), typmod(modifier) {}
   friend constexpr bool operator==(Type a, Type b) { return a.id == b.id && a.typmod == b.typmod; }
 
+  constexpr bool has_domain() const { return domain != TypeId::kInvalid; }
+  constexpr Type declared() const { return has_domain() ? Type(domain) : *this; }
+
   TypeId id = TypeId::kInvalid;
   std::int32_t typmod = -1;  // In PostgreSQL's encoding. An array's applies to its elements.
-  // The domain that it was declared as, or an array of. Its values are just the base type's, so
+  // The domain, or array of one, that it was declared as. Its values are just the base type's, so
   // this counts only where one is checked or the type is named.
-  Oid domain = 0;
+  TypeId domain = TypeId::kInvalid;
 };
 
 // The values are pg_type.typcategory.
@@ -154,6 +157,7 @@ constexpr TypeId enum_of(TypeId id) {
 
 // A table's, view's or composite type's rows have a type whose OID is this much above the
 // relation's. Its values are records (array.h), and its array type lies as an enum's does.
+// A domain is kept as a relation of one column, and is named in the same way.
 inline constexpr Oid kRowTypeOffset = Oid{1} << 31;
 inline constexpr std::string_view kRowNamePrefix = "row#";  // Then the relation's OID.
 

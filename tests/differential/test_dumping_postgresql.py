@@ -16,39 +16,37 @@ from oracle import postgres_session
 
 UNCARRIED = """
     CREATE TABLE ledger (tenant text, cents int, note text COLLATE "C.utf8", tags int[]);
-    CREATE INDEX tagged ON ledger USING gin (tags);
+    CREATE INDEX tagged ON ledger USING brin (cents);
     ALTER TABLE ledger ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON ledger USING (cents > 0);
     CREATE VIEW invoked WITH (security_invoker, security_barrier = off) AS TABLE ledger;
     CREATE VIEW fenced WITH (security_barrier) AS TABLE ledger WITH CHECK OPTION;
     CREATE TABLE base (n int PRIMARY KEY); CREATE TABLE heir () INHERITS (base);
     INSERT INTO base SELECT generate_series(1, 2000); INSERT INTO heir VALUES (1000);
     ANALYZE base; CREATE RULE keep AS ON DELETE TO base DO INSTEAD NOTHING;
+    ALTER TABLE base DISABLE RULE keep;
     CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
     CREATE TRIGGER stamped INSTEAD OF INSERT ON invoked FOR EACH ROW EXECUTE FUNCTION stamp();
     CREATE TABLE booking (n int, CONSTRAINT apart EXCLUDE (n WITH =));
     CREATE TABLE by_day (n int PRIMARY KEY) PARTITION BY RANGE (n);
     CREATE TABLE day_one PARTITION OF by_day DEFAULT; CREATE TABLE entry (n int REFERENCES by_day);
-    CREATE MATERIALIZED VIEW totals AS SELECT 1; CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+    CREATE MATERIALIZED VIEW totals AS SELECT 1; CREATE TYPE shell;
     CREATE PUBLICATION feed; SELECT lo_create(0);
     ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'; REVOKE SELECT ON pg_class FROM PUBLIC;
     CREATE SCHEMA aside; CREATE TABLE aside.t (n int); CREATE POLICY other ON aside.t"""
 NAMES = """
     collation of public.ledger.note
-    constraint apart on public.booking
     index public.tagged
     inheritance of public.heir from public.base
     large objects
     option check_option of public.fenced
     option security_barrier of public.fenced
     option security_invoker of public.invoked
-    policy own on public.ledger
     privileges on pg_catalog.pg_class
     publication feed
-    row security on public.ledger
     rule keep on public.base
     setting TimeZone of the database
     trigger stamped on public.invoked
-    type public.positive""".strip().split("\n    ")
+    type public.shell""".strip().split("\n    ")
 
 
 @pytest.fixture
@@ -82,14 +80,16 @@ def test_everything_that_cannot_be_carried_must_be_named(
     assert sum(part["object"]["name"] == "base" for part in manifest["parts"]) > 1
     standalone.run(standalone.program, "restore", "-f", folder)
     assert standalone.rows("SELECT count(*), (SELECT n FROM heir) FROM base") == [(2000, 1000)]
+    assert standalone.rows("SELECT polname, relrowsecurity, contype FROM pg_policy JOIN pg_class c "
+                           "ON c.oid = polrelid, pg_constraint WHERE conname = 'apart'") == [
+                               ("own", True, "x")]
 
 
 def test_a_policy_never_hides_rows_from_a_dump(
         postgres: Session, baton: Any, tmp_path: Path) -> None:
     postgres.execute("CREATE TABLE t AS SELECT 1; ALTER TABLE t ENABLE ROW LEVEL SECURITY; "
                      "CREATE ROLE reader LOGIN; GRANT SELECT ON t TO reader")
-    refused = baton("dump", "-d", conninfo(postgres, "reader"), "-f", tmp_path / "dump",
-                    "--leave-out", "row security on public.t")
+    refused = baton("dump", "-d", conninfo(postgres, "reader"), "-f", tmp_path / "dump")
     assert refused.returncode == 1 and "would be affected by row-level security" in refused.stderr
 
 

@@ -46,7 +46,7 @@ def test_psql_lists_and_describes_the_other_kinds_of_object(described):
         r"\du": "Superuser", r"\dp": "public|parent|table", r"\d+ parent": "It's short",
         r"\d parent_id_seq": "bigint|10|1|9223372036854775807|3|no|1",
         r"\d one_code": "code|character varying(8)|yes|code", r"\sv drawn": "nextval('unused'",
-        r"\df": "(0 rows)", r"\dT": "(0 rows)", r"\dx": "(0 rows)", r"\dd": "(0 rows)",
+        r"\df": "(0 rows)", r"\dT": "(0 rows)", r"\dx": "plpgsql", r"\dd": "(0 rows)",
     }
     for command, expected in shown.items():
         assert expected in described.run("psql", "-XA", "-c", command), command

@@ -7,6 +7,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "cli/dump/policies.h"
 #include "cli/dump/privileges.h"
 #include "cli/dump/routines.h"
 #include "cli/dump/session.h"
@@ -120,6 +121,7 @@ class SchemaReader {
     definitions().before_rows.insert(definitions().before_rows.end(), ownerships_.begin(),
                                      ownerships_.end());
     read_triggers(connection_, schema_);
+    read_policies(connection_, schema_);
     read_privileges(connection_, schema_);
     return std::move(schema_);
   }

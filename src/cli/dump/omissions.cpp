@@ -6,6 +6,9 @@
 #include <array>
 #include <stdexcept>
 
+#include "catalog/extensions.h"
+#include "cli/dump/routines.h"
+
 namespace baton::cli {
 namespace {
 
@@ -13,13 +16,11 @@ namespace {
 // Catalog rows are read as JSON where their columns depend on PostgreSQL's version.
 constexpr std::array kQueries{
     R"(SELECT 'foreign table ' || oid::regclass, oid, 0, oid FROM pg_class WHERE relkind = 'f')",
-    R"(SELECT 'row security on ' || oid::regclass, oid, 0, 0 FROM pg_class WHERE relrowsecurity)",
-    R"(SELECT format('policy %I on %s', polname, polrelid::regclass), polrelid, 0, 0
-       FROM pg_policy)",
+
     R"(SELECT DISTINCT 'disabled constraints on ' || tgrelid::regclass, tgrelid, 0, 0
        FROM pg_trigger WHERE tgisinternal AND tgenabled IN ('D', 'R'))",
     R"(SELECT format('rule %I on %s', rulename, ev_class::regclass), ev_class, 0, 0
-       FROM pg_rewrite WHERE rulename <> '_RETURN')",
+       FROM pg_rewrite WHERE rulename <> '_RETURN' AND ev_enabled <> 'O')",
     R"(SELECT format('option %s of %s', option_name, oid::regclass), oid, 0, 0
        FROM pg_class, pg_options_to_table(reloptions) WHERE relkind = 'v' AND
          CASE option_name WHEN 'check_option' THEN true ELSE option_value::boolean END)",
@@ -41,21 +42,22 @@ constexpr std::array kQueries{
     R"(SELECT format('constraint %I on %s', conname, conrelid::regclass), conrelid, 0, skipped
        FROM pg_constraint k,
          unnest(ARRAY['constraint ' || oid, CASE WHEN contype <> 'f' THEN conindid::text END]) skipped
-       WHERE contype = 'x' OR to_jsonb(k) @> '{"conperiod": true}' OR
+       WHERE to_jsonb(k) @> '{"conperiod": true}' OR
          to_jsonb(k) @> '{"conenforced": false}')",
     R"(SELECT 'index ' || indexrelid::regclass, indrelid, 0, indexrelid FROM pg_index
        WHERE indisvalid AND NOT indisexclusion AND indexrelid >= 16384 AND EXISTS (
          SELECT FROM pg_opclass o JOIN pg_am a ON a.oid = opcmethod
-         WHERE o.oid = ANY (indclass) AND (amname <> 'btree' OR NOT opcdefault)))",
-    R"(SELECT 'extension ' || quote_ident(extname), 0, 0, 0 FROM pg_extension
-       WHERE extname <> 'plpgsql')",
+         WHERE o.oid = ANY (indclass) AND (amname NOT IN ('btree', 'gin') OR
+           NOT opcdefault AND opcname NOT IN ('jsonb_path_ops', 'gin_trgm_ops'))))",
+
     R"(SELECT (i).type || ' ' || (i).identity, 0, home, 0 FROM (
          SELECT pg_identify_object(tableoid, oid, 0) AS i, home FROM (
            SELECT tableoid, oid, pronamespace AS home FROM pg_proc
-             WHERE prokind NOT IN ('f', 'p') OR
+             WHERE prokind = 'w' OR prokind = 'a' AND oid NOT IN (SELECT aggfnoid FROM pg_aggregate
+               WHERE aggkind = 'n' AND NOT aggfinalextra) OR prokind <> 'a' AND
                prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
            UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type t
-             WHERE typtype NOT IN ('m', 'e', 'c') AND
+             WHERE typtype NOT IN ('m', 'e', 'c', 'd') AND
                NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid)
            UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
            UNION ALL SELECT tableoid, oid, opcnamespace FROM pg_opclass
@@ -64,7 +66,6 @@ constexpr std::array kQueries{
            UNION ALL SELECT tableoid, oid, cfgnamespace FROM pg_ts_config
            UNION ALL SELECT tableoid, oid, dictnamespace FROM pg_ts_dict
            UNION ALL SELECT tableoid, oid, 0 FROM pg_cast
-           UNION ALL SELECT tableoid, oid, 0 FROM pg_event_trigger
            UNION ALL SELECT tableoid, oid, 0 FROM pg_foreign_server
            UNION ALL SELECT tableoid, oid, 0 FROM pg_publication) o
          WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend
@@ -121,6 +122,12 @@ Omissions find_omissions(Connection& postgres, const Selection& selection) {
       if (row[1].empty() || selection.has({row[1], row[2]})) {
         omissions.names.try_emplace(row[0]);
       }
+    }
+  }
+  for (const Row& row :
+       postgres.query("SELECT extname, 'extension ' || quote_ident(extname) FROM pg_extension")) {
+    if (!is_carried_extension(row[0]) && row[0] != catalog::kBuiltInExtension) {
+      omissions.names.try_emplace(row[1]);
     }
   }
   for (const Row& row : postgres.query(kExtensionMembers)) {

@@ -192,12 +192,12 @@ class PrivilegeReader {
 
   // Baton lets anyone use a type, so a restore there refuses one whose grants were changed.
   void read_types() {
-    for (const Row& row : connection_.query(
-             fmt::format("SELECT nspname, typname, typowner, typacl FROM pg_catalog.pg_type t "
-                         "JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace "
-                         "WHERE {} AND {} AND (typtype = 'e' OR typrelid IN (SELECT oid FROM "
-                         "pg_catalog.pg_class WHERE relkind = 'c')) ORDER BY t.oid",
-                         kUserSchema, is_not_of_extension("t")))) {
+    for (const Row& row : connection_.query(fmt::format(
+             "SELECT nspname, typname, typowner, typacl FROM pg_catalog.pg_type t "
+             "JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace "
+             "WHERE {} AND {} AND (typtype IN ('e', 'd') OR typrelid IN (SELECT oid FROM "
+             "pg_catalog.pg_class WHERE relkind = 'c')) ORDER BY t.oid",
+             kUserSchema, is_not_of_extension("t")))) {
       subject_ = {{row[0]}};
       const std::string type = "TYPE " + quote_identifier(row[0]) + "." + quote_identifier(row[1]);
       if (row[2] != kBootstrapRole) {

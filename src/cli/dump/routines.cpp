@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "catalog/extensions.h"
 #include "cli/dump/references.h"
 #include "cli/dump/sql_text.h"
 
@@ -30,19 +31,90 @@ class RoutineReader {
              kIsUsersSchema))) {
       late_.insert({row[0], row[1]});
     }
+    read_extensions();
     read_composites();
+    read_domains();
     read_functions();
+    for (std::size_t i = 0; i < found_.size(); ++i) {
+      place(i);
+    }
   }
 
  private:
-  // Returns whether it must wait. `heading` has all that it needs when it is created.
-  bool add(const std::string& schema, std::string sql, const std::string& heading) {
-    std::set<Object> named = relations_named_by(heading);
-    std::ranges::copy(qualified_names(heading), std::inserter(named, named.end()));
-    const bool waits =
-        std::ranges::any_of(named, [&](const Object& each) { return late_.contains(each); });
-    (waits ? definitions_.views : definitions_.before_rows).push_back({std::move(sql), {{schema}}});
-    return waits;
+  struct Definition {
+    Object object;
+    std::string sql;
+    std::string heading;  // It has all that must exist first.
+    bool is_placed = false;
+  };
+
+  void add(const Object& object, std::string sql, std::string heading) {
+    by_name_.emplace(object, found_.size());
+    found_.push_back({object, std::move(sql), std::move(heading)});
+  }
+
+  // Puts it after all that it names.
+  void place(std::size_t number) {
+    Definition& definition = found_[number];
+    if (std::exchange(definition.is_placed, true)) {
+      return;
+    }
+    std::set<Object> named = relations_named_by(definition.heading);
+    std::ranges::copy(qualified_names(definition.heading), std::inserter(named, named.end()));
+    bool waits = false;
+    for (const Object& object : named) {
+      const auto [first, end] = by_name_.equal_range(object);
+      std::for_each(first, end, [&](const auto& each) { place(each.second); });
+      waits = waits || late_.contains(object);
+    }
+    if (waits) {
+      late_.insert(definition.object);
+    }
+    (waits ? definitions_.views : definitions_.before_rows)
+        .push_back({definition.sql, {{definition.object.schema}}});
+  }
+
+  void read_domains() {
+    std::map<std::string, std::vector<Row>> checks;
+    for (const Row& row : connection_.query(
+             "SELECT contypid, conname, pg_catalog.pg_get_constraintdef(oid) FROM "
+             "pg_catalog.pg_constraint WHERE contypid <> 0 AND contype = 'c' ORDER BY oid")) {
+      checks[row[0]].push_back(row);
+    }
+    for (const Row& row : connection_.query(fmt::format(
+             "SELECT nspname, typname, pg_catalog.format_type(typbasetype, typtypmod), typnotnull, "
+             "' DEFAULT ' || pg_catalog.pg_get_expr(typdefaultbin, 0), d.description, t.oid "
+             "FROM pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace "
+             "LEFT JOIN pg_catalog.pg_description d ON d.objoid = t.oid AND d.classoid = 1247 "
+             "WHERE {} AND typtype = 'd' AND {} ORDER BY t.oid",
+             kIsUsersSchema, is_not_of_extension("t")))) {
+      const std::string domain =
+          fmt::format("DOMAIN {}.{}", quote_identifier(row[0]), quote_identifier(row[1]));
+      const std::string heading = row[2] + row[4] + (row[3] == "t" ? " NOT NULL" : "");
+      add({row[0], row[1]}, fmt::format("CREATE {} AS {}", domain, heading), heading);
+      for (const Row& check : checks[row[6]]) {
+        definitions_.after_views.push_back(
+            {fmt::format("ALTER {} ADD CONSTRAINT {} {}", domain, quote_identifier(check[1]),
+                         printed(check[2], row[1])),
+             {{row[0]}}});
+      }
+      if (!row[5].empty()) {
+        definitions_.after_views.push_back({comment_on(domain, row[5]), {{row[0]}}});
+      }
+    }
+  }
+
+  void read_extensions() {
+    for (const Row& row :
+         connection_.query("SELECT nspname, extname FROM pg_catalog.pg_extension e JOIN "
+                           "pg_catalog.pg_namespace n ON n.oid = extnamespace ORDER BY e.oid")) {
+      if (is_carried_extension(row[1])) {
+        add({row[0]},
+            fmt::format("CREATE EXTENSION IF NOT EXISTS {} SCHEMA {}", quote_identifier(row[1]),
+                        quote_identifier(row[0])),
+            "");
+      }
+    }
   }
 
   void read_composites() {
@@ -59,9 +131,7 @@ class RoutineReader {
              kIsUsersSchema, is_not_of_extension("t")))) {
       const std::string type =
           fmt::format("TYPE {}.{}", quote_identifier(row[0]), quote_identifier(row[1]));
-      if (add(row[0], fmt::format("CREATE {} AS ({})", type, row[2]), row[2])) {
-        late_.insert({row[0], row[1]});
-      }
+      add({row[0], row[1]}, fmt::format("CREATE {} AS ({})", type, row[2]), row[2]);
       if (!row[3].empty()) {
         definitions_.after_views.push_back({comment_on(type, row[3]), {{row[0]}}});
       }
@@ -70,20 +140,25 @@ class RoutineReader {
 
   void read_functions() {
     for (const Row& row : connection_.query(fmt::format(
-             "SELECT nspname, proname, pg_catalog.pg_get_functiondef(p.oid), "
+             "SELECT nspname, proname, CASE WHEN prokind <> 'a' THEN pg_get_functiondef(p.oid) "
+             "ELSE "
+             "(SELECT format('CREATE OR REPLACE AGGREGATE %I.%I(%s) (SFUNC = %s, STYPE = %s%s%s)', "
+             "nspname, proname, pg_get_function_arguments(p.oid), aggtransfn, "
+             "format_type(aggtranstype, -1), "
+             "', FINALFUNC = ' || nullif(aggfinalfn::text, '-'), ', INITCOND = ' || "
+             "quote_literal(agginitval)) "
+             "FROM pg_aggregate WHERE aggfnoid = p.oid) END, "
              "pg_catalog.pg_get_function_arguments(p.oid), "
              "pg_catalog.pg_get_function_result(p.oid), "
-             "pg_catalog.pg_get_function_identity_arguments(p.oid), d.description "
+             "pg_catalog.pg_get_function_identity_arguments(p.oid), d.description, prokind "
              "FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace "
              "LEFT JOIN pg_catalog.pg_description d ON d.objoid = p.oid AND d.classoid = 1255 "
              "WHERE {} AND {} AND {} ORDER BY pronargdefaults > 0, p.oid",
              kIsUsersSchema, kCarriedRoutine, is_not_of_extension("p")))) {
       // A restore must not replace one that the target has.
       constexpr std::string_view kReplacing = "CREATE OR REPLACE";
-      if (add(row[0], "CREATE" + printed(row[2], row[1]).substr(kReplacing.size()),
-              row[3] + " " + row[4])) {
-        late_.insert({row[0], row[1]});
-      }
+      add({row[0], row[1]}, "CREATE" + printed(row[2], row[1]).substr(kReplacing.size()),
+          row[7] == "a" ? row[2] : row[3] + " " + row[4]);
       if (!row[6].empty()) {
         const std::string routine = fmt::format("ROUTINE {}.{}({})", quote_identifier(row[0]),
                                                 quote_identifier(row[1]), row[5]);
@@ -94,6 +169,8 @@ class RoutineReader {
 
   Connection& connection_;
   Definitions& definitions_;
+  std::vector<Definition> found_;
+  std::multimap<Object, std::size_t> by_name_;
   std::set<Object> late_;  // What does not exist until the tables do.
 };
 
@@ -106,6 +183,10 @@ std::string is_not_of_extension(std::string_view alias) {
       alias);
 }
 
+bool is_carried_extension(std::string_view name) {
+  return std::ranges::count(catalog::known_extensions(), name, &catalog::KnownExtension::name) != 0;
+}
+
 void read_routines(Connection& connection, Definitions& definitions) {
   RoutineReader(connection, definitions).read();
 }
@@ -113,6 +194,20 @@ void read_routines(Connection& connection, Definitions& definitions) {
 void read_triggers(Connection& connection, Schema& schema) {
   const std::map<std::string, std::string> switches{
       {"D", "DISABLE"}, {"A", "ENABLE ALWAYS"}, {"R", "ENABLE REPLICA"}};
+  for (const Row& row : connection.query(
+           "SELECT nspname, evtname, evtenabled, format('ON %I%s EXECUTE FUNCTION %s', evtevent, "
+           "(SELECT ' WHEN TAG IN (' || string_agg(quote_literal(tag), ', ') || ')' FROM "
+           "unnest(evttags) tag), evtfoid::regprocedure) "
+           "FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid JOIN pg_namespace n ON n.oid = "
+           "pronamespace ORDER BY evtname")) {
+    const std::string trigger = "EVENT TRIGGER " + quote_identifier(row[1]);
+    schema.definitions.after_views.push_back(
+        {fmt::format("CREATE {} {}", trigger, row[3]), {{row[0]}}});
+    if (switches.contains(row[2])) {
+      schema.definitions.after_views.push_back(
+          {fmt::format("ALTER {} {}", trigger, switches.at(row[2])), {{row[0]}}});
+    }
+  }
   // A partition gets its parent's again.
   for (const Row& row :
        connection.query("SELECT tgrelid, tgname, pg_catalog.pg_get_triggerdef(t.oid), tgenabled, "

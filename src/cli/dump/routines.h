@@ -7,8 +7,9 @@ namespace baton::cli {
 
 // Over pg_proc as `p`: those that a dump tries to carry.
 inline constexpr std::string_view kCarriedRoutine =
-    "p.prokind IN ('f', 'p') AND p.prolang IN (SELECT oid FROM pg_catalog.pg_language WHERE "
-    "lanname IN ('sql', 'plpgsql'))";
+    "(p.prokind IN ('f', 'p') AND p.prolang IN (SELECT oid FROM pg_catalog.pg_language WHERE "
+    "lanname IN ('sql', 'plpgsql')) OR p.oid IN (SELECT aggfnoid FROM pg_catalog.pg_aggregate "
+    "WHERE aggkind = 'n' AND NOT aggfinalextra))";
 
 // Over pg_proc or pg_type, given its name in the query.
 std::string is_not_of_extension(std::string_view alias);
@@ -19,5 +20,7 @@ void read_routines(Connection& connection, Definitions& definitions);
 
 // They are made last, so that no restored row fires one.
 void read_triggers(Connection& connection, Schema& schema);
+
+bool is_carried_extension(std::string_view name);
 
 }  // namespace baton::cli

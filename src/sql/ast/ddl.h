@@ -37,7 +37,7 @@ enum class Timing { kNotDeferrable, kImmediate, kDeferred };
 
 // One written on a column has that column in `columns`.
 struct Constraint {
-  enum class Kind { kPrimaryKey, kUnique, kCheck, kForeignKey };
+  enum class Kind { kPrimaryKey, kUnique, kCheck, kForeignKey, kExclusion };
   enum class Action { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
   Kind kind = Kind::kCheck;
   std::string name;  // Empty if none was given.
@@ -55,6 +55,8 @@ struct Constraint {
   Timing timing = Timing::kNotDeferrable;
   bool not_valid = false;
   int offset = -1;
+  std::vector<IndexKey> excluded;  // Its WHERE is `check`.
+  bool excludes_overlaps = false;  // The last has && in place of =.
 };
 
 struct ColumnDefinition {
@@ -147,6 +149,7 @@ struct CreateIndex {
   bool nulls_distinct = true;
   ExprPtr where;
   Options storage;
+  bool inverted = false;
 };
 
 struct CreateSequence {
@@ -243,6 +246,10 @@ struct EnableTrigger {
   char state = 'O';  // As pg_trigger.tgenabled.
   bool includes_foreign_keys = false;
 };
+struct SetRowSecurity {
+  bool is_force = false;
+  bool on = false;
+};
 struct SetOwner {
   RoleSpec role;
 };
@@ -258,7 +265,7 @@ using Action =
     std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity, SetIdentity,
                  DropIdentity, DropExpression, AddConstraint, DropConstraint, SetTiming,
                  ValidateConstraint, SetStorage, SetReplicaIdentity, EnableTrigger, SetOwner,
-                 AttachPartition, DetachPartition>;
+                 SetRowSecurity, AttachPartition, DetachPartition>;
 
 }  // namespace alter
 
@@ -343,16 +350,61 @@ struct CreateComposite {
   std::vector<ColumnDefinition> columns;
 };
 
+struct CreateDomain {
+  QualifiedName name;
+  ColumnDefinition value;
+};
+
+// Its action is one on the column "value".
+struct AlterDomain {
+  QualifiedName name;
+  alter::Action action;
+};
+
+// In an ALTER, what is empty was not mentioned.
+struct Policy {
+  enum class Verb { kCreate, kAlter, kDrop };
+  Verb verb = Verb::kCreate;
+  std::string name;
+  QualifiedName table;
+  std::vector<RoleSpec> roles;
+  ExprPtr of_old_rows;
+  ExprPtr of_new_rows;
+  char command = '*';  // As pg_policy.polcmd.
+  bool permissive = true;
+  bool if_exists = false;
+  std::string new_name;
+};
+
+// Only DO INSTEAD NOTHING.
+struct Rule {
+  enum class Event { kInsert, kUpdate, kDelete };
+  std::string name;
+  QualifiedName table;
+  std::optional<Event> event;  // None for DROP RULE.
+  bool may_differ = false;     // OR REPLACE, or IF EXISTS.
+};
+
 struct Reindex {
   ObjectKind kind = ObjectKind::kIndex;
   QualifiedName name;
+};
+
+struct Extension {
+  enum class Verb { kCreate, kDrop, kComment };
+  Verb verb = Verb::kCreate;
+  Names names;
+  bool may_skip = false;  // IF [NOT] EXISTS.
+  bool cascade = false;
+  std::string text;  // The schema or the comment.
 };
 
 using Ddl =
     std::variant<CreateTable, CreateTableAs, CreateMaterializedView, Refresh, CreateIndex,
                  CreateSequence, AlterSequence, CreateSchema, CreateView, AlterTable, Rename,
                  SetSchema, Comment, Drop, Truncate, CreatePublication, AlterPublication,
-                 DropPublication, CreateEnum, AlterEnum, DropEnum, CreateComposite, CreateRoutine,
-                 AlterRoutine, DropRoutine, CreateTrigger, AlterTrigger, DropTrigger, Reindex>;
+                 DropPublication, CreateEnum, AlterEnum, DropEnum, CreateComposite, CreateDomain,
+                 AlterDomain, CreateRoutine, AlterRoutine, DropRoutine, Policy, Rule, EventTrigger,
+                 CreateTrigger, AlterTrigger, DropTrigger, Extension, Reindex>;
 
 }  // namespace baton::sql::ast

@@ -1,4 +1,4 @@
-// Statements about enums. Those that alter or drop one can name a composite type too.
+// Statements about enums. Those that alter or drop one can name a composite type or a domain too.
 #pragma once
 
 #include "sql/ast/query.h"
@@ -21,12 +21,14 @@ struct AlterEnum {
   bool before = false;
   bool if_not_exists = false;
   RoleSpec owner;
+  bool says_domain = false;
 };
 
 struct DropEnum {
   std::vector<QualifiedName> names;
   bool if_exists = false;
   bool cascade = false;
+  bool says_domain = false;
 };
 
 }  // namespace baton::sql::ast

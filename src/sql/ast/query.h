@@ -93,6 +93,7 @@ struct IndexKey {
   ExprPtr expr;
   bool descending = false;
   bool nulls_first = false;  // Already defaulted from the direction.
+  std::string operator_class;
 };
 
 struct OnConflict {

@@ -5,7 +5,7 @@
 
 namespace baton::sql::ast {
 
-enum class RoutineKind { kFunction, kProcedure, kEither };
+enum class RoutineKind { kFunction, kProcedure, kEither, kAggregate };
 
 // A type, or with a `column`, table.column%TYPE.
 struct ParameterType {
@@ -52,6 +52,25 @@ struct CreateRoutine {
   std::string language;
   std::string body;
   RoutineOptions options;
+
+  struct Aggregation {
+    QualifiedName transition;
+    ParameterType state;
+    std::optional<std::string> initial;
+    QualifiedName final;
+  };
+  std::optional<Aggregation> aggregation;  // For CREATE AGGREGATE.
+};
+
+struct EventTrigger {
+  enum class Verb { kCreate, kAlter, kDrop };
+  Verb verb = Verb::kCreate;
+  std::string name;
+  bool at_start = false;
+  Names tags;
+  QualifiedName function;
+  std::optional<char> state;  // As pg_event_trigger.evtenabled.
+  bool if_exists = false;
 };
 
 struct DropRoutine {

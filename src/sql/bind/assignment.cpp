@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/domains.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/comparison.h"
 #include "sql/bind/containers.h"
@@ -84,13 +85,13 @@ ExprPtr default_value(Binder& binder, const catalog::Column& column) {
     const ExprPtr sequence = int_constant(column.identity_sequence, TypeId::kRegClass);
     return coerce_to_column(binder, call_operator(binder, "next value for", {sequence}), column);
   }
-  if (column.default_sql.empty()) {
+  const std::string& sql = catalog::default_of(column, binder.catalog);
+  if (sql.empty()) {
     return null_constant(column.type);
   }
   return binder.in_stored_text([&] {
     Scope no_columns(binder, nullptr);
-    return coerce_to_column(binder, bind_expr(no_columns, *parse_expression(column.default_sql)),
-                            column);
+    return coerce_to_column(binder, bind_expr(no_columns, *parse_expression(sql)), column);
   });
 }
 

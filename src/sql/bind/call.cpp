@@ -80,6 +80,38 @@ bool names_aggregate(const Binder& binder, std::string_view name) {
       [](const types::Function* function) { return function->kind == FunctionKind::kAggregate; });
 }
 
+bool names_users_aggregate(const Binder& binder, const ast::QualifiedName& name) {
+  return std::ranges::any_of(
+      find_routines(name, binder.catalog, binder.search_path),
+      [](const catalog::Routine* routine) { return routine->aggregation.has_value(); });
+}
+
+// Gives the call its function, and its arguments their types. Returns the result's.
+Type resolve_aggregate(Scope& scope, const ast::FunctionCall& call, bound::AggregateCall& result) {
+  const types::Registry& functions = scope.binder.catalog.functions();
+  const ExprPtr own = names_users_aggregate(scope.binder, call.name)
+                          ? bind_routine_call(scope, call, result.args)
+                          : nullptr;
+  if (!own) {
+    const types::Resolution resolution =
+        functions.resolve_function(call.name.name, types_of(result.args));
+    result.function = resolution.function;
+    coerce_arguments(scope.binder, resolution, result.args);
+    if (result.function->kind == FunctionKind::kAggregate) {
+      return resolution.result;
+    }
+  } else if (const catalog::Oid oid = bound::called_routine(*own);
+             oid != catalog::kNoOid && scope.binder.catalog.find_routine(oid)->aggregation) {
+    result.function = functions.overloads(bound::kAggregateRunner).front();
+    result.args = {make_expr(bound::Constant{Value::of_int(oid)},
+                             {TypeId::kOid, static_cast<std::int32_t>(oid)})};
+    result.args.insert(result.args.end(), own->args.begin() + bound::kHiddenRoutineArguments,
+                       own->args.end());
+    return own->type;
+  }
+  throw unsupported("a function that has an aggregate's name");
+}
+
 void check_within_group(const ast::FunctionCall& call, const types::Function& function) {
   if (function.ordered_set && !call.within_group) {
     throw SqlError(sqlstate::kWrongObjectType,
@@ -176,17 +208,14 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
       result.args.push_back(key.expr);
     }
   }
-  const types::Resolution resolution =
-      scope.binder.catalog.functions().resolve_function(call.name.name, types_of(result.args));
-  result.function = resolution.function;
+  const ExprList written_args = result.args;
+  const Type type = resolve_aggregate(scope, call, result);
   if (result.args.empty() && !call.star) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "{}(*) must be used to call a parameterless aggregate function", call.name.name);
   }
   check_within_group(call, *result.function);
 
-  const ExprList written_args = result.args;
-  coerce_arguments(scope.binder, resolution, result.args);
   if (call.within_group) {
     result.order.back().expr = result.args.back();
   }
@@ -194,11 +223,14 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
     check_distinct(result, written_args);
   }
   result.filter = bind_condition(scope, call.filter, {.name = "FILTER"}, "FILTER");
-  return {std::move(result), resolution.result};
+  return {std::move(result), type};
 }
 
 ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
   const std::string& name = call.name.name;
+  if (!call.is_procedure && names_users_aggregate(scope.binder, call.name)) {
+    return call.over ? bind_window_call(scope, call) : bind_group_aggregate(scope, call);
+  }
   std::optional<ExprList> written;
   if (call.is_procedure ||
       !find_routines(call.name, scope.binder.catalog, scope.binder.search_path).empty()) {

@@ -190,7 +190,7 @@ void show_cast(Recording& recording, const ExprPtr& expr, TypeId to) {
 }  // namespace
 
 ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
-  ExprPtr result = convert(binder, expr, to, how);
+  ExprPtr result = convert(binder, expr, {to.id, to.typmod}, how);
   if (result && binder.recording != nullptr && how != CastContext::kExplicit) {
     show_cast(*binder.recording, expr, to.id);
   }
@@ -203,6 +203,14 @@ ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   }
   throw SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", type_name(expr->type),
                  type_name(to));
+}
+
+ExprPtr into_domain(Binder& binder, const ExprPtr& value, Type to) {
+  if (to.has_domain()) {
+    return make_expr(bound::Call{binder.catalog.functions().overloads("baton_in_domain").front()},
+                     to, {value});
+  }
+  return value->type.has_domain() ? relabel(value, to) : value;
 }
 
 ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to,
@@ -245,7 +253,10 @@ Type common_type(const ExprList& exprs, std::string_view construct) {
   const Type first = exprs.front()->type;
   if (first.id != TypeId::kUnknown &&
       std::ranges::all_of(exprs, [&](const ExprPtr& expr) { return expr->type == first; })) {
-    return first;
+    const auto shares_domain = [&](const ExprPtr& expr) {
+      return expr->type.domain == first.domain;
+    };
+    return std::ranges::all_of(exprs, shares_domain) ? first : Type(first.id, first.typmod);
   }
   return types::common_type(types_of(exprs), construct);
 }
@@ -280,8 +291,8 @@ void require_equality(Type type) {
 
 Type bind_type(Binder& binder, const ast::TypeName& name) {
   const Type type = resolve_type(name, binder.catalog, binder.search_path);
-  if (binder.recording != nullptr && types::object_of(type.id) != 0) {
-    binder.recording->substitutions[&name] = type_name(type);
+  if (binder.recording != nullptr && types::object_of(type.declared().id) != 0) {
+    binder.recording->substitutions[&name] = type_name(type.declared());
   }
   return type;
 }

@@ -45,4 +45,7 @@ void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprL
 ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args);
 ExprPtr call_scalar(Binder& binder, std::string_view name, ExprList args);
 
+// Ends an explicit cast, whose value already has the base type of `to`.
+ExprPtr into_domain(Binder& binder, const ExprPtr& value, Type to);
+
 }  // namespace baton::sql::binding

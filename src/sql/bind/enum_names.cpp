@@ -74,6 +74,7 @@ TypeId find_enum_type(const ast::QualifiedName& name, const Catalog& catalog,
 
 std::string type_display_name(types::Type type, const Catalog& catalog,
                               catalog::SearchPath search_path) {
+  type = type.declared();
   if (const catalog::Table* table = relation_of_type(type.id, catalog)) {
     return (types::find_type(table->name) == nullptr ? regclass_name({table}, catalog, search_path)
                                                      : regclass_name({table}, catalog, {})) +

@@ -167,15 +167,16 @@ ExprPtr bind_cast(Scope& scope, const ast::Expr& expr) {
   const Type type = bind_type(binder, cast.type);
   if (const auto* array = cast.argument->as<ast::ArrayConstructor>();
       array && types::is_array(type.id)) {
-    return bind_array_as(scope, *array, type);
+    return into_domain(binder, bind_array_as(scope, *array, type), type);
   }
   const ExprPtr value = bind_expr(scope, *cast.argument);
   if (Recording* recording = scope.binder.recording;
-      recording && type.typmod < 0 && recording->literals.contains(value)) {
+      recording && type.typmod < 0 && !type.has_domain() && recording->literals.contains(value)) {
     recording->literals[value] = &expr;  // The fixed literal brings its own cast.
   }
-  return located(value->type.id == TypeId::kUnknown ? cast.argument->offset : -1,
-                 [&] { return coerce(scope.binder, value, type, CastContext::kExplicit); });
+  return located(value->type.id == TypeId::kUnknown ? cast.argument->offset : -1, [&] {
+    return into_domain(binder, coerce(binder, value, type, CastContext::kExplicit), type);
+  });
 }
 
 // The parser lets through only collations that order by bytes, as all text here does.

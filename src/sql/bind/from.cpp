@@ -10,6 +10,7 @@
 #include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
 #include "sql/bind/routine_names.h"
+#include "sql/bind/row_security.h"
 #include "sql/bind/syntax_functions.h"
 #include "sql/bind/targets.h"
 #include "sql/bound/walk.h"
@@ -241,7 +242,10 @@ class FromBinder {
       }
       scope_.locks.push_back(lock_target(scan.row, *lock));
     }
-    return filtered(make_rel(std::move(scan)), sample);
+    // What is only being stored does not run.
+    return filtered(binder_.recording != nullptr ? make_rel(scan)
+                                                 : allowed_rows(binder_, scan, lock ? "rw" : "r"),
+                    sample);
   }
 
   RelPtr read_view(const catalog::Table& view, std::string_view alias,
@@ -424,8 +428,8 @@ const catalog::Table& resolve_table(Binder& binder, const ast::QualifiedName& na
     refuse_absent_system_table(binder, name);
     const catalog::Table& table =
         binder.catalog.resolve_table(name.schema, name.name, binder.search_path);
-    if (table.kind == catalog::TableKind::kComposite) {
-      throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is a composite type", table.name);
+    if (table.is_type()) {
+      throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is a type", table.name);
     }
     return table;
   });

@@ -9,6 +9,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/query.h"
+#include "sql/bind/row_security.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql::binding {
@@ -241,11 +242,23 @@ bound::OnConflict bind_on_conflict(Scope& scope, const ast::Insert& insert,
     result.index_condition = known ? known : bool_constant(true);
   }
   result.names_no_key = clause.constraint.empty() && clause.keys.empty();
+  if (std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
+        return index.is_exclusion() && (result.names_no_key || index.name == clause.constraint);
+      })) {
+    throw unsupported("ON CONFLICT over an exclusion constraint");
+  }
   result.arbiters = find_arbiters(rows, clause, table, result.existing);
   if (!clause.assignments.empty()) {
     rows.add_table(table, "excluded", modify.result);
     result.assignments = bind_set_list(rows, table, clause.assignments, nullptr);
     result.condition = bind_condition(rows, clause.where, {.name = "WHERE"}, "WHERE");
+    if (const ExprPtr required = require_allowed(
+            scope.binder, table, allows_old_row(scope.binder, table, result.existing, "rw"))) {
+      result.condition =
+          make_expr(bound::Case{}, TypeId::kBool,
+                    {required, result.condition ? result.condition : bool_constant(true),
+                     bool_constant(false)});
+    }
   }
   return result;
 }
@@ -258,6 +271,7 @@ bound::Modify bind_insert(Scope& scope, const ast::Insert& insert, const catalog
   modify.result = new_table_columns(scope.binder, table);
   if (insert.on_conflict) {
     modify.on_conflict = bind_on_conflict(scope, insert, modify);
+    modify.result.push_back(scope.binder.new_column(TypeId::kXid, "xmax"));
   }
   return modify;
 }

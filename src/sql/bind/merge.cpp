@@ -6,6 +6,7 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/from.h"
 #include "sql/bind/insert.h"
+#include "sql/bind/row_security.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -58,6 +59,9 @@ bound::Modify bind_merge(Scope& scope, const ast::Merge& merge, const catalog::T
   if (scope.parent != nullptr) {
     throw SqlError(sqlstate::kFeatureNotSupported, "MERGE not supported in WITH query");
   }
+  if (!table.rules.empty()) {
+    throw unsupported("MERGE into a table with rules");
+  }
   check_reachable(merge.actions);
   const RelPtr source = bind_from(scope, nullptr, {merge.source});
   bound::Scan scan = make_scan(scope.binder, table, merge.alias);
@@ -70,9 +74,10 @@ bound::Modify bind_merge(Scope& scope, const ast::Merge& merge, const catalog::T
     modify.actions.push_back(bind_action(scope, action, table));
   }
   const bool only_matches = std::ranges::all_of(merge.actions, &ast::MergeAction::matched);
-  modify.input =
-      make_rel(bound::Join{only_matches ? bound::JoinKind::kInner : bound::JoinKind::kLeft, source,
-                           make_rel(std::move(scan)), condition});
+  modify.input = make_rel(bound::Join{
+      only_matches ? bound::JoinKind::kInner : bound::JoinKind::kLeft,
+      refuse_under_policies(scope.binder, table, source), make_rel(std::move(scan)), condition});
+
   return modify;
 }
 

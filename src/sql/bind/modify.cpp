@@ -1,11 +1,13 @@
 #include "sql/bind/modify.h"
 
 #include "sql/bind/assignment.h"
+#include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/from.h"
 #include "sql/bind/insert.h"
 #include "sql/bind/merge.h"
+#include "sql/bind/row_security.h"
 #include "sql/bind/targets.h"
 
 namespace baton::sql::binding {
@@ -18,10 +20,54 @@ const catalog::Table& resolve_target(Binder& binder, const ast::QualifiedName& n
   return table;
 }
 
+// A statement that reads its table's columns is bound by the policies for SELECT too.
+std::string commands_of(const Scope& scope, char own) {
+  const std::vector<ScopeColumn>& columns = scope.entries.front().columns;
+  const bool reads =
+      !columns.empty() && !scope.binder.statement.needs[*columns[0].need].columns.empty();
+  return reads ? std::string{own, 'r'} : std::string{own};
+}
+
+// It is checked once it is written, as its triggers have left it.
+RelPtr with_new_rows_checked(Scope& scope, const RelPtr& change) {
+  const auto& modify = std::get<bound::Modify>(change->node);
+  const catalog::Table& table = *modify.table;
+  if (!table.row_security.enabled || modify.kind == bound::ModifyKind::kDelete) {
+    return change;
+  }
+  Binder& binder = scope.binder;
+  const auto allows = [&](std::string_view commands) {
+    return allows_new_row(binder, table, modify.result, commands);
+  };
+  const ExprPtr test =
+      modify.on_conflict && !modify.on_conflict->assignments.empty()
+          ? make_expr(bound::Case{}, TypeId::kBool,
+                      {call_operator(binder, "=",
+                                     {binder.reference(modify.result.back()), int_constant(0)}),
+                       allows("ar"), allows("wr")})
+          : allows(commands_of(scope, modify.kind == bound::ModifyKind::kInsert ? 'a' : 'w'));
+  return make_rel(bound::Filter{change, require_allowed(binder, table, test)});
+}
+
+void apply_rules(bound::Modify& modify, bool returns_rows) {
+  const catalog::ChangeKind kind =
+      modify.kind == bound::ModifyKind::kInsert   ? catalog::kInsertChange
+      : modify.kind == bound::ModifyKind::kUpdate ? catalog::kUpdateChange
+                                                  : catalog::kDeleteChange;
+  for (const catalog::Rule& rule : modify.table->rules) {
+    if ((rule.ignored == kind && returns_rows) ||
+        (modify.on_conflict && rule.ignored != catalog::kDeleteChange)) {
+      throw unsupported("RETURNING or ON CONFLICT under a rule");
+    }
+    modify.input =
+        rule.ignored == kind ? filtered(modify.input, bool_constant(false)) : modify.input;
+  }
+}
+
 // The rows that an UPDATE or DELETE changes. The table is the scope's first entry.
 template <typename Change>
 bound::Modify bind_affected_rows(Scope& scope, const Change& change, bound::ModifyKind kind,
-                                 std::string_view verb) {
+                                 std::string_view verb, const std::shared_ptr<bound::Rel>& target) {
   const catalog::Table& table = resolve_target(scope.binder, change.table, verb);
   if (kind == bound::ModifyKind::kDelete) {
     scope.binder.need(table, catalog::kDelete);
@@ -31,7 +77,8 @@ bound::Modify bind_affected_rows(Scope& scope, const Change& change, bound::Modi
   scan.only = change.table.only;
   scope.add_table(table, change.alias, scan.columns).lateral_forbidden = true;
   scope.entries.back().row = {.name = "tableoid", .id = scan.row};
-  RelPtr rows = bind_from(scope, make_rel(std::move(scan)), change.from);
+  *target = *make_rel(std::move(scan));
+  RelPtr rows = bind_from(scope, target, change.from);
   scope.entries.front().lateral_forbidden = false;
   modify.input =
       filtered(std::move(rows), bind_condition(scope, change.where, {.name = "WHERE"}, "WHERE"));
@@ -39,14 +86,20 @@ bound::Modify bind_affected_rows(Scope& scope, const Change& change, bound::Modi
   return modify;
 }
 
-// In RETURNING, the table's name means the row as it was written.
+// In RETURNING, the table's name means the row as it was written. Only after that is it known which
+// policies the scan of the `target` needs.
 BoundQuery bind_returning(Scope& scope, bound::Modify modify, const std::string& alias,
-                          const std::vector<ast::Target>& returning) {
-  if (returning.empty()) {
+                          const std::vector<ast::Target>& returning, bound::Rel* target = nullptr) {
+  const bool is_secured = modify.table->row_security.enabled;
+  apply_rules(modify, !returning.empty());
+  if (returning.empty() && !is_secured) {
     return {make_rel(std::move(modify))};
   }
   if (modify.kind == bound::ModifyKind::kInsert) {
-    scope.add_table(*modify.table, alias, modify.result);
+    scope.add_table(*modify.table, alias, modify.result).row = {
+        .name = "xmax",
+        .merged = modify.on_conflict ? scope.binder.reference(modify.result.back())
+                                     : int_constant(0, TypeId::kXid)};
   }
   for (ScopeColumn& column : scope.entries.front().columns) {
     column.id = modify.result[column.origin.number - 1];
@@ -54,7 +107,13 @@ BoundQuery bind_returning(Scope& scope, bound::Modify modify, const std::string&
   scope.clause = {.name = "RETURNING"};
   TargetList targets(scope, returning);
   targets.bind_all();
-  return settle_columns(scope.binder, {make_rel(std::move(modify)), std::move(targets.values())});
+  if (is_secured && target != nullptr) {
+    *target =
+        *allowed_rows(scope.binder, std::get<bound::Scan>(target->node),
+                      commands_of(scope, modify.kind == bound::ModifyKind::kUpdate ? 'w' : 'd'));
+  }
+  return settle_columns(scope.binder, {with_new_rows_checked(scope, make_rel(std::move(modify))),
+                                       std::move(targets.values())});
 }
 
 }  // namespace
@@ -73,7 +132,8 @@ void check_writable(const catalog::Table& table, std::string_view verb) {
     case catalog::TableKind::kSequence:
       throw SqlError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", table.name);
     case catalog::TableKind::kComposite:
-      throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is a composite type", table.name);
+    case catalog::TableKind::kDomain:
+      throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is a type", table.name);
     case catalog::TableKind::kSystem:
       throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for table {}",
                      table.name);
@@ -86,10 +146,12 @@ BoundQuery bind_modify(Scope& scope, const ast::Query& query) {
     return bind_returning(scope, bind_insert(scope, *insert, table), insert->alias,
                           insert->returning);
   }
+  const auto target = std::make_shared<bound::Rel>();
   if (const auto* update = query.as<ast::Update>()) {
-    bound::Modify modify = bind_affected_rows(scope, *update, bound::ModifyKind::kUpdate, "update");
+    bound::Modify modify =
+        bind_affected_rows(scope, *update, bound::ModifyKind::kUpdate, "update", target);
     modify.assignments = bind_set_list(scope, *modify.table, update->assignments, &modify.input);
-    return bind_returning(scope, std::move(modify), update->alias, update->returning);
+    return bind_returning(scope, std::move(modify), update->alias, update->returning, target.get());
   }
   if (const auto* merge = query.as<ast::Merge>()) {
     return {make_rel(
@@ -97,8 +159,8 @@ BoundQuery bind_modify(Scope& scope, const ast::Query& query) {
   }
   const ast::Delete& deletion = *query.as<ast::Delete>();
   return bind_returning(
-      scope, bind_affected_rows(scope, deletion, bound::ModifyKind::kDelete, "delete from"),
-      deletion.alias, deletion.returning);
+      scope, bind_affected_rows(scope, deletion, bound::ModifyKind::kDelete, "delete from", target),
+      deletion.alias, deletion.returning, target.get());
 }
 
 }  // namespace baton::sql::binding

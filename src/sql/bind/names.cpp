@@ -203,6 +203,17 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
   if (table == nullptr || table->kind == catalog::TableKind::kView) {
     return std::nullopt;
   }
+  std::optional<ScopeColumn>& row = found.entry->row;
+  if (name == "xmax" && row && row->name == name) {
+    return NamedValue{name, row->merged};
+  }
+  if (name == "ctid" && row && table->kind == catalog::TableKind::kTable &&
+      found.owner->clause.name != "RETURNING") {
+    std::ranges::for_each(found.entry->columns,
+                          [&](const ScopeColumn& column) { found.owner->need_to_read(column); });
+    return NamedValue{name, make_expr(bound::Call{&syntax_functions().version_of_row}, TypeId::kTid,
+                                      {use_column(user, *found.owner, *row, offset).expr})};
+  }
   if (std::ranges::find(kPhysical, name) != kPhysical.end()) {
     throw unsupported(fmt::format("system column \"{}\"", name));
   }

@@ -260,8 +260,13 @@ ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const Exp
   if (chosen->is_ambiguous) {
     throw SqlError(sqlstate::kAmbiguousFunction, "function {} is not unique", name);
   }
-  refuse_aggregate_syntax(call);
-  if (call.over) {
+  if (chosen->routine->is_for_events()) {
+    throw unsupported("calling an event trigger's function");
+  }
+  if (!chosen->routine->aggregation) {
+    refuse_aggregate_syntax(call);
+  }
+  if (call.over && !chosen->routine->aggregation) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "OVER specified, but {} is not a window function nor an aggregate function",
                    name);

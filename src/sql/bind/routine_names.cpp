@@ -127,13 +127,13 @@ std::string routine_signature(const catalog::Routine& routine, const catalog::Ca
 
 types::Type resolve_parameter_type(const ast::ParameterType& type, const catalog::Catalog& catalog,
                                    catalog::SearchPath search_path) {
-  if (!type.column.empty()) {
-    return type_of_column(type.column, catalog, search_path).id;
-  }
   const types::TypeInfo* info = types::find_type(type.name.name.name);
-  return info != nullptr && types::is_polymorphic(info->id) && !type.name.is_array
-             ? info->id
-             : resolve_type(type.name, catalog, search_path).id;
+  types::Type found = !type.column.empty() ? type_of_column(type.column, catalog, search_path)
+                      : info != nullptr && types::is_polymorphic(info->id) && !type.name.is_array
+                          ? info->id
+                          : resolve_type(type.name, catalog, search_path);
+  found.typmod = -1;
+  return found;
 }
 
 types::Type type_of_column(const ast::Names& path, const catalog::Catalog& catalog,

@@ -167,6 +167,13 @@ Value kept_value(const types::Call& /*call*/, const char* state) {
 
 Value table_of_row(Row row) { return Value::of_int(load<types::Oid>(row[0].as_bytes().data())); }
 
+Value version_of_row(Row row) {
+  ByteReader in(row[0].as_bytes().substr(sizeof(types::Oid)));
+  std::string version(in.bytes(in.fixed<std::uint16_t>()));
+  ByteWriter(version).fixed(types::hash_bytes(row[0].as_bytes()));
+  return Value::of_bytes(row.call.arena().copy(version));
+}
+
 Value is_sampled(Row row) {
   const double percent = row[1].is_null() ? -1 : row[1].as_double();
   if (std::isnan(percent) || percent < 0 || percent > 100) {
@@ -212,6 +219,7 @@ const SyntaxFunctions& syntax_functions() {
       .frame_distance = of_row<check_frame_distance>("distance", false),
       .require_object = of_row<check_object>("require_object", false),
       .table_of_row = of_row<table_of_row>("tableoid", true),
+      .version_of_row = of_row<version_of_row>("ctid", true),
       .is_sampled = of_row<is_sampled>("is_sampled", false),
       .group_value = {.name = "any_value",
                       .kind = types::FunctionKind::kAggregate,

@@ -291,7 +291,9 @@ struct Modify {
   ColumnId row{};  // That Scan's.
   // Over the input's columns. An insert has one for every live column, defaults included.
   std::vector<Assignment> assignments;
-  std::vector<ColumnId> result;  // New, one for each position: the row as written, or as deleted.
+  // New, one for each position: the row as written, or as deleted. An upsert has one more, an xid
+  // that is zero unless it updated the row.
+  std::vector<ColumnId> result;
   std::optional<OnConflict> on_conflict;
   std::vector<MergeAction> actions;
 };

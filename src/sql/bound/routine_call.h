@@ -21,6 +21,11 @@ inline std::string routine_runner_name() {
   return catalog::kHiddenNamePrefix + std::string("call");
 }
 
+// The aggregate that runs a user's. Its first argument's type modifier is that one's OID, since an
+// aggregate is finished with only the types. No query can spell it.
+inline constexpr std::string_view kAggregateRunner =
+    "an aggregate of a user's, whose name here is too long for any query";
+
 // Zero unless it is such a call.
 inline catalog::Oid called_routine(const Expr& expr) {
   const auto* call = expr.as<Call>();

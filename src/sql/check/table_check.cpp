@@ -127,11 +127,12 @@ class IndexCheck {
 
   void find_missing_entries() {
     for (ddl::RowCursor rows(subject_.view, table_, index_.uses); rows.next();) {
-      const auto entry = entries_.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer_);
-      if (entry &&
-          (!subject_.view.read(index_.tree, entry->key, found_) || found_ != entry->value)) {
-        report("no entry leads to the row with key", rows.entry().key);
-      }
+      entries_.for_each_entry(
+          rows.decode(), rows.entry().key, rows.arena(), buffer_, [&](const txn::Entry& entry) {
+            if (!subject_.view.read(index_.tree, entry.key, found_) || found_ != entry.value) {
+              report("no entry leads to the row with key", rows.entry().key);
+            }
+          });
     }
   }
 
@@ -146,8 +147,11 @@ class IndexCheck {
       }
       arena.reset();
       reader.read_row({row_key, found_}, subject_.view, arena, row);
-      const auto right = entries_.entry_of(row, row_key, arena, buffer_);
-      if (!right || right->key != entry.key || right->value != entry.value) {
+      bool matches = false;
+      entries_.for_each_entry(row, row_key, arena, buffer_, [&](const txn::Entry& right) {
+        matches |= right.key == entry.key && right.value == entry.value;
+      });
+      if (!matches) {
         report("an entry does not match the row with key", row_key);
       }
     });
@@ -191,8 +195,9 @@ bool check_rows(const Subject& subject, const Table& table, const txn::KeyRange&
         }
       }
       for (std::size_t each = 0; each < sums.size(); ++each) {
-        const auto entry = entries[each].entry_of(row, rows.entry().key, rows.arena(), buffer);
-        sums[each] += entry ? hash_of(*entry) : 0;
+        entries[each].for_each_entry(
+            row, rows.entry().key, rows.arena(), buffer,
+            [&](const txn::Entry& entry) { sums[each] += hash_of(entry); });
       }
     } catch (const SqlError& error) {
       if (error.state != sqlstate::kDataCorrupted) {

@@ -8,6 +8,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dropper.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/generated.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/inherited_actions.h"
@@ -210,6 +211,11 @@ class Alteration {
   void apply(const alter::DetachPartition& action) {
     detach_partition(edit_, table_, action.partition);
   }
+  void apply(const alter::SetRowSecurity& action) {
+    (action.is_force ? table_.row_security.forced : table_.row_security.enabled) = action.on;
+    save();
+  }
+
   void apply(const alter::EnableTrigger& action) {
     enable_triggers(table_, action);
     save();
@@ -340,6 +346,12 @@ void alter_table(Edit& edit, const ast::AlterTable& statement) {
   }
   if (statement.kind != ast::ObjectKind::kTable) {
     require_kind(*target, statement.kind);
+  }
+  if (statement.kind == ast::ObjectKind::kType && target->table.kind == TableKind::kComposite &&
+      std::ranges::all_of(statement.actions, [&](const alter::Action& action) {
+        return alter_attribute(edit, target->table.oid, action);
+      })) {
+    return;
   }
   const bool is_table = target->index == catalog::kNoOid;
   if (is_table) {

@@ -2,6 +2,7 @@
 #include "catalog/large_values.h"
 #include "catalog/row_layout.h"
 
+#include "catalog/domains.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
 #include "catalog/postponed.h"
@@ -11,6 +12,7 @@
 #include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
+#include "sql/ddl/table_data.h"
 #include "sql/ddl/views.h"
 #include "sql/exec/row_expression.h"
 #include "sql/parse/parse.h"
@@ -187,9 +189,10 @@ void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& defini
     rewrites_ = true;
     return;
   }
-  value = column.identity != catalog::Identity::kNone ? next_value_sql(column.identity_sequence)
-          : column.default_sql.empty()                ? "NULL"
-                                                      : column.default_sql;
+  value = column.identity != catalog::Identity::kNone
+              ? next_value_sql(column.identity_sequence)
+              : catalog::default_of(column, *edit_.catalog());
+  value = value.empty() ? "NULL" : value;
   rewrites_ |=
       edit_.define(*parse_expression(value), ExpressionUse::kDefault, table, &column).volatility ==
       types::Volatility::kVolatile;
@@ -214,6 +217,19 @@ void ColumnChanges::keep_old_rows(Table& table) const {
 }
 
 void ColumnChanges::finish() {
+  change_rows();
+  const CatalogPtr newest = edit_.catalog();
+  const Table& table = newest->table(original_.oid);
+  for (const catalog::Check& check : catalog::checks_of_domains(table, *newest)) {
+    if (const ColumnPosition position = check.uses[0];
+        values_.contains(position) || position >= original_.columns.size() ||
+        original_.columns[position].type.domain != table.columns[position].type.domain) {
+      validate_check(edit_, table, check);
+    }
+  }
+}
+
+void ColumnChanges::change_rows() {
   if (values_.empty()) {
     return;
   }

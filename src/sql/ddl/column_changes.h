@@ -28,6 +28,7 @@ class ColumnChanges {
 
  private:
   void keep_types_in_expressions(Table& table, ColumnPosition position) const;
+  void change_rows();
   void keep_old_rows(Table& table) const;
 
   Edit& edit_;

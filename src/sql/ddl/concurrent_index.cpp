@@ -59,10 +59,11 @@ class IndexedRows {
   const txn::Entry* row() const { return has_row_ ? &cursor_.entry() : nullptr; }
   void advance() { has_row_ = cursor_.next(); }
 
-  // Empty if a partial index leaves the row out.
-  std::string_view entry_key() {
-    const auto entry = entries_.entry_of(cursor_.decode(), row()->key, cursor_.arena(), buffer_);
-    return entry ? entry->key : std::string_view();
+  std::vector<std::string> entry_keys() {
+    std::vector<std::string> keys;
+    entries_.for_each_entry(cursor_.decode(), row()->key, cursor_.arena(), buffer_,
+                            [&](const txn::Entry& entry) { keys.emplace_back(entry.key); });
+    return keys;
   }
 
  private:
@@ -75,7 +76,7 @@ class IndexedRows {
 
 struct Repair {
   std::string row_key;
-  std::string built_key;  // Of the entry that step 1 made, or empty.
+  std::vector<std::string> built_keys;  // Of the entries that step 1 made.
 };
 
 // Moves both on until the batch is full or both have ended.
@@ -85,9 +86,10 @@ void find_repairs(IndexedRows& before, IndexedRows& after, std::deque<Repair>& b
     const txn::Entry* now = after.row();
     const int order = was == nullptr ? 1 : now == nullptr ? -1 : was->key.compare(now->key);
     if (order != 0 || was->value != now->value) {
-      const std::string_view built = order <= 0 ? before.entry_key() : "";
-      if (built != (order >= 0 ? after.entry_key() : "")) {
-        batch.push_back({std::string(order <= 0 ? was->key : now->key), std::string(built)});
+      std::vector<std::string> built =
+          order <= 0 ? before.entry_keys() : std::vector<std::string>();
+      if (order >= 0 ? built != after.entry_keys() : !built.empty()) {
+        batch.push_back({std::string(order <= 0 ? was->key : now->key), std::move(built)});
       }
     }
     if (order <= 0) {
@@ -123,17 +125,18 @@ void make_repairs(Edit& edit, const catalog::Catalog& catalog, catalog::Relation
     if (outcome == txn::Outcome::kBusy) {
       return;
     }
-    if (!repair.built_key.empty()) {
-      unfinished.remove_if_stale(repair.built_key);
+    for (const std::string& key : repair.built_keys) {
+      unfinished.remove_if_stale(key);
     }
     if (outcome == txn::Outcome::kDone) {
       arena.reset();
       reader.read_row({repair.row_key, stored}, transaction, arena, row);
-      const auto entry = entries.entry_of(row, repair.row_key, arena, buffer);
-      if (entry && !unfinished.put(*entry)) {
-        throw catalog::Violations(catalog, table, edit.context().functions)
-            .existing_duplicate(*index.index, entries.parts_of(row, arena));
-      }
+      entries.for_each_entry(row, repair.row_key, arena, buffer, [&](const txn::Entry& entry) {
+        if (!unfinished.put(entry)) {
+          throw catalog::Violations(catalog, table, edit.context().functions)
+              .existing_duplicate(*index.index, entries.parts_of(row, arena));
+        }
+      });
     }
     batch.pop_front();
   }

@@ -185,10 +185,30 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
   rewrite_table(edit, old, table);
 }
 
+void add_exclusion(Edit& edit, Table& table, const ast::Constraint& constraint) {
+  if (table.partitioning) {
+    throw unsupported("an exclusion constraint on a partitioned table");
+  }
+  Index index = define_index(edit, table, constraint.excluded, {}, constraint.check);
+  index.constraint = IndexConstraint::kExclusion;
+  index.constraint_oid = edit.new_oid();
+  index.excludes_overlaps = constraint.excludes_overlaps;
+  require_range_to_overlap(index);
+  if (constraint.name.empty()) {
+    index.name =
+        edit.claim_new_name(table.schema, table.name, keys_name(constraint.excluded, {}), "excl");
+  } else {
+    name_key(edit, table, index, constraint.name);
+  }
+  build_index(edit, table, index);
+  table.indexes.push_back(std::move(index));
+}
+
 void add_check(Edit& edit, Table& table, const ast::Constraint& constraint) {
   ExpressionDefinition definition = edit.define(*constraint.check, ExpressionUse::kCheck, table);
-  const std::string column =
-      definition.columns.size() == 1 ? table.columns[definition.columns.front()].name : "";
+  const std::string column = definition.columns.size() == 1 && !table.is_type()
+                                 ? table.columns[definition.columns.front()].name
+                                 : "";
   catalog::Check check{.oid = edit.new_oid(),
                        .name = constraint_name(table, constraint, column, "check"),
                        .sql = std::move(definition.sql),
@@ -349,6 +369,8 @@ void add_constraint(Edit& edit, Table& table, const ast::Constraint& constraint)
     add_check(edit, table, constraint);
   } else if (constraint.kind == Kind::kForeignKey) {
     add_foreign_key(edit, table, constraint);
+  } else if (constraint.kind == Kind::kExclusion) {
+    add_exclusion(edit, table, constraint);
   } else {
     add_key(edit, table, constraint);
   }

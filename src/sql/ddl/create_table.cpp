@@ -142,7 +142,7 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
     table->partitioning = define_partitioning(edit, *table, *statement.partition_by);
   }
   const std::vector<const ast::Constraint*> constraints = constraints_as_written(expanded.table);
-  for (const Kind kind : {Kind::kCheck, Kind::kPrimaryKey, Kind::kUnique}) {
+  for (const Kind kind : {Kind::kCheck, Kind::kPrimaryKey, Kind::kUnique, Kind::kExclusion}) {
     for (const ast::Constraint* constraint : constraints) {
       if (constraint->kind == kind) {
         add_constraint(edit, *table, *constraint);

@@ -12,10 +12,14 @@
 #include "sql/ddl/catalog_room.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/create_table.h"
+#include "sql/ddl/domains.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/event_triggers.h"
+#include "sql/ddl/extensions.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/materialized_views.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/routines.h"
@@ -50,7 +54,7 @@ std::string tag(std::string_view verb, ast::ObjectKind kind) {
 }
 
 std::string tag(std::string_view verb, ast::RoutineKind kind) {
-  constexpr std::array kNouns{"FUNCTION", "PROCEDURE", "ROUTINE"};
+  constexpr std::array kNouns{"FUNCTION", "PROCEDURE", "ROUTINE", "AGGREGATE"};
   return fmt::format("{} {}", verb, kNouns.at(raw(kind)));
 }
 
@@ -95,6 +99,12 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
                  [&](const ast::AlterTrigger& each) { alter_trigger(edit, each); },
                  [&](const ast::DropTrigger& each) { drop_trigger(edit, each); },
                  [&](const ast::Reindex& each) { reindex(edit, each); },
+                 [&](const ast::EventTrigger& each) { change_event_trigger(edit, each); },
+                 [&](const ast::Policy& each) { change_policy(edit, each); },
+                 [&](const ast::Rule& each) { change_rule(edit, each); },
+                 [&](const ast::CreateDomain& each) { create_domain(edit, each); },
+                 [&](const ast::AlterDomain& each) { alter_domain(edit, each); },
+                 [&](const ast::Extension& each) { change_extensions(edit, each); },
              },
              statement);
   if (!runs_own_transactions(statement)) {
@@ -155,9 +165,14 @@ std::string command_name(const ast::Ddl& statement) {
           [](const ast::CreateEnum&) { return std::string("CREATE TYPE"); },
           [](const ast::AlterEnum& each) {
             return std::string(each.kind == ast::AlterEnum::Kind::kComment ? "COMMENT"
+                               : each.says_domain                          ? "ALTER DOMAIN"
                                                                            : "ALTER TYPE");
           },
-          [](const ast::DropEnum&) { return std::string("DROP TYPE"); },
+          [](const ast::DropEnum& each) {
+            return std::string(each.says_domain ? "DROP DOMAIN" : "DROP TYPE");
+          },
+          [](const ast::CreateDomain&) { return std::string("CREATE DOMAIN"); },
+          [](const ast::AlterDomain&) { return std::string("ALTER DOMAIN"); },
           [](const ast::CreateComposite&) { return std::string("CREATE TYPE"); },
           [](const ast::CreateRoutine& each) {
             return tag("CREATE", each.is_procedure ? ast::RoutineKind::kProcedure
@@ -174,6 +189,21 @@ std::string command_name(const ast::Ddl& statement) {
           },
           [](const ast::DropTrigger&) { return std::string("DROP TRIGGER"); },
           [](const ast::Reindex&) { return std::string("REINDEX"); },
+          [](const ast::EventTrigger& each) {
+            return std::string(std::array{"CREATE", "ALTER", "DROP"}.at(raw(each.verb))) +
+                   " EVENT TRIGGER";
+          },
+          [](const ast::Policy& each) {
+            return std::string(std::array{"CREATE", "ALTER", "DROP"}.at(raw(each.verb))) +
+                   " POLICY";
+          },
+          [](const ast::Rule& each) {
+            return std::string(each.event ? "CREATE RULE" : "DROP RULE");
+          },
+          [](const ast::Extension& each) {
+            return std::string(
+                std::array{"CREATE EXTENSION", "DROP EXTENSION", "COMMENT"}.at(raw(each.verb)));
+          },
       },
       statement);
 }

@@ -45,6 +45,8 @@ struct Context {
   bool is_restoring = false;
   // If set, it is called for each entry of a new tree, and may throw.
   std::function<void()> watch_room;
+  // If set, it gets each relation, routine and schema that is saved.
+  std::vector<catalog::Oid>* saved = nullptr;
 };
 
 // Returns the command tag. The session's transaction must have begun, and have no view open for

@@ -41,6 +41,9 @@ std::string Dropper::describe(const Table& table) const {
 }
 
 void Dropper::drop_schema(const catalog::Schema& schema) {
+  for (const catalog::Extension& extension : schema.extensions) {
+    cascade_to(extension.oid, "extension " + extension.name, "schema " + schema.name);
+  }
   const std::vector<Oid> members = edit_.lock_listed(
       [&](const catalog::Catalog& catalog) { return tables_in(catalog, schema.oid); });
   const CatalogPtr newest = edit_.catalog();
@@ -94,6 +97,9 @@ std::string Dropper::describe(const catalog::Routine& routine) const {
 void Dropper::drop_routine(Oid oid) {
   if (const std::optional<catalog::Routine> routine = lock_routine(edit_, oid);
       routine && dropping_.insert(oid).second) {
+    for (const catalog::EventTrigger& trigger : routine->event_triggers) {
+      cascade_to(trigger.oid, "event trigger " + trigger.name, describe(*routine));
+    }
     drop_users(oid, describe(*routine));
     edit_.erase(oid);
   }
@@ -136,11 +142,21 @@ void Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
     }
     return found;
   };
+  if (Table shape = *before;
+      std::erase_if(shape.row_security.policies, [&](const catalog::Policy& policy) {
+        return depends(catalog::objects_used_by(policy), "policy " + policy.name);
+      }) != 0) {
+    edit_.save(shape);
+  }
   for (const ColumnPosition position : before->live_columns()) {
     const Column column = edit_.catalog()->table(table).columns[position];
     std::vector<Oid> uses = catalog::objects_in(column.generated_sql);
-    uses.push_back(types::object_of(column.type.id));
+    uses.insert(uses.end(),
+                {types::object_of(column.type.id), types::object_of(column.type.domain)});
     if (!column.dropped && depends(uses, "column " + column.name)) {
+      if (before->kind == TableKind::kDomain) {
+        return drop_relation(table);
+      }
       drop_column(table, position);
     }
   }
@@ -185,7 +201,7 @@ void Dropper::drop_relation(Oid oid) {
   }
   leave_partition_tree(*table, subject);
   drop_storage(edit_, *table);
-  if (table->kind != TableKind::kView && table->kind != TableKind::kComposite) {
+  if (table->kind != TableKind::kView && !table->is_type()) {
     const bool is_sequence = table->kind == TableKind::kSequence;
     catalog::drop_counter(edit_.transaction(),
                           is_sequence ? table->sequence.counter : table->row_counter);
@@ -334,6 +350,9 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
 void Dropper::drop_column(Oid table, ColumnPosition position) {
   Table before = *edit_.lock(table);
   require_outside_partition_key(before, position, "drop");
+  if (doomed_.contains(table) && before.kind == TableKind::kComposite) {
+    return;
+  }
   const std::string subject =
       fmt::format("column {} of {}", before.columns[position].name, describe(before));
   for (const ColumnPosition generated : generated_from(before, position)) {

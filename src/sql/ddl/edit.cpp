@@ -11,6 +11,7 @@
 #include "runtime/task.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/temporary_space.h"
 
@@ -54,6 +55,7 @@ ast::ObjectKind kind_of(const Locked& locked) {
     case TableKind::kSequence:
       return ast::ObjectKind::kSequence;
     case TableKind::kComposite:
+    case TableKind::kDomain:
       return ast::ObjectKind::kType;
     default:
       return locked.table.is_materialized() ? ast::ObjectKind::kMaterializedView
@@ -407,10 +409,12 @@ void Edit::save(Table& table) {
     context_.require_unused(table);
   }
   rely_on_objects(*this, table);
+  require_policies_hold(*catalog(), table);
   if (table.revision == 0) {
     create_access(*this, table);
   }
   ++table.revision;
+  note_saved(table.oid);
   catalog::write_shape(context_.session, table);
   // The catalog now answers for these names, and a later step may give one up.
   claimed_.erase({table.schema, table.name});
@@ -419,7 +423,10 @@ void Edit::save(Table& table) {
   }
 }
 
-void Edit::save(const catalog::Schema& schema) { catalog::write_shape(context_.session, schema); }
+void Edit::save(const catalog::Schema& schema) {
+  note_saved(schema.oid);
+  catalog::write_shape(context_.session, schema);
+}
 
 void Edit::erase(Oid oid) {
   catalog::erase_shape(context_.session, oid);

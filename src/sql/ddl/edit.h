@@ -123,6 +123,11 @@ class Edit {
   void save(Table& table);
   void save(const catalog::Schema& schema);
   void erase(Oid oid);
+  void note_saved(Oid oid) const {
+    if (context_.saved != nullptr) {
+      context_.saved->push_back(oid);
+    }
+  }
 
   // Checks and normalizes an expression for storing, and relies on the relations that it names.
   ExpressionDefinition define(const ast::Expr& expr, ExpressionUse use, const Table& table,

@@ -129,6 +129,38 @@ void rename_label(EnumType& type, const ast::AlterEnum& statement) {
   label.text = statement.text;
 }
 
+// A stored record has its fields' names and types in it, so those must never change.
+void require_fit_for_column(const catalog::Catalog& catalog, const Table& table, types::Type type) {
+  const Table* rows =
+      types::holds_rows(type.id) ? catalog.find_table(types::object_of(type.id)) : nullptr;
+  if (rows == nullptr) {
+    return;
+  }
+  if (rows->oid == table.oid) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "composite type {} cannot be made a member of itself", table.name);
+  }
+  if (rows->kind != TableKind::kComposite && has_storage(table)) {
+    throw unsupported("a table's column of another table's row type");
+  }
+  for (const ColumnPosition position : rows->live_columns()) {
+    const types::Type field = rows->columns[position].type;
+    const types::TypeId scalar = types::is_array(field.id) ? types::element_of(field.id) : field.id;
+    if (!table.listings.empty() && (types::is_enum(scalar) || types::is_object_id(scalar))) {
+      throw unsupported("publishing a column of a composite type that has an enum or an OID");
+    }
+    require_fit_for_column(catalog, table, field);
+  }
+}
+
+bool is_in_a_relation(const catalog::Catalog& catalog, Oid type) {
+  return std::ranges::any_of(catalog.users_of(type), [&](Oid oid) {
+    const Table* user = catalog.find_table(oid);
+    return user != nullptr &&
+           (user->kind != TableKind::kComposite || is_in_a_relation(catalog, oid));
+  });
+}
+
 // A composite type is a relation, so its changes are a relation's.
 bool is_composite(const Edit& edit, const ast::QualifiedName& name) {
   const CatalogPtr newest = edit.catalog();
@@ -172,13 +204,37 @@ void create_enum(Edit& edit, const ast::CreateEnum& statement) {
   create_access(edit, type);
 }
 
-void create_composite(Edit& edit, const ast::CreateComposite& statement) {
-  Table type{.schema = edit.schema_for(statement.name),
-             .name = statement.name.name,
-             .kind = TableKind::kComposite};
+Table new_type(Edit& edit, const ast::QualifiedName& name, TableKind kind) {
+  Table type{.schema = edit.schema_for(name), .name = name.name, .kind = kind};
   claim_name(edit, type.schema, type.name);
   edit.claim(type.schema, type.name);
   type.oid = edit.new_oid();
+  return type;
+}
+
+bool alter_attribute(Edit& edit, Oid composite, const ast::alter::Action& action) {
+  Table type = *edit.lock(composite);
+  if (const auto* dropped = std::get_if<ast::alter::DropColumn>(&action)) {
+    if (!dropped->if_exists || type.find_column(dropped->column)) {
+      Dropper(edit, dropped->cascade).drop_column(composite, require_column(type, dropped->column));
+    }
+    return true;
+  }
+  if (const auto* added = std::get_if<ast::alter::AddColumn>(&action)) {
+    append_column(type, added->column.name, resolve_type(edit, added->column.type));
+  } else if (const auto* changed = std::get_if<ast::alter::SetType>(&action)) {
+    Table checked;
+    append_column(checked, changed->column, resolve_type(edit, changed->type));
+    type.columns[require_column(type, changed->column)].type = checked.columns[0].type;
+  } else {
+    return false;
+  }
+  edit.save(type);
+  return true;
+}
+
+void create_composite(Edit& edit, const ast::CreateComposite& statement) {
+  Table type = new_type(edit, statement.name, TableKind::kComposite);
   for (const ast::ColumnDefinition& column : statement.columns) {
     append_column(type, column.name, resolve_type(edit, column.type));
   }
@@ -260,11 +316,19 @@ void rely_on_objects(Edit& edit, const Table& table) {
     throw duplicate_type(table.name);
   }
   for (const Column& column : table.columns) {
-    if (types::holds_rows(column.type.id) && has_storage(table)) {
-      throw unsupported("a table's column of a composite type");
+    if (!column.dropped) {
+      require_fit_for_column(*before, table, column.type);
     }
   }
   const Table* saved = before->find_table(table.oid);
+  const auto is_same_field = [](const Column& a, const Column& b) {
+    return a.name == b.name && a.type == b.type && a.type.domain == b.type.domain;
+  };
+  if (saved != nullptr && table.kind == TableKind::kComposite &&
+      !std::ranges::equal(saved->columns, table.columns, is_same_field) &&
+      is_in_a_relation(*before, table.oid)) {
+    throw unsupported("changing the fields of a type that a table or view uses");
+  }
   rely_on_objects(edit, catalog::objects_used_by(table),
                   saved != nullptr ? catalog::objects_used_by(*saved) : std::vector<Oid>());
 }

@@ -27,4 +27,10 @@ void rely_on_objects(Edit& edit, const std::vector<Oid>& objects,
 // Throws as resolve_type() does, and 42501 if the current role may not look into an enum's schema.
 types::Type resolve_type(const Edit& edit, const ast::TypeName& name);
 
+// A composite type or a domain that has yet to get its columns and be saved.
+Table new_type(Edit& edit, const ast::QualifiedName& name, TableKind kind);
+
+// ADD, DROP and ALTER ATTRIBUTE. False for any other action.
+bool alter_attribute(Edit& edit, Oid composite, const ast::alter::Action& action);
+
 }  // namespace baton::sql::ddl

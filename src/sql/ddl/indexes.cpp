@@ -10,6 +10,7 @@
 #include "sql/ddl/table_data.h"
 #include "sql/parse/parse.h"
 #include "types/ordering.h"
+#include "types/range.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -28,10 +29,36 @@ void resolve_part(Edit& edit, const Table& table, catalog::IndexPart& part, cons
     part.expression_sql = std::move(definition.sql);
     catalog::merge_columns(uses, definition.columns);
   }
+}
+
+types::TokenKind tokens_for(types::TypeId type, std::string_view operator_class) {
+  using enum types::TokenKind;
+  const bool is_json = type == types::TypeId::kJsonb;
+  for (const types::TokenKind named : {kJsonPaths, kTrigrams}) {
+    if (operator_class == operator_class_for(named)) {
+      const bool fits = named == kJsonPaths
+                            ? is_json
+                            : type == types::TypeId::kText || type == types::TypeId::kVarchar;
+      return fits ? named
+                  : throw SqlError(sqlstate::kDatatypeMismatch,
+                                   "operator class \"{}\" does not accept data type {}",
+                                   operator_class, types::format_type(type));
+    }
+  }
+  return is_json ? kJson : types::is_array(type) ? kElements : kWhole;
+}
+
+void choose_operator_class(catalog::IndexPart& part, bool inverted, std::string_view written) {
   if (types::find_ordering(part.type.id) == nullptr) {
     throw SqlError(sqlstate::kUndefinedObject,
-                   "data type {} has no default operator class for access method \"btree\"",
-                   types::format_type(part.type.id));
+                   "data type {} has no default operator class for access method \"{}\"",
+                   types::format_type(part.type.id), inverted ? "gin" : "btree");
+  }
+  if (const types::TokenKind tokens = tokens_for(part.type.id, written); inverted) {
+    part.tokens = tokens;
+  } else if (!operator_class_for(tokens).empty()) {
+    throw SqlError(sqlstate::kUndefinedObject,
+                   R"(operator class "{}" does not exist for access method "btree")", written);
   }
 }
 
@@ -53,8 +80,14 @@ std::string_view key_name(const ast::IndexKey& key) {
 
 }  // namespace
 
+std::string_view operator_class_for(types::TokenKind tokens) {
+  return tokens == types::TokenKind::kJsonPaths  ? "jsonb_path_ops"
+         : tokens == types::TokenKind::kTrigrams ? "gin_trgm_ops"
+                                                 : "";
+}
+
 Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey> keys,
-                   const ast::Names& included, const ast::ExprPtr& predicate) {
+                   const ast::Names& included, const ast::ExprPtr& predicate, bool inverted) {
   if (keys.size() + included.size() > catalog::kMaxIndexParts) {
     throw SqlError(sqlstate::kTooManyColumns, "cannot use more than {} columns in an index",
                    catalog::kMaxIndexParts);
@@ -69,6 +102,7 @@ Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey
       }
     }
     resolve_part(edit, table, part, key.expr.get(), index.uses);
+    choose_operator_class(part, inverted, key.operator_class);
     index.parts.push_back(std::move(part));
   }
   for (const std::string& name : included) {
@@ -96,12 +130,20 @@ std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& inc
   return name;
 }
 
+void require_range_to_overlap(const Index& index) {
+  if (index.excludes_overlaps && !types::is_range(index.parts.back().type.id)) {
+    throw unsupported("&& on anything but a range in an exclusion constraint");
+  }
+}
+
 void refresh_index_parts(Edit& edit, Table& table) {
   for (Index& index : table.indexes) {
     for (catalog::IndexPart& part : index.parts) {
       const ast::ExprPtr expr = part.column ? nullptr : parse_expression(part.expression_sql);
       resolve_part(edit, table, part, expr.get(), index.uses);
+      choose_operator_class(part, index.is_inverted(), operator_class_for(part.tokens));
     }
+    require_range_to_overlap(index);
     if (index.is_partial()) {
       edit.define(*parse_expression(index.predicate_sql), ExpressionUse::kIndexPredicate, table);
     }
@@ -109,7 +151,13 @@ void refresh_index_parts(Edit& edit, Table& table) {
 }
 
 std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::CreateIndex& statement) {
-  Index index = define_index(edit, table, statement.keys, statement.included, statement.where);
+  const auto has_order = [](const ast::IndexKey& key) { return key.descending || key.nulls_first; };
+  if (statement.inverted && (statement.unique || !statement.included.empty() ||
+                             std::ranges::any_of(statement.keys, has_order))) {
+    throw unsupported("UNIQUE, INCLUDE or an order in a \"gin\" index");
+  }
+  Index index = define_index(edit, table, statement.keys, statement.included, statement.where,
+                             statement.inverted);
   index.nulls_distinct = statement.nulls_distinct;
   index.unique = statement.unique;
   set_options(index.options, statement.storage);

@@ -8,7 +8,13 @@ namespace baton::sql::ddl {
 
 // The shape of an index with these keys, with no name or tree yet.
 Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey> keys,
-                   const ast::Names& included, const ast::ExprPtr& predicate);
+                   const ast::Names& included, const ast::ExprPtr& predicate,
+                   bool inverted = false);
+
+// The one that must be written to get such tokens. Empty if the type's default gives them.
+std::string_view operator_class_for(types::TokenKind tokens);
+
+void require_range_to_overlap(const Index& index);
 
 // What a default name says of the keys, such as "a_b_lower".
 std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& included);

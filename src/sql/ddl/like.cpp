@@ -1,5 +1,6 @@
 #include "sql/ddl/like.h"
 
+#include "sql/ddl/indexes.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql::ddl {
@@ -75,7 +76,7 @@ void copy_index(const Table& source, const Index& index, ExpandedTable& into) {
     const std::size_t equals = option.find('=');
     storage.push_back({option.substr(0, equals), option.substr(equals + 1)});
   }
-  if (index.constraint != catalog::IndexConstraint::kNone) {
+  if (index.constraint != catalog::IndexConstraint::kNone && !index.is_exclusion()) {
     using Kind = ast::Constraint::Kind;
     into.table.constraints.push_back(
         {.kind = index.is_declared_primary() ? Kind::kPrimaryKey : Kind::kUnique,
@@ -90,10 +91,19 @@ void copy_index(const Table& source, const Index& index, ExpandedTable& into) {
                         .included = names_of(source, index.included),
                         .nulls_distinct = index.nulls_distinct,
                         .where = expression_of(index.predicate_sql),
-                        .storage = storage};
+                        .storage = storage,
+                        .inverted = index.is_inverted()};
   for (const catalog::IndexPart& part : index.parts) {
     copy.keys.push_back({part.column ? source.columns[*part.column].name : "",
-                         expression_of(part.expression_sql), part.descending, part.nulls_first});
+                         expression_of(part.expression_sql), part.descending, part.nulls_first,
+                         std::string(operator_class_for(part.tokens))});
+  }
+  if (index.is_exclusion()) {
+    into.table.constraints.push_back({.kind = ast::Constraint::Kind::kExclusion,
+                                      .check = copy.where,
+                                      .excluded = copy.keys,
+                                      .excludes_overlaps = index.excludes_overlaps});
+    return;
   }
   into.indexes.push_back(std::move(copy));
 }

@@ -8,6 +8,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/shape_rows.h"
 #include "sql/bind/routine_names.h"
+#include "sql/ddl/aggregates.h"
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
@@ -104,7 +105,7 @@ void define_result(Edit& edit, Routine& routine, const ast::CreateRoutine& state
       std::ranges::none_of(routine.input_types(), types::is_polymorphic)) {
     throw bad_routine("cannot determine result data type");
   }
-  if (routine.result.id == types::TypeId::kTrigger &&
+  if ((routine.result.id == types::TypeId::kTrigger || routine.is_for_events()) &&
       (routine.language == Routine::Language::kSql || !routine.parameters.empty() ||
        routine.returns_set)) {
     throw bad_routine(
@@ -171,7 +172,8 @@ SqlError duplicate_routine(const Routine& routine) {
 
 // Stored calls must go on meaning what they did.
 void require_replaceable(const Routine& old, const Routine& routine) {
-  if (old.is_procedure != routine.is_procedure) {
+  if (old.is_procedure != routine.is_procedure ||
+      old.aggregation.has_value() != routine.aggregation.has_value()) {
     throw SqlError(sqlstate::kWrongObjectType, "cannot change routine kind");
   }
   const auto is_same = [](const RoutineParameter& a, const RoutineParameter& b) {
@@ -207,6 +209,11 @@ void require_owner(const Edit& edit, const Routine& routine, Demand demand) {
   if (!actor.owns(routine.oid) && (demand == Demand::kOwnership || !actor.owns(routine.schema))) {
     throw catalog::not_the_owner(routine.kind_name(), routine.name);
   }
+  if (routine.extension != catalog::kNoOid) {
+    throw SqlError(sqlstate::kDependentObjectsStillExist,
+                   "cannot drop or alter function {} because its extension requires it",
+                   routine.name);
+  }
 }
 
 // Locks what the name means once the lock is granted.
@@ -225,12 +232,6 @@ std::optional<Routine> lock_named(Edit& edit, const ast::RoutineName& name, Dema
   }
 }
 
-void save_routine(Edit& edit, Routine& routine) {
-  rely_on_objects(edit, catalog::objects_used_by(routine));
-  ++routine.revision;
-  catalog::write_shape(edit.context().session, routine);
-}
-
 bool gives_same_results(const Routine& a, const Routine& b) {
   return a.name == b.name && a.schema == b.schema && a.body == b.body && a.strict == b.strict &&
          a.settings == b.settings && a.language == b.language &&
@@ -239,6 +240,13 @@ bool gives_same_results(const Routine& a, const Routine& b) {
 }
 
 }  // namespace
+
+void save_routine(Edit& edit, Routine& routine) {
+  rely_on_objects(edit, catalog::objects_used_by(routine));
+  ++routine.revision;
+  catalog::write_shape(edit.context().session, routine);
+  edit.note_saved(routine.oid);
+}
 
 void require_in_snapshot(Edit& edit, const Routine& routine) {
   if (edit.has_fixed_snapshot()) {
@@ -260,7 +268,7 @@ std::optional<Routine> lock_routine(Edit& edit, Oid oid) {
   return routine != nullptr ? std::optional(*routine) : std::nullopt;
 }
 
-void create_routine(Edit& edit, const ast::CreateRoutine& statement) {
+void create_routine(Edit& edit, const ast::CreateRoutine& statement, Oid extension) {
   if (statement.language != "sql" && statement.language != "plpgsql") {
     throw unsupported(fmt::format("language \"{}\"", statement.language));
   }
@@ -271,9 +279,11 @@ void create_routine(Edit& edit, const ast::CreateRoutine& statement) {
                   .language = statement.language == "sql" ? Routine::Language::kSql
                                                           : Routine::Language::kPlpgsql,
                   .body = statement.body,
-                  .rows = statement.returns_set ? "1000" : "0"};
+                  .rows = statement.returns_set ? "1000" : "0",
+                  .extension = extension};
   define_parameters(edit, routine, statement);
-  define_result(edit, routine, statement);
+  statement.aggregation ? define_aggregation(edit, routine, *statement.aggregation)
+                        : define_result(edit, routine, statement);
   set_routine_options(edit, routine, statement.options);
   CatalogPtr newest;
   std::optional<Routine> old;
@@ -290,12 +300,15 @@ void create_routine(Edit& edit, const ast::CreateRoutine& statement) {
     routine.oid = old->oid;
     routine.revision = old->revision;
     routine.comment = old->comment;
+    routine.event_triggers = old->event_triggers;
   } else {
     routine.oid = edit.new_oid();
     create_access(edit, routine);
   }
   save_routine(edit, routine);
-  edit.context().check_body(routine);
+  if (!routine.aggregation) {
+    edit.context().check_body(routine);
+  }
   if (!old || !gives_same_results(*old, routine)) {
     rebuild_indexes_reaching(edit, routine);
   }

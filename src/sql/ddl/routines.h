@@ -8,7 +8,8 @@
 
 namespace baton::sql::ddl {
 
-void create_routine(Edit& edit, const ast::CreateRoutine& statement);
+void create_routine(Edit& edit, const ast::CreateRoutine& statement,
+                    Oid extension = catalog::kNoOid);
 void alter_routine(Edit& edit, const ast::AlterRoutine& statement);
 void drop_routines(Edit& edit, const ast::DropRoutine& statement);
 
@@ -16,5 +17,7 @@ void drop_routines(Edit& edit, const ast::DropRoutine& statement);
 std::optional<catalog::Routine> lock_routine(Edit& edit, Oid oid);
 // Throws 40001 if the transaction's snapshot has another version of it.
 void require_in_snapshot(Edit& edit, const catalog::Routine& routine);
+
+void save_routine(Edit& edit, catalog::Routine& routine);  // A new one, or one that is locked.
 
 }  // namespace baton::sql::ddl

@@ -11,9 +11,15 @@ namespace baton::sql::ddl {
 namespace {
 
 bool is_known(std::string_view name) {
-  constexpr std::array kNames{
-      "fillfactor",      "toast_tuple_target",   "parallel_workers",           "deduplicate_items",
-      "vacuum_truncate", "vacuum_index_cleanup", "log_autovacuum_min_duration"};
+  constexpr std::array kNames{"fillfactor",
+                              "toast_tuple_target",
+                              "parallel_workers",
+                              "deduplicate_items",
+                              "vacuum_truncate",
+                              "vacuum_index_cleanup",
+                              "log_autovacuum_min_duration",
+                              "fastupdate",
+                              "gin_pending_list_limit"};
   return name.starts_with("autovacuum_") || std::ranges::find(kNames, name) != kNames.end();
 }
 

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/schedule_point.h"
 #include "catalog/column_set.h"
+#include "catalog/exclusion.h"
 #include "catalog/index_entries.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
@@ -179,6 +180,7 @@ std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, cons
   constexpr std::size_t kWorkspaceForSorter = 1 << 20;
   constexpr std::size_t kPlacesForRange = 16;
   constexpr int kRowsAtPlace = 8;
+  constexpr int kKeysOfRow = 64;
   const std::size_t ranges =
       std::min(pieces, edit.context().workspace.memory_bytes() / (pieces * kWorkspaceForSorter));
   if (ranges <= 1 || edit.context().watch_room) {
@@ -189,10 +191,13 @@ std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, cons
   for (const std::string& place : view.cut_range(table.tree, {}, ranges * kPlacesForRange)) {
     RowCursor rows(view, table, entries.index().uses, {place});
     for (int row = 0; row < kRowsAtPlace && rows.next(); ++row) {
-      const auto entry = entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer);
-      if (entry && !entry->key.empty() && entry->key.size() <= tree::kMaxKeyBytes) {
-        keys.emplace_back(entry->key);
-      }
+      entries.for_each_entry(
+          rows.decode(), rows.entry().key, rows.arena(), buffer,
+          [&, left = kKeysOfRow](const txn::Entry& entry) mutable {
+            if (!entry.key.empty() && entry.key.size() <= tree::kMaxKeyBytes && left-- > 0) {
+              keys.emplace_back(entry.key);
+            }
+          });
     }
   }
   std::ranges::sort(keys);
@@ -405,6 +410,9 @@ void build_index(Edit& edit, const Table& table, Index& index) {
 }
 
 void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
+  if (index.is_inverted() || index.is_exclusion()) {  // No release with misfits had these.
+    return build_index(edit, view_for_build(edit), table, index);
+  }
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   catalog::IndexEntries entries(table, index, compiler);
@@ -447,11 +455,11 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
     std::string buffer;
     RowCursor rows(view, table, index.uses, range);
     for (rows.count_rows_in(progress); rows.next();) {
-      if (const auto entry =
-              entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer)) {
-        const auto above = std::ranges::upper_bound(cuts, entry->key, std::less());
-        sorters[above - cuts.begin()][piece].add(entry->key, entry->value);
-      }
+      entries.for_each_entry(
+          rows.decode(), rows.entry().key, rows.arena(), buffer, [&](const txn::Entry& entry) {
+            const auto above = std::ranges::upper_bound(cuts, entry.key, std::less());
+            sorters[above - cuts.begin()][piece].add(entry.key, entry.value);
+          });
     }
     std::ranges::for_each(sorters, [&](Sorters& of_range) { of_range[piece].finish(); });
   });
@@ -465,6 +473,10 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
       });
   // Giving back that much memory would hold up the worker's other sessions.
   runtime::run_blocking([&] { sorters.clear(); });
+  if (index.is_exclusion()) {
+    Arena arena;
+    catalog::Exclusion(edit.transaction(), table, samples, arena).validate();
+  }
 }
 
 void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& source) {

@@ -77,6 +77,8 @@ bool is_temporary(const ast::Ddl& statement, const Context& context) {
           [&](const ast::CreateTrigger& each) { return named(each.table); },
           [&](const ast::AlterTrigger& each) { return named(each.table); },
           [&](const ast::DropTrigger& each) { return named(each.table); },
+          [&](const ast::Policy& each) { return named(each.table); },
+          [&](const ast::Rule& each) { return named(each.table); },
           [&](const ast::AlterTable& each) { return named(each.name); },
           [&](const ast::AlterSequence& each) { return named(each.name); },
           [&](const ast::Rename& each) {

@@ -100,6 +100,7 @@ class Upsert final : public Modify {
         conflict_columns_.push_back(&value);
       }
     }
+    conflict_columns_.push_back(&unknown_xmax_);
   }
 
  private:
@@ -190,6 +191,7 @@ class Upsert final : public Modify {
   const txn::LockMode lock_mode_;
   catalog::PartitionReader reader_;
   std::vector<Value> existing_;
+  const Value unknown_xmax_;
   std::vector<const Value*> conflict_columns_;
   std::string key_;
   std::string entry_;

@@ -145,6 +145,11 @@ void Modify::changed(std::span<const Value> table_row, const Batch& source,
     output_[column++][count_] = source.columns[position][source_row].copy_to(arena_);
   }
   for (const catalog::ColumnPosition position : returned_) {
+    if (position == table_.columns.size()) {
+      output_[column++][count_] = Value::of_int(
+          is_new ? 0 : std::max(1U, static_cast<std::uint32_t>(state_.transaction().id())));
+      continue;
+    }
     const Value* written = writer_.written_value(position);
     output_[column++][count_] =
         (written != nullptr ? *written : table_row[position]).copy_to(arena_);

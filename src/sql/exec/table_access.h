@@ -75,6 +75,8 @@ class RowFetcher {
   std::span<const txn::Entry> fetch_queued(const txn::View& view, Arena& arena);
   std::span<const RowIndex> labels() const { return labels_; }
 
+  // Queues a key of the table, for rows_of().
+  void add_row_key(std::string_view key) { keys_.push_back(key); }
   // The rows that a secondary index's entries stand for.
   std::span<const txn::Entry> rows_of(std::span<const txn::Entry> entries, const txn::View& view,
                                       Arena& arena);

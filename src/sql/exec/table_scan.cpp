@@ -8,6 +8,7 @@
 #include "sql/exec/operator.h"
 #include "sql/exec/stripe_reader.h"
 #include "sql/exec/table_access.h"
+#include "sql/exec/token_scan.h"
 #include "txn/scan.h"
 
 namespace baton::sql::exec {
@@ -74,6 +75,9 @@ class TableScan final : public Operator {
     }
     if (step.filter) {
       filter_.emplace(step, state);
+    }
+    if (!step.searches.empty()) {
+      tokens_ = std::make_unique<TokenScan>(step, state);
     }
     if (!is_lookup_ || !std::ranges::all_of(step.prefix, &plan::KeyMatch::is_single)) {
       expect_rows_of(*step.table->table);
@@ -168,7 +172,10 @@ class TableScan final : public Operator {
         choose_way(wanted);
         continue;
       }
-      if (const Entries entries = in_range_ ? scan_->next(wanted) : Entries(); !entries.empty()) {
+      if (const Entries entries = !in_range_      ? Entries()
+                                  : is_searching_ ? tokens_->next(wanted, arena_)
+                                                  : scan_->next(wanted);
+          !entries.empty()) {
         return fetcher_ ? fetcher_->rows_of(entries, state_.view(), arena_) : entries;
       }
       if (run_.size() != 0 || (in_range_ && uses_stripes() && end_stripe_of_rows())) {
@@ -183,7 +190,7 @@ class TableScan final : public Operator {
     return {};
   }
 
-  bool uses_stripes() const { return step_.uses_stripes && is_narrow_; }
+  bool uses_stripes() const { return step_.uses_stripes && is_narrow_ && !tokens_; }
   txn::Stripes stripes() const { return {state_.view(), step_.tree()}; }
 
   // For the keys from `lower_` to the end of their stripe. A reader of a few rows may well stop
@@ -235,6 +242,10 @@ class TableScan final : public Operator {
   }
 
   void scan_range(const txn::KeyRange& range) {
+    is_searching_ = tokens_ && tokens_->start(range);
+    if (is_searching_) {
+      return;
+    }
     if (!uses_stripes()) {
       return restart_scan(range);
     }
@@ -258,6 +269,9 @@ class TableScan final : public Operator {
 
   bool release() override {
     scan_.reset();
+    if (tokens_) {
+      tokens_->release();
+    }
     run_ = {};
     chunks_.reset();
     return std::max({ranges_.release(), filter_ ? filter_->capacity() : 0,
@@ -276,6 +290,8 @@ class TableScan final : public Operator {
   bool is_narrow_ = false;  // Whether that is all that it reads of each row.
   tree::ColumnRun run_;     // What is left of a leaf that came as columns.
   std::optional<txn::Scan> scan_;
+  std::unique_ptr<TokenScan> tokens_;
+  bool is_searching_ = false;  // That takes the scan's place in this range.
   bool in_range_ = false;
   bool more_keys_ = false;
 

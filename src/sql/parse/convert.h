@@ -62,6 +62,14 @@ std::vector<ast::IndexKey> convert_index_keys(const List* list, Depth depth);
 // convert_enums.cpp. Nothing for any other statement.
 std::optional<ast::Ddl> convert_enum(const Node& node);
 
+// convert_extensions.cpp. The same.
+std::optional<ast::Ddl> convert_extension(const Node& node);
+
+// convert_policies.cpp. The same, for policies and rules.
+std::optional<ast::Ddl> convert_policy(const Node& node);
+// convert_routines.cpp. The last name is that of a table's part, and those before it the table's.
+std::pair<std::string, ast::QualifiedName> split_part_name(const Node& object);
+
 // convert_partitions.cpp
 ast::PartitionKey convert_partition_key(const PartitionSpec& key);
 ast::PartitionBound convert_partition_bound(const PartitionBoundSpec& bound);
@@ -71,6 +79,8 @@ ast::RoutineName convert_routine_name(ObjectType type, const Node& object);
 
 // convert_table.cpp
 ast::CreateComposite convert_composite(const CompositeTypeStmt& statement);
+ast::CreateDomain convert_domain(const CreateDomainStmt& statement);
+ast::AlterDomain convert_domain(const AlterDomainStmt& statement);
 ast::CreateTable convert_create_table(const CreateStmt& statement);
 ast::AlterTable convert_alter_table(const AlterTableStmt& statement);
 

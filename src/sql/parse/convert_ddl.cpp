@@ -74,7 +74,8 @@ std::string included_column(const IndexElem& element) {
 }
 
 ast::CreateIndex convert_index(const IndexStmt& index) {
-  if (std::string_view(index.accessMethod) != "btree") {
+  const std::string_view method = index.accessMethod;
+  if (method != "btree" && method != "gin") {
     throw unsupported(fmt::format("index method \"{}\"", index.accessMethod));
   }
   check_placement(nullptr, index.tableSpace);
@@ -87,7 +88,8 @@ ast::CreateIndex convert_index(const IndexStmt& index) {
           .included = map<IndexElem>(index.indexIncludingParams, included_column),
           .nulls_distinct = !index.nulls_not_distinct,
           .where = convert_expr(index.whereClause, {}),
-          .storage = convert_options(index.options)};
+          .storage = convert_options(index.options),
+          .inverted = method == "gin"};
 }
 
 ast::CreateSchema convert_schema(const CreateSchemaStmt& schema) {
@@ -247,7 +249,6 @@ ast::SequenceOptions convert_sequence_options(const List* list) {
 }
 
 ast::QualifiedName convert_new_relation(const RangeVar& relation) {
-  refuse_if(relation.relpersistence == 'u', "UNLOGGED", relation.location);
   ast::QualifiedName name = convert_name(relation);
   if (relation.relpersistence == 't' && name.schema.empty()) {
     name.schema = "pg_temp";
@@ -265,14 +266,11 @@ void check_placement(const char* access_method, const char* tablespace) {
 }
 
 std::optional<ast::Ddl> convert_ddl(const Node& node) {
-  if (std::optional<ast::Ddl> publication = convert_publication(node)) {
-    return publication;
-  }
-  if (std::optional<ast::Ddl> about_enum = convert_enum(node)) {
-    return about_enum;
-  }
-  if (std::optional<ast::Ddl> about_routine = convert_routine(node)) {
-    return about_routine;
+  for (const auto convert :
+       {convert_publication, convert_enum, convert_routine, convert_extension, convert_policy}) {
+    if (std::optional<ast::Ddl> converted = convert(node)) {
+      return converted;
+    }
   }
   switch (node.type) {
     case T_CreateStmt:
@@ -304,7 +302,8 @@ std::optional<ast::Ddl> convert_ddl(const Node& node) {
     case T_ViewStmt:
       return convert_view(as<ViewStmt>(&node));
     case T_AlterTableStmt:
-      if (!convert_object_kind(as<AlterTableStmt>(&node).objtype)) {
+      if (const ObjectType type = as<AlterTableStmt>(&node).objtype;
+          !convert_object_kind(type) && type != OBJECT_TYPE) {
         return std::nullopt;
       }
       return convert_alter_table(as<AlterTableStmt>(&node));

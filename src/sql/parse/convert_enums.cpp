@@ -26,13 +26,14 @@ ast::AlterEnum convert_labels(const AlterEnumStmt& alter) {
 
 std::optional<ast::Ddl> alteration(ObjectType type, EnumChange kind, const Node* object,
                                    const char* value, const RoleSpec* owner = nullptr) {
-  if (type != OBJECT_TYPE) {
+  if (type != OBJECT_TYPE && type != OBJECT_DOMAIN) {
     return std::nullopt;
   }
   return ast::AlterEnum{.kind = kind,
                         .name = type_name(*object),
                         .text = text(value),
-                        .owner = owner != nullptr ? convert_role(*owner) : ast::RoleSpec()};
+                        .owner = owner != nullptr ? convert_role(*owner) : ast::RoleSpec(),
+                        .says_domain = type == OBJECT_DOMAIN};
 }
 
 }  // namespace
@@ -43,6 +44,10 @@ std::optional<ast::Ddl> convert_enum(const Node& node) {
       const auto& create = as<CreateEnumStmt>(&node);
       return ast::CreateEnum{convert_name(create.typeName, -1), names(create.vals)};
     }
+    case T_CreateDomainStmt:
+      return convert_domain(as<CreateDomainStmt>(&node));
+    case T_AlterDomainStmt:
+      return convert_domain(as<AlterDomainStmt>(&node));
     case T_AlterEnumStmt:
       return convert_labels(as<AlterEnumStmt>(&node));
     case T_RenameStmt: {
@@ -64,11 +69,11 @@ std::optional<ast::Ddl> convert_enum(const Node& node) {
     }
     case T_DropStmt: {
       const auto& drop = as<DropStmt>(&node);
-      if (drop.removeType != OBJECT_TYPE) {
+      if (drop.removeType != OBJECT_TYPE && drop.removeType != OBJECT_DOMAIN) {
         return std::nullopt;
       }
       return ast::DropEnum{map(drop.objects, type_name), drop.missing_ok,
-                           drop.behavior == DROP_CASCADE};
+                           drop.behavior == DROP_CASCADE, drop.removeType == OBJECT_DOMAIN};
     }
     default:
       return std::nullopt;

@@ -18,7 +18,9 @@ void check_operator_class(const ast::QualifiedName& name) {
   const bool built_in =
       (name.schema.empty() || name.schema == "pg_catalog") && type.ends_with("_ops");
   type = type.substr(0, type.rfind(type.ends_with("_pattern_ops") ? "_pattern" : "_ops"));
-  if (!built_in || (types::find_type(type) == nullptr && type != "array" && type != "enum")) {
+  if (name.name != "gin_trgm_ops" &&
+      (!built_in || (types::find_type(type) == nullptr && type != "array" && type != "enum" &&
+                     type != "jsonb_path" && type != "range"))) {
     throw unsupported(fmt::format("operator class \"{}\"", name.name));
   }
 }
@@ -366,7 +368,8 @@ std::vector<ast::IndexKey> convert_index_keys(const List* list, Depth depth) {
       convert_collation(key.collation, -1);
     }
     return ast::IndexKey{text(key.name), convert_expr(key.expr, depth), key.ordering == SORTBY_DESC,
-                         nulls_come_first(key.ordering, key.nulls_ordering)};
+                         nulls_come_first(key.ordering, key.nulls_ordering),
+                         key.opclass != nullptr ? names(key.opclass).back() : ""};
   });
 }
 

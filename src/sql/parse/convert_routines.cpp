@@ -18,6 +18,8 @@ std::optional<ast::RoutineKind> routine_kind(ObjectType type) {
       return ast::RoutineKind::kFunction;
     case OBJECT_PROCEDURE:
       return ast::RoutineKind::kProcedure;
+    case OBJECT_AGGREGATE:
+      return ast::RoutineKind::kAggregate;
     case OBJECT_ROUTINE:
       return ast::RoutineKind::kEither;
     default:
@@ -107,6 +109,54 @@ ast::CreateRoutine convert_create_routine(const CreateFunctionStmt& create) {
   return result;
 }
 
+// The options for parallel and moving aggregation change no answer.
+ast::CreateRoutine convert_aggregate(const DefineStmt& define) {
+  refuse_if(
+      define.oldstyle || nth<Integer>(define.args, 1)->ival >= 0 || nth(define.args, 0) == nullptr,
+      "this kind of aggregate");
+  ast::CreateRoutine result{
+      .name = convert_name(define.defnames, -1),
+      .replace = define.replace,
+      .parameters = map<FunctionParameter>(nth<List>(define.args, 0), convert_parameter),
+      .language = "sql"};
+  auto& parts = result.aggregation.emplace(ast::CreateRoutine::Aggregation());
+  for_each<DefElem>(define.definition, [&](const DefElem& option) {
+    const std::string_view name = option.defname;
+    refuse_if(name == "finalfunc_extra" || option.arg == nullptr,
+              fmt::format("aggregate option \"{}\"", name));
+    if (name == "initcond") {
+      parts.initial = value_text(*option.arg);
+    } else if (name == "sfunc" || name == "finalfunc" || name == "stype") {
+      refuse_if(option.arg->type != T_TypeName, "a string for an aggregate's function or type");
+      const ast::TypeName named = convert_type(as<TypeName>(option.arg));
+      name == "stype" ? void(parts.state = {named})
+                      : void((name == "sfunc" ? parts.transition : parts.final) = named.name);
+    }
+  });
+  if (parts.transition.name.empty() || parts.state.name.name.name.empty()) {
+    throw SqlError(sqlstate::kInvalidFunctionDefinition,
+                   "aggregate stype and sfunc must be specified");
+  }
+  return result;
+}
+
+ast::EventTrigger convert_event_trigger(const CreateEventTrigStmt& create) {
+  const std::string_view event = create.eventname;
+  refuse_if(event != "ddl_command_start" && event != "ddl_command_end",
+            fmt::format("event \"{}\"", event));
+  ast::EventTrigger result{.name = create.trigname,
+                           .at_start = event == "ddl_command_start",
+                           .function = convert_name(create.funcname, -1)};
+  for (const ast::Option& filter : convert_options(create.whenclause)) {
+    if (filter.name != "tag" || !result.tags.empty()) {
+      throw SqlError(sqlstate::kSyntaxError, "unrecognized or repeated filter variable \"{}\"",
+                     filter.name);
+    }
+    result.tags = filter.list;
+  }
+  return result;
+}
+
 ast::CreateTrigger convert_create_trigger(const CreateTrigStmt& create) {
   refuse_if(create.timing & kInsteadBit, "an INSTEAD OF trigger");
   refuse_if(create.constrrel, "FROM in a constraint trigger");
@@ -140,13 +190,6 @@ ast::CreateTrigger convert_create_trigger(const CreateTrigStmt& create) {
   return result;
 }
 
-// The last name is the trigger's, and those before it are its table's.
-std::pair<std::string, ast::QualifiedName> split_trigger_name(const Node& object) {
-  const ast::Names path = names(&as<List>(&object));
-  refuse_if(path.size() > 3, "a name that includes the database");
-  return {path.back(), {path.size() == 3 ? path.front() : "", path[path.size() - 2]}};
-}
-
 std::optional<ast::Ddl> routine_change(ObjectType type, const Node* object,
                                        ast::AlterRoutine change) {
   if (!routine_kind(type)) {
@@ -157,8 +200,13 @@ std::optional<ast::Ddl> routine_change(ObjectType type, const Node* object,
 }
 
 std::optional<ast::Ddl> convert_routine_drop(const DropStmt& drop) {
+  if (drop.removeType == OBJECT_EVENT_TRIGGER && list_length(drop.objects) == 1) {
+    return ast::EventTrigger{.verb = ast::EventTrigger::Verb::kDrop,
+                             .name = names(drop.objects).front(),
+                             .if_exists = drop.missing_ok};
+  }
   if (drop.removeType == OBJECT_TRIGGER) {
-    auto [name, table] = split_trigger_name(*nth(drop.objects, 0));
+    auto [name, table] = split_part_name(*nth(drop.objects, 0));
     return ast::DropTrigger{std::move(name), std::move(table), drop.missing_ok};
   }
   if (!routine_kind(drop.removeType)) {
@@ -171,6 +219,12 @@ std::optional<ast::Ddl> convert_routine_drop(const DropStmt& drop) {
 }
 
 }  // namespace
+
+std::pair<std::string, ast::QualifiedName> split_part_name(const Node& object) {
+  const ast::Names path = names(&as<List>(&object));
+  refuse_if(path.size() > 3, "a name that includes the database");
+  return {path.back(), {path.size() == 3 ? path.front() : "", path[path.size() - 2]}};
+}
 
 ast::RoutineName convert_routine_name(ObjectType type, const Node& object) {
   const auto& routine = as<ObjectWithArgs>(&object);
@@ -186,6 +240,18 @@ std::optional<ast::Ddl> convert_routine(const Node& node) {
   switch (node.type) {
     case T_CreateFunctionStmt:
       return convert_create_routine(as<CreateFunctionStmt>(&node));
+    case T_DefineStmt:
+      return as<DefineStmt>(&node).kind == OBJECT_AGGREGATE
+                 ? std::optional<ast::Ddl>(convert_aggregate(as<DefineStmt>(&node)))
+                 : std::nullopt;
+    case T_CreateEventTrigStmt:
+      return convert_event_trigger(as<CreateEventTrigStmt>(&node));
+    case T_AlterEventTrigStmt: {
+      const auto& alter = as<AlterEventTrigStmt>(&node);
+      return ast::EventTrigger{.verb = ast::EventTrigger::Verb::kAlter,
+                               .name = alter.trigname,
+                               .state = alter.tgenabled};
+    }
     case T_CreateTrigStmt:
       return convert_create_trigger(as<CreateTrigStmt>(&node));
     case T_DropStmt:
@@ -213,13 +279,16 @@ std::optional<ast::Ddl> convert_routine(const Node& node) {
     }
     case T_AlterOwnerStmt: {
       const auto& alter = as<AlterOwnerStmt>(&node);
+      if (alter.objectType == OBJECT_EVENT_TRIGGER) {  // It belongs to every superuser.
+        return ast::EventTrigger{ast::EventTrigger::Verb::kAlter, value_text(*alter.object)};
+      }
       return routine_change(alter.objectType, alter.object,
                             {.kind = Change::kSetOwner, .owner = convert_role(*alter.newowner)});
     }
     case T_CommentStmt: {
       const auto& comment = as<CommentStmt>(&node);
       if (comment.objtype == OBJECT_TRIGGER) {
-        auto [name, table] = split_trigger_name(*comment.object);
+        auto [name, table] = split_part_name(*comment.object);
         return ast::AlterTrigger{std::move(name), std::move(table), false, text(comment.comment)};
       }
       return routine_change(comment.objtype, comment.object,

@@ -268,8 +268,9 @@ std::optional<Statement> convert_statement(const Node& node) {
     case T_ListenStmt:
       return Statement{ast::Listen{as<ListenStmt>(&node).conditionname}};
     case T_NotifyStmt:
-      return Statement{ast::Notify{as<NotifyStmt>(&node).conditionname, text(as<NotifyStmt>(&node).payload)}};
-case T_UnlistenStmt:
+      return Statement{
+          ast::Notify{as<NotifyStmt>(&node).conditionname, text(as<NotifyStmt>(&node).payload)}};
+    case T_UnlistenStmt:
       return Statement{ast::Unlisten{text(as<UnlistenStmt>(&node).conditionname)}};
     case T_CallStmt:
       return convert_procedure_call(as<CallStmt>(&node));

@@ -58,10 +58,27 @@ class TimingClauses {
   std::optional<bool> deferred_;
 };
 
+void convert_exclusion(const Constraint& constraint, ast::Constraint& result) {
+  refuse_if(constraint.deferrable || constraint.including,
+            "DEFERRABLE or INCLUDE in an exclusion constraint");
+  result.kind = ast::Constraint::Kind::kExclusion;
+  result.check = convert_expr(constraint.where_clause, {});
+  for_each<List>(constraint.exclusions, [&](const List& pair) {
+    const std::string symbol = names(nth<List>(&pair, 1)).back();
+    refuse_if(result.excludes_overlaps || (symbol != "=" && symbol != "&&"),
+              "an exclusion constraint other than some parts WITH = and then one WITH &&",
+              constraint.location);
+    List first = pair;
+    first.length = 1;
+    result.excluded.push_back(convert_index_keys(&first, {}).front());
+    result.excludes_overlaps = symbol == "&&";
+  });
+}
+
 ast::Constraint convert_constraint(const Constraint& constraint) {
   using Kind = ast::Constraint::Kind;
   const int offset = constraint.location;
-  refuse_if(constraint.contype == CONSTR_EXCLUSION, "an exclusion constraint", offset);
+
   refuse_if(constraint.is_no_inherit, "NO INHERIT", offset);
   refuse_if(constraint.fk_del_set_cols, "a column list for a foreign key's action", offset);
   check_placement(nullptr, constraint.indexspace);
@@ -72,6 +89,8 @@ ast::Constraint convert_constraint(const Constraint& constraint) {
                          .offset = offset};
   if (constraint.contype == CONSTR_CHECK) {
     result.check = convert_expr(constraint.raw_expr, {});
+  } else if (constraint.contype == CONSTR_EXCLUSION) {
+    convert_exclusion(constraint, result);
   } else if (constraint.contype == CONSTR_FOREIGN) {
     result.kind = Kind::kForeignKey;
     result.columns = names(constraint.fk_attrs);
@@ -195,9 +214,7 @@ std::string_view action_name(AlterTableType type) {
     case AT_ClusterOn:
     case AT_DropCluster:
       return "CLUSTER";
-    case AT_SetLogged:
-    case AT_SetUnLogged:
-      return "SET LOGGED or UNLOGGED";
+
     case AT_DropOids:
       return "SET WITHOUT OIDS";
     case AT_SetAccessMethod:
@@ -216,7 +233,7 @@ std::string_view action_name(AlterTableType type) {
     case AT_GenericOptions:
       return "OPTIONS";
     default:
-      return "with triggers, rules or row security";
+      return "ENABLE or DISABLE RULE";
   }
 }
 
@@ -259,6 +276,9 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
     }
     case AT_ValidateConstraint:
       return alter::ValidateConstraint{name};
+    case AT_SetLogged:
+    case AT_SetUnLogged:
+      return alter::SetStorage{};  // Every table is logged.
     case AT_SetRelOptions:
     case AT_ResetRelOptions:
       return alter::SetStorage{convert_options(&as<List>(command.def)),
@@ -286,6 +306,12 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
     case AT_DisableTrigAll:
     case AT_DisableTrigUser:
       return alter::EnableTrigger{name, 'D', command.subtype == AT_DisableTrigAll};
+    case AT_EnableRowSecurity:
+    case AT_DisableRowSecurity:
+      return alter::SetRowSecurity{false, command.subtype == AT_EnableRowSecurity};
+    case AT_ForceRowSecurity:
+    case AT_NoForceRowSecurity:
+      return alter::SetRowSecurity{true, command.subtype == AT_ForceRowSecurity};
     case AT_ChangeOwner:
       return alter::SetOwner{convert_role(*command.newowner)};
     default:
@@ -329,8 +355,38 @@ ast::CreateComposite convert_composite(const CompositeTypeStmt& statement) {
           })};
 }
 
+ast::CreateDomain convert_domain(const CreateDomainStmt& statement) {
+  std::string column_name = "value";
+  const ast::QualifiedName name = convert_name(statement.domainname, -1);
+  return {name, convert_column({.colname = column_name.data(),
+                                .typeName = statement.typeName,
+                                .collClause = statement.collClause,
+                                .constraints = statement.constraints,
+                                .location = -1},
+                               name.name)};
+}
+
+ast::AlterDomain convert_domain(const AlterDomainStmt& statement) {
+  namespace alter = ast::alter;
+  const ast::QualifiedName name = convert_name(statement.typeName, -1);
+  switch (statement.subtype) {
+    case 'T':
+      return {name, alter::SetDefault{.value = convert_expr(statement.def, {})}};
+    case 'C':
+      refuse_if(as<Constraint>(statement.def).contype != CONSTR_CHECK,
+                "this constraint on a domain");
+      return {name, alter::AddConstraint{convert_constraint(as<Constraint>(statement.def))}};
+    case 'X':
+      return {name, alter::DropConstraint{statement.name, statement.missing_ok}};
+    case 'V':
+      return {name, alter::ValidateConstraint{statement.name}};
+    default:
+      return {name, alter::SetNotNull{.not_null = statement.subtype == 'O'}};
+  }
+}
+
 ast::AlterTable convert_alter_table(const AlterTableStmt& statement) {
-  return {.kind = *convert_object_kind(statement.objtype),
+  return {.kind = convert_object_kind(statement.objtype).value_or(ast::ObjectKind::kType),
           .name = convert_name(*statement.relation),
           .if_exists = statement.missing_ok,
           .actions = map<AlterTableCmd>(statement.cmds, [&](const AlterTableCmd& command) {

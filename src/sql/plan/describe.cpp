@@ -47,7 +47,13 @@ class StepDescriber {
   void operator()(const TableScan& scan) {
     const bool whole = !scan.has_key_range();
     const bool backward = scan.direction == txn::Direction::kBackward;
-    if (scan.index == nullptr || (scan.index->is_primary() && whole && !backward)) {
+    if (!scan.searches.empty()) {
+      const std::string& index = scan.searches.front().index->name;
+      out_.title = fmt::format("Index Scan using {} on {}", types::quote_identifier(index),
+                               table_name(*scan.table));
+      field("Node Type", "Index Scan");
+      field("Index Name", index);
+    } else if (scan.index == nullptr || (scan.index->is_primary() && whole && !backward)) {
       out_.title = "Seq Scan on " + table_name(*scan.table);
       field("Node Type", "Seq Scan");
     } else {

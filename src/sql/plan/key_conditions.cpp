@@ -253,6 +253,9 @@ void KeyMatcher::extend_bound(Conditions conditions, std::size_t part, bool low,
 }
 
 std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) const {
+  if (index_.is_inverted()) {
+    return std::nullopt;
+  }
   if (!implies_predicate(planner_, table_, index_, conditions)) {
     return std::nullopt;
   }

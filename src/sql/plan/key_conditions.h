@@ -25,10 +25,11 @@ class KeyMatcher {
 
   // Whether all of these columns can be read back from the index's keys.
   bool holds(std::span<const ColumnId> columns) const;
+  bool is_part(const Expr& expr, std::size_t part) const;
 
  private:
   std::vector<const catalog::IndexPart*> sorting_parts() const;
-  bool is_part(const Expr& expr, std::size_t part) const;
+
   bool is_fixed(const Expr& expr) const;
   std::optional<Comparison> compare_part(const Expr& condition, std::size_t part) const;
   std::optional<KeyMatch> match_part(const Expr& condition, std::size_t part) const;

@@ -40,6 +40,15 @@ struct KeyBound {
 // one or two Exchanges. The other leaves of the fragment give no rows in such a piece.
 enum class PieceSource : std::uint32_t { kNone };
 
+// A condition that an inverted index can rule rows out for.
+struct TokenSearch {
+  const catalog::Index* index;
+  std::size_t part;
+  types::TokenTest test;
+  ExprPtr operand;  // It reads no column of the table.
+  ExprPtr condition;
+};
+
 // Reads the entries whose first parts match `prefix` and whose next part lies within the bounds.
 struct TableScan {
   // Whether the prefix names whole keys, each of which has one row at most.
@@ -64,6 +73,9 @@ struct TableScan {
   Conditions key_conditions;  // What the prefix and bounds stand for.
   ExprPtr filter;
   PieceSource source = PieceSource::kNone;  // If it has one, it reads only the current piece.
+  // For some of the filter's conditions, in a forward scan of the table's own tree. They only spare
+  // it rows, so it is right without them.
+  std::vector<TokenSearch> searches;
 };
 
 struct VirtualScan {

@@ -7,6 +7,7 @@
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/key_conditions.h"
+#include "sql/plan/token_searches.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -50,6 +51,10 @@ class ScanPlanner {
       if (index.readable && !request_.filters.empty() && can_skip_through(index)) {
         consider(index, true);
       }
+    }
+    if (std::optional<Node> searched =
+            with_token_searches(planner_, paths_.front(), request_.filters)) {
+      paths_.push_back(*std::move(searched));
     }
     for (std::size_t i = 0; may_split_or && i < request_.filters.size(); ++i) {
       consider_alternatives(i);
@@ -167,7 +172,8 @@ class ScanPlanner {
   }
 
   bool can_skip_through(const catalog::Index& index) const {
-    return index.parts.size() > 1 && index.parts[0].column && index.parts[1].column &&
+    return !index.is_inverted() && index.parts.size() > 1 && index.parts[0].column &&
+           index.parts[1].column &&
            columns_of(request_.filters).contains(scan_.columns[*index.parts[1].column]) &&
            catalog::key_column(index.parts[0]).reversible() &&
            paths_.front().estimate.total > cost::kWorthASecondLook;
@@ -208,7 +214,7 @@ class ScanPlanner {
       Request one = others;
       add_conditions(branch, one.filters);
       NodePtr rows = ScanPlanner(planner_, scan_, one).choose(false);
-      if (!rows->as<TableScan>()->has_key_range()) {
+      if (!rows->as<TableScan>()->has_key_range() && rows->as<TableScan>()->searches.empty()) {
         return;
       }
       all.estimate.rows += rows->estimate.rows;

@@ -141,9 +141,10 @@ NodePtr Planner::plan_op(const bound::Modify& written, Request request) {
   }
   const bool inserts = change.kind == bound::ModifyKind::kInsert;
   const ColumnSet needed = request.needed | columns_of(request.filters);
-  Modify step{.change = &change,
-              .returns_rows = in_cte_ || statement().returns_rows,
-              .counts_rows = !in_cte_};
+  Modify step{
+      .change = &change,
+      .returns_rows = in_cte_ || statement().returns_rows || change.table->row_security.enabled,
+      .counts_rows = !in_cte_};
   ColumnSet read = inserts ? ColumnSet() : needed;
   for (const bound::Assignment& assignment : change.assignments) {
     read.add(free_columns(*assignment.value));

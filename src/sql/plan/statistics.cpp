@@ -82,7 +82,7 @@ ColumnSample::ColumnSample(const catalog::Table& table, catalog::ColumnPosition 
                     [&](Value one, Value other) { return ordering_.compare(one, other) < 0; });
   estimate_distinct();
   const auto index = std::ranges::find_if(table.indexes, [&](const catalog::Index& candidate) {
-    return candidate.readable && !candidate.is_partial() &&
+    return candidate.readable && !candidate.is_partial() && !candidate.is_inverted() &&
            candidate.parts.front().column == column;
   });
   if (index != table.indexes.end() && table_rows > 2 * kSampleRows && !values_.empty()) {

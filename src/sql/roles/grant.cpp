@@ -79,8 +79,7 @@ std::vector<Target> find_targets(Edit& edit, const catalog::Catalog& catalog,
     }
   }
   for (const catalog::TablePtr& table : catalog.tables()) {
-    if (table->schema == schema.oid && catalog::securable_of(*table) == kind &&
-        table->kind != catalog::TableKind::kComposite) {
+    if (table->schema == schema.oid && catalog::securable_of(*table) == kind && !table->is_type()) {
       targets.push_back(target_of(*table));
     }
   }

@@ -170,7 +170,15 @@ void drop_role(Edit& edit, const Role& role) {
   require_may_remove(edit, role, "drop");
   edit.transaction().lock_table(role.oid, txn::TableLock::kExclusive);
   require_may_remove(edit, lock_role(edit, role.oid), "drop");
-  if (const std::vector<std::string> found = dependents_of(edit, role.oid); !found.empty()) {
+  std::vector<std::string> found = dependents_of(edit, role.oid);
+  for (const auto newest = edit.catalog(); const catalog::TablePtr& table : newest->tables()) {
+    for (const catalog::Policy& policy : table->row_security.policies) {
+      if (std::ranges::count(policy.roles, role.oid) != 0) {
+        found.push_back(fmt::format("target of policy {} on table {}", policy.name, table->name));
+      }
+    }
+  }
+  if (!found.empty()) {
     throw SqlError(sqlstate::kDependentObjectsStillExist,
                    "role \"{}\" cannot be dropped because some objects depend on it", role.name)
         .with_detail(fmt::to_string(fmt::join(found, "\n")));

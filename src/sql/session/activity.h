@@ -29,6 +29,7 @@ struct ActivityReport {
   std::int32_t pid = 0;
   types::Oid role = 0;  // The one that logged in.
   runtime::Address client;
+  runtime::Address server;
   std::int64_t session_start = 0;
   std::int64_t transaction_start = 0;
   std::int64_t query_start = 0;

@@ -83,7 +83,7 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
                {.pid = login.pid,
                 .role = identity.session_role(),
                 .client = login.client,
-.server = login.server,
+                .server = login.server,
                 .session_start = types::current_timestamp()}),
       functions{.host = this},
       settings(login_settings(engine, identity, login, client), [this] { apply_settings(); }),
@@ -113,9 +113,7 @@ Environment::AsDefiner::~AsDefiner() {
 
 // One who replaces a function rebuilds others' indexes, and must not choose what their names mean.
 void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) {
-  if (!is_on_own_task()) {
-    throw unsupported("a user's function in work that several cores share");
-  }
+  require_stack_for_call();
   refresh_identity();
   const absl::Cleanup end = [this, before = std::exchange(is_in_upkeep_, true)] {
     is_in_upkeep_ = before;
@@ -156,6 +154,9 @@ bool Environment::is_restoring() const {
 // The rest of the stack is what one statement may need.
 void Environment::require_stack_for_call() const {
   constexpr std::ptrdiff_t kStackForCalls = 880 << 10;
+  if (!is_on_own_task()) {
+    throw unsupported("a user's function in work that several cores share");
+  }
   if (stack_start_ - static_cast<const char*>(__builtin_frame_address(0)) > kStackForCalls) {
     throw SqlError(sqlstate::kStatementTooComplex, "stack depth limit exceeded")
         .with_hint("Functions or triggers call each other too deeply.");
@@ -221,7 +222,8 @@ void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const
   }
   const auto is_readable = [&](const catalog::Table* table) {
     const catalog::Authority* actor = identity.rights().find(current_role());
-    return table != nullptr && actor != nullptr && (actor->held(*table) & catalog::kSelect) != 0;
+    return table != nullptr && actor != nullptr && (actor->held(*table) & catalog::kSelect) != 0 &&
+           !actor->is_bound_by_policies(*table);
   };
   const catalog::Catalog& catalog = *plan.catalog;
   const auto is_hidden = [&](catalog::Oid table) {

@@ -15,6 +15,7 @@
 #include "sql/exec/execution.h"
 #include "sql/exec/row_expression.h"
 #include "sql/session/client.h"
+#include "sql/session/domain_checks.h"
 #include "sql/session/engine.h"
 #include "sql/session/held_replies.h"
 #include "sql/session/identity.h"
@@ -30,13 +31,17 @@
 
 namespace baton::sql {
 
+namespace routines {
+struct SchemaEvent;
+}
+
 struct Login {
   std::int32_t pid = 0;  // Unique among the engine's sessions.
   runtime::Address client;
   std::vector<std::pair<std::string, std::string>> settings;
   std::string user;          // Already authenticated. Empty for the bootstrap superuser.
   bool replication = false;  // Whether it takes replication commands too.
-  runtime::Address server;  // Where the client reached it.
+  runtime::Address server;   // Where the client reached it.
 };
 
 class Environment final : public system::Host,
@@ -123,6 +128,9 @@ class Environment final : public system::Host,
   void notice(const SqlError& notice);
 
   const catalog::Catalog& statement_catalog() override { return *frame_->catalog(catalogs); }
+  types::Value fit_domain(types::Value value, types::Type type, types::Context& context) override {
+    return domain_checks_.fit(*this, value, type, context);
+  }
   catalog::Session& catalog_session() override { return catalogs; }
   const catalog::SessionFacts& facts() override { return *this; }
   void require_writable(std::string_view command) override { block.require_writable(command); }
@@ -156,6 +164,7 @@ class Environment final : public system::Host,
   PreparedStatements statements;
   Portals portals;  // After the transaction, so that their views end first.
   routines::Triggers triggers{*this};
+  const routines::SchemaEvent* schema_event = nullptr;  // Whose trigger is running.
   Notifications notifications{*this};
   TransactionBlock block;
   runtime::Timeout statement_timeout;
@@ -174,6 +183,7 @@ class Environment final : public system::Host,
   runtime::Task& task_ = runtime::Task::current();
   const char* const stack_start_ = static_cast<const char*>(__builtin_frame_address(0));
   runtime::Pace call_pace_;
+  DomainChecks domain_checks_;
   bool is_in_upkeep_ = false;
   routines::CompiledCache* compiled_routines_ = nullptr;
 };

@@ -82,7 +82,7 @@ void Foresight::add(const plan::Node& node, std::span<const types::Value> parame
     for (const catalog::Index& index : modify->change->table->indexes) {
       Parts parts;
       for (const catalog::IndexPart& part : index.parts) {
-        if (!part.column ||
+        if (!part.column || index.is_inverted() ||
             !add_part(inserted_in(*modify->change, *part.column), parameters, parts)) {
           break;
         }

@@ -137,6 +137,11 @@ void Identity::require(std::span<const catalog::Need> needs, const catalog::Cata
     }
     if (&bound_in != catalog_.get()) [[unlikely]] {
       require_in_snapshot(need, own.role().oid, bound_in, *catalog_);
+      if (const catalog::Table* newest = catalog_->find_table(table.oid);
+          newest != nullptr && actor->is_bound_by_policies(*newest) &&
+          newest->row_security != table.row_security) {
+        throw catalog::outdated_shape(table.name);
+      }
     }
   }
 }

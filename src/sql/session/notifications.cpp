@@ -11,7 +11,9 @@ constexpr std::size_t kPayloadLimit = 8000;
 constexpr std::size_t kMostChannels = 10'000;
 constexpr std::size_t kMostPendingBytes = 16 << 20;
 
-std::size_t pending_bytes_of(const std::string& packed) { return sizeof(stream::Notification) + packed.size(); }
+std::size_t pending_bytes_of(const std::string& packed) {
+  return sizeof(stream::Notification) + packed.size();
+}
 
 }  // namespace
 
@@ -23,14 +25,19 @@ Notifications::Pending& Notifications::pending() {
 }
 
 void Notifications::notify(std::string_view channel, std::string_view payload) {
-  if (channel.empty() || channel.size() > catalog::kMaxNameBytes || payload.size() >= kPayloadLimit) {
-    throw SqlError(sqlstate::kInvalidParameterValue, "{}", channel.empty() ? "channel name cannot be empty" : payload.size() < kPayloadLimit ? "channel name too long" : "payload string too long");
+  if (channel.empty() || channel.size() > catalog::kMaxNameBytes ||
+      payload.size() >= kPayloadLimit) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "{}",
+                   channel.empty()                  ? "channel name cannot be empty"
+                   : payload.size() < kPayloadLimit ? "channel name too long"
+                                                    : "payload string too long");
   }
   if (!env_.engine.store.is_primary()) {
     throw SqlError(sqlstate::kReadOnlySqlTransaction, "cannot execute NOTIFY during recovery");
   }
   std::string packed;
-  stream::Notification{env_.activity.report().pid, std::string(channel), std::string(payload)}.pack(packed);
+  stream::Notification{env_.activity.report().pid, std::string(channel), std::string(payload)}.pack(
+      packed);
   Pending& own = pending();
   if (own.distinct.contains(packed)) {
     return;
@@ -46,7 +53,8 @@ void Notifications::listen(const std::string& channel) {
   env_.refuse_in_upkeep("execute LISTEN");
   Pending& own = pending();
   if (channels_.size() + own.changes.size() >= kMostChannels) {
-    throw SqlError(sqlstate::kProgramLimitExceeded, "cannot listen on more than {} channels", kMostChannels);
+    throw SqlError(sqlstate::kProgramLimitExceeded, "cannot listen on more than {} channels",
+                   kMostChannels);
   }
   if (!listener_) {
     listener_ = std::make_unique<stream::NotificationHub::Listener>(env_.engine.notifications);
@@ -97,7 +105,8 @@ void Notifications::settle(bool committed) {
       channels_.try_emplace(channel, own->listened_from);
       continue;
     }
-    const auto [first, end] = channel.empty() ? std::pair(channels_.begin(), channels_.end()) : channels_.equal_range(channel);
+    const auto [first, end] = channel.empty() ? std::pair(channels_.begin(), channels_.end())
+                                              : channels_.equal_range(channel);
     std::for_each(first, end, [&](const auto& each) { doubtful.insert(each.first); });
     channels_.erase(first, end);
   }

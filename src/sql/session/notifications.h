@@ -39,7 +39,9 @@ class Notifications {
 
   // As a TransactionPart.
   using Mark = std::pair<std::size_t, std::size_t>;
-  Mark mark() const { return pending_ ? Mark(pending_->packed.size(), pending_->changes.size()) : Mark(); }
+  Mark mark() const {
+    return pending_ ? Mark(pending_->packed.size(), pending_->changes.size()) : Mark();
+  }
   void rollback_to(Mark mark);
   void end_transaction(bool committed) {
     if (pending_) [[unlikely]] {

@@ -92,10 +92,12 @@ class Session {
 
   // Null inside a transaction, and unless it listens.
   Notifications* notifications() {
-    return env_.notifications.listener() != nullptr && status() == TransactionStatus::kIdle ? &env_.notifications : nullptr;
+    return env_.notifications.listener() != nullptr && status() == TransactionStatus::kIdle
+               ? &env_.notifications
+               : nullptr;
   }
 
-// Call around the wait that follows run() or sync().
+  // Call around the wait that follows run() or sync().
   void begin_idle();
   void end_idle();
   // Then, before the request's first step: waits while the node is overloaded. If that is cut

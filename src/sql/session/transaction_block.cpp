@@ -43,7 +43,8 @@ txn::Isolation engine_isolation(Isolation isolation) {
 
 TransactionBlock::TransactionBlock(Environment& env)
     : env_(env),
-      parts_(env.portals, {env.transaction}, {env.catalogs}, env.triggers, env.notifications, env.settings),
+      parts_(env.portals, {env.transaction}, {env.catalogs}, env.triggers, env.notifications,
+             env.settings),
       timeout_(transaction_timed_out) {}
 
 TransactionBlock::Modes TransactionBlock::default_modes() const {
@@ -93,7 +94,7 @@ void TransactionBlock::commit() {
     env_.catalogs.temporary().close_if_unused();
   }
   env_.notifications.prepare_to_commit();
-runtime::Task& task = runtime::Task::current();
+  runtime::Task& task = runtime::Task::current();
   const absl::Cleanup resume = [&] { task.resume_interrupts(); };
   if (env_.transaction.id() == TxnId{}) {
     // A cancel has nothing left to stop or undo, and its error would wait for the same log.

@@ -63,7 +63,7 @@ struct ShapesAndChecks {
 };
 
 // In the order of undoing. Portals come first, since their views must end before rows are restored.
-using TransactionParts =
-    PartList<Portals&, RowsAndLocks, ShapesAndChecks, routines::Triggers&, Notifications&, SettingScopes&>;
+using TransactionParts = PartList<Portals&, RowsAndLocks, ShapesAndChecks, routines::Triggers&,
+                                  Notifications&, SettingScopes&>;
 
 }  // namespace baton::sql

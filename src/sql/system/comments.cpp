@@ -42,6 +42,11 @@ void visit_table(const catalog::Table& table, Visit visit) {
 
 void for_each_comment(const catalog::Catalog& catalog, Visit visit) {
   for (const catalog::Schema& schema : catalog.schemas()) {
+    for (const catalog::Extension& extension : schema.extensions) {
+      if (!extension.comment.empty()) {
+        visit({kExtensionTable, extension.oid, 0, extension.comment});
+      }
+    }
     if (!schema.comment.empty()) {
       visit({kNamespaceTable, schema.oid, 0, schema.comment});
     }

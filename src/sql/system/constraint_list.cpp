@@ -10,7 +10,10 @@ void for_each_constraint(const catalog::Catalog& catalog, Visit visit) {
   for (const catalog::TablePtr& table : catalog.tables()) {
     for (const catalog::Index& index : table->indexes) {
       if (index.constraint != catalog::IndexConstraint::kNone) {
-        visit({index.constraint_oid, index.name, index.is_declared_primary() ? 'p' : 'u',
+        visit({index.constraint_oid, index.name,
+               index.is_exclusion()          ? 'x'
+               : index.is_declared_primary() ? 'p'
+                                             : 'u',
                index.uses, true, table.get(), &index});
       }
     }

@@ -1,9 +1,12 @@
 // The system tables that describe the database as a whole: schemas, types and comments.
+#include "catalog/extensions.h"
+#include "sql/bind/definition.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/comments.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/well_known.h"
+#include "types/range.h"
 
 namespace baton::sql::system {
 
@@ -47,6 +50,7 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
                        {"typtype", pseudo                        ? 'p'
                                    : types::is_enum(type.id)     ? 'e'
                                    : types::is_row_type(type.id) ? 'c'
+                                   : types::is_range(type.id)    ? 'r'
                                                                  : 'b'},
                        {"typcategory", type.category},
                        {"typispreferred", type.preferred},
@@ -78,12 +82,33 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
     }
     const types::TypeId row = types::row_type_of(table->oid);
     for (const types::TypeId id : {row, types::array_of(row)}) {
-      start(types::type_info(id))
+      const catalog::Column* base =
+          id == row && table->kind == catalog::TableKind::kDomain ? table->columns.data() : nullptr;
+      start(types::type_info(base != nullptr ? base->type.id : id))
           .set({{"typname", (id == row ? "" : "_") + table->name},
                 {"typnamespace", table->schema},
                 {"typrelid", id == row ? table->oid : 0},
-                {"typowner", context.catalog.rights().access(table->oid).owner}})
-          .finish();
+                {"typowner", context.catalog.rights().access(table->oid).owner}});
+      if (base != nullptr) {
+        rows.set({{"oid", id},
+                  {"typtype", 'd'},
+                  {"typrelid", 0},
+                  {"typelem", 0},
+                  {"typinput", 0},
+                  {"typispreferred", false},
+                  {"typarray", types::array_of(id)},
+                  {"typnotnull", base->not_null},
+                  {"typbasetype", base->type.declared().id},
+                  {"typtypmod", base->type.declared().typmod}});
+      }
+      const std::string shown =
+          base != nullptr && !base->default_sql.empty()
+              ? display_expression(base->default_sql, context.catalog, context.facts.search_path())
+              : "";
+      if (base != nullptr && !shown.empty()) {
+        rows.set({{"typdefaultbin", base->default_sql}, {"typdefault", shown}});
+      }
+      rows.finish();
     }
   }
 }
@@ -105,6 +130,36 @@ void pg_am_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   rows.add({{"oid", kHeapMethod}, {"amname", "heap"}, {"amtype", 't'}});
   rows.add({{"oid", kBtreeMethod}, {"amname", "btree"}, {"amtype", 'i'}});
+  rows.add({{"oid", kGistMethod}, {"amname", "gist"}, {"amtype", 'i'}});
+  rows.add({{"oid", kGinMethod}, {"amname", "gin"}, {"amtype", 'i'}});
+}
+
+void pg_extension_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  const auto add = [&](types::Oid oid, std::string_view name, types::Oid schema,
+                       std::string_view version) {
+    rows.add({{"oid", oid},
+              {"extname", name},
+              {"extowner", catalog::kBootstrapRole},
+              {"extnamespace", schema},
+              {"extversion", version}});
+  };
+  constexpr types::Oid kPlpgsqlExtension = 13499;
+  add(kPlpgsqlExtension, catalog::kBuiltInExtension, kSystemSchema, "1.0");
+  for (const catalog::Schema& schema : context.catalog.schemas()) {
+    for (const catalog::Extension& each : schema.extensions) {
+      add(each.oid, each.name, schema.oid,
+          std::ranges::find(catalog::known_extensions(), each.name, &catalog::KnownExtension::name)
+              ->version);
+    }
+  }
+}
+
+void pg_range_rows(const VirtualContext& context, RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const auto [range, bound] : types::kRangeTypes) {
+    rows.add({{"rngtypid", range}, {"rngsubtype", bound}});
+  }
 }
 
 void pg_collation_rows(const VirtualContext& context, RowSink& sink) {

@@ -94,8 +94,7 @@ void add_with_pretty(types::Registry& registry, std::string_view name,
 // on databases and roles. So for these, no OID is such an object.
 void add_absent_kinds(types::Registry& registry) {
   const auto nothing = [](Oid /*oid*/) { return Value::null(); };
-  add_with_pretty(registry, "pg_get_ruledef", {kOid},
-                  [](Row /*row*/, bool /*pretty*/) { return Text(); });
+
   for (const char* name : {"pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
                            "pg_get_statisticsobjdef_columns"}) {
     registry.function(name, {kOid}, kText, nothing).stable();

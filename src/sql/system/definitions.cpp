@@ -6,8 +6,11 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "catalog/extensions.h"
 #include "sql/bind/definition.h"
+#include "sql/ddl/indexes.h"
 #include "sql/parse/parse.h"
+#include "sql/parse/print.h"
 #include "types/io.h"
 
 namespace baton::sql::system {
@@ -58,6 +61,18 @@ std::string action_clause(std::string_view event, KeyAction action) {
     default:
       return "";
   }
+}
+
+std::string unquoted_value(std::string text) {
+  constexpr std::string_view kQuoted = "\"VALUE\"";
+  bool in_string = false;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    in_string ^= text[at] == '\'';
+    if (!in_string && text.compare(at, kQuoted.size(), kQuoted) == 0) {
+      text.replace(at, kQuoted.size(), "VALUE");
+    }
+  }
+  return text;
 }
 
 // Whether it is printed inside parentheses that it needs only as part of another expression.
@@ -155,21 +170,49 @@ std::string Definitions::index(catalog::Relation index) const {
   std::vector<std::string> parts;
   for (const catalog::IndexPart& part : shape.parts) {
     parts.push_back(index_part(*index.table, part) + (part.descending ? " DESC" : ""));
+    if (const std::string_view name = ddl::operator_class_for(part.tokens); !name.empty()) {
+      const catalog::Schema* home = part.tokens == types::TokenKind::kTrigrams
+                                        ? catalog::schema_with_extension(catalog_, "pg_trgm")
+                                        : nullptr;
+      const bool is_hidden = home != nullptr && std::ranges::count(path_, home->name) == 0;
+      parts.back() +=
+          fmt::format(" {}{}", is_hidden ? quote_identifier(home->name) + "." : "", name);
+    }
     if (part.nulls_first != part.descending) {
       parts.back() += part.nulls_first ? " NULLS FIRST" : " NULLS LAST";
     }
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}{}{}",
+      "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}",
       shape.is_declared_unique() ? "UNIQUE " : "", quote_identifier(shape.name),
       index.table->partitioning ? "ONLY " : "",
       pretty_ ? regclass_name({index.table}, catalog_, path_) : qualified_name(*index.table),
+      shape.is_inverted()       ? "gin"
+      : shape.excludes_overlaps ? "gist"
+                                : "btree",
       fmt::join(parts, ", "), include_clause(*index.table, &shape), nulls_clause(&shape),
       with_clause(shape.options),
       shape.is_partial() ? " WHERE " + expression(shape.predicate_sql) : "");
 }
 
 std::string Definitions::constraint(const Constraint& constraint) const {
+  if (constraint.table->is_type()) {
+    const std::string text = to_sql(*parse_expression(constraint.check->sql),
+                                    [](const std::string& /*value*/) { return "VALUE"; });
+    return fmt::format("CHECK ({}){}", unquoted_value(expression(text)),
+                       constraint.validated ? "" : " NOT VALID");
+  }
+  if (const catalog::Index* index = constraint.index; index != nullptr && index->is_exclusion()) {
+    std::vector<std::string> parts;
+    parts.reserve(index->parts.size());
+    for (const catalog::IndexPart& part : index->parts) {
+      parts.push_back(index_part(*constraint.table, part));
+    }
+    return fmt::format(
+        "EXCLUDE USING {} ({} WITH {}){}", index->excludes_overlaps ? "gist" : "btree",
+        fmt::join(parts, " WITH =, "), index->excludes_overlaps ? "&&" : "=",
+        index->is_partial() ? " WHERE (" + expression(index->predicate_sql) + ")" : "");
+  }
   return fmt::format(
       "{}{} {}{}{}{}{}{}", constraint_keyword(constraint), nulls_clause(constraint.index),
       constraint.check != nullptr ? "(" + expression(constraint.check->sql) + ")"

@@ -120,7 +120,8 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
     return schema->oid;
   }
   if (kind == TypeId::kRegType) {
-    return raw(resolve_type(type_named(name), statement_catalog(), facts().search_path()).id);
+    return raw(
+        resolve_type(type_named(name), statement_catalog(), facts().search_path()).declared().id);
   }
   if (kind == TypeId::kRegRole) {
     return statement_catalog().rights().get(identifier(name)).role().oid;

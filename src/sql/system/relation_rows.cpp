@@ -82,7 +82,7 @@ RowBuilder& start_attribute(RowBuilder& rows, Oid relation, std::string_view nam
                      {"attnum", number},
                      {"attndims", info.category == types::Category::kArray},
                      {"attcacheoff", -1},
-                     {"atttypmod", type.typmod},
+                     {"atttypmod", type.declared().typmod},
                      {"attbyval", is_passed_by_value(info)},
                      {"attalign", 'c'},
                      {"attstorage", storage_letter(info)},
@@ -176,6 +176,9 @@ class Dependencies {
 void pg_class_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Table* table : wanted_tables(context, {.oid = "oid", .name = "relname"})) {
+    if (table->kind == TableKind::kDomain) {
+      continue;
+    }
     const bool stored = table->kind == TableKind::kTable;
     start_class(rows, context, {table}, table->tree)
         .set({{"relam", stored && !table->partitioning ? kHeapMethod : 0},
@@ -188,14 +191,18 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
               {"relkind", kind_letter(*table)},
               {"relnatts", table->columns.size()},
               {"relchecks", table->checks.size()},
-              {"relhasrules", !table->view_sql.empty()},
+              {"relhasrules", !table->view_sql.empty() || !table->rules.empty()},
+              {"relrowsecurity", table->row_security.enabled},
+              {"relforcerowsecurity", table->row_security.forced},
               {"relhastriggers", has_triggers(*table)},
               {"relreplident", stored ? raw(table->replica_identity) : 'n'},
               {"reloptions", rows.texts(table->options)}})
         .finish();
     for (const Index& index : table->indexes) {
       start_class(rows, context, {table, &index}, index.tree)
-          .set({{"relam", kBtreeMethod},
+          .set({{"relam", index.is_inverted()       ? kGinMethod
+                          : index.excludes_overlaps ? kGistMethod
+                                                    : kBtreeMethod},
                 {"relkind", table->partitioning ? 'I' : 'i'},
                 {"relispartition", index.inherits != catalog::kNoOid},
                 {"relnatts", index.parts.size() + index.included.size()},
@@ -208,6 +215,9 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
 void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Table* table : wanted_tables(context, {"attrelid"})) {
+    if (table->kind == TableKind::kDomain) {
+      continue;
+    }
     // A subscriber copies the columns that are not generated, and must get all that are streamed.
     const std::vector<catalog::ColumnPosition> streamed =
         context.facts.is_replication_session() ? catalog::published_columns(*table)
@@ -216,7 +226,7 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
     for (const Column& column : table->columns) {
       const bool shows_generated = column.is_generated() && !catalog::contains(streamed, number);
       start_attribute(rows, table->oid, column.name, number + 1, column.type)
-          .set({{"atttypid", column.dropped ? TypeId::kInvalid : column.type.id},
+          .set({{"atttypid", column.dropped ? TypeId::kInvalid : column.type.declared().id},
                 {"attnotnull", column.not_null},
                 {"atthasdef", !column.default_sql.empty() || column.is_generated()},
                 {"atthasmissing", column.missing_value && !column.dropped},
@@ -271,6 +281,7 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indisunique", index.is_declared_unique()},
            {"indnullsnotdistinct", !index.nulls_distinct},
            {"indisprimary", index.is_declared_primary()},
+           {"indisexclusion", index.is_exclusion()},
            {"indimmediate", !index.is_deferrable()},
            // Or else pg_dump would leave out an index that only waits for its upgrade.
            {"indisvalid", index.readable || index.fault == catalog::IndexFault::kPostponed},
@@ -321,6 +332,11 @@ void pg_constraint_rows(const VirtualContext& context, RowSink& sink) {
                 {"confkey", rows.numbers(TypeId::kInt2, 1, key->parent_columns, number_of)}});
     } else if (constraint.check != nullptr) {
       rows.set({{"conbin", constraint.check->sql}});
+      if (constraint.table->is_type()) {
+        rows.set({{"conrelid", 0},
+                  {"contypid", types::row_type_of(constraint.table->oid)},
+                  {"conkey", Value::null()}});
+      }
     } else if (constraint.index != nullptr) {
       const Index* whole = context.catalog.find_relation(constraint.index->inherits).index;
       rows.set({{"conindid", constraint.index->oid},
@@ -342,6 +358,16 @@ void pg_rewrite_rows(const VirtualContext& context, RowSink& sink) {
                 {"ev_enabled", 'O'},
                 {"is_instead", true},
                 {"ev_action", table->view_sql}});
+    }
+    for (const catalog::Rule& rule : table->rules) {
+      rows.add({{"oid", rule.oid},
+                {"rulename", rule.name},
+                {"ev_class", table->oid},
+                {"ev_type", rule.ignored == catalog::kUpdateChange   ? '2'
+                            : rule.ignored == catalog::kInsertChange ? '3'
+                                                                     : '4'},
+                {"ev_enabled", 'O'},
+                {"is_instead", true}});
     }
   }
 }

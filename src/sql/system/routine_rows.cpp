@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "catalog/named_objects.h"
+#include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
 #include "sql/system/acl_text.h"
@@ -12,6 +13,7 @@
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "sql/system/well_known.h"
+#include "types/io.h"
 
 namespace baton::sql::system {
 namespace {
@@ -64,6 +66,24 @@ void add_routine_function(types::Registry& registry, std::string_view name, Desc
       .stable();
 }
 
+std::optional<std::string> describe_rule(const types::Call& call, types::Oid oid, bool pretty) {
+  Host& host = host_of(call);
+  for (const catalog::TablePtr& table : host.statement_catalog().tables()) {
+    if (const auto rule = std::ranges::find(table->rules, oid, &catalog::Rule::oid);
+        rule != table->rules.end()) {
+      return fmt::format(
+          "CREATE RULE {} AS\n    ON {} TO {} DO INSTEAD NOTHING;",
+          types::quote_identifier(rule->name),
+          rule->ignored == catalog::kUpdateChange   ? "UPDATE"
+          : rule->ignored == catalog::kInsertChange ? "INSERT"
+                                                    : "DELETE",
+          regclass_name({table.get()}, host.statement_catalog(),
+                        pretty ? host.facts().search_path() : catalog::SearchPath()));
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> describe_trigger(types::Row row) {
   Host& host = host_of(row.call);
   const catalog::Catalog& catalog = host.statement_catalog();
@@ -103,7 +123,9 @@ void pg_proc_rows(const catalog::VirtualContext& context, catalog::RowSink& sink
           routine.language == catalog::Routine::Language::kSql ? kSqlLanguage : kPlpgsqlLanguage},
          {"procost", number_in(routine.cost)},
          {"prorows", number_in(routine.rows)},
-         {"prokind", routine.is_procedure ? 'p' : 'f'},
+         {"prokind", routine.aggregation    ? 'a'
+                     : routine.is_procedure ? 'p'
+                                            : 'f'},
          {"prosecdef", routine.security_definer},
          {"proleakproof", routine.leakproof},
          {"proisstrict", routine.strict},
@@ -116,6 +138,46 @@ void pg_proc_rows(const catalog::VirtualContext& context, catalog::RowSink& sink
          {"proacl", acl_value(rights.access(routine.oid).acl, rights, context.arena)}});
     set_parameters(rows, routine);
     rows.finish();
+  }
+}
+
+// Built-in functions have no OIDs, so its functions are given as text.
+void pg_aggregate_rows(const catalog::VirtualContext& context, catalog::RowSink& sink) {
+  RowBuilder rows(context, sink);
+  const auto shown = [&](const std::string& name) {
+    const catalog::Routine* own =
+        context.catalog.find_routine(catalog::stored_oid(name, catalog::kRoutineNamePrefix));
+    return own != nullptr ? routine_name(*own, context.catalog, context.facts.search_path())
+           : name.empty() ? "-"
+                          : name;
+  };
+  for (const catalog::Routine& routine : context.catalog.routines()) {
+    if (const auto& parts = routine.aggregation) {
+      rows.add({{"aggfnoid", routine.oid},
+                {"aggkind", 'n'},
+                {"aggtransfn", shown(parts->transition)},
+                {"aggfinalfn", shown(parts->final)},
+                {"aggfinalmodify", 'r'},
+                {"aggmfinalmodify", 'r'},
+                {"aggtranstype", parts->state.declared().id},
+                {"agginitval",
+                 parts->initial ? types::Value::of_bytes(*parts->initial) : types::Value()}});
+    }
+  }
+}
+
+void pg_event_trigger_rows(const catalog::VirtualContext& context, catalog::RowSink& sink) {
+  RowBuilder rows(context, sink);
+  for (const catalog::Routine& function : context.catalog.routines_for_events()) {
+    for (const catalog::EventTrigger& trigger : function.event_triggers) {
+      rows.add({{"oid", trigger.oid},
+                {"evtname", trigger.name},
+                {"evtevent", trigger.event()},
+                {"evtowner", catalog::kBootstrapRole},
+                {"evtfoid", function.oid},
+                {"evtenabled", trigger.state},
+                {"evttags", rows.texts(trigger.tags)}});
+    }
   }
 }
 
@@ -222,17 +284,25 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
         add(kind, oid, 'n', kRoutineTable, used);
       } else if (catalog.find_table(used) != nullptr) {
         add(kind, oid, 'n', kTypeTable, raw(types::row_type_of(used)));
-      } else if (kind == kRoutineTable) {
+      } else if (kind == kRoutineTable || kind == kTypeTable) {
         add(kind, oid, 'n', kTypeTable, used);
       }
     }
   };
   for (const catalog::Routine& routine : catalog.routines()) {
     add(kRoutineTable, routine.oid, 'n', kNamespaceTable, routine.schema);
+    if (routine.extension != catalog::kNoOid) {
+      add(kRoutineTable, routine.oid, 'e', kExtensionTable, routine.extension);
+    }
     add_uses(kRoutineTable, routine.oid, catalog::objects_used_by(routine));
   }
   for (const catalog::TablePtr& table : catalog.tables()) {
     const types::Oid row_type = raw(types::row_type_of(table->oid));
+    if (table->kind == catalog::TableKind::kDomain) {
+      add(kTypeTable, row_type, 'n', kNamespaceTable, table->schema);
+      add_uses(kTypeTable, row_type, catalog::objects_used_by(*table));
+      continue;
+    }
     if (table->kind == catalog::TableKind::kComposite) {
       add(kClassTable, table->oid, 'i', kTypeTable, row_type);
       add(kTypeTable, row_type, 'n', kNamespaceTable, table->schema);
@@ -243,8 +313,8 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
     for (const catalog::Column& column : table->columns) {
       add_uses(kDefaultTable, column.default_oid, catalog::objects_in(column.default_sql));
       add_uses(kClassTable, table->oid, catalog::objects_in(column.generated_sql));
-      if (!column.dropped && types::holds_rows(column.type.id)) {
-        add_uses(kClassTable, table->oid, {types::object_of(column.type.id)});
+      if (!column.dropped && types::holds_rows(column.type.declared().id)) {
+        add_uses(kClassTable, table->oid, {types::object_of(column.type.declared().id)});
       }
     }
     for (const catalog::Check& check : table->checks) {
@@ -279,6 +349,17 @@ void add_routine_functions(types::Registry& registry) {
                        });
   add_routine_function(registry, "pg_get_function_sqlbody",
                        [](const auto&... /*each*/) { return std::optional<std::string>(); });
+  registry
+      .function(
+          "pg_get_ruledef", {kOid}, kText,
+          [](const types::Call& call, types::Oid oid) { return describe_rule(call, oid, false); })
+      .stable();
+  registry
+      .function("pg_get_ruledef", {kOid, kBool}, kText,
+                [](const types::Call& call, types::Oid oid, bool pretty) {
+                  return describe_rule(call, oid, pretty);
+                })
+      .stable();
   const auto describe = [](types::Row row) { return describe_trigger(row); };
   registry.function("pg_get_triggerdef", {kOid}, kText, describe).stable();
   registry.function("pg_get_triggerdef", {kOid, kBool}, kText, describe).stable();

@@ -294,6 +294,9 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
 void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Constraint& constraint : all_constraints(context.catalog)) {
+    if (constraint.table->is_type()) {
+      continue;
+    }
     if (!is_listed(context, *constraint.table, ~catalog::kSelect)) {
       continue;
     }

@@ -79,9 +79,15 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {2609, "pg_description", pg_description_rows,
      "objoid:oid classoid:oid objsubid:int4 description:text"},
     {3501, "pg_enum", pg_enum_rows, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
-    {3466, "pg_event_trigger", no_rows,
+    {2600, "pg_aggregate", pg_aggregate_rows,
+     "aggfnoid:regproc aggkind:char aggtransfn:text aggfinalfn:text aggcombinefn:regproc "
+     "aggserialfn:regproc aggdeserialfn:regproc aggmtransfn:regproc aggminvtransfn:regproc "
+     "aggmfinalfn:regproc aggfinalextra:bool aggmfinalextra:bool aggfinalmodify:char "
+     "aggmfinalmodify:char aggsortop:oid aggtranstype:oid aggtransspace:int4 aggmtranstype:oid "
+     "aggmtransspace:int4 agginitval:text aggminitval:text"},
+    {3466, "pg_event_trigger", pg_event_trigger_rows,
      "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char evttags:_text"},
-    {3079, "pg_extension", no_rows,
+    {3079, "pg_extension", pg_extension_rows,
      "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
      "extconfig:_oid extcondition:_text"},
     {2328, "pg_foreign_data_wrapper", no_rows,
@@ -124,10 +130,10 @@ constexpr auto kSystemTables = std::to_array<Definition>({
     {3350, "pg_partitioned_table", pg_partitioned_table_rows,
      "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
      "partclass:oidvector partcollation:oidvector partexprs:pg_node_tree"},
-    {12018, "pg_policies", no_rows,
+    {12018, "pg_policies", pg_policies_rows,
      "schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text "
      "qual:text with_check:text"},
-    {3256, "pg_policy", no_rows,
+    {3256, "pg_policy", pg_policy_rows,
      "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
      "polqual:pg_node_tree polwithcheck:pg_node_tree"},
     {1255, "pg_proc", pg_proc_rows,
@@ -146,7 +152,7 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree prattrs:int2vector"},
     {12068, "pg_publication_tables", pg_publication_tables_rows,
      "pubname:name schemaname:name tablename:name attnames:_name rowfilter:text"},
-    {3541, "pg_range", no_rows,
+    {3541, "pg_range", pg_range_rows,
      "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid "
      "rngcanonical:regproc rngsubdiff:regproc"},
     {2618, "pg_rewrite", pg_rewrite_rows,

@@ -17,8 +17,14 @@ RowsOf pg_index_rows;
 RowsOf pg_rewrite_rows;
 RowsOf pg_sequence_rows;
 
+// policy_rows.cpp
+RowsOf pg_policies_rows;
+RowsOf pg_policy_rows;
+
 // database_rows.cpp
 RowsOf pg_am_rows;
+RowsOf pg_extension_rows;
+RowsOf pg_range_rows;
 RowsOf pg_collation_rows;
 RowsOf pg_database_rows;
 RowsOf pg_description_rows;
@@ -29,6 +35,8 @@ RowsOf pg_type_rows;
 
 // routine_rows.cpp
 RowsOf pg_language_rows;
+RowsOf pg_aggregate_rows;
+RowsOf pg_event_trigger_rows;
 RowsOf pg_proc_rows;
 RowsOf pg_trigger_rows;
 RowsOf routines_rows;

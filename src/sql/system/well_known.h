@@ -8,6 +8,9 @@ namespace baton::sql::system {
 inline constexpr types::Oid kDefaultTablespace = 1663;
 inline constexpr types::Oid kHeapMethod = 2;
 inline constexpr types::Oid kBtreeMethod = 403;
+inline constexpr types::Oid kGistMethod = 783;
+inline constexpr types::Oid kGinMethod = 2742;
+inline constexpr types::Oid kExtensionTable = 3079;
 inline constexpr types::Oid kDefaultCollation = 100;
 inline constexpr types::Oid kCCollation = 950;
 inline constexpr types::Oid kArrayInFunction = 750;

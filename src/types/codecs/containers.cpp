@@ -307,7 +307,9 @@ Value read_record(std::string_view input, Type type, Context& context) {
       rest.remove_prefix(1);
     }
     const std::optional<std::string> item = take_record_item(rest);
-    values.push_back(item ? from_text(context.arena->copy(*item), field.type, context) : Value());
+    values.push_back(
+        fit_domain(item ? from_text(context.arena->copy(*item), field.type, context) : Value(),
+                   field.type, context));
   }
   require(rest == ")");
   return make_record(shape, values, *context.arena);
@@ -327,7 +329,9 @@ Value read_binary_record(std::string_view bytes, Type type, Context& context) {
                      field.name);
     }
     const auto length = in.read<std::int32_t>();
-    values.push_back(length == -1 ? Value() : from_binary(in.bytes(length), field.type, context));
+    values.push_back(
+        fit_domain(length == -1 ? Value() : from_binary(in.bytes(length), field.type, context),
+                   field.type, context));
   }
   in.finish();
   return make_record(shape, values, *context.arena);

@@ -10,6 +10,7 @@ void add_arithmetic(Registry& registry);
 void add_math_functions(Registry& registry);
 void add_string_functions(Registry& registry);
 void add_like(Registry& registry);
+void add_loose_text(Registry& registry);
 void add_byte_functions(Registry& registry);
 void add_hashes(Registry& registry);
 void add_bit_strings(Registry& registry);

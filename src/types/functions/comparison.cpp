@@ -117,6 +117,8 @@ void add_comparisons(Registry& registry) {
   for (const RangeType type : kRangeTypes) {
     add_family<AnyOrder>(registry, {type.range});
   }
+  registry.op("=", {kXid, kInt4}, kBool, [](std::uint32_t a, std::uint32_t b) { return a == b; });
+  registry.op("<>", {kXid, kInt4}, kBool, [](std::uint32_t a, std::uint32_t b) { return a != b; });
   add_enum_functions(registry);
   registry.function("num_nulls", {kAny}, kInt4, kCountArguments<true>).repeat_last();
   registry.function("num_nonnulls", {kAny}, kInt4, kCountArguments<false>).repeat_last();

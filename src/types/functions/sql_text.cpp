@@ -151,7 +151,8 @@ void add_sql_text_functions(Registry& registry) {
     registry.function("quote_nullable", {type}, kText, [](Row row) { return show(row, 0, 'L'); })
         .stable();
   }
-  registry.function("pg_typeof", {kAny}, kRegType, [](Row row) { return raw(row.type(0).id); });
+  registry.function("pg_typeof", {kAny}, kRegType,
+                    [](Row row) { return raw(row.type(0).declared().id); });
 }
 
 }  // namespace baton::types

@@ -32,6 +32,16 @@ Text take_character_code(char letter, Text& pattern) {
   return code;
 }
 
+// RE2 knows a word's edges but not which is which. Beside a certain word character, that is known.
+bool is_beside_word(char edge, const std::string& before, Text after) {
+  static const RE2 kStart(R"((\((\?:)?)*(\\[wd]|\w)($|[^*?{]))");
+  static const RE2 kOptionalGroup(R"(^\(.*(\||\)[*?{]))");
+  static const RE2 kEnd(R"((^|[^\\])(\\[wd]|[A-Za-z_])\+?$)");
+  return edge == 'M' ? RE2::PartialMatch(before, kEnd) && !before.ends_with("\\x1b")
+                     : !RE2::PartialMatch(after, kOptionalGroup) &&
+                           kStart.Match(after, 0, after.size(), RE2::ANCHOR_START, nullptr, 0);
+}
+
 // Rewrites the escapes that RE2 spells differently, and refuses what only RE2 has.
 std::string to_re2_syntax(Text pattern) {
   static constexpr std::pair<char, Text> kEscapes[] = {
@@ -42,6 +52,10 @@ std::string to_re2_syntax(Text pattern) {
     Text escape = pattern.substr(0, 2);
     pattern.remove_prefix(escape.size());
     const char letter = escape.size() == 2 ? escape[1] : '\0';
+    if ((letter == 'm' || letter == 'M') && is_beside_word(letter, result, pattern)) {
+      result += "\\b";
+      continue;
+    }
     if ((letter >= '1' && letter <= '9') || Text("mMCQ").find(letter) != Text::npos) {
       throw unsupported(fmt::format("{} in a regular expression", escape));
     }

@@ -55,11 +55,10 @@ TEST(Parse, TellsTiesFromAPlainLimit) {
 TEST(Parse, NamesWhatItCannotCarry) {
   const std::pair<const char*, const char*> cases[] = {
       {"SELECT 1; /* c */ create or replace rule r as on insert to t do nothing",
-       "CREATE OR REPLACE RULE"},
-      {"DROP POLICY p ON a", "DROP POLICY"},
-      {"LISTEN a", "LISTEN"},
-      {"CREATE UNLOGGED TABLE t (a int)", "UNLOGGED"},
-      {"CREATE INDEX ON t USING gin (a)", "gin"},
+       "a rule other than"},
+      {"DROP OPERATOR + (int, int)", "DROP OPERATOR"},
+      {"LOAD 'a'", "LOAD"},
+      {"CREATE INDEX ON t USING brin (a)", "brin"},
       {"ALTER TABLE t SET TABLESPACE fast", "TABLESPACE"},
       {"UPDATE t SET a[1] = 1", "element"},
       {"COPY t FROM '/a/file'", "file"},

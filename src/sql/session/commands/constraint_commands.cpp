@@ -77,7 +77,8 @@ std::vector<NamedConstraint> find_constraints(Environment& env, const catalog::C
 // An error's detail shows a key of the table that it names, or of that table's parent.
 bool may_see_keys(Environment& env, const catalog::Catalog& catalog, const SqlError& error) {
   const auto may_read = [&](const catalog::Table& table) {
-    return (env.authority().held(table) & catalog::kSelect) != 0;
+    return (env.authority().held(table) & catalog::kSelect) != 0 &&
+           !env.authority().is_bound_by_policies(table);
   };
   const catalog::Table& table = catalog.resolve_table(error.schema, error.table, {});
   return may_read(table) && std::ranges::all_of(table.foreign_keys, [&](const auto& key) {

@@ -8,6 +8,7 @@
 #include "sql/copy/target.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/functions/table_ranges.h"
+#include "sql/session/row_security.h"
 #include "types/json/json.h"
 
 namespace baton::sql {
@@ -37,6 +38,7 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
     return *plan;
   });
 
+  require_no_policies(env, *target.table);
   // Only one who could change the expression may overrule it.
   const bool as_stored = env.takes_data_as_stored();
   if ((options.keep_generated || as_stored) && !env.authority().owns(target.table->oid)) {
@@ -69,7 +71,7 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
     }
   };
   const bool runs_functions =
-      !target.table->checks.empty() || catalog::calls_routines(*target.table);
+      !target.table->checks.empty() || !catalog::objects_used_by(*target.table).empty();
   try {
     runs_functions&& env.is_restoring() ? env.run_as_owner(target.table->oid, load) : load();
   } catch (SqlError& error) {
@@ -119,6 +121,7 @@ std::uint64_t copy_range(Environment& env, Prepared& whole, const ast::Copy& sta
   const copy::Target target =
       copy::resolve_target(statement, options, *plan->catalog, env.search_path());
   env.authority().require(*target.table, catalog::kSelect);
+  require_no_policies(env, *target.table);
   RangeReader reader(view, target, options);
   return send_rows(env, *plan, options, [&] { return reader.next(); });
 }

@@ -10,6 +10,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/temporary.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/routines/event_triggers.h"
 
 namespace baton::sql {
 namespace {
@@ -157,11 +158,13 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   if (env.frame().outer_change() != SchemaChange::kNone) {
     throw unsupported("a schema change in a function that another one calls");
   }
+  routines::SchemaEvent event{ddl::command_name(ddl), env.catalogs.newest_catalog()};
+  routines::fire_event_triggers(env, event);
   env.frame().schema_change =
       std::holds_alternative<ast::CreateTableAs>(ddl) || std::holds_alternative<ast::Truncate>(ddl)
           ? SchemaChange::kOfShapes
           : SchemaChange::kOverRows;
-  const absl::Cleanup end = [&] {
+  absl::Cleanup end = [&] {
     env.frame().schema_change = SchemaChange::kNone;
     env.use_newest_catalog();
   };
@@ -173,7 +176,11 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   for (const types::Type type : portal.statement()->parameter_types()) {
     context.parameter_types.push_back(type.id);
   }
+  context.saved = &event.saved;
   portal.start_command(ddl::execute(ddl, context));
+  std::move(end).Invoke();
+  event.has_ended = true;
+  routines::fire_event_triggers(env, event);
   if (stands_alone) {
     env.block.commit_if_implicit();
   }

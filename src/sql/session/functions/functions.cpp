@@ -5,6 +5,7 @@
 #include "runtime/wait_event.h"
 #include "sql/session/environment.h"
 #include "sql/session/replication.h"
+#include "sql/session/row_security.h"
 #include "types/array.h"
 #include "types/io.h"
 #include "types/row_list.h"
@@ -24,21 +25,26 @@ std::string version(const Call& /*call*/) {
   return fmt::format("PostgreSQL {}, 64-bit", find_setting("server_version")->initial);
 }
 
-template <runtime::Address ActivityReport::*kEnd>
+template <runtime::Address ActivityReport::* kEnd>
 Value host_at(const Call& call) {
   const std::string& host = (env_of(call).activity.report().*kEnd).host;
   return types::from_text(host.substr(0, host.find('%')), kInet, call.context);
 }
 
-template <runtime::Address ActivityReport::*kEnd>
-int port_at(const Call& call) { return (env_of(call).activity.report().*kEnd).port; }
+template <runtime::Address ActivityReport::* kEnd>
+int port_at(const Call& call) {
+  return (env_of(call).activity.report().*kEnd).port;
+}
 
 Value send_notification(types::Row row) {
-  env_of(row.call).notifications.notify(row[0].as_bytes(), row[1].is_null() ? "" : row[1].as_bytes());
+  env_of(row.call).notifications.notify(row[0].as_bytes(),
+                                        row[1].is_null() ? "" : row[1].as_bytes());
   return void_value();
 }
 
-double notification_usage(const Call& call) { return env_of(call).engine.notifications.share_used(); }
+double notification_usage(const Call& call) {
+  return env_of(call).engine.notifications.share_used();
+}
 
 std::unique_ptr<types::RowSource> list_channels(const Call& call) {
   auto rows = std::make_unique<types::RowList>();
@@ -198,7 +204,10 @@ void add_session_functions(types::Registry& registry) {
   add<sleep_seconds>(registry, "pg_sleep", {kFloat8}, kVoid);
   add_advisory_functions(registry);
 
-  registry.function("pg_notify", {kText, kText}, kVoid, [](types::Row row) { return send_notification(row); }).varying();
+  registry
+      .function("pg_notify", {kText, kText}, kVoid,
+                [](types::Row row) { return send_notification(row); })
+      .varying();
   registry.set_function("pg_listening_channels", {}, kText, list_channels).stable();
   add<notification_usage>(registry, "pg_notification_queue_usage", {}, kFloat8);
 
@@ -210,6 +219,7 @@ void add_session_functions(types::Registry& registry) {
   add<received_position>(registry, "pg_last_wal_receive_lsn", {}, kLsn);
   add<export_snapshot>(registry, "pg_export_snapshot", {}, kText);
   add_slot_functions(registry);
+  add_row_security_functions(registry);
 }
 
 }  // namespace baton::sql

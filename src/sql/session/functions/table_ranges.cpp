@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "sql/session/environment.h"
+#include "sql/session/row_security.h"
 #include "types/array.h"
 
 namespace baton::sql {
@@ -39,6 +39,7 @@ Value split(const Call& call, types::Oid oid, std::int64_t rows, std::int32_t mo
   const catalog::Table* table = env.statement_catalog().find_table(oid);
   require_stored(table);
   env.authority().require(*table, catalog::kSelect);
+  require_no_policies(env, *table);
   const txn::View& view = view_of(call);
   const double wanted =
       std::ceil(view.estimate_entries(table->tree, {}) / static_cast<double>(rows));

@@ -9,9 +9,6 @@ namespace {
 
 // Runs statements in the middle of another, on the session's own stack.
 StatementFrame open_call(Environment& env) {
-  if (!env.is_on_own_task()) {
-    throw unsupported("a user's function in work that several cores share");
-  }
   env.require_stack_for_call();
   env.replies.reveal_contents();
   env.refresh_identity();
@@ -157,8 +154,9 @@ void Activation::give(TypedValue given) {
     const ShapePtr found = given.value.is_null() ? shape : split_record(given.value, shape, values);
     return give_row(found, values);
   }
-  result_ = given.type == type ? given.value
-                               : types::convert_loosely(given.value, given.type, type, context());
+  result_ = given.type == type && !type.has_domain()
+                ? given.value
+                : types::convert_loosely(given.value, given.type, type, context());
   if (rows_) {
     add_row({&result_, 1});
   }

@@ -6,14 +6,14 @@
 #include "runtime/pace.h"
 #include "sql/bound/routine_call.h"
 #include "sql/session/routines/activation.h"
+#include "sql/session/routines/aggregates.h"
+#include "sql/session/routines/event_triggers.h"
 
 namespace baton::sql::routines {
-namespace {
 
 using bound::kHiddenRoutineArguments;
 using catalog::Routine;
 
-// The catalog lasts as long as the plan that has the call.
 const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
   const auto oid = static_cast<catalog::Oid>(oid_and_mark);
   const catalog::Catalog& catalog = env.statement_catalog();
@@ -31,6 +31,8 @@ const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
   }
   return *routine;
 }
+
+namespace {
 
 // False for a strict function with a NULL argument. `activation` may be left from the last row.
 bool call_for_row(Environment& env, const Routine& routine, const types::Call& call,
@@ -109,6 +111,8 @@ std::unique_ptr<types::RowSource> open_set(const types::Call& call) {
 }  // namespace
 
 void add_functions(types::Registry& registry) {
+  add_aggregate_runner(registry);
+  add_event_functions(registry);
   using types::Volatility;
   const std::string name = bound::routine_runner_name();
   for (const Volatility volatility : {Volatility::kStable, Volatility::kVolatile}) {
@@ -119,6 +123,12 @@ void add_functions(types::Registry& registry) {
       runner->strict = false;
     }
   }
+  registry
+      .function("baton_in_domain", {TypeId::kAnyElement}, TypeId::kAnyElement,
+                [](types::Row row) {
+                  return types::fit_domain(row[0], row.call.result_type, row.call.context);
+                })
+      .stable();
   registry
       .function("pg_trigger_depth", {}, TypeId::kInt4,
                 [](const types::Call& call) { return env_of(call).triggers.depth(); })

@@ -17,6 +17,9 @@ types::Value run_procedure(Environment& env, catalog::Oid oid, types::Value argu
 // For each output, which of the call's written arguments it is.
 std::vector<std::size_t> places_of_outputs(const catalog::Routine& routine, types::Value arguments);
 
+// Throws 42501 unless the session may run it. It lasts as long as the plan that has the call.
+const catalog::Routine& callable(Environment& env, std::int64_t oid_and_mark);
+
 void run_block(Environment& env, const std::string& body, bool may_commit);
 
 }  // namespace baton::sql::routines

@@ -23,9 +23,9 @@ bool is_trigger_function(const Routine& routine) { return routine.result.id == T
 BodySignature signature_of(const Routine& routine) {
   using Returns = BodySignature::Returns;
   BodySignature signature{.name = routine.name, .returns_set = routine.returns_set};
-  signature.returns = !routine.outputs().empty()           ? Returns::kParameters
-                      : routine.result.id == TypeId::kVoid ? Returns::kNothing
-                                                           : Returns::kValue;
+  signature.returns = !routine.outputs().empty()  ? Returns::kParameters
+                      : routine.returns_nothing() ? Returns::kNothing
+                                                  : Returns::kValue;
   if (is_trigger_function(routine)) {
     signature.variables = {{"new"},
                            {"old"},
@@ -38,6 +38,9 @@ BodySignature signature_of(const Routine& routine) {
                            {"tg_table_schema"},
                            {"tg_nargs"},
                            {"tg_argv"}};
+  }
+  if (routine.is_for_events()) {
+    signature.variables = {{"tg_event"}, {"tg_tag"}};
   }
   int number = 0;
   for (const catalog::RoutineParameter& parameter : routine.parameters) {
@@ -113,7 +116,7 @@ void type_parameters(Compiled& compiled, const Usage& usage) {
       compiled.outputs.push_back(id);
     }
   }
-  compiled.result = actual(routine.result);
+  compiled.result = actual(routine.is_for_events() ? TypeId::kVoid : routine.result);
   if (compiled.outputs.size() > (routine.is_procedure ? 0 : 1)) {
     types::RowShape shape;
     for (const catalog::RoutineParameter& output : routine.outputs()) {

@@ -29,7 +29,7 @@ void Interpreter::run() try {
   }
   if (!compiled_.outputs.empty()) {
     call_.give_outputs();
-  } else if (!has_returned && routine.result.id != TypeId::kVoid) {
+  } else if (!has_returned && !routine.returns_nothing()) {
     throw SqlError(SqlState{"2F005"}, "control reached end of {} without RETURN",
                    compiled_.trigger != catalog::kNoOid ? "trigger procedure" : "function");
   }
@@ -125,7 +125,7 @@ Interpreter::Flow Interpreter::run(const pl::Choice& choice) {
 bool Interpreter::give_plainly(pl::SqlId id) {
   const Type& type = call_.result_type().type;
   const EmbeddedPlanPtr& plan = compiled_.plans[id];
-  if (types::is_record(type.id) || compiled_.routine->returns_set ||
+  if (types::is_record(type.id) || compiled_.routine->returns_set || type.has_domain() ||
       !holds_plainly(around_, plan.get(), type) || plan->type != type) {
     return false;
   }

@@ -76,7 +76,9 @@ void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
   }
   absl::InlinedVector<Value, 16> converted(fields_.size());  // A failure leaves the row as it was.
   for (std::size_t i = 0; i < std::min(converted.size(), values.size()); ++i) {
-    converted[i] = types::convert_loosely(values[i], (*shape)[i].type, (*shape_)[i].type, context);
+    converted[i] = shape == shape_ ? values[i]
+                                   : types::convert_loosely(values[i], (*shape)[i].type,
+                                                            (*shape_)[i].type, context);
   }
   for (std::size_t i = 0; i < converted.size(); ++i) {
     fields_[i].set(converted[i]);

@@ -70,7 +70,7 @@ class Variable {
   std::size_t find_field(std::string_view variable_name, std::string_view name) const;
 
   void set(Value value, const Type& from, types::Context& context) {
-    if (from == type_ && !has_fields()) [[likely]] {
+    if (from == type_ && !has_fields() && !type_.has_domain()) [[likely]] {
       whole_.set(value);
     } else {
       convert_and_set(value, from, context);
@@ -78,7 +78,8 @@ class Variable {
   }
   // For a value of its own type, as Cell::borrow().
   void borrow(Value value, types::Context& context) {
-    has_fields() ? convert_and_set(value, type_, context) : whole_.borrow(value);
+    has_fields() || type_.has_domain() ? convert_and_set(value, type_, context)
+                                       : whole_.borrow(value);
   }
   void borrow_field(std::size_t index, Value value);
   void set_field(std::size_t index, Value value, Type from, types::Context& context);

@@ -1,0 +1,25 @@
+// The extensions of PostgreSQL's whose work is built in. Creating one only gives a schema its
+// functions, under the names that users' SQL expects.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "catalog/catalog.h"
+
+namespace baton::catalog {
+
+struct KnownExtension {
+  std::string_view name;
+  std::string_view version;
+  std::string_view functions;  // CREATE FUNCTION statements.
+};
+
+inline constexpr std::string_view kBuiltInExtension = "plpgsql";  // Always in pg_catalog.
+
+std::span<const KnownExtension> known_extensions();
+
+// Null unless it has been created.
+const Schema* schema_with_extension(const Catalog& catalog, std::string_view name);
+
+}  // namespace baton::catalog

@@ -1,0 +1,130 @@
+#include "sql/bind/row_security.h"
+
+#include "sql/bind/coerce.h"
+#include "sql/bind/expr_tools.h"
+#include "sql/bind/expression.h"
+#include "sql/parse/parse.h"
+#include "types/io.h"
+
+namespace baton::sql {
+namespace binding {
+namespace {
+
+ExprPtr ask_about_role(Binder& binder, std::string_view question, catalog::Oid object) {
+  return call_scalar(
+      binder, question,
+      {int_constant(object, TypeId::kOid), int_constant(binder.inside_view, TypeId::kOid)});
+}
+
+template <typename Connective>
+ExprPtr connected(ExprList parts) {
+  return parts.size() == 1 ? parts[0] : make_expr(Connective{}, TypeId::kBool, std::move(parts));
+}
+
+ExprPtr bind_row_test(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
+                      const catalog::RowTest& test) {
+  return binder.in_stored_text([&] {
+    const Binder::Nesting nesting = binder.enter_query();
+    const ast::Query& query = *binder.view_queries.emplace_back(parse_query(test.query));
+    Scope scope(binder, nullptr);
+    for (ScopeColumn& column : scope.add_table(table, {}, row).columns) {
+      column.need.reset();
+    }
+    return bind_condition(scope, query.as<ast::Select>()->where, {.name = "POLICY"}, "POLICY");
+  });
+}
+
+// Any one permissive policy, and every restrictive one.
+void add_policies(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
+                  char command, bool is_new, ExprList& all) {
+  ExprList any;
+  for (const catalog::Policy& policy : table.row_security.policies) {
+    const catalog::RowTest& test = is_new && command != 'r' && !policy.of_new_rows.query.empty()
+                                       ? policy.of_new_rows
+                                       : policy.of_old_rows;
+    if ((policy.command != '*' && policy.command != command) || test.query.empty()) {
+      continue;
+    }
+    ExprList roles;
+    for (const catalog::Oid role : policy.roles) {
+      roles.push_back(role == catalog::kNoOid
+                          ? bool_constant(true)
+                          : ask_about_role(binder, "baton_acts_with_role", role));
+    }
+    (policy.permissive ? any : all)
+        .push_back(make_expr(bound::Case{}, TypeId::kBool,
+                             {connected<bound::Or>(roles), bind_row_test(binder, table, row, test),
+                              bool_constant(!policy.permissive)}));
+  }
+  all.push_back(any.empty() ? bool_constant(false) : connected<bound::Or>(any));
+}
+
+ExprPtr allows_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
+                   std::string_view commands, bool is_new) {
+  if (!table.row_security.enabled) {
+    return nullptr;
+  }
+  ExprList all;
+  for (const char command : commands) {
+    add_policies(binder, table, row, command, is_new, all);
+  }
+  const ExprPtr is_free = ask_about_role(binder, "baton_is_free_of_policies", table.oid);
+  return table.row_security.policies.empty()
+             ? is_free
+             : make_expr(bound::Case{}, TypeId::kBool,
+                         {is_free, bool_constant(true), connected<bound::And>(all)});
+}
+
+}  // namespace
+
+ExprPtr allows_old_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
+                       std::string_view commands) {
+  return allows_row(binder, table, row, commands, false);
+}
+
+ExprPtr allows_new_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
+                       std::string_view commands) {
+  return allows_row(binder, table, row, commands, true);
+}
+
+// With no policy the condition reads no row, so it comes before any is read.
+RelPtr allowed_rows(Binder& binder, const bound::Scan& scan, std::string_view commands) {
+  const ExprPtr allows = allows_old_row(binder, *scan.table, scan.columns, commands);
+  return allows ? make_rel(bound::Filter{make_rel(scan), allows,
+                                         !scan.table->row_security.policies.empty()})
+                : make_rel(scan);
+}
+
+ExprPtr require_allowed(Binder& binder, const catalog::Table& table, const ExprPtr& allows) {
+  return allows ? call_scalar(binder, "baton_require_policies",
+                              {allows, binder.text_constant(table.name)})
+                : nullptr;
+}
+
+RelPtr refuse_under_policies(Binder& binder, const catalog::Table& table, RelPtr input) {
+  return table.row_security.enabled
+             ? make_rel(
+                   bound::Filter{std::move(input),
+                                 ask_about_role(binder, "baton_require_no_policies", table.oid)})
+             : input;
+}
+
+}  // namespace binding
+
+catalog::RowTest define_row_test(const ast::ExprPtr& expr, const catalog::Table& table,
+                                 const BindContext& context) {
+  ast::Query query = *parse_query(fmt::format(
+      "SELECT FROM {}.{}", types::quote_identifier(context.catalog.schema_name(table.schema)),
+      types::quote_identifier(table.name)));
+  std::get<ast::Select>(query.body).where = expr;
+  ViewDefinition view = define_view(query, context);
+  return {std::move(view.sql), std::move(view.uses)};
+}
+
+std::string expression_of(const catalog::RowTest& test) {
+  return test.query.empty()
+             ? ""
+             : to_sql(*parse_query(test.query)->as<ast::Select>()->where, Substitutions());
+}
+
+}  // namespace baton::sql

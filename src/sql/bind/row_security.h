@@ -1,0 +1,31 @@
+// Puts a table's policies into a statement.
+//
+// Sessions share plans, so a plan has every policy, and asks as it runs which bind its role.
+#pragma once
+
+#include "sql/bind/scope.h"
+
+namespace baton::sql {
+
+catalog::RowTest define_row_test(const ast::ExprPtr& expr, const catalog::Table& table,
+                                 const BindContext& context);
+// As a check's text is stored. Empty if there is none.
+std::string expression_of(const catalog::RowTest& test);
+
+namespace binding {
+
+// `commands` has those whose policies all apply, as in pg_policy, and `row` a column for each
+// position. Each gives null, or its input, unless the table has row security.
+ExprPtr allows_old_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
+                       std::string_view commands);
+ExprPtr allows_new_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
+                       std::string_view commands);
+RelPtr allowed_rows(Binder& binder, const bound::Scan& scan, std::string_view commands);
+
+// True, or else 42501 when it runs.
+ExprPtr require_allowed(Binder& binder, const catalog::Table& table, const ExprPtr& allows);
+// For a statement that cannot apply policies. It gets 0A000 if any bind the role.
+RelPtr refuse_under_policies(Binder& binder, const catalog::Table& table, RelPtr input);
+
+}  // namespace binding
+}  // namespace baton::sql

@@ -1,0 +1,59 @@
+#include "sql/ddl/aggregates.h"
+
+#include "sql/bind/routine_names.h"
+#include "types/registry.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+// It must take exactly those types. Gives its stored name and its result.
+std::pair<std::string, types::Type> find_step(Edit& edit, catalog::Routine& aggregate,
+                                              const ast::QualifiedName& name,
+                                              const std::vector<types::TypeId>& inputs) {
+  const CatalogPtr newest = edit.catalog();
+  for (const catalog::Routine* routine :
+       find_routines(name, *newest, edit.context().facts.search_path())) {
+    if (routine->input_types() == inputs && !routine->is_procedure && !routine->returns_set &&
+        !routine->aggregation) {
+      edit.authority(*newest).require(*newest->find_schema(routine->schema), catalog::kUsage);
+      aggregate.volatility = std::max(aggregate.volatility, routine->volatility);
+      return {fmt::format("{}{}", catalog::kRoutineNamePrefix, routine->oid), routine->result};
+    }
+  }
+  for (const types::Function* function : newest->functions().overloads(name.name)) {
+    if (function->params == inputs && function->kind == types::FunctionKind::kScalar &&
+        !function->variadic && (name.schema.empty() || name.schema == "pg_catalog")) {
+      return {name.name, function->result};
+    }
+  }
+  throw SqlError(sqlstate::kUndefinedFunction,
+                 "function {} does not exist for exactly the aggregate's types",
+                 display_name(name));
+}
+
+}  // namespace
+
+void define_aggregation(Edit& edit, catalog::Routine& aggregate,
+                        const ast::CreateRoutine::Aggregation& written) {
+  catalog::Aggregation& parts = aggregate.aggregation.emplace();
+  parts.state =
+      resolve_parameter_type(written.state, *edit.catalog(), edit.context().facts.search_path());
+  parts.initial = written.initial;
+  aggregate.volatility = 'i';
+  std::vector<types::TypeId> inputs = aggregate.input_types();
+  inputs.insert(inputs.begin(), parts.state.id);
+  std::tie(parts.transition, aggregate.result) =
+      find_step(edit, aggregate, written.transition, inputs);
+  if (aggregate.result.id != parts.state.id ||
+      (types::is_polymorphic(parts.state.id) &&
+       std::ranges::none_of(aggregate.input_types(), types::is_polymorphic))) {
+    throw SqlError(sqlstate::kDatatypeMismatch, "return type of transition function {} is not {}",
+                   display_name(written.transition), types::format_type(parts.state));
+  }
+  if (!written.final.name.empty()) {
+    std::tie(parts.final, aggregate.result) =
+        find_step(edit, aggregate, written.final, {parts.state.id});
+  }
+}
+
+}  // namespace baton::sql::ddl

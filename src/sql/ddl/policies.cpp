@@ -1,0 +1,145 @@
+#include "sql/ddl/policies.h"
+
+#include <algorithm>
+
+#include "sql/bind/row_security.h"
+#include "sql/ddl/ownership.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+void set_policy(Edit& edit, const Table& table, catalog::Policy& policy,
+                const ast::Policy& statement) {
+  if ((statement.of_old_rows && policy.command == 'a') ||
+      (statement.of_new_rows && (policy.command == 'r' || policy.command == 'd'))) {
+    throw SqlError(sqlstate::kSyntaxError, "{} cannot be applied to this command",
+                   policy.command == 'a' ? "USING" : "WITH CHECK");
+  }
+  const CatalogPtr newest = edit.catalog();
+  for (const auto& [expr, test] : {std::pair(statement.of_old_rows, &policy.of_old_rows),
+                                   {statement.of_new_rows, &policy.of_new_rows}}) {
+    if (expr) {
+      *test = define_row_test(expr, table, edit.binding(*newest));
+      std::ranges::for_each(
+          test->uses, [&](const catalog::Dependency& use) { edit.rely_on(use.relation, *newest); });
+    }
+  }
+  if (!statement.roles.empty()) {
+    policy.roles.clear();
+  }
+  for (const ast::RoleSpec& role : statement.roles) {
+    if (role.kind == ast::RoleSpec::Kind::kPublic) {
+      policy.roles = {catalog::kNoOid};
+      break;
+    }
+    policy.roles.push_back(find_role(edit, role));
+  }
+}
+
+template <typename Part>
+void require_free_name(const std::vector<Part>& parts, std::string_view kind,
+                       const std::string& name, const Table& table) {
+  if (std::ranges::count(parts, name, &Part::name) != 0) {
+    throw SqlError(sqlstate::kDuplicateObject, R"({} "{}" for table "{}" already exists)", kind,
+                   name, table.name);
+  }
+}
+
+SqlError no_such_part(std::string_view kind, const std::string& name, const Table& table) {
+  return {sqlstate::kUndefinedObject, R"({} "{}" for table "{}" does not exist)", kind, name,
+          table.name};
+}
+
+std::optional<Table> lock_if_any(Edit& edit, const ast::QualifiedName& name, bool if_exists) {
+  std::optional<Locked> locked = edit.lock(name, if_exists);
+  if (!locked) {
+    return std::nullopt;
+  }
+  require_kind(*locked, ast::ObjectKind::kTable);
+  return std::move(locked->table);
+}
+
+void require_same_reads(const catalog::Policy& policy, const catalog::Dependency& use,
+                        const Table& old, const Table& changed) {
+  bool is_same = old.name == changed.name && old.schema == changed.schema;
+  for (const ColumnPosition position : use.columns) {
+    const Column& column = changed.columns[position];
+    if (column.dropped) {
+      throw SqlError(sqlstate::kDependentObjectsStillExist,
+                     "cannot drop column {} because policy {} depends on it",
+                     old.columns[position].name, policy.name);
+    }
+    is_same = is_same && column.name == old.columns[position].name &&
+              column.type == old.columns[position].type;
+  }
+  if (!is_same) {
+    throw unsupported(fmt::format("a new name or type for what policy {} reads", policy.name))
+        .with_hint("Drop the policy, and create it again in the same transaction.");
+  }
+}
+
+}  // namespace
+
+void change_policy(Edit& edit, const ast::Policy& statement) {
+  std::optional<Table> table = lock_if_any(edit, statement.table, statement.if_exists);
+  if (!table) {
+    return;
+  }
+  std::vector<catalog::Policy>& policies = table->row_security.policies;
+  if (statement.verb == ast::Policy::Verb::kCreate) {
+    require_free_name(policies, "policy", statement.name, *table);
+    policies.push_back({edit.new_oid(), statement.name, statement.command, statement.permissive});
+  }
+  const auto policy = std::ranges::find(policies, statement.name, &catalog::Policy::name);
+  if (policy == policies.end()) {
+    return edit.skip_or_throw(statement.if_exists, no_such_part("policy", statement.name, *table));
+  }
+  if (statement.verb == ast::Policy::Verb::kDrop) {
+    policies.erase(policy);
+  } else if (!statement.new_name.empty()) {
+    require_free_name(policies, "policy", statement.new_name, *table);
+    policy->name = statement.new_name;
+  } else {
+    set_policy(edit, *table, *policy, statement);
+  }
+  edit.save(*table);
+}
+
+void change_rule(Edit& edit, const ast::Rule& statement) {
+  std::optional<Table> table =
+      lock_if_any(edit, statement.table, !statement.event && statement.may_differ);
+  if (!table) {
+    return;
+  }
+  if (statement.event && !statement.may_differ) {
+    require_free_name(table->rules, "rule", statement.name, *table);
+  }
+  const bool had_it = std::erase_if(table->rules, [&](const catalog::Rule& rule) {
+                        return rule.name == statement.name;
+                      }) != 0;
+  if (statement.event) {
+    constexpr std::array kKinds{catalog::kInsertChange, catalog::kUpdateChange,
+                                catalog::kDeleteChange};
+    table->rules.push_back({edit.new_oid(), statement.name, kKinds.at(raw(*statement.event))});
+  } else if (!had_it) {
+    return edit.skip_or_throw(statement.may_differ, no_such_part("rule", statement.name, *table));
+  }
+  edit.save(*table);
+}
+
+void require_policies_hold(const catalog::Catalog& before, const Table& changed) {
+  for (const Oid oid : before.users_of(changed.oid)) {
+    const Table* user = oid == changed.oid ? &changed : before.find_table(oid);
+    for (const catalog::Policy& policy :
+         user != nullptr ? user->row_security.policies : std::vector<catalog::Policy>()) {
+      for (const catalog::RowTest* test : {&policy.of_old_rows, &policy.of_new_rows}) {
+        const auto use = std::ranges::find(test->uses, changed.oid, &catalog::Dependency::relation);
+        if (use != test->uses.end()) {
+          require_same_reads(policy, *use, before.table(changed.oid), changed);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace baton::sql::ddl

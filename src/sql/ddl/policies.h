@@ -1,0 +1,14 @@
+// Row security's policies, and rules.
+#pragma once
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+void change_policy(Edit& edit, const ast::Policy& statement);
+void change_rule(Edit& edit, const ast::Rule& statement);
+
+// A policy's text names what it reads. Throws if saving this shape would change what that means.
+void require_policies_hold(const catalog::Catalog& before, const Table& changed);
+
+}  // namespace baton::sql::ddl

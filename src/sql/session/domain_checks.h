@@ -1,0 +1,28 @@
+// Runs domains' constraints, as the newest catalog has them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "catalog/catalog.h"
+
+namespace baton::sql {
+
+class Environment;
+
+class DomainChecks {
+ public:
+  // As types::EnumHost::fit_domain().
+  types::Value fit(Environment& env, types::Value value, types::Type type, types::Context& context);
+
+ private:
+  struct Compiled;
+
+  std::shared_ptr<const Compiled> compiled(const catalog::Table& domain,
+                                           const catalog::Catalog& catalog);
+
+  absl::flat_hash_map<catalog::Oid, std::shared_ptr<const Compiled>> compiled_;
+};
+
+}  // namespace baton::sql
