@@ -105,7 +105,21 @@ took at most 5 ms for the oldest snapshot and 44 for a younger one, on either si
 - A start takes the maps' memory out of the pool. Giving the pool's memory back as maps grow would split its huge pages, and was not built.
 - A checkpoint still writes two blocks for each slice that has changed: 39 MB at 3 TB, and by arithmetic 130 at 10.
 
-## Left
+## Replay behind reports
 
-Index inserts and deletes still read their leaf. Without the night's index, a transaction at fifty times reads 1.34 pages and not 2.05, and 0.15 of that difference
-is merges. So inserts that read nothing could save at most 0.55 reads. [Cleanup](purging.md#an-index-far-larger-than-the-cache) now reads few.
+On thirteen machines at ten times the memory, each replica read 55,000 pages a second for reports, and one's lag had a p99 of 1.3 s. The disk's budget followed
+only syncs that a commit awaited. It now follows lag too. One limit for both would have slowed the merger's writes, for which replay waits, so this one is for sessions alone.
+**What it gains has not been measured.**
+
+## Index inserts that read nothing
+
+A trial, on the branch `experiment/blind-inserts`, logs such an insert with its key and no slot, and queues it beside the absent leaf while it holds the parent's latch. A byte for each
+page says how much room the leaf had when it was last written. With 12 million accounts and 82 MB, in turn, the last two steps of each run:
+
+| For a transaction | Pages read | Written | CPU, µs |
+|---|---|---|---|
+| As it is | 2.31; 2.46, 2.43 | 0.36 to 0.37 | 111; 116, 119 |
+| The trial | 1.81, 1.74; 1.78, 1.65 | 0.37 to 0.41 | 102, 98; 95, 110 |
+
+The first run's earlier step is left out, since its queues were not full. So it saves a quarter of the reads and an eighth of the CPU, on a busy machine. The trial is not safe: it
+queues changes before they are saved, and overlooks a tombstone with the same key.

@@ -37,4 +37,27 @@ unsigned DiskBudget::depth(Rank rank, Deadline now) const {
   return rank == Rank::kPressing ? std::max(depth, kLeastPressingDepth) : depth;
 }
 
+void DiskBudget::note_replay(Lsn next, Lsn saved, Deadline now) {
+  const std::scoped_lock guard(lock_);
+  if (next > awaited_ || saved < awaited_) {
+    awaited_ = saved;
+    awaited_since_ = now;
+  }
+  const Duration unjudged = now - lag_judged_.load();
+  if (unjudged >= kLagRound) {
+    const unsigned before = unjudged > kLifetime ? kMostDepth : depth_by_lag_.load();
+    depth_by_lag_ = std::clamp(now - awaited_since_ > kHarmlessLag ? before / 2 : before + 1,
+                               kLeastPatientDepth, kMostDepth);
+    lag_judged_ = now;
+  }
+}
+
+unsigned DiskBudget::depth_for_sessions(Rank rank, Deadline now) const {
+  const unsigned by_lag = now > lag_judged_.load(std::memory_order_relaxed) + kLifetime
+                              ? kMostDepth
+                              : depth_by_lag_.load(std::memory_order_relaxed);
+  return std::min(depth(rank, now),
+                  rank == Rank::kPressing ? std::max(by_lag, kLeastPressingDepth) : by_lag);
+}
+
 }  // namespace baton::io

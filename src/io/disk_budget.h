@@ -3,13 +3,17 @@
 // A commit waits for a sync, and a sync waits for whatever the disk was given before it. A fixed
 // limit either wastes a fast disk or fails commits on a slow one, so this one follows the syncs: it
 // falls quickly while they are slow, and climbs while they are not. A node whose syncs nobody waits
-// for has no limit but its queues' size.
+// for has no such limit.
+//
+// Sessions have a second one, which falls while replay is behind. Merging is spared that, since
+// replay waits for it.
 #pragma once
 
 #include <atomic>
 #include <chrono>
 
 #include "base/clock.h"
+#include "base/ids.h"
 #include "base/spin_lock.h"
 
 namespace baton::io {
@@ -32,20 +36,30 @@ class DiskBudget {
   void note_sync(Duration took, Deadline now);
   unsigned depth(Rank rank, Deadline now) const;
 
+  // Before each batch of replay.
+  void note_replay(Lsn next, Lsn saved, Deadline now);
+  unsigned depth_for_sessions(Rank rank, Deadline now) const;
+
  private:
   static constexpr unsigned kSyncsInRound = 8;
   // A sync is slow if it takes this long, and also so many times what an idle disk needs.
   static constexpr Duration kHarmless = std::chrono::microseconds(1500);
   static constexpr int kSlowFactor = 3;
   static constexpr Duration kLifetime = std::chrono::seconds(1);
+  static constexpr Duration kHarmlessLag = std::chrono::milliseconds(20);
+  static constexpr Duration kLagRound = std::chrono::milliseconds(10);
 
   std::atomic<unsigned> depth_ = kMostDepth;
   std::atomic<Deadline> holds_until_{};
+  std::atomic<unsigned> depth_by_lag_ = kMostDepth;
+  std::atomic<Deadline> lag_judged_{};
 
   SpinLock lock_;  // Guards the rest.
   Duration quickest_ = Duration::max();
   unsigned syncs_ = 0;
   unsigned slow_syncs_ = 0;
+  Lsn awaited_{};  // It was saved at this time, and replay has yet to reach it.
+  Deadline awaited_since_{};
 };
 
 }  // namespace baton::io

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "runtime/worker.h"
 
 namespace baton::io {
 namespace {
@@ -113,8 +114,11 @@ void Queue::block() {
 
 bool Queue::may_start(Rank rank, Deadline now) const {
   const Lines& lines = lines_[raw(rank)];
+  const DiskBudget& budget = DiskBudget::of_this_node();
   return lines.has_waiting() && in_flight() < kDepth &&
-         lines.in_flight < DiskBudget::of_this_node().depth(rank, now);
+         lines.in_flight < (runtime::Worker::current() != nullptr
+                                ? budget.depth_for_sessions(rank, now)
+                                : budget.depth(rank, now));
 }
 
 // Of each pair of lines that both have work, the second gets every fourth turn.

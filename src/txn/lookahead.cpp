@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "io/disk_budget.h"
 #include "tree/node.h"
 #include "tree/page_change.h"
 
@@ -77,6 +78,8 @@ void Lookahead::fetch_entry(std::size_t index) {
 }
 
 void Lookahead::fetch_pages() {
+  io::DiskBudget::of_this_node().note_replay(records_.front().end, forest_.log.saved(),
+                                             Clock::now());
   std::vector<PageId> needed;
   for (const log::Record& record : records_) {
     // A page that was dropped is seldom among those of a record that the kept ones have.

@@ -27,6 +27,24 @@ struct BusyDisk {
   }
 };
 
+TEST(DiskBudget, OnlySessionsGiveWayWhileReplayIsBehind) {
+  DiskBudget budget;
+  Deadline now = Deadline{} + 1h;
+  std::uint64_t saved = 1000;
+  const auto replay = [&](std::uint64_t milliseconds_behind) {
+    for (int batch = 0; batch < 450; ++batch, ++saved) {
+      budget.note_replay(Lsn{saved - milliseconds_behind}, Lsn{saved}, now += 1ms);
+    }
+    return budget.depth_for_sessions(Rank::kPatient, now);
+  };
+  EXPECT_EQ(replay(10), DiskBudget::kMostDepth);
+  EXPECT_LE(replay(100), 4);
+  EXPECT_EQ(budget.depth_for_sessions(Rank::kPressing, now), DiskBudget::kLeastPressingDepth);
+  EXPECT_EQ(budget.depth(Rank::kPatient, now), DiskBudget::kMostDepth);
+  EXPECT_EQ(budget.depth_for_sessions(Rank::kPatient, now + 2s), DiskBudget::kMostDepth);
+  EXPECT_EQ(replay(0), DiskBudget::kMostDepth);
+}
+
 TEST(DiskBudget, FallsUntilSyncsAreQuickAndNoFurther) {
   BusyDisk disk{300us, 0us};
   disk.run(100);
