@@ -10,7 +10,7 @@ foreach(client IN ITEMS night_dump night_lag night_mirror night_payers night_str
   add_executable(${client} clients/${client}.cpp)
   target_link_libraries(${client} PRIVATE night_client)
 endforeach()
-add_library(slow_machine MODULE clients/slow_machine.c)
+add_library(slow_machine MODULE clients/slow_machine.cpp)
 
 find_package(CLI11 REQUIRED)
 add_executable(storage_bench storage/storage_bench.cpp)

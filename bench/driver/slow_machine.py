@@ -1,4 +1,4 @@
-"""Makes one node's disk or link slow, through clients/slow_machine.c."""
+"""Makes one node's disk or link slow, through clients/slow_machine.cpp."""
 
 import struct
 from pathlib import Path

@@ -7,6 +7,7 @@
 #include "runtime/admission.h"
 #include "runtime/scheduler.h"
 #include "runtime/sync.h"
+#include "runtime/worker.h"
 #include "support/heap_limit.h"
 
 namespace baton::runtime {
@@ -89,6 +90,13 @@ TEST_F(Admission, ANewSessionPassesACrowdOfBusyOnes) {
   Watermark go;
   std::uint64_t served = 0;
   std::uint64_t served_before_newcomer = kCrowd;
+  // On a clock that stands still. After five quiet seconds, a busy session would count as new.
+  const auto begin_request = [now = Clock::now()] {
+    Fiber& fiber = *Fiber::running();
+    if (WaitingRoom& room = fiber.worker().waiting_room(); !room.try_pass(fiber, now)) {
+      room.wait(fiber, now);
+    }
+  };
   {
     Scheduler scheduler(1);
     for (std::uint64_t session = 0; session < kCrowd; ++session) {

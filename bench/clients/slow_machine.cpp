@@ -1,0 +1,57 @@
+// Preloaded into nodes, this makes one of them slow, as the file that SLOW_MACHINE names says.
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+namespace {
+
+struct Settings {
+  int pid;
+  int sql_port;
+  int disk_us;  // Added to each sync.
+  int link_us;  // Added to each message that is not for a client.
+};
+
+const auto* const settings = static_cast<const volatile Settings*>(
+    mmap(nullptr, sizeof(Settings), PROT_READ, MAP_SHARED,
+         open(std::getenv("SLOW_MACHINE"), O_RDONLY | O_CLOEXEC), 0));
+const int own_pid = getpid();
+
+void delay_sync() {
+  if (settings->pid == own_pid && settings->disk_us != 0) {
+    usleep(settings->disk_us);
+  }
+}
+
+bool is_for_client(int socket) {
+  sockaddr_in own{};
+  socklen_t size = sizeof own;
+  getsockname(socket, reinterpret_cast<sockaddr*>(&own), &size);
+  return ntohs(own.sin_port) == settings->sql_port;
+}
+
+}  // namespace
+
+extern "C" int fsync(int file) {
+  delay_sync();
+  return syscall(SYS_fsync, file);
+}
+
+extern "C" ssize_t pwritev2(int file, const iovec* parts, int count, off_t offset, int flags) {
+  if ((flags & RWF_DSYNC) != 0) {
+    delay_sync();
+  }
+  return syscall(SYS_pwritev2, file, parts, count, offset, 0L, flags);
+}
+
+extern "C" ssize_t send(int socket, const void* bytes, size_t length, int flags) {
+  if (settings->pid == own_pid && settings->link_us != 0 && !is_for_client(socket)) {
+    usleep(settings->link_us);
+  }
+  return sendto(socket, bytes, length, flags, nullptr, 0);
+}
