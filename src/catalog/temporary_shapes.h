@@ -31,6 +31,11 @@ class TemporaryShapes {
   bool has_been_undone() const;
   void forget_unused_counters();
 
+  // The hash of what a part of a relation meant when this was first asked.
+  std::size_t first_meaning(Oid relation, std::size_t part, std::size_t now) {
+    return meanings_[relation].try_emplace(part, now).first->second;
+  }
+
   Oid new_oid();
   Counter& counter(CounterId id) { return counters_.try_emplace(id, id).first->second; }
 
@@ -49,6 +54,7 @@ class TemporaryShapes {
   std::array<Overlay, 2> overlays_;  // For a snapshot and for the newest. The last used is first.
   Oid last_oid_ = kTemporarySchema;
   absl::node_hash_map<CounterId, Counter> counters_;
+  absl::node_hash_map<Oid, absl::node_hash_map<std::size_t, std::size_t>> meanings_;
 };
 
 }  // namespace baton::catalog

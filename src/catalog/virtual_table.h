@@ -29,6 +29,8 @@ class SessionFacts {
   virtual Oid session_role() const = 0;
   // The current role's, by the catalog that was the newest when the statement began.
   virtual const Authority& authority() const = 0;
+  // A superuser is restoring rows as their table's owner, who need not have written them.
+  virtual bool may_name_any_relation() const { return false; }
   virtual bool is_replication_session() const = 0;
   virtual std::string_view database_name() const = 0;
   virtual SearchPath search_path() const = 0;

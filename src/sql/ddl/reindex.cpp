@@ -73,6 +73,28 @@ std::vector<const catalog::Routine*> callers_of(const catalog::Catalog& catalog,
 
 }  // namespace
 
+std::size_t hash_of_routines(const Index& index, const catalog::Catalog& catalog) {
+  std::vector<Oid> reached = catalog::objects_used_by(index);
+  std::size_t hash = 0;
+  for (std::size_t next = 0; next < reached.size(); ++next, runtime::yield_point()) {
+    const catalog::Routine* caller = catalog.find_routine(reached[next]);
+    if (caller == nullptr) {
+      continue;
+    }
+    hash += absl::HashOf(caller->oid, caller->body, caller->settings, caller->strict);
+    const std::string body = absl::AsciiStrToLower(caller->body);
+    const std::vector<Oid> used = catalog::objects_used_by(*caller);
+    for (const catalog::Routine& other : catalog.routines()) {
+      if (std::ranges::count(reached, other.oid) == 0 &&
+          (has_word(body, absl::AsciiStrToLower(other.name)) ||
+           std::ranges::count(used, other.oid) != 0)) {
+        reached.push_back(other.oid);
+      }
+    }
+  }
+  return hash;
+}
+
 void reindex(Edit& edit, const ast::Reindex& statement) {
   const Locked target = *edit.lock(statement.name, false);
   require_kind(target, statement.kind);

@@ -11,4 +11,7 @@ void reindex(Edit& edit, const ast::Reindex& statement);
 // word.
 void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed);
 
+// Of all that decides the results of the routines that it may call, found likewise.
+std::size_t hash_of_routines(const Index& index, const catalog::Catalog& catalog);
+
 }  // namespace baton::sql::ddl

@@ -7,6 +7,7 @@
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/temporary_meanings.h"
 #include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 #include "sql/parse/parse.h"
@@ -22,6 +23,9 @@ std::vector<Table> renamed_views(Edit& edit, const std::vector<Oid>& oids,
   std::vector<Table> views;
   for (const Oid oid : oids) {
     if (std::optional<Table> view = edit.lock(oid)) {
+      if (view->is_temporary()) {
+        require_same_meanings(*view, *edit.catalog(), edit.context().session.temporary());
+      }
       view->view_sql = rename_in_view(*view, renaming, *edit.catalog());
       views.push_back(*std::move(view));
     }

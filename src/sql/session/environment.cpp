@@ -6,6 +6,7 @@
 
 #include "catalog/postponed.h"
 #include "log/frame.h"
+#include "sql/ddl/temporary_meanings.h"
 #include "sql/exec/key_overflow.h"
 
 namespace baton::sql {
@@ -147,6 +148,12 @@ void Environment::refuse_in_upkeep(std::string_view action) const {
   }
 }
 
+bool Environment::may_name_any_relation() const {
+  const catalog::Authority* user = identity.rights().find(session_role());
+  return is_in_upkeep_ && user != nullptr && user->is_superuser() &&
+         settings.current()->find("baton.restoring") == "on";
+}
+
 bool Environment::is_restoring() const {
   return authority().is_superuser() && settings.current()->find("baton.restoring") == "on";
 }
@@ -204,6 +211,9 @@ void Environment::authorize(const plan::Plan& plan, AssumedRoles roles) {
     if (is_in_upkeep_ && need.table->is_temporary() &&
         identity.rights().access(need.table->oid).owner != current_role()) [[unlikely]] {
       refuse_in_upkeep("use another role's temporary relation");
+    }
+    if (need.table->is_temporary()) [[unlikely]] {
+      ddl::require_same_meanings(*need.table, *plan.catalog, catalogs.temporary());
     }
     for (const catalog::ColumnPosition column : need.columns) {
       if (need.privilege == catalog::kSelect && need.table->columns[column].postponed &&

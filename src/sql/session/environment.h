@@ -139,6 +139,7 @@ class Environment final : public system::Host,
   catalog::Oid current_role() const override { return identity.current_role(); }
   catalog::Oid session_role() const override { return identity.session_role(); }
   const catalog::Authority& authority() const override { return identity.authority(); }
+  bool may_name_any_relation() const override;
   bool is_replication_session() const override { return takes_replication_commands; }
   std::string_view database_name() const override { return engine.options.database; }
   catalog::SearchPath search_path() const override { return search_path_; }

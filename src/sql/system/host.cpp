@@ -105,7 +105,7 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
     const catalog::Catalog& catalog = statement_catalog();
     const types::Oid oid = resolve_regclass(without_database(name, facts().database_name()),
                                             catalog, facts().search_path());
-    if (!is_oid_text(name)) {
+    if (!is_oid_text(name) && !facts().may_name_any_relation()) {
       const types::Oid schema = catalog.find_relation(oid).table->schema;
       facts().authority().require(*catalog.find_schema(schema), catalog::kUsage);
     }

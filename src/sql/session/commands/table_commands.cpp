@@ -9,6 +9,7 @@
 #include "sql/bind/definition.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/temporary.h"
+#include "sql/ddl/temporary_meanings.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/routines/event_triggers.h"
 
@@ -179,6 +180,13 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   context.saved = &event.saved;
   portal.start_command(ddl::execute(ddl, context));
   std::move(end).Invoke();
+  for (const catalog::CatalogPtr now = env.catalogs.newest_catalog();
+       const catalog::Oid oid : event.saved) {
+    if (const catalog::Table* table = now->find_table(oid);
+        table != nullptr && table->is_temporary()) {
+      ddl::note_meanings(*table, *now, env.catalogs.temporary());
+    }
+  }
   event.has_ended = true;
   routines::fire_event_triggers(env, event);
   if (stands_alone) {

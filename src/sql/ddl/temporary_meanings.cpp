@@ -1,0 +1,85 @@
+#include "sql/ddl/temporary_meanings.h"
+
+#include "catalog/named_objects.h"
+#include "sql/ddl/reindex.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+// A part is known by a hash that changes when this session makes it anew.
+using MeaningVisitor =
+    absl::FunctionRef<void(std::size_t part, std::size_t meaning, const char* hint)>;
+
+constexpr const char* kMakeAgain = "Drop it and create it again.";
+
+void visit_names(const std::string& query, const std::vector<catalog::Dependency>& uses,
+                 const catalog::Catalog& catalog, MeaningVisitor visit) {
+  for (const catalog::Dependency& use : uses) {
+    const Table* table = catalog.find_table(use.relation);
+    std::size_t names = 0;
+    if (table != nullptr) {
+      names = absl::HashOf(catalog.schema_name(table->schema), table->name);
+      for (const ColumnPosition column : use.columns) {
+        const bool exists = column < table->columns.size() && !table->columns[column].dropped;
+        names = absl::HashOf(names, exists ? table->columns[column].name : std::string());
+      }
+    }
+    visit(absl::HashOf(query, use.relation, use.columns), names, kMakeAgain);
+  }
+}
+
+std::size_t hash_of_fields(types::Type type, const catalog::Catalog& catalog) {
+  const Table* fields =
+      types::holds_rows(type.id) ? catalog.find_table(types::object_of(type.id)) : nullptr;
+  std::size_t hash = absl::HashOf(type.id);
+  if (fields != nullptr) {
+    for (const ColumnPosition field : fields->live_columns()) {
+      hash = absl::HashOf(hash, field, hash_of_fields(fields->columns[field].type, catalog));
+    }
+  }
+  return hash;
+}
+
+void visit_meanings(const Table& table, const catalog::Catalog& catalog, MeaningVisitor visit) {
+  visit_names(table.view_sql, table.view_uses, catalog, visit);
+  for (const catalog::Policy& policy : table.row_security.policies) {
+    visit_names(policy.of_old_rows.query, policy.of_old_rows.uses, catalog, visit);
+    visit_names(policy.of_new_rows.query, policy.of_new_rows.uses, catalog, visit);
+  }
+  for (const Index& index : table.indexes) {
+    if (catalog::calls_routines(index)) {
+      visit(absl::HashOf(index.oid, index.tree), hash_of_routines(index, catalog),
+            "Run REINDEX TABLE on it.");
+    }
+  }
+  for (std::size_t position = 0; position < table.columns.size(); ++position) {
+    const catalog::Column& column = table.columns[position];
+    if (const std::size_t fields = hash_of_fields(column.type, catalog);
+        !column.dropped && fields != absl::HashOf(column.type.id)) {
+      visit(absl::HashOf(position, column.type.id), fields, kMakeAgain);
+    }
+  }
+}
+
+}  // namespace
+
+void note_meanings(const Table& temporary, const catalog::Catalog& catalog,
+                   catalog::TemporaryShapes& shapes) {
+  visit_meanings(temporary, catalog,
+                 [&](std::size_t part, std::size_t meaning, const char* /*hint*/) {
+                   shapes.first_meaning(temporary.oid, part, meaning);
+                 });
+}
+
+void require_same_meanings(const Table& temporary, const catalog::Catalog& catalog,
+                           catalog::TemporaryShapes& shapes) {
+  visit_meanings(temporary, catalog, [&](std::size_t part, std::size_t meaning, const char* hint) {
+    if (shapes.first_meaning(temporary.oid, part, meaning) != meaning) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "another session has changed something that \"{}\" uses", temporary.name)
+          .with_hint(hint);
+    }
+  });
+}
+
+}  // namespace baton::sql::ddl
