@@ -95,6 +95,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [regex-preferences](regex-preferences.md) | RE2 finds a match's possible ends, and Baton chooses among them as PostgreSQL does |
 | [enums](enums.md) | An enum's value is its type and a rank of any length |
 | [functions-and-triggers](functions-and-triggers.md) | One interpreter on nested frames, with plans that are checked at each use |
+| [public-schemas](public-schemas.md) | What 18 public schemas needed: notifications in the log, tokens as index entries, policies in the bound query |
 | [deferred-constraints](deferred-constraints.md) | A deferred foreign key queues key values, and a clashing unique entry is set aside |
 | [concurrent-index-build](concurrent-index-build.md) | An index is built from a snapshot, and then repaired |
 | [privileges](privileges.md) | Privileges are checked against the newest catalog, on every run |

@@ -65,4 +65,4 @@ reason: a lazy cursor would run with the rights of whoever fetched.
 
 ## Left
 
-SQL functions are not inlined, and a column cannot have a composite type. A deep recursion's stack is not counted in `memory`.
+SQL functions are not inlined. A deep recursion's stack is not counted in `memory`.
