@@ -49,8 +49,8 @@ TransactionBlock::TransactionBlock(Environment& env)
 
 TransactionBlock::Modes TransactionBlock::default_modes() const {
   const SettingValues& settings = env_.settings.values();
-  return {settings.isolation, settings.read_only || !env_.engine.store.is_primary(),
-          settings.deferrable};
+  const bool on_replica = !env_.engine.store.is_primary();
+  return {settings.isolation, settings.read_only || on_replica, settings.deferrable, on_replica};
 }
 
 void TransactionBlock::start(Modes modes) {

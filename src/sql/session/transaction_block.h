@@ -42,6 +42,8 @@ class TransactionBlock {
   bool is_active() const { return active_; }
   Isolation isolation() const { return modes_.isolation; }
   bool is_read_only() const { return modes_.read_only; }
+  // The node may have been promoted since.
+  bool began_on_replica() const { return modes_.began_on_replica; }
   bool is_deferrable() const { return modes_.deferrable; }
   // Of this session's last commit that wrote anything.
   Lsn last_commit() const { return last_commit_; }
@@ -84,6 +86,7 @@ class TransactionBlock {
     Isolation isolation = Isolation::kReadCommitted;
     bool read_only = false;
     bool deferrable = false;
+    bool began_on_replica = false;
   };
   struct Savepoint {
     std::string name;

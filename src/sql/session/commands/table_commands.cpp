@@ -147,7 +147,7 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
     env.refuse_in_upkeep("create or change a temporary relation");
   }
   // Every transaction on a replica is read-only.
-  if (!is_temporary || env.engine.store.is_primary()) {
+  if (!is_temporary || !env.block.began_on_replica()) {
     env.block.require_writable(ddl::command_name(ddl));
   }
   const bool stands_alone = ddl::runs_own_transactions(ddl);
