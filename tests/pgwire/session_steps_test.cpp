@@ -67,7 +67,7 @@ TEST_F(SessionSteps, ACancelThatWasPutOffStopsTheNextMessageOfABatch) {
 
 TEST_F(SessionSteps, StatementsBeforeARefusedOneRun) {
   for (const std::string& refused :
-       {std::string("LISTEN news"),
+       {std::string("LOAD 'news'"),
         std::string("SELECT * FROM XMLTABLE('a' PASSING 'b' COLUMNS c int)"),
         std::string("DO LANGUAGE plperl $$ 1 $$")}) {
     EXPECT_EQ(run("BEGIN; DELETE FROM t; " + refused + "; COMMIT"),
