@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/change_notes.h"
+#include "catalog/domains.h"
 #include "catalog/newer_shape.h"
 #include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
@@ -158,7 +159,12 @@ void Session::require_same_partition(const Catalog& catalog, const Table& table)
 
 void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest) {
   TablePtr shape = adapt_newer_shape(catalog, newest, outdated.oid);
-  if (!shape) {
+  const auto has_same_domains = [&](ColumnPosition column) {
+    return std::ranges::all_of(
+        domains_of(outdated.columns[column].type, catalog),
+        [&](const Table* domain) { return has_same_definition(*domain, newest); });
+  };
+  if (!shape || !std::ranges::all_of(outdated.live_columns(), has_same_domains)) {
     throw outdated_shape(outdated.name);
   }
   adopted_[outdated.oid] = {std::move(shape), newest.table(outdated.oid).revision};

@@ -175,8 +175,9 @@ std::string command_name(const ast::Ddl& statement) {
           [](const ast::AlterDomain&) { return std::string("ALTER DOMAIN"); },
           [](const ast::CreateComposite&) { return std::string("CREATE TYPE"); },
           [](const ast::CreateRoutine& each) {
-            return tag("CREATE", each.is_procedure ? ast::RoutineKind::kProcedure
-                                                   : ast::RoutineKind::kFunction);
+            return tag("CREATE", each.is_procedure  ? ast::RoutineKind::kProcedure
+                                 : each.aggregation ? ast::RoutineKind::kAggregate
+                                                    : ast::RoutineKind::kFunction);
           },
           [](const ast::AlterRoutine& each) {
             return each.kind == ast::AlterRoutine::Kind::kComment ? "COMMENT"

@@ -59,6 +59,11 @@ std::optional<Table> lock_if_any(Edit& edit, const ast::QualifiedName& name, boo
   return std::move(locked->table);
 }
 
+SqlError read_by(const catalog::Policy& policy) {
+  return unsupported(fmt::format("a new name or type for what policy {} reads", policy.name))
+      .with_hint("Drop the policy, and create it again in the same transaction.");
+}
+
 void require_same_reads(const catalog::Policy& policy, const catalog::Dependency& use,
                         const Table& old, const Table& changed) {
   bool is_same = old.name == changed.name && old.schema == changed.schema;
@@ -73,8 +78,7 @@ void require_same_reads(const catalog::Policy& policy, const catalog::Dependency
               column.type == old.columns[position].type;
   }
   if (!is_same) {
-    throw unsupported(fmt::format("a new name or type for what policy {} reads", policy.name))
-        .with_hint("Drop the policy, and create it again in the same transaction.");
+    throw read_by(policy);
   }
 }
 
@@ -137,6 +141,23 @@ void require_policies_hold(const catalog::Catalog& before, const Table& changed)
         if (use != test->uses.end()) {
           require_same_reads(policy, *use, before.table(changed.oid), changed);
         }
+      }
+    }
+  }
+}
+
+void require_no_policy_names(const catalog::Catalog& catalog, Oid relation) {
+  for (const Oid oid : catalog.users_of(relation)) {
+    const Table* user = catalog.find_table(oid);
+    // Only a subquery looks up the name of a policy's own table.
+    const auto names_it = [&](const catalog::RowTest& test) {
+      return std::ranges::count(test.uses, relation, &catalog::Dependency::relation) != 0 &&
+             (oid != relation || expression_of(test).find("SELECT") != std::string::npos);
+    };
+    for (const catalog::Policy& policy :
+         user != nullptr ? user->row_security.policies : std::vector<catalog::Policy>()) {
+      if (names_it(policy.of_old_rows) || names_it(policy.of_new_rows)) {
+        throw read_by(policy);
       }
     }
   }

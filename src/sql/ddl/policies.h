@@ -10,5 +10,7 @@ void change_rule(Edit& edit, const ast::Rule& statement);
 
 // A policy's text names what it reads. Throws if saving this shape would change what that means.
 void require_policies_hold(const catalog::Catalog& before, const Table& changed);
+// Or if a new name for its schema would.
+void require_no_policy_names(const catalog::Catalog& catalog, Oid relation);
 
 }  // namespace baton::sql::ddl

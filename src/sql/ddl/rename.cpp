@@ -5,6 +5,7 @@
 #include "sql/ddl/enums.h"
 #include "sql/ddl/inherited_actions.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/temporary_meanings.h"
@@ -53,6 +54,7 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
   const CatalogPtr newest = edit.catalog();
   for (const Oid member : tables_in(*newest, schema->oid)) {
     if (edit.lock(member)) {
+      require_no_policy_names(*edit.catalog(), member);
       std::ranges::copy(views_using(*edit.catalog(), member), std::back_inserter(views));
     }
   }
