@@ -95,6 +95,25 @@ std::vector<Oid> objects_used_by(const Table& table) {
   return uses;
 }
 
+std::vector<std::string_view> stored_texts(const Table& table) {
+  std::vector<std::string_view> texts{table.view_sql};
+  const auto add = [&](const auto& items, auto text) {
+    std::ranges::transform(items, std::back_inserter(texts), text);
+  };
+  add(table.columns, &Column::default_sql);
+  add(table.columns, &Column::generated_sql);
+  add(table.checks, &Check::sql);
+  add(table.triggers, &Trigger::when_sql);
+  add(table.indexes, &Index::predicate_sql);
+  for (const Index& index : table.indexes) {
+    add(index.parts, &IndexPart::expression_sql);
+  }
+  for (const Policy& policy : table.row_security.policies) {
+    texts.insert(texts.end(), {policy.of_old_rows.query, policy.of_new_rows.query});
+  }
+  return texts;
+}
+
 std::vector<Oid> objects_used_by(const Routine& routine) {
   std::vector<Oid> uses;
   add_objects(uses, "", routine.result);

@@ -20,6 +20,8 @@ std::vector<Oid> objects_used_by(const Policy& policy);  // With the relations t
 std::vector<Oid> objects_used_by(const Table& table);
 std::vector<Oid> objects_used_by(const Routine& routine);
 
+std::vector<std::string_view> stored_texts(const Table& table);
+
 bool names_routine(std::string_view sql);
 // Whether computing its entries, or writing a row of it before its statement ends, can run a user's
 // function.

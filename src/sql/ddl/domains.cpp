@@ -11,6 +11,7 @@
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
+#include "types/array.h"
 #include "types/record.h"
 
 namespace baton::sql::ddl {
@@ -31,23 +32,48 @@ void lock_users(Edit& edit, Oid type, std::set<Oid>& locked) {
   }
 }
 
+// It runs no check of a domain over this one, which another role may have written.
+void fit_within(types::Value value, types::Type type, Oid domain, const catalog::Catalog& catalog,
+                types::Context& context) {
+  const types::TypeId declared = type.declared().id;
+  if (!types::holds_rows(declared)) {
+    return;
+  }
+  const Table& shape = catalog.table(types::object_of(declared));
+  const auto fit = [&](types::Value part, types::Type of) {
+    fit_within(part, of, domain, catalog, context);
+  };
+  if (shape.kind == TableKind::kDomain && !types::is_array(declared)) {
+    shape.oid == domain ? void(types::fit_domain(value, type, context))
+                        : fit(value, shape.columns[0].type);
+  } else if (!value.is_null() && types::is_array(declared)) {
+    type.domain = type.has_domain() ? types::element_of(type.domain) : type.domain;
+    type.id = types::element_of(type.id);
+    for (const types::Value element : types::Array::unpack(value).elements) {
+      fit(element, type);
+    }
+  } else if (!value.is_null()) {
+    for (const types::Field& field : types::record_fields(value)) {
+      fit(field.value, shape.columns[*shape.find_column(field.name)].type);
+    }
+  }
+}
+
 // The domain's owner chose the rule, so it runs with that role's rights, and not the table's
 // owner's.
 void validate_domain(Edit& edit, Oid domain, const Table& table, const std::set<Oid>& users) {
   const CatalogPtr newest = edit.catalog();
   for (const ColumnPosition position : table.live_columns()) {
     const types::Type type = table.columns[position].type;
-    if (users.contains(types::object_of(type.id))) {
-      throw unsupported("validating a domain that is a field of a column's type");
-    }
-    if (std::ranges::count(catalog::domains_of(type, *newest), domain, &Table::oid) == 0) {
+    if (const Oid own = types::object_of(type.declared().id);
+        own != domain && !users.contains(own)) {
       continue;
     }
     const txn::View view = edit.transaction().newest_view();
     types::Context context = edit.context().functions;
     for (RowCursor rows(view, table, {&position, 1}); rows.next();) {
       context.arena = &rows.arena();
-      types::fit_domain(rows.decode()[position], type, context);
+      fit_within(rows.decode()[position], type, domain, *newest, context);
     }
   }
 }

@@ -121,6 +121,28 @@ void add_label(Edit& edit, EnumType& type, const ast::AlterEnum& statement) {
                statement.text);
 }
 
+// A composite literal is stored as it was written. This errs towards finding the label in one.
+void require_in_no_literal(const catalog::Catalog& catalog, Oid type, std::string_view label) {
+  const std::string_view unescaped = label.substr(0, label.find_first_of("'\"\\"));
+  const auto may_have_it = [&](std::string_view sql) {
+    return sql.find(unescaped, sql.find('(', sql.find('\''))) != std::string_view::npos;
+  };
+  for (const Oid oid : catalog.users_of(type)) {
+    const Table* user = catalog.find_table(oid);
+    const catalog::Routine* routine = catalog.find_routine(oid);
+    if (catalog.find_table(type) != nullptr &&
+        ((user != nullptr && std::ranges::any_of(catalog::stored_texts(*user), may_have_it)) ||
+         (routine != nullptr && std::ranges::any_of(routine->parameters, may_have_it,
+                                                    &catalog::RoutineParameter::default_sql)))) {
+      throw unsupported("renaming a label that a stored composite literal may have")
+          .with_hint("Write that value as ROW(...) first.");
+    }
+    if (user != nullptr && user->is_type()) {
+      require_in_no_literal(catalog, oid, label);
+    }
+  }
+}
+
 void rename_label(EnumType& type, const ast::AlterEnum& statement) {
   EnumLabel& label = *find_label(type, *statement.label);
   if (std::optional<SqlError> clash = clash_of(type, statement.text)) {
@@ -253,6 +275,7 @@ void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
     add_label(edit, *type, statement);
   } else if (statement.kind == EnumChange::kRenameLabel) {
     rename_label(*type, statement);
+    require_in_no_literal(*edit.catalog(), type->oid, *statement.label);
   } else if (statement.kind == EnumChange::kRename) {
     edit.require_create_in(type->schema);
     claim_name(edit, type->schema, statement.text);

@@ -72,6 +72,8 @@ Interpreter::Flow Interpreter::run(const pl::Block& block) {
     variables_[id].declare(compiled_.variables[id]);
     if (const pl::SqlId initial = program_.variables[id].initial; initial != pl::kNone) {
       set(id, evaluate(initial, variables_[id].type()));
+    } else if (variables_[id].type().has_domain()) {
+      types::fit_domain(Value(), variables_[id].type(), call_.context());
     }
   }
   const Flow flow = block.handlers.empty() ? run(block.steps) : run_with_handlers(block);
