@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from etcd_faults import Etcd
+from etcd_faults import Etcd, says
 from harness import PATIENCE_SECONDS, is_running, wait_until
 from payers import Payers
 
@@ -86,3 +86,20 @@ def test_an_old_release_holds_the_version_back_and_is_shut_out_once_it_has_risen
     cluster.start_node(2, build / "baton-next")
     cluster.wait_until_all_serve()
     assert cluster.rows("TABLE kept", 2) == [(7,)]
+
+
+def test_a_record_that_is_made_again_gets_the_version_of_the_log(cluster, build, baton):
+    for node in range(3):
+        install(cluster, node, build / "baton-next")
+    raise_version(cluster, baton)
+    cluster.wait_until_all_serve()
+    cluster.kill(0, 1, 2)
+    etcd = Etcd(cluster)
+    etcd.lose_data()
+    for node in range(3):
+        cluster.start_node(node, build / "baton-next")
+    for node in range(3):
+        says(cluster, node, "detail", "run baton recover")
+    recover = ("recover", "--dir", cluster.folder, "--trust", "node0,node1,node2")
+    wait_until(lambda: baton(*recover).returncode == 0, "the record is made again")
+    wait_until(lambda: etcd.get("record")["version"] == 5, "it has the version")
