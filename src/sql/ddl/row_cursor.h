@@ -30,6 +30,14 @@ class RowCursor {
 
   void count_rows_in(runtime::Progress& progress) { progress_ = &progress; }
 
+  // Says that nothing but decode() will look at values, and that the rows will not be changed. Call
+  // it first, and do not move the cursor afterwards.
+  void only_decode() {
+    reader_.add_wanted(wanted_);
+    scan_.want(wanted_);
+    scan_.only_read();
+  }
+
   // False at the end. Whatever came from the last row, or from the arena, is no longer valid.
   bool next() {
     if (++position_ >= entries_.size()) {
@@ -58,6 +66,7 @@ class RowCursor {
   static constexpr std::size_t kArenaBytes = 1 << 20;
 
   const txn::View& view_;
+  tree::Wanted wanted_;
   txn::Scan scan_;
   catalog::RowReader reader_;
   std::span<const txn::Entry> entries_;

@@ -454,6 +454,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
     catalog::IndexEntries entries(table, index, compiler);
     std::string buffer;
     RowCursor rows(view, table, index.uses, range);
+    rows.only_decode();
     for (rows.count_rows_in(progress); rows.next();) {
       entries.for_each_entry(
           rows.decode(), rows.entry().key, rows.arena(), buffer, [&](const txn::Entry& entry) {
