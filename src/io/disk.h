@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "io/fullness.h"
 #include "io/target.h"
 
 namespace baton::io {
@@ -48,18 +49,11 @@ class Disk {
   virtual void create_folder(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;
 
-  // These three are cheap, and never wait for the disk. Each implies the one before it.
-  // Whether room is scarce enough to give up what is only kept for speed.
-  virtual bool is_tight() const { return false; }
-  // Whether new data should be refused for lack of room.
-  virtual bool is_full() { return false; }
-  // Whether a write is waiting for room, or has just given up on it.
-  virtual bool is_out_of_room() const { return false; }
+  // These are cheap, and never wait for the disk.
+  virtual bool allows(DiskUse /*use*/) const { return true; }
+  bool is_out_of_room() const { return !allows(DiskUse::kWaiting); }
 
-  // For a folder that is marked as unfinished, and must be closed before it can be emptied. While
-  // this is set, a write that would wait for room is dropped instead.
   virtual void set_forfeit(bool /*forfeit*/) {}
-  virtual bool is_forfeit() const { return false; }
 
   static constexpr std::uint64_t kEndlessBytes = std::uint64_t{1} << 60;
   // Gives the bytes that are free now. From now on, so many of them count as taken.

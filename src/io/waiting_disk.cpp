@@ -21,7 +21,6 @@ constexpr auto kGivenUpLasts = std::chrono::milliseconds(500);
 
 // No more than a start gets from the reserve, since recovery must store again all that it had.
 constexpr std::uint64_t kLastBytes = 2 << 20;
-constexpr std::uint64_t kTightBytes = 5 * WaitingDisk::kMarginBytes;
 
 // A lack of room whose size is known.
 struct Shortfall : SqlError {
@@ -171,17 +170,22 @@ void WaitingDisk::require_free(std::uint64_t bytes) {
   }
 }
 
-bool WaitingDisk::is_full() {
-  if (full_.load(std::memory_order_relaxed)) [[unlikely]] {
+// A dropped write must show at once, and so should room that has come back.
+bool WaitingDisk::allows(DiskUse use) const {
+  const Fullness limit = refused_from(use);
+  if (limit == Fullness::kForfeit) {
+    return !forfeit_;
+  }
+  if (limit == Fullness::kFull && fullness_.load(std::memory_order_relaxed) >= limit) [[unlikely]] {
     measure();
   }
-  return full_.load(std::memory_order_relaxed);
+  return fullness_.load(std::memory_order_relaxed) < limit;
 }
 
 std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
   promised_ = promised;
   const std::uint64_t free = measure();
-  if (!data_dir_.empty() && !full_ && !has_reserve_) {
+  if (!data_dir_.empty() && fullness_ < Fullness::kFull && !has_reserve_) {
     const std::scoped_lock lock(reserve_mutex_);
     fill_reserve(data_dir_);
     has_reserve_ = true;
@@ -189,17 +193,15 @@ std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
   return free;
 }
 
-// It takes twice the margin to end, so that recycling one file does not let writes in and out.
-std::uint64_t WaitingDisk::measure() {
-  const std::uint64_t free = std::min(free_bytes_(), kEndlessBytes);
-  const bool out_of_room = forfeit_ || waiting_ > 0 || Clock::now() < given_up_until_.load();
-  const bool full = out_of_room || free < promised_ + (full_ ? 2 : 1) * kMarginBytes;
-  tight_ = full || free < promised_ + kTightBytes;
-  out_of_room_ = out_of_room;
-  if (full_.exchange(full) != full) {
+std::uint64_t WaitingDisk::measure() const {
+  const DiskFacts facts{std::min(free_bytes_(), kEndlessBytes), promised_,
+                        waiting_ > 0 || Clock::now() < given_up_until_.load(), forfeit_};
+  const Fullness now = fullness_of(facts, fullness_);
+  if (const bool full = now >= Fullness::kFull;
+      (fullness_.exchange(now) >= Fullness::kFull) != full) {
     full ? spdlog::error("the disk is full") : spdlog::info("the disk has room again");
   }
-  return free;
+  return facts.free;
 }
 
 std::unique_ptr<File> WaitingDisk::open(const Path& file, Create create) {

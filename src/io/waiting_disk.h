@@ -1,7 +1,7 @@
 // A disk that waits for room where another would fail for lack of it. Thread-safe.
 //
 // Reserving space, making a name and writing can all be repeated safely, so a full disk only looks
-// hung until something is deleted. A failed sync still throws. Before it comes to that, is_full()
+// hung until something is deleted. A failed sync still throws. Before it comes to that, allows()
 // tells the node to refuse writes, which leaves a margin for rollbacks, cleanup and checkpoints.
 #pragma once
 
@@ -26,7 +26,7 @@ void give_up_if_out_of_room(const Disk& disk);
 
 class WaitingDisk final : public Disk {
  public:
-  static constexpr std::uint64_t kMarginBytes = 64 << 20;
+  static constexpr std::uint64_t kMarginBytes = io::kMarginBytes;
 
   // It draws on the reserve (reserve.h) of `data_dir`, if that is given.
   WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes, Path data_dir = {});
@@ -34,11 +34,8 @@ class WaitingDisk final : public Disk {
   // From now on a lack of room throws, also for those who are waiting.
   void stop_waiting() { may_wait_ = false; }
 
-  bool is_tight() const override { return tight_.load(std::memory_order_relaxed); }
-  bool is_full() override;
-  bool is_out_of_room() const override { return out_of_room_.load(std::memory_order_relaxed); }
+  bool allows(DiskUse use) const override;
   void set_forfeit(bool forfeit) override { forfeit_ = forfeit; }
-  bool is_forfeit() const override { return forfeit_; }
   std::uint64_t measure_free(std::uint64_t promised) override;
   std::uint64_t promised() const { return promised_; }
 
@@ -59,7 +56,7 @@ class WaitingDisk final : public Disk {
   void write_when_room(const Write& write);
   bool find_room_in_reserve(std::uint64_t lacking);
   void require_free(std::uint64_t bytes);
-  std::uint64_t measure();
+  std::uint64_t measure() const;
 
   Disk& disk_;
   const std::function<std::uint64_t()> free_bytes_;
@@ -71,10 +68,8 @@ class WaitingDisk final : public Disk {
   std::atomic<int> waiting_ = 0;
   std::atomic<Deadline> given_up_until_{};  // A write that gave up counts as waiting until then.
   std::atomic<std::uint64_t> promised_ = 0;
-  // When last measured, as they are whenever a file is made or grows.
-  std::atomic<bool> tight_ = false;
-  std::atomic<bool> full_ = false;
-  std::atomic<bool> out_of_room_ = false;
+  // When last measured, as it is whenever a file is made or grows.
+  mutable std::atomic<Fullness> fullness_ = Fullness::kAmple;
 };
 
 }  // namespace baton::io

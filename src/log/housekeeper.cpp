@@ -71,8 +71,8 @@ Lsn Housekeeper::raise_oldest(const Positions& positions) {
     return Lsn{end - std::min(end, bytes)};
   };
   const Lsn wanted = std::min(Lsn{raw(recovery_start_.load()) - 1}, back(keep_bytes_ + 1));
-  const Lsn limit =
-      back(segments_.is_disk_full() ? limits_.held_bytes_on_full_disk : limits_.held_bytes);
+  const Lsn limit = back(segments_.allows(io::DiskUse::kSlack) ? limits_.held_bytes
+                                                               : limits_.held_bytes_on_full_disk);
   return holds_.raise_oldest(segments_.segment_start(wanted),
                              std::min(limit, positions.consumers.value_or(limit)));
 }

@@ -276,10 +276,13 @@ Lsn Log::lead(Epoch epoch, Replicas replicas, Past past) {
   return end;
 }
 
-Lsn Log::append(RecordType type, std::string_view payload) {
+Lsn Log::append_within(Lsn latest, RecordType type, std::string_view payload) {
   CHECK(payload.size() <= kMaxPayloadBytes, "a log record of {} bytes", payload.size());
   CHECK(role_.load(std::memory_order_relaxed) != Role::kFollower, "a follower cannot append");
-  return append_when_room([&] { return ring_.try_append(type, payload); });
+  return append_when_room([&] {
+    const std::optional<Lsn> end = ring_.try_append(type, payload, latest);
+    return end || appended() + sizeof(Frame) + payload.size() <= latest ? end : Lsn{};
+  });
 }
 
 void Log::note_whether_all_is_saved(bool is_all_saved) {

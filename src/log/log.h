@@ -112,7 +112,11 @@ class Log {
 
   // Returns the record's position. Waits, uninterruptibly, only when the buffer is full. The record
   // is written soon, and at once if anyone waits for it.
-  Lsn append(RecordType type, std::string_view payload);
+  Lsn append(RecordType type, std::string_view payload) {
+    return append_within(Lsn{UINT64_MAX}, type, payload);
+  }
+  // The same, but it returns zero, having done nothing, if that would be after `latest`.
+  Lsn append_within(Lsn latest, RecordType type, std::string_view payload);
 
   // A synchronous replica holds the log durably up to `position`. saved() is the lesser of
   // durable() and the best such report, once that has reached lead()'s record.

@@ -30,7 +30,8 @@ bool Mirror::ends_by(Lsn end, Lsn earlier) const {
 
 // A full disk must not keep the node shut. The next write's seal vouches for what is left out.
 void Mirror::catch_up(Lsn from, Lsn end) {
-  for (from = find_end(segments_, from, end, end); from < end && !segments_.is_disk_full();) {
+  for (from = find_end(segments_, from, end, end);
+       from < end && segments_.allows(io::DiskUse::kSlack);) {
     const std::string records = read_records(original_, from);
     if (records.empty()) {
       return;  // The disk did not keep what it was mended with.

@@ -35,8 +35,8 @@ Ring::Slot& Ring::claim_slot(std::uint64_t start) {
 }
 
 template <typename Fill>
-std::optional<Lsn> Ring::reserve_and(std::size_t bytes, Fill fill) {
-  const std::uint64_t limit = limit_.load();
+std::optional<Lsn> Ring::reserve_and(std::size_t bytes, Lsn latest_end, Fill fill) {
+  const std::uint64_t limit = std::min(limit_.load(), raw(latest_end));
   std::uint64_t start = reserved_.load();
   Slot& slot = claim_slot(start);
   do {
@@ -53,8 +53,8 @@ std::optional<Lsn> Ring::reserve_and(std::size_t bytes, Fill fill) {
   return Lsn{start + bytes};
 }
 
-std::optional<Lsn> Ring::try_append(RecordType type, std::string_view payload) {
-  return reserve_and(sizeof(Frame) + payload.size(), [&](std::uint64_t start) {
+std::optional<Lsn> Ring::try_append(RecordType type, std::string_view payload, Lsn latest_end) {
+  return reserve_and(sizeof(Frame) + payload.size(), latest_end, [&](std::uint64_t start) {
     const Frame frame = Frame::of(type, payload, Lsn{start});
     put(start, {reinterpret_cast<const char*>(&frame), sizeof frame});
     put(start + sizeof frame, payload);
@@ -62,7 +62,8 @@ std::optional<Lsn> Ring::try_append(RecordType type, std::string_view payload) {
 }
 
 std::optional<Lsn> Ring::try_append_framed(std::string_view records) {
-  return reserve_and(records.size(), [&](std::uint64_t start) { put(start, records); });
+  return reserve_and(records.size(), Lsn{UINT64_MAX},
+                     [&](std::uint64_t start) { put(start, records); });
 }
 
 Lsn Ring::filled() const {

@@ -28,8 +28,9 @@ class Ring {
   // Starts again with only `tail`, the bytes just before `end`.
   void reset(Lsn end, std::string_view tail);
 
-  // Each returns the new end, or nothing if there is no room yet.
-  std::optional<Lsn> try_append(RecordType type, std::string_view payload);
+  // Each returns the new end, or nothing if there is no room yet, or none before `latest_end`.
+  std::optional<Lsn> try_append(RecordType type, std::string_view payload,
+                                Lsn latest_end = Lsn{UINT64_MAX});
   std::optional<Lsn> try_append_framed(std::string_view records);
 
   // Lets appenders overwrite the bytes before `position`.
@@ -53,7 +54,7 @@ class Ring {
   };
 
   template <typename Fill>
-  std::optional<Lsn> reserve_and(std::size_t bytes, Fill fill);
+  std::optional<Lsn> reserve_and(std::size_t bytes, Lsn latest_end, Fill fill);
   Slot& claim_slot(std::uint64_t start);
   void put(std::uint64_t position, std::string_view bytes);
 

@@ -222,7 +222,7 @@ void Segments::recycle_before(Lsn oldest, Lsn end) {
     if (!disk_.exists(file)) {
       continue;
     }
-    if (count_ahead(end) < (disk_.is_tight() ? kPreparedAhead : kMostAhead)) {
+    if (count_ahead(end) < (disk_.allows(io::DiskUse::kSpares) ? kMostAhead : kPreparedAhead)) {
       install_ahead(file, end);
     } else {
       const Path unwanted = file.string() + kUnwantedSuffix;
@@ -235,7 +235,7 @@ void Segments::recycle_before(Lsn oldest, Lsn end) {
 
 // The name changes under the lock, or the writer could take the file for its own in between.
 void Segments::shed_spares(Lsn end, Lsn files_end) {
-  while (disk_.is_tight()) {
+  while (!disk_.allows(io::DiskUse::kSpares)) {
     std::unique_lock lock(mutex_);
     const Lsn last_kept = std::max(last_entered_, segment_start(end)) + kPreparedAhead * bytes_;
     if (present_.empty() || *present_.rbegin() <= last_kept || *present_.rbegin() < files_end) {
@@ -254,7 +254,7 @@ void Segments::shed_spares(Lsn end, Lsn files_end) {
 
 // It must not wait for room, which perhaps only recycling by the same thread can give.
 bool Segments::prepare_ahead(Lsn end) {
-  return count_ahead(end) < (disk_.is_full() ? 1 : kPreparedAhead) &&
+  return count_ahead(end) < (disk_.allows(io::DiskUse::kSlack) ? kPreparedAhead : 1) &&
          io::try_without_waiting([&] { fill_ahead(end); });
 }
 

@@ -41,7 +41,7 @@ class Segments {
   Lsn segment_start(Lsn position) const { return Lsn{raw(position) / bytes_ * bytes_}; }
   Lsn segment_end(Lsn position) const { return segment_start(position) + bytes_; }
   bool has(Lsn position) const;
-  bool is_disk_full() const { return disk_.is_full(); }
+  bool allows(io::DiskUse use) const { return disk_.allows(use); }
   // The start of the first segment that is there, after the one with `position`.
   std::optional<Lsn> first_after(Lsn position) const;
 

@@ -116,7 +116,7 @@ void Folder::empty() const {
 }
 
 void Folder::mark_whole() const {
-  if (disk().is_forfeit()) {
+  if (!disk().allows(io::DiskUse::kVouching)) {
     return;
   }
   disk().remove(options_.dir / kCopyingFile);

@@ -82,7 +82,7 @@ void Room::note_committed(std::uint64_t pages) {
 void Room::settle(Mark pages, Lsn checkpoint) {
   io::raise(other_clean_pages_, excess(raw(pages), committed_pages_));
   io::raise(checkpoint_, checkpoint);
-  if (disk_.is_full()) {
+  if (!disk_.allows(io::DiskUse::kNewData)) {
     io::regain_reserve(dir_);
   }
 }
@@ -112,7 +112,7 @@ void Room::measure() {
 }
 
 bool Room::is_short() const {
-  return disk_.is_full() ||
+  return !disk_.allows(io::DiskUse::kNewData) ||
          (inherited_.load(std::memory_order_relaxed) != 0 && free_ < promised() + kMarginBytes);
 }
 
@@ -128,7 +128,8 @@ bool Room::must_wait() {
     doorbell.ring();
   }
   if (disk_.is_out_of_room()) [[unlikely]] {
-    return disk_.is_forfeit() ||  // Replay must not come to log that was dropped.
+    // Replay must not come to log that was dropped.
+    return !disk_.allows(io::DiskUse::kVouching) ||
            (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
            outruns_peers() || (keeps_pages_ && !evictor_.can_spare_frame());
   }
@@ -219,7 +220,7 @@ void Room::await() {
 RoomReport Room::report() const {
   const std::uint64_t available = available_;
   const std::uint64_t lead = excess(available, kMarginBytes + 2 * debt()) / 2 + kLeastLeadBytes;
-  return {capacity_, available, disk_.is_full(), applied() + lead};
+  return {capacity_, available, !disk_.allows(io::DiskUse::kNewData), applied() + lead};
 }
 
 void Room::set_peers(Peers kind, std::vector<PeerRoom> peers) {

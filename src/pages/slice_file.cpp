@@ -148,7 +148,7 @@ void SliceFile::write(std::span<Extent> extents, const char* packed, Placing pla
     });
     const absl::Cleanup frees_padding = [&] { free(chosen.padding); };
     placed += part.size();
-    std::uint32_t end = disk_.is_full() ? 0 : limit;  // Only with room to spare does it grow ahead.
+    std::uint32_t end = disk_.allows(io::DiskUse::kSlack) ? limit : 0;
     for (const Run& run : chosen.runs) {
       end = std::max(end, blocks_for(run.end_sector));
     }

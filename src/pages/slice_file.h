@@ -26,7 +26,7 @@ class SliceFile {
   // Only once something has been written.
   io::File& file() const { return *file_; }
   std::uint64_t bytes() const;
-  bool is_disk_full() const { return disk_.is_full(); }
+  bool is_disk_full() const { return !disk_.allows(io::DiskUse::kSlack); }
 
   std::string read(Extent extent) const;
   // Chooses each extent's first sector and marks it live. They lie one after another in `packed`.

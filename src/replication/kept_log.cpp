@@ -50,8 +50,8 @@ void KeptLog::note_copying(const std::string& member) {
 // Half of what a slot may keep, so that this gives way before any snapshot or slot has to.
 std::uint64_t KeptLog::room_for(std::uint64_t kept) const {
   const txn::Core& core = store_.core();
-  const bool is_short =
-      core.options.storage.disk->is_tight() || store_.storage().room().refuses_writes();
+  const bool is_short = !core.options.storage.disk->allows(io::DiskUse::kSpares) ||
+                        store_.storage().room().refuses_writes();
   return is_short ? 0 : txn::log_limit(core, kept) / 2;
 }
 

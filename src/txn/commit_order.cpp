@@ -161,11 +161,14 @@ Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
   return append_locked(type, ending);
 }
 
-Lsn CommitOrder::append_locked(log::RecordType type, Ending ending) {
+Lsn CommitOrder::append_locked(log::RecordType type, Ending ending, Lsn latest) {
   if (type == log::RecordType::kCommit) {  // Under the lock, so times fall only if the clock does.
     ending.commit_time = wall_time();
   }
-  ending.position = log_.append(type, encode_ending(ending));
+  ending.position = log_.append_within(latest, type, encode_ending(ending));
+  if (ending.position == Lsn{}) {
+    return {};
+  }
   appended_.advance(ending);
   unpublished_.push_back(ending);
   last_ending_.store(ending.position, std::memory_order_release);
@@ -175,17 +178,21 @@ Lsn CommitOrder::append_locked(log::RecordType type, Ending ending) {
   return ending.position;
 }
 
-Lsn CommitOrder::append_commit(TxnId id, bool changed_schema, Lsn notified_from) {
-  return append_ending(
-      log::RecordType::kCommit,
-      {.id = id, .changed_schema = changed_schema, .notified_from = notified_from});
+Lsn CommitOrder::append_commit(TxnId id, Lsn notified_from) {
+  return append_ending(log::RecordType::kCommit, {.id = id, .notified_from = notified_from});
+}
+
+Lsn CommitOrder::append_schema_change(TxnId id, Lsn notified_from, Lsn latest) {
+  const std::scoped_lock lock(mutex_);
+  return append_locked(log::RecordType::kCommit,
+                       {.id = id, .changed_schema = true, .notified_from = notified_from}, latest);
 }
 
 void CommitOrder::secure(TxnId id) {
   std::unique_lock lock(mutex_);
   if (appended_.xmax <= id) {
     lock.unlock();
-    append_commit(assign_id(), false);
+    append_commit(assign_id());
   }
 }
 

@@ -68,7 +68,9 @@ class CommitOrder {
   // A next primary goes on from the highest ID in the log. This keeps it from giving `id` again,
   // once all that has been appended is saved, though `id` may have no record yet.
   void secure(TxnId id);
-  Lsn append_commit(TxnId id, bool changed_schema, Lsn notified_from = {});
+  Lsn append_commit(TxnId id, Lsn notified_from = {});
+  // As Log::append_within().
+  Lsn append_schema_change(TxnId id, Lsn notified_from, Lsn latest);
   Lsn append_abort(TxnId id);
   void append_stranding(TxnId id);
   void append_floor(const FloorRecord& record);
@@ -99,7 +101,7 @@ class CommitOrder {
   Lsn skip_ids(TxnId last, Loss after_loss);
   void skip_unsaved_ids(std::uint64_t epochs);
   Lsn append_ending(log::RecordType type, Ending ending);
-  Lsn append_locked(log::RecordType type, Ending ending);
+  Lsn append_locked(log::RecordType type, Ending ending, Lsn latest = Lsn{UINT64_MAX});
 
   log::Log& log_;
   const std::function<void(TxnId)> before_abort_;

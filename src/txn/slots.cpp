@@ -301,7 +301,7 @@ void Slots::check_can_add(const std::string& name) {
 TxnId Slots::make_mark() {
   core_.logged_shapes.start_afresh();
   const TxnId mark = core_.order.assign_id();
-  core_.order.append_commit(mark, false);
+  core_.order.append_commit(mark);
   return mark;
 }
 

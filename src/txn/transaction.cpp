@@ -482,15 +482,17 @@ Lsn Transaction::commit_logged() {
   if (changes_.is_used()) {
     changes_.log_rest(id(), core_.logged_shapes);
   }
+  Lsn position{};
   if (changed_schema_) {
     try {
-      require_room_to_change_schema(core_);
+      position = commit_schema_change(core_, id(), notified_from_);
     } catch (const SqlError&) {
       rollback();
       throw;
     }
+  } else {
+    position = core_.order.append_commit(id(), notified_from_);
   }
-  const Lsn position = core_.order.append_commit(id(), changed_schema_, notified_from_);
   depend_on(position);  // Before any lock passes on.
   finish();
   schedule_point("commit.appended");

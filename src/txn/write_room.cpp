@@ -1,6 +1,7 @@
 #include "txn/write_room.h"
 
 #include "base/error.h"
+#include "base/schedule_point.h"
 #include "tree/page_change.h"
 #include "txn/core.h"
 
@@ -45,17 +46,26 @@ void require_room(const Core& core, TreeId tree, TxnId writer) {
   core.log.await_allowance();
 }
 
-void require_room_to_change_schema(Core& core) {
+Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
   log::Log& log = core.log;
   pages::Room& room = core.forest.pool.room();
   const std::uint64_t segment_bytes = core.options.storage.log_segment_bytes;
   const auto segment_of = [&](Lsn position) { return raw(position) / segment_bytes; };
-  // For the commit, the log's seal, and whatever others append meanwhile.
+  // Half is for the log's seal, and half for the commit and whatever others append meanwhile.
   const std::uint64_t margin = std::min<std::uint64_t>(64 << 10, segment_bytes / 4);
   const Deadline give_up = after(std::chrono::seconds(2));
-  while (segment_of(log.durable()) != segment_of(log.appended() + margin)) {
+  while (true) {
+    if (const auto segment = segment_of(log.durable());
+        segment == segment_of(log.appended() + margin)) {
+      schedule_point("commit.found_room");
+      const Lsn latest{(segment + 1) * segment_bytes - margin / 2};
+      if (const Lsn end = core.order.append_schema_change(id, notified_from, latest);
+          end != Lsn{}) {
+        return end;
+      }
+    }
     if (room.look(); !room.is_short()) {
-      return;
+      return core.order.append_schema_change(id, notified_from, pages::kAnyPosition);
     }
     if (Clock::now() > give_up && core.options.storage.disk->is_out_of_room()) {
       throw SqlError(sqlstate::kDiskFull, "could not commit: the disk has no room for more log")

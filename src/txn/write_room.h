@@ -14,6 +14,6 @@ void require_room(const Core& core, TreeId tree, TxnId writer);
 // Every session waits for a schema change's commit to be saved, so on a full disk that is appended
 // only where the log has a file already. Throws SqlError (53100) if none can be made.
 // Interruptible.
-void require_room_to_change_schema(Core& core);
+Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from);
 
 }  // namespace baton::txn

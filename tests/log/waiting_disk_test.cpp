@@ -21,6 +21,8 @@ class WaitingDiskTest : public testing::Test {
     return options;
   }
 
+  bool is_full() const { return !disk.allows(io::DiskUse::kNewData); }
+
   SimDisk simulated;
   std::atomic<std::uint64_t> room = 100 * kMargin;
   io::WaitingDisk disk{simulated, [this] { return room.load(); }};
@@ -29,14 +31,14 @@ class WaitingDiskTest : public testing::Test {
 TEST_F(WaitingDiskTest, IsFullWithinTheMarginAndUntilThereIsTwiceThat) {
   disk.create_folder("/folder");
   const auto file = disk.open("/folder/file", io::Disk::Create::kIfMissing);
-  EXPECT_FALSE(disk.is_full());
+  EXPECT_FALSE(is_full());
   room = kMargin - 1;
   file->resize(io::kBlockBytes);
-  EXPECT_TRUE(disk.is_full());
+  EXPECT_TRUE(is_full());
   room = kMargin + 1;
-  EXPECT_TRUE(disk.is_full());
+  EXPECT_TRUE(is_full());
   room = 2 * kMargin;
-  EXPECT_FALSE(disk.is_full());
+  EXPECT_FALSE(is_full());
 }
 
 TEST_F(WaitingDiskTest, ALogSavesNothingWithoutRoomAndEverythingAfterwards) {
@@ -45,12 +47,12 @@ TEST_F(WaitingDiskTest, ALogSavesNothingWithoutRoomAndEverythingAfterwards) {
   append_saved(log, "before");
   simulated.set_full(true);
   const Lsn position = log.append(RecordType::kWrite, "meanwhile");
-  ASSERT_TRUE(eventually([&] { return disk.is_full(); }));
+  ASSERT_TRUE(eventually([&] { return is_full(); }));
   EXPECT_LT(log.saved(), position);
   simulated.set_full(false);
   EXPECT_TRUE(log.wait_saved(position, kNever, kUninterrupted));
   EXPECT_THAT(read_payloads(log), testing::ElementsAre("before", "meanwhile"));
-  EXPECT_TRUE(eventually([&] { return !disk.is_full(); }));
+  EXPECT_TRUE(eventually([&] { return !is_full(); }));
 }
 
 TEST_F(WaitingDiskTest, AWaitEndsWithTheErrorWhenTheNodeStops) {
@@ -60,7 +62,7 @@ TEST_F(WaitingDiskTest, AWaitEndsWithTheErrorWhenTheNodeStops) {
   const io::Mapping block(io::kBlockBytes);
   auto writing =
       std::async(std::launch::async, [&] { file->write(0, block.first(io::kBlockBytes)); });
-  ASSERT_TRUE(eventually([&] { return disk.is_full(); }));
+  ASSERT_TRUE(eventually([&] { return is_full(); }));
   disk.stop_waiting();
   EXPECT_THAT([&] { std::move(writing).share().get(); }, throws_state(sqlstate::kDiskFull));
 }

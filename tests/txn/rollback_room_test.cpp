@@ -13,7 +13,8 @@ constexpr std::uint64_t kTooLittle = io::WaitingDisk::kMarginBytes + kUndoBytes 
 
 // It must outlive the stores.
 struct SmallDisk {
-  io::WaitingDisk small_disk{io::system_disk(), [] { return kTooLittle; }};
+  std::atomic<std::uint64_t> free_bytes = kTooLittle;
+  io::WaitingDisk small_disk{io::system_disk(), [this] { return free_bytes.load(); }};
 };
 
 class RollbackRoomTest : protected SmallDisk, public StoreTest {
@@ -53,7 +54,8 @@ TEST_F(RollbackRoomTest, IsKeptAfterARestartUntilTheRollbackEnds) {
   restart_primary();
   undoing.wait_until_reached();
   EXPECT_EQ(try_to_write(), "53100");
-  EXPECT_FALSE(small_disk.is_full()) << "it would hand over to a node with the same rollback";
+  EXPECT_TRUE(small_disk.allows(io::DiskUse::kNewData))
+      << "it would hand over to a node with the same rollback";
   undoing.resume();
   while (primary().storage().room().promised() >= kUndoBytes) {
     runtime::sleep_for(std::chrono::milliseconds(1));
@@ -91,6 +93,39 @@ TEST_F(RollbackRoomTest, IsKeptOnTheVotersAlsoOnceTheSessionHasLetGo) {
   leave_rollback_to_the_background();
   report_voter(kTooLittle);
   EXPECT_EQ(try_to_write(), "53100");
+}
+
+class SchemaChangeRoomTest : protected SmallDisk, public StoreTest {
+ protected:
+  void SetUp() override {
+    options_.storage.disk = &small_disk;
+    options_.storage.log_segment_bytes = 128 << 10;
+    start();
+  }
+};
+
+// Every session would wait for a commit that lay in a file which cannot be made.
+TEST_F(SchemaChangeRoomTest, IsRefusedIfOthersTakeTheLastOfTheLogFirst) {
+  log::Log& log = primary().log();
+  Gate found_room("commit.found_room");
+  auto committing = in_background([&] {
+    Client client(primary(), kCatalogTree);
+    client.put_new("table", "shape");
+    return state_of([&] { client.commit(); });
+  });
+  found_room.wait_until_reached();
+  free_bytes = 0;
+  for (int each = 0; each < 20; ++each) {
+    log.append(log::RecordType::kChanges, std::string(50'000, 'x'));
+  }
+  for (log.request_flush(); !small_disk.is_out_of_room();) {
+    runtime::sleep_for(std::chrono::milliseconds(1));
+  }
+  const ScheduleHook ends_the_wait("commit.appended",
+                                   [&] { free_bytes = io::Disk::kEndlessBytes; });
+  found_room.resume();
+  EXPECT_EQ(committing.get(), "53100");
+  free_bytes = io::Disk::kEndlessBytes;
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ void FreshStart::watch(const std::stop_token& stop) {
   std::unique_lock lock(mutex);
   for (Deadline had_room = Clock::now();
        !stopped.wait_for(lock, stop, kLookInterval, [&] { return stop.stop_requested(); });) {
-    if (!disk.is_out_of_room() || disk.is_forfeit()) {
+    if (!disk.is_out_of_room() || !disk.allows(io::DiskUse::kVouching)) {
       had_room = Clock::now();
       continue;
     }

@@ -201,7 +201,7 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
     // The primary refuses a false voter so that it gains no trust. One that has it needs its log.
     votes = contains(desk_.voters, peers_.self().name) && !desk_.trusted;
     upstream_ = &channel;
-    if (desk_.supersedes(duty) || keeper_.storage_options().disk->is_forfeit()) {
+    if (desk_.supersedes(duty) || !keeper_.storage_options().disk->allows(io::DiskUse::kVouching)) {
       channel.shutdown();
     }
   });
@@ -254,7 +254,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
   spdlog::info("following {} in epoch {}", from, raw(desk_.duty.epoch));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
     desk_.update([&]() REQUIRES_DESK {
-      if (keeper_.storage_options().disk->is_forfeit()) {
+      if (!keeper_.storage_options().disk->allows(io::DiskUse::kVouching)) {
         return;
       }
       desk_.trusted = true;

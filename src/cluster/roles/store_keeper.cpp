@@ -103,7 +103,7 @@ void StoreKeeper::forfeit() {
 }
 
 void StoreKeeper::empty_if_forfeit() {
-  if (options_.storage.disk->is_forfeit()) {
+  if (!options_.storage.disk->allows(io::DiskUse::kVouching)) {
     close_for_new_data();
     const pages::Folder emptied(options_.storage, pages::Folder::Purpose::kReplace);
   }
@@ -138,7 +138,7 @@ replication::Relay& StoreKeeper::relay() {
 void StoreKeeper::add_facts(Facts& facts) {
   facts.tip = {.end = log::kLogStart};
   facts.damaged = folder_.damaged();
-  facts.full = options_.storage.disk->is_full();
+  facts.full = !options_.storage.disk->allows(io::DiskUse::kNewData);
   facts.open = writable_;
   facts.newest_version = kThisRelease.newest;
   if (store_) {
@@ -210,7 +210,7 @@ void StoreKeeper::obey(const Orders& orders, const Names& voters) {
   }
   // A voter that has heard no primary since it opened its log does not know who needs that.
   const bool may_vote = voters.empty() || contains(voters, peers_.self().name);
-  if (options_.storage.disk->is_tight() || feed_ || !may_vote) {
+  if (!options_.storage.disk->allows(io::DiskUse::kSpares) || feed_ || !may_vote) {
     kept_log_.reset();
   } else if (orders.keep_log_from) {
     keep_log_from(*orders.keep_log_from);
@@ -241,7 +241,7 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   status.serving = !refusal_ && !promoting;
   status.current = relay_ && relay_->hears_primary() && Clock::now() < replay_moved_ + kStallLimit;
   status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
-  status.mention(options_.storage.disk->is_full(), "its disk is full");
+  status.mention(!options_.storage.disk->allows(io::DiskUse::kNewData), "its disk is full");
   status.mention(!open_failure_.empty(), open_failure_);
   status.mention(folder_.damaged(), "its data is damaged, and is to be replaced");
   add_notes();

@@ -1,0 +1,35 @@
+# One policy for a disk's room
+
+## Problem
+
+Four predicates on the disk, in five layers, said how full it was, and each caller decided for itself what that forbade. Three outages on a full disk were left.
+
+## The policy
+
+`io/fullness.h` has one ordered level, from a pure function, and a table of what each kind of use may do. A caller names its use, and not a level. No threshold changed.
+
+The hope had been that this would end the outages by itself. It ended none, and each needed a fix of its own.
+
+| Outage | Fix |
+|---|---|
+| A second start with no room | [The reserve is taken back](bugs/second-start-without-a-reserve.md) |
+| Others appended between a schema change's look at the log and its commit | The commit is appended only if it ends within the log's present file, in the same step |
+| One of two page servers was filled by a table that had since been dropped | Below |
+
+To wait for the log's next file before every schema change, and not only on a full disk, would close the last gap: 64 MiB that vanish within that step, near a file's end. It was
+written and taken out again, since beside a load the log's writer may never be in the newest file, and the change would starve with its locks held.
+
+## A page server that cannot reach the drop
+
+| Option | Verdict |
+|---|---|
+| Give the folder up, as with three copies | It [lost a page](bugs/full-server-erased-the-last-good-page.md) once |
+| The same, after the other server has read all its pages from disk | For hours there is one copy of everything |
+| **Borrow the map of free pages, and erase those that the log frees later** | No live page loses a copy. They are holes until replay frees them, which restarts and lending already understand |
+
+In the test it erased 18,757 pages, had room 0.6 s later, and caught up. A dropped table's root is freed without being rewritten, so it is fetched again as a damaged page would be.
+
+## Left
+
+While a folder is forfeit, a write that lacks room is still dropped and returns. To fail it instead, the log's writer and the checkpointer would have to end without
+stopping the node, with others waiting for them. `DiskUse::kVouching` names each place that must not trust such a write.
