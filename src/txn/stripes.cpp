@@ -7,20 +7,8 @@
 namespace baton::txn {
 namespace {
 
-// Its note has the snapshot's position and the number of entries. Its kind, unless that is zero, is
-// the tick at which it was made.
+// Its note has the snapshot's position, and the number of entries.
 constexpr std::uint64_t kSteadyTag = 0;
-// Kept with no count of changes, for a stripe that has been steady at some time.
-constexpr std::uint64_t kSeenTag = 2;
-
-// A stripe that has changed may soon do so again, and then whatever is made of it is wasted.
-constexpr int kTicksOfRest = 4;
-constexpr int kTicksInCycle = 1 << 15;
-
-std::uint16_t stripe_tick() {
-  return kTicksInCycle +
-         Clock::now().time_since_epoch() / std::chrono::milliseconds(250) % kTicksInCycle;
-}
 
 }  // namespace
 
@@ -36,32 +24,18 @@ std::optional<Stripe> Stripes::at(std::string_view key) const {
 std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
   tree::StripeCache& cache = view_.core_->forest.stripes;
   const auto note = cache.find(stripe, kSteadyTag);
-  if (!note || static_cast<Lsn>(note->numbers[0]) > view_.pin().snapshot().position ||
-      (note->kind != 0 &&
-       (kTicksInCycle + stripe_tick() - note->kind) % kTicksInCycle < kTicksOfRest)) {
+  if (!note || static_cast<Lsn>(note->numbers[0]) > view_.pin().snapshot().position) {
     return std::nullopt;
   }
   return SteadyStripe(cache, stripe, note->numbers[1]);
 }
 
 void Stripes::note_read(const Stripe& stripe, const Scan& scan) const {
-  const std::optional<std::size_t> entries = scan.settled_entries();
-  if (!entries) {
-    return;
+  if (const std::optional<std::size_t> entries = scan.settled_entries()) {
+    view_.core_->forest.stripes.keep(stripe, kSteadyTag,
+                                     {{static_cast<std::int64_t>(view_.pin().snapshot().position),
+                                       static_cast<std::int64_t>(*entries)}});
   }
-  tree::Forest& forest = view_.core_->forest;
-  SteadyStripe::Note note{{static_cast<std::int64_t>(view_.pin().snapshot().position),
-                           static_cast<std::int64_t>(*entries)}};
-  const Stripe at_any_time{stripe.tree, stripe.parent, stripe.number};
-  if (const auto earlier = forest.stripes.find(stripe, kSteadyTag)) {
-    note.numbers[0] = std::min(note.numbers[0], earlier->numbers[0]);
-    note.kind = earlier->kind;
-  } else if (!forest.stripes.find(at_any_time, kSeenTag)) {
-    forest.stripes.keep(at_any_time, kSeenTag, {});
-  } else if (!forest.pool.always_packs()) {
-    note.kind = stripe_tick();
-  }
-  forest.stripes.keep(stripe, kSteadyTag, note);
 }
 
 double Stripes::steady_share(double entries) const {

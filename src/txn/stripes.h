@@ -26,7 +26,7 @@ class SteadyStripe {
 
   std::size_t entries() const { return entries_; }
 
-  // As in StripeCache. The tag is odd.
+  // As in StripeCache. The tag is not zero.
   std::optional<Note> find(std::uint64_t tag) const { return cache_.find(stripe_, tag); }
   void keep(std::uint64_t tag, const Note& note, std::string_view bytes) const {
     ++cache_.columns_made;
