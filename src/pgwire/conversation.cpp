@@ -34,6 +34,14 @@ std::string_view read_name(MessageReader& body) {
   return name;
 }
 
+std::vector<types::TypeId> read_types(MessageReader& body) {
+  std::vector<types::TypeId> types(body.int16());
+  for (types::TypeId& type : types) {
+    type = static_cast<types::TypeId>(body.int32());
+  }
+  return types;
+}
+
 struct Target {
   bool is_statement;
   std::string_view name;
@@ -281,7 +289,7 @@ void Conversation::become_ready() {
   }
 }
 
-// Shows the session each Bind that has come, up to the end of the exchange.
+// Shows the session each statement that has come, up to the end of the exchange.
 void Conversation::look_ahead() {
   const auto ignoring_errors = [](const auto& step) {
     try {
@@ -292,14 +300,23 @@ void Conversation::look_ahead() {
   };
   ignoring_errors([this] {
     MessageReader input(channel_.unread());
-    for (char type = input.byte(); !ends_exchange(type); type = input.byte()) {
+    std::optional<std::string_view> parsed_name;
+    sql::PlannedQueryPtr parsed;
+    for (char type = 0; !ends_exchange(type);) {
+      type = input.byte();
       MessageReader body(
           input.bytes(static_cast<std::uint32_t>(input.int32()) - sizeof(std::int32_t)));
       if (type == 'B') {
         body.string();
-        const std::string_view statement = body.string();
+        const std::string_view name = body.string();
         read_parameters(body);
-        session_.foresee(statement, parameters_);
+        session_.foresee(name == parsed_name ? parsed : session_.likely_plan(name), parameters_);
+      } else if (type == 'P') {
+        parsed_name = body.string();
+        const std::string_view text = body.string();
+        parsed = session_.likely_plan(text, read_types(body));
+      } else if (type == 'Q') {
+        session_.foresee(body.string());
       }
     }
   });
@@ -309,10 +326,7 @@ void Conversation::look_ahead() {
 void Conversation::parse(MessageReader body) {
   const std::string_view name = read_name(body);
   const std::string_view text = body.string();
-  std::vector<types::TypeId> types(body.int16());
-  for (types::TypeId& type : types) {
-    type = static_cast<types::TypeId>(body.int32());
-  }
+  const std::vector<types::TypeId> types = read_types(body);
   body.expect_end();
   session_.prepare(name, text, types);
   channel_.write('1').finish();

@@ -359,11 +359,29 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
   }
 }
 
-void Session::foresee(std::string_view statement_name, std::span<const Parameter> parameters) {
+PlannedQueryPtr Session::likely_plan(std::string_view statement_name) const {
   const PreparedPtr statement = env_.statements.find(statement_name);
-  if (!statement || !statement->is_query() || !statement->planned() ||
-      statement->planned()->plan->written_tables.empty() ||
-      parameters.size() != statement->parameter_types().size()) {
+  return statement ? statement->planned() : nullptr;
+}
+
+// A lone statement has no lock to wait under.
+void Session::foresee(std::string_view script) {
+  if (script.find(';') >= script.find_last_not_of("; \t\r\n")) {
+    return;
+  }
+  Arena arena;
+  for (const auto& use : env_.plans.patterns.find(script)) {
+    absl::InlinedVector<Parameter, 8> parameters;
+    for (const WrittenLiteral& literal : use->values) {
+      parameters.push_back({literal.value(arena)});
+    }
+    foresee(use->pattern->planned.lock(), parameters);
+  }
+}
+
+void Session::foresee(const PlannedQueryPtr& planned, std::span<const Parameter> parameters) {
+  if (!planned || planned->plan->written_tables.empty() ||
+      parameters.size() != planned->plan->statement.parameters.size()) {
     return;
   }
   Arena arena;
@@ -371,11 +389,11 @@ void Session::foresee(std::string_view statement_name, std::span<const Parameter
   context.arena = &arena;
   absl::InlinedVector<types::Value, 8> values;
   for (std::size_t position = 0; position < parameters.size(); ++position) {
-    const types::Type type = statement->parameter_types()[position];
+    const types::Type type = planned->plan->statement.parameters[position];
     values.push_back(is_usual_key(type.id) ? read_parameter(parameters[position], type, context)
                                            : types::Value::null());
   }
-  foresight_.add(*statement->planned()->plan->root, values);
+  foresight_.add(*planned->plan->root, values);
 }
 
 bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {

@@ -53,7 +53,13 @@ class Session {
 
   // For statements that have arrived but not yet run (foresight.h). These need no fail().
   bool wants_foresight() { return foresight_.is_wanted(env_.engine.store); }
-  void foresee(std::string_view statement, std::span<const Parameter> parameters);
+  // The plan that a name or a text has had, or null.
+  PlannedQueryPtr likely_plan(std::string_view statement) const;
+  PlannedQueryPtr likely_plan(std::string_view text, std::span<const types::TypeId> types) const {
+    return env_.plans.find(text, types);
+  }
+  void foresee(const PlannedQueryPtr& planned, std::span<const Parameter> parameters);
+  void foresee(std::string_view script);
   void fetch_foreseen() { foresight_.fetch(env_.engine.store); }
 
   // Commits an implicit transaction.
