@@ -62,6 +62,7 @@ A profile showed something else too: two fifths of the primary's CPU was in its 
 | A run that is most of its leaf is logged as the packed leaf | Bytes a row: `transfers` 76 to 43, its index 22 to 5.3, `accounts` 176 to 115. The workers' CPU rose from 24 to 37 s, for the packing |
 | A sender tries LZ4 on a sample first, and reuses its buffers | With the above, the senders' CPU fell from 20 to 4.8 s |
 | An index is sorted and built in up to eight ranges of keys, cut by a sample | 1.0 to 1.2 µs of CPU a row, before and after. It was not timed alone on idle cores |
+| An index's scan decodes only its columns, and borrows them as [excerpts](lending-rows-and-columns.md) | The primary's CPU for the index fell from 8.8 to 4.8 s, once, with other changes between the runs |
 | A checkpoint that is behind gets three helpers | Not measured alone |
 
 With 41 million accounts on 32 cores, the load then took 40 s and the index 23 s. A tenth of the old times would be 72 and 38.
@@ -69,3 +70,5 @@ The index is slower than its CPU explains. One cause, by arithmetic, was a page 
 
 One sorter for each range, shared by the scanning fibers, would have longer runs. It was not built, since each spill would hold up every fiber.
 Page servers still pack each logged leaf again, because the split that follows a run changes it.
+That is a seventh of the cluster's CPU, and not what a load waits for. The night's generator takes as much CPU as the primary, 3 µs an account, a lone stream keeps each busy for
+two thirds of the time, and the five nodes write 1 kB an account to one disk. Which of those limits 32 cores is not known.

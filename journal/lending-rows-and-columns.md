@@ -42,6 +42,16 @@ writers' p99 missed, at 30 to 60 ms, while they shared cores with the report cli
 **Wrong guess: the bytes were the cost.** A leaf of a range summary cost 35 µs, and copying it only 5 of those. Wake-ups, the pool and each loan's bookkeeping took 19.
 Trimming moves the decoding of text to the page server, whose CPU for a summary therefore did not fall.
 
+## Losing machines
+
+`bench/run_peak.py --page-servers` once, with 3 million accounts and 200 MB a node. Ten nodes shared three cores of a loaded machine, so these only show that nothing stalls.
+
+| | |
+|---|---|
+| A wiped server is rebuilt | 71% of the unthrottled rate. A rebuild takes 1.2 cores, which explains that, so it is not paced |
+| A server's disk and link get 15 ms slower | The rate and p99 never left their targets, with the choice of copies as it was |
+| The primary is killed | Nine tenths of the offered rate after 1.25 s |
+
 ## Not built: a writer's rows
 
 A payment still borrows whole leaves, 8 kB in all, so 40,000 a second need 330 MB/s. On one machine their copying is about 5 µs of a payment's 90.

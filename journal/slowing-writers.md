@@ -42,4 +42,7 @@ Neither later run came to slow a writer, so that gain is from listing changes. O
 At a tenth of the size, 20,000 transactions a second for 30 s beside reports and the dump, the page files grew to 1.14 times.
 The stall was not run again at 100 GB.
 
+A commit first paid only for the checkpointer's own pages. Those that were merged or evicted stayed debt for a whole turn, up to 4.5 GB. On 13 machines a primary then logged
+that it was slowed for its voters' disks, which had 19 GB free before a check's temporary files. That is the likely cause, by arithmetic. Now every written page counts.
+
 Files that are rewritten at random still grew by two fifths, until [their gaps were filled](filling-gaps.md).

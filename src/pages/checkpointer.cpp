@@ -395,7 +395,7 @@ bool Checkpointer::commit(const Checkpoint& checkpoint) {
     return true;
   }
   const Deadline began = Clock::now();
-  const std::uint64_t pages = tally_.checkpoint_pages;
+  const std::uint64_t pages = tally_.pages_written;
   bytes_at_commit_ = tally_.bytes_written.load();
   const bool committed = store_.commit(checkpoint, [this] {
     // Every stored page is saved, so after this the log on this disk reaches past all of them.

@@ -350,7 +350,6 @@ void LocalStore::write(std::span<const PageImage> pages) {
 }
 
 void LocalStore::write(PackedPages& pages) {
-  tally_.pages_written += pages.ids.size();
   tally_.bytes_written += pages.bytes.size();
   const char* bytes = pages.bytes.data();
   for (std::size_t first = 0, end = 0; first < pages.ids.size(); first = end) {
@@ -364,6 +363,7 @@ void LocalStore::write(PackedPages& pages) {
                    std::span(pages.extents).subspan(first, end - first), first_bytes);
     }
   }
+  tally_.pages_written += pages.ids.size();  // Only now, since Room takes them for paid.
 }
 
 bool LocalStore::queue(PageId page, std::string_view list) {

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "io/waiting_disk.h"
 #include "pages/counters.h"
 
@@ -35,6 +37,30 @@ TEST(Room, WritersAreSlowedBeforeTheyMustWaitAndTheCauseIsCounted) {
   room.set_peers(Room::Peers::kVoters, {{{.capacity = 1, .log_limit = log::kLogStart}}});
   EXPECT_TRUE(room.must_wait());
   EXPECT_GT(tally.peer_delay_microseconds, 0);
+}
+
+TEST(Room, ACommitPaysForEvictedPagesThoughItsPositionIsOlder) {
+  constexpr std::uint64_t kPagesEvicted = 800;  // Over half of what this disk can spare.
+  SimDisk sim;
+  io::WaitingDisk disk(sim, [] { return io::kMarginBytes + (1 << 20); });
+  StorageOptions options = tiny_storage(sim);
+  options.disk = &disk;
+  Counters counters(options);
+  counters.lead();
+  Storage& storage = counters.storage;
+  storage.stop_checkpoints();
+  storage.start_checkpoints([&, caller = std::this_thread::get_id()] {
+    const Lsn redo = storage.log().appended();
+    for (std::uint64_t page = 0; page < kPagesEvicted && std::this_thread::get_id() == caller;
+         page += 2) {
+      counters.add(PageId{page}, PageId{page + 1});
+    }
+    return Checkpoint{redo, std::to_string(raw(redo))};
+  });
+  storage.stop_checkpoints();
+  ASSERT_TRUE(storage.checkpoint_now(kNever));
+  EXPECT_GT(storage.tally().pages_written, kPagesEvicted / 2);
+  EXPECT_FALSE(storage.room().wants_checkpoint());
 }
 
 }  // namespace
