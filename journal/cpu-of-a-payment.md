@@ -37,6 +37,14 @@ The evictor could have written such pages itself, but a few at a time, and with 
 | Allocating nothing for a miss | Not built. `malloc` is 0.3 µs in all |
 | A cache of rows for writers | Not built. By arithmetic it saves 0.14 read and 2.5 µs, and the payer's read is waited for anyway |
 
+## Misses under a hot lock
+
+Look-ahead knew only named prepared statements. With unnamed ones, 20 of 53 sampled holders of a wanted row were waiting for a page. It now
+finds their plans by text, and those of a script by [pattern](plans-across-literals.md), and 60 samples found no holder at all.
+
+An interactive payment is not helped. Of 131 sampled holders, 73 were waiting for their client and 36 for a page, whose key arrives only after the first
+row is locked. Putting off the first lock would let two clients both be told that they hold a row. Giving such a holder's read the first place was not tried.
+
 ## What is left
 
 Of 74 µs: the statements' execution 18, the session and protocol 11, sockets 6, look-ahead 5, submitting reads 6, taking pages in 8, the log's writer 8 on that busy disk,

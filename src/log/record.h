@@ -17,6 +17,7 @@ enum class RecordType : std::uint8_t {
   kAbort = 5,            // txn: a rollback has finished.
   kFloor = 6,            // txn
   kVersionsDropped = 7,  // txn
+  kShortWrite = 8,       // tree: a kWrite in fewer bytes.
   // txn, for change streams. They change no page.
   kChanges = 32,
   kChangeShape = 33,

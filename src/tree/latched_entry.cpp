@@ -4,6 +4,7 @@
 #include "tree/delta.h"
 #include "tree/descent.h"
 #include "tree/place.h"
+#include "tree/short_write.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
 
@@ -142,7 +143,11 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
   record.stamp = stamp;
   context.record.clear();
   record.encode(context.record);
-  const Lsn position = forest_->log.append(log::RecordType::kWrite, context.record);
+  const log::RecordType type =
+      forest_->log.version() >= kVersionOfShortWrites && shorten_write(context.record)
+          ? log::RecordType::kShortWrite
+          : log::RecordType::kWrite;
+  const Lsn position = forest_->log.append(type, context.record);
 
   VersionStore::put(room.page.data(), room.address, version, context.version);
   room.page.mark_changed(position);

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "pages/redo.h"
 #include "tree/leaf.h"
+#include "tree/short_write.h"
 
 namespace baton::tree {
 
@@ -20,8 +21,12 @@ void WriteRecord::encode(std::string& out) const {
   out += change;
 }
 
-WriteRecord WriteRecord::decode(std::string_view payload) {
-  ByteReader from(payload);
+WriteRecord WriteRecord::decode(const log::Record& logged, std::string& buffer) {
+  ByteReader from(logged.payload);
+  if (logged.type == log::RecordType::kShortWrite) {
+    restore_write(logged.payload, buffer);
+    from = ByteReader(buffer);
+  }
   const auto leaf = from.varint<PageId>();
   const auto slot = from.varint<int>();
   const auto address = from.varint<VersionAddress>();

@@ -25,7 +25,11 @@ struct WriteRecord {
   std::string_view change;
 
   void encode(std::string& out) const;
-  static WriteRecord decode(std::string_view payload);
+  static bool is_in(const log::Record& record) {
+    return record.type == log::RecordType::kShortWrite || record.type == log::RecordType::kWrite;
+  }
+  // The result points into the record or the buffer.
+  static WriteRecord decode(const log::Record& logged, std::string& buffer);
 
   void apply_to_leaf(Forest& forest, Lsn position, pages::WriteGuard& page) const;
 

@@ -47,10 +47,11 @@ void Lookahead::decode(std::size_t index) {
     return;
   }
   const log::Record& record = records_[index];
-  if (record.type == RecordType::kWrite) {
+  if (tree::WriteRecord::is_in(record)) {
     tree::WriteRecord& write = decoded(index);
     std::destroy_at(&write);  // Assigning would cost as much as decoding.
-    new (&write) tree::WriteRecord(tree::WriteRecord::decode(record.payload));
+    new (&write)
+        tree::WriteRecord(tree::WriteRecord::decode(record, buffers_[index % kDecodedRecords]));
     if (forest_.pool.borrower().holdings().was_kept_with(write.leaf, record.end)) {
       return;
     }
@@ -61,7 +62,7 @@ void Lookahead::decode(std::size_t index) {
 }
 
 void Lookahead::fetch_entry(std::size_t index) {
-  if (index >= records_.size() || records_[index].type != RecordType::kWrite) {
+  if (index >= records_.size() || !tree::WriteRecord::is_in(records_[index])) {
     return;
   }
   const tree::WriteRecord& write = decoded(index);

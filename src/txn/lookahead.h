@@ -38,6 +38,7 @@ class Lookahead {
   tree::Forest& forest_;
   std::span<const log::Record> records_;
   std::array<tree::WriteRecord, kDecodedRecords> decoded_{};
+  std::array<std::string, kDecodedRecords> buffers_;
 };
 
 }  // namespace baton::txn

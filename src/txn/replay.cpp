@@ -107,6 +107,7 @@ void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
     case RecordType::kSlot:
       return core_.slots.table().replay(record);
     case RecordType::kWrite:
+    case RecordType::kShortWrite:
       return apply_write(write, record);
     case RecordType::kPages:
       return tree::PageChange::replay(core_.forest, record);

@@ -81,7 +81,8 @@ void replay_on(tree::Forest& forest, const log::Record& record, pages::WriteGuar
   if (record.type == log::RecordType::kPages) {
     tree::PageChange::replay_on(forest, record, page);
   } else {
-    tree::WriteRecord::decode(record.payload).replay_on(forest, record.end, page);
+    std::string buffer;
+    tree::WriteRecord::decode(record, buffer).replay_on(forest, record.end, page);
   }
 }
 

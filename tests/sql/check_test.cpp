@@ -238,8 +238,8 @@ TEST_F(Check, ALargeDeleteGoesThroughEachIndexInKeyOrderAndLeavesItSound) {
   for (auto records = reader.next(log.saved()); !records.empty();
        records = reader.next(log.saved())) {
     for (const log::Record& record : records) {
-      if (record.type == log::RecordType::kWrite) {
-        const tree::Version version = tree::WriteRecord::decode(record.payload).version;
+      if (std::string buffer; tree::WriteRecord::is_in(record)) {
+        const tree::Version version = tree::WriteRecord::decode(record, buffer).version;
         erased[version.tree].emplace_back(version.key);
       }
     }
