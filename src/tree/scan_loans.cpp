@@ -34,6 +34,9 @@ struct ScanLoans::Run {
       reads = {};  // No more arrive, even if this is another thread and could not wait.
       return stored[place];
     }
+    if (loan->answered.value() != 0 && loan->error) {
+      return {};  // It may have failed long ago, which says nothing about now.
+    }
     if (excerpts.empty()) {
       excerpts = await_excerpts(pool.borrower(), *loan);
     }

@@ -289,6 +289,24 @@ TEST_F(Excerpts, ScansSeeTheirSnapshotWhileLeavesSplitUnderThem) {
   }
 }
 
+TEST_F(Excerpts, AScanThatPausedThroughAnOutageGoesOn) {
+  Client client(replica(), tree_);
+  const View view = client.begin_statement(Intent::kRead);
+  Scan scan(view, tree_, {}, Direction::kForward);
+  int batches = 0;
+  const ScheduleHook hook("scan_loans.listed", [&] {
+    if (++batches == 2) {
+      lender_.lend_from(nullptr);
+    }
+  });
+  std::size_t rows = 0;
+  for (std::size_t more = 1; more > 0; lender_.lend_from(&primary())) {
+    rows += more = scan.next(kRows).size();
+  }
+  EXPECT_GE(batches, 2);
+  EXPECT_EQ(rows, kRows);
+}
+
 class PageServer : protected HasLender, public StoreTest {};
 
 // Releases up to 0.2.0 could copy a shard without the fixed trees' roots.
