@@ -21,6 +21,7 @@ from driver.options import Options, parse_options, positive
 from driver.processes import RunError, format_cores, parse_cores
 
 from .memory_limit import memory_limit, uncache
+from .payments import PAYMENTS
 from .servers import MB, server
 from .trial import Speed, Trial
 from .workloads import ITEMS_IN_STORE, WORKLOADS, Workload
@@ -47,7 +48,8 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     cores = sorted(os.sched_getaffinity(0))
     add("--engine", choices=ENGINES, action="append", help="both unless given")
-    add("--workload", choices=list(WORKLOADS), action="append", help="all unless given")
+    add("--workload", choices=[*WORKLOADS, *PAYMENTS], action="append",
+        help="the first three unless given")
     add("--memory", type=positive, default=64, metavar="MB",
         help=f"a server's budget; with the kernel's cache it may use {ALLOWED_OVERRUN} times this")
     add("--ratio", type=float, default=10, help="of the data, as CSV, to the memory")
@@ -155,7 +157,8 @@ def run_workloads(given: argparse.Namespace) -> list[Result]:
         for options in engines.values():
             with (tempfile.TemporaryDirectory(prefix="beyond-") as data,
                   tempfile.TemporaryDirectory(prefix="beyond-logs-") as logs):
-                results.append(measure(given, WORKLOADS[name], options, Path(data), Path(logs)))
+                workload = (WORKLOADS | PAYMENTS)[name]
+                results.append(measure(given, workload, options, Path(data), Path(logs)))
             show_result(results[-1])
         if len(engines) == len(ENGINES):
             compare(*results[-2:])

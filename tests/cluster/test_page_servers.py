@@ -172,6 +172,25 @@ def test_with_every_copy_away_statements_fail_and_nothing_is_lost(cluster):
     cluster.check_night()
 
 
+def test_a_function_fetches_its_rows_before_its_first_lock(cluster):
+    update = "UPDATE accounts SET region = region + 1 WHERE id = %s;"
+    with cluster.connect() as holder, cluster.connect() as payer:
+        payer.execute("CREATE TABLE filler (t text); "
+                      "CREATE FUNCTION pay(bigint, bigint) RETURNS void LANGUAGE plpgsql "
+                      f"AS 'BEGIN {update % '$1'} {update % '$2'} END'")
+        payer.execute("SELECT pay(1, 2)")
+        holder.execute("INSERT INTO filler SELECT repeat(md5(n::text), 30) "
+                       "FROM generate_series(1, 50000) n")
+        holder.execute("BEGIN")
+        holder.execute(update % 1)
+        payer.pgconn.send_query(f"SELECT pay(1, {ACCOUNTS // 2})".encode())
+        wait_until(lambda: cluster.rows("SELECT 1 FROM pg_locks WHERE NOT granted"), "it waits")
+        cluster.kill(*SERVERS)
+        holder.execute("COMMIT")
+        assert payer.pgconn.get_result().command_status == b"SELECT 1"
+        assert payer.pgconn.get_result() is None
+
+
 def test_a_pipeline_fetches_its_rows_before_its_first_lock(cluster):
     update = "UPDATE accounts SET region = region + 1 WHERE id = %s"
     hot, cold = 1, ACCOUNTS // 2

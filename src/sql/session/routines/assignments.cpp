@@ -88,6 +88,13 @@ Interpreter::Flow Interpreter::run(const pl::Assign& step) {
       !program_.variables[step.target.variable].not_null) [[likely]] {
     const Value value = evaluate_as(step.value, variable.type());
     variable.set(value, variable.type(), call_.context());
+    if (EmbeddedPlan* plan = compiled_.plans[step.value].get();
+        holds_plainly(around_, plan, variable.type())) {
+      plan->assigns_scalar = plan->type == variable.type() && !plan->type.has_domain() &&
+                             std::ranges::none_of(plan->uses, [](const EmbeddedPlan::Use& use) {
+                               return types::is_record(use.type.id);
+                             });
+    }
     return Flow::kNext;
   }
   const Type type = type_of(step.target);

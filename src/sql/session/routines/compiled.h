@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "sql/session/foresight.h"
 #include "sql/session/routines/embedded.h"
 
 namespace baton::sql::routines {
@@ -51,6 +52,7 @@ struct Compiled {
   std::vector<catalog::Table> transition_tables;
   bool reads_trigger_variables = false;
   bool may_reach_commit = false;
+  std::optional<Foresight> foresight;  // Once it has changed rows. It holds no keys.
   std::vector<EmbeddedPlanPtr> plans;
   std::vector<std::vector<Variable>> spare_variables;  // Left by earlier calls.
 };

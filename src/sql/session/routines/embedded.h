@@ -47,6 +47,8 @@ struct EmbeddedPlan {
   Type type;
   Type wanted;
   bool is_plain = false;  // It needs no privilege, no view and no one session, and has few uses.
+  // It is plain, and goes unchecked into a variable. Neither that nor those it uses hold rows.
+  bool assigns_scalar = false;
   bound::Statement statement;
   // or a query.
   PlannedQueryPtr planned;

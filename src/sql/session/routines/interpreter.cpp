@@ -23,6 +23,9 @@ void Interpreter::run() try {
   if (routine.result.id == TypeId::kVoid && !routine.returns_set) {
     call_.give({Value::of_bytes(""), TypeId::kVoid});
   }
+  if (compiled_.foresight && compiled_.foresight->is_wanted(env_.engine.store)) {
+    fetch_ahead();
+  }
   const bool has_returned = run(program_.steps) == Flow::kReturn;
   if (routine.returns_set || routine.language == Routine::Language::kSql) {
     return;
@@ -43,6 +46,9 @@ std::string Interpreter::place() const {
     return fmt::format("SQL function \"{}\" statement {}", compiled_.routine->name,
                        step_ != nullptr ? step_->line : 0);
   }
+  if (step_ == nullptr) {
+    return fmt::format("PL/pgSQL function {} during function entry", compiled_.title);
+  }
   return fmt::format("PL/pgSQL function {} line {} at {}", compiled_.title, step_->line,
                      step_->title);
 }
@@ -55,10 +61,32 @@ void Interpreter::add_context(SqlError& error) {
   }
 }
 
+// Most steps of a loop are such. False unless an earlier run has shown that this one is.
+inline bool Interpreter::assign_scalar(const pl::Assign& step) {
+  const EmbeddedPlanPtr plan = compiled_.plans[step.value];
+  if (!plan || !plan->assigns_scalar || plan->path_version != env_.path_version() ||
+      plan->catalog.get() != env_.frame().chosen_catalog()) {
+    return false;
+  }
+  alignas(Value) std::array<std::byte, sizeof(Value) * kMostPlainUses> room;  // Not cleared.
+  auto* const parameters = reinterpret_cast<Value*>(room.data());
+  Variable* const variables = variables_.data();
+  for (Value* next = parameters; const EmbeddedPlan::Use& use : plan->uses) {
+    *next++ = variables[use.variable].scalar().get();
+  }
+  variables[step.target.variable].scalar().set(
+      plan->expression->evaluate(parameters, call_.context()));
+  return true;
+}
+
 Interpreter::Flow Interpreter::run(const pl::Steps& steps) {
   for (const pl::Step& step : steps) {
     step_ = &step;
     clear_scratch();
+    if (const auto* assign = std::get_if<pl::Assign>(&step.node);
+        assign != nullptr && assign_scalar(*assign)) {
+      continue;
+    }
     const Flow flow = std::visit([this](const auto& node) { return run(node); }, step.node);
     if (flow != Flow::kNext) {
       return flow;

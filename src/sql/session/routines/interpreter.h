@@ -31,6 +31,7 @@ class Interpreter {
       call_.scratch.reset();
     }
   }
+  bool assign_scalar(const pl::Assign& step);
   bool give_plainly(pl::SqlId id);
   std::string place() const;
   void add_context(SqlError& error);
@@ -105,6 +106,7 @@ class Interpreter {
   void repeat(const pl::OverArray& loop, Round go_round);
 
   // statements.cpp
+  void fetch_ahead();
   Row row_of(const exec::Batch& batch, std::size_t row, std::size_t width);
   std::optional<Row> take_row(EmbeddedStatement& statement);
   static const ShapePtr& require_rows(const EmbeddedStatement& statement);

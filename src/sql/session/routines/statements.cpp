@@ -12,6 +12,24 @@ constexpr SqlState kTooManyRowsFound{"P0003"};
 
 }  // namespace
 
+// A body is like a pipeline, whose keys are the arguments.
+[[gnu::noinline]] void Interpreter::fetch_ahead() {
+  Foresight foresight;
+  for (const EmbeddedPlanPtr& plan : compiled_.plans) {
+    if (plan && plan->planned) {
+      Row parameters;
+      for (const EmbeddedPlan::Use& use : plan->uses) {
+        Variable& variable = variables_[use.variable];
+        parameters.push_back(!variable.has_fields() && use.still_holds(variable)
+                                 ? variable.scalar().get()
+                                 : Value::null());
+      }
+      foresight.add(*plan->planned->plan->root, parameters);
+    }
+  }
+  foresight.fetch(env_.engine.store);
+}
+
 Interpreter::Row Interpreter::row_of(const exec::Batch& batch, std::size_t row, std::size_t width) {
   Row values(width);
   for (std::size_t column = 0; column < width; ++column) {
@@ -161,6 +179,9 @@ void Interpreter::take_into(const pl::Run& step, EmbeddedStatement& statement) {
           .with_hint("If you want to discard the results of a SELECT, use PERFORM instead.");
     } else {
       run_to_end(statement);
+    }
+    if (!compiled_.foresight && compiled_.trigger == catalog::kNoOid && statement.changes_rows()) {
+      compiled_.foresight.emplace();
     }
     row_count_ = statement.rows_handled();
     if (statement.is_query() && !step.source.is_dynamic && program_.found != pl::kNone) {

@@ -65,6 +65,7 @@ class Variable {
   bool is_null() const { return has_fields() ? is_null_row_ : whole_.get().is_null(); }
 
   Value get(Arena& arena) const { return has_fields() ? get_row(arena) : whole_.get(); }
+  Cell& scalar() { return whole_; }  // If it has no fields.
   Value field(std::size_t index) const { return fields_[index].get(); }
   // Throws 55000 if it has no shape, and 42703 if it has no such field.
   std::size_t find_field(std::string_view variable_name, std::string_view name) const;
