@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from expressions import Value
 from order_of_rows import set_returning, upserts, volatile_calls
@@ -11,6 +12,7 @@ from pushed_conditions import limits_over_nothing, tests_over_branches
 from queries import Queries, column_names, table_source
 from rewrites import (correlated_aggregates, implied_predicates, join_orders, keys_and_pages,
                       window_pages)
+from routines import functions, guarded
 from schemas import Column, Table, random_cell
 from sqltypes import Kind
 
@@ -269,6 +271,8 @@ WORKLOADS = {
     "correlated_aggregates": Workload(correlated_aggregates, rounds=6, row_counts=(300, 700)),
     "views": Workload(views, rounds=40),
     "changes": Workload(changes, rounds=60),
+    "functions": Workload(functions, rounds=40),
+    "guarded_changes": Workload(partial(guarded, changes), rounds=6),
     "merges": Workload(merges, rounds=30, row_counts=(5, 12, 30, 300)),
     "upserts": Workload(upserts, rounds=10, row_counts=(0,)),
     "volatile_calls": Workload(volatile_calls, rounds=8, row_counts=(0,)),

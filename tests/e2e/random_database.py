@@ -268,7 +268,81 @@ class HistoryWithPartitions(History):
                                  f"REFRESH MATERIALIZED VIEW {view}")
 
 
+class HistoryWithRoutines(History):
+    """Also has functions and what calls them, domains, composite types and policies."""
+
+    def own_type(self, kinds="cd"):
+        return self.any("SELECT format_type(t.oid, -1) FROM pg_type t LEFT JOIN pg_class c ON "
+                        f"c.oid = typrelid WHERE strpos('{kinds}', typtype::text) > 0 AND "
+                        "coalesce(relkind, 'c') = 'c' AND t.oid >= 16384", ("inet",))[0]
+
+    def function(self, result="boolean"):
+        return self.any("SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc "
+                        f"WHERE prorettype = '{result}'::regtype")[0]
+
+    def column(self):
+        return self.pick([super().column(), self.own_type(), "text", "jsonb", "int4range"])
+
+    def value(self, kind, oid):
+        return self.pick([super().value(kind, oid), "'(1,7)'"])
+
+    def create(self):
+        new, text = f"{self.schema()}.{self.new_name()}", literal(self.pick(TEXTS))
+        return self.pick([super().create()] * 5 + [
+            f"CREATE FUNCTION {new}({self.new_name()} text DEFAULT {text}) RETURNS bool IMMUTABLE "
+            f"LANGUAGE sql SET app.{self.new_name()} = {text} "
+            f"AS {literal(f'SELECT $1 IS DISTINCT FROM {text}')}",
+            f"CREATE FUNCTION {new}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER "
+            "AS 'BEGIN RETURN NEW; /* $$ $function$ */ END'",
+            f"CREATE DOMAIN {new} AS {self.pick(['text', 'varchar(9)', self.own_type()])} "
+            f"DEFAULT '(2,3)' CHECK (VALUE::text <> {text})",
+            f"CREATE TYPE {new} AS (n int, {self.new_name()} "
+            f"{self.pick(['text', self.own_type('d')])})",
+            f"CREATE AGGREGATE {new}(text) (sfunc = btrim, stype = text, initcond = {text})"])
+
+    def add_rule(self):
+        table, new, text = self.relation(), self.new_name(), literal(self.pick(TEXTS))
+        column = self.pick(self.columns(table))[0]
+        call = f"{self.function()}({column}::text)"
+        subject = self.pick([f"FUNCTION {self.function()}", f"DOMAIN {self.own_type('d')}",
+                             f"TYPE {self.own_type('c')}"])
+        return self.pick([
+            super().add_rule(), self.create(), f"ALTER TABLE {table} ADD CHECK ({call})",
+            f"CREATE INDEX ON {table} ({call})", f"CREATE INDEX ON {table} USING gin ({column})",
+            f"ALTER TABLE {table} ADD EXCLUDE USING gist ({column} WITH {self.pick(['=', '&&'])})",
+            f"CREATE TRIGGER {new} BEFORE UPDATE OF {column} OR INSERT ON {table} FOR EACH ROW "
+            f"WHEN (NEW.{column} IS NULL) EXECUTE FUNCTION {self.function('trigger')}({text})",
+            f"ALTER TABLE {table} DISABLE TRIGGER USER",
+            f"CREATE POLICY {new} ON {table} {self.pick(['', 'AS RESTRICTIVE FOR UPDATE'])} "
+            f"TO {self.role()} USING ({call}) WITH CHECK (EXISTS (SELECT FROM {self.relation()}))",
+            f"ALTER TABLE {table} {self.pick(['ENABLE', 'FORCE'])} ROW LEVEL SECURITY",
+            f"CREATE RULE {new} AS ON {self.pick(['INSERT', 'DELETE'])} TO {table} "
+            "DO INSTEAD NOTHING",
+            f"ALTER DOMAIN {self.own_type('d')} ADD CONSTRAINT {new} "
+            f"CHECK ({self.function()}(VALUE::text)) {self.pick(['', 'NOT VALID'])}",
+            f"ALTER {subject} RENAME TO {new}", f"ALTER {subject} SET SCHEMA {self.schema()}",
+            f"ALTER {subject} OWNER TO {self.role()}", f"COMMENT ON {subject} IS {text}",
+            f"GRANT EXECUTE ON FUNCTION {self.function()} TO {self.role()}"])
+
+    def change_others(self):
+        return self.pick([super().change_others, self.add_rule])()
+
+
 FACTS = [
+    "SELECT pg_get_functiondef(oid) FROM pg_proc WHERE prokind <> 'a'",
+    "SELECT oid::regprocedure::text, pg_get_userbyid(proowner), obj_description(oid, 'pg_proc'), "
+    "ARRAY(SELECT unnest(coalesce(proacl, acldefault('f', proowner)))::text ORDER BY 1) "
+    "FROM pg_proc",
+    "SELECT aggfnoid::oid::regprocedure::text, agginitval FROM pg_aggregate",
+    "SELECT pg_get_triggerdef(oid), tgenabled FROM pg_trigger",
+    "SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE rulename <> '_RETURN'",
+    "SELECT * FROM pg_policies",
+    "SELECT oid::regclass::text, relrowsecurity, relforcerowsecurity FROM pg_class "
+    "WHERE oid >= 16384",
+    "SELECT format_type(oid, -1), format_type(typbasetype, typtypmod), typdefault, "
+    "pg_get_userbyid(typowner), obj_description(oid, 'pg_type') FROM pg_type WHERE typtype = 'd'",
+    "SELECT format_type(contypid, -1), conname, pg_get_constraintdef(oid) FROM pg_constraint "
+    "WHERE contypid <> 0",
     "SELECT oid::regclass::text, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) "
     "FROM pg_class WHERE oid >= 16384",
     "SELECT inhrelid::regclass::text, inhparent::regclass::text FROM pg_inherits "

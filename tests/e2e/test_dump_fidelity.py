@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from harness import PATIENCE_SECONDS, wait_until
-from random_database import History, HistoryWithPartitions, describe
+from random_database import History, HistoryWithPartitions, HistoryWithRoutines, describe
 from relay import Relay
 
 OLD_DUMPS = Path(__file__).with_name("old_dumps")
@@ -36,7 +36,7 @@ def assert_same(source, target):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("history", [History, HistoryWithPartitions])
+@pytest.mark.parametrize("history", [History, HistoryWithPartitions, HistoryWithRoutines])
 def test_a_random_database_comes_back(standalone, move, history, seed):
     with standalone.connect() as session:
         history(session, seed).run(600)

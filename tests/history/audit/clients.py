@@ -113,7 +113,7 @@ class Writer(Client):
         form = self.chance.choice([self.in_one_message, self.in_a_pipeline, self.after_locking,
                                    self.from_its_snapshot, self.past_a_savepoint, self.in_vain,
                                    self.by_merge, self.by_copy, self.under_a_deferred_key,
-                                   self.against_a_deferred_key])
+                                   self.against_a_deferred_key, self.by_function])
         lanes = self.chance.sample(range(1, model.LANES), self.chance.randint(1, 3))
         self.write(form, sorted(lanes))
 
@@ -155,6 +155,10 @@ class Writer(Client):
     def by_merge(self, session: Session, operation: Operation) -> None:
         self.commit(session, operation, *(statement for lane in operation.lanes
                                           for statement in statements.merge(lane, operation.txn)))
+
+    def by_function(self, session: Session, operation: Operation) -> None:
+        self.commit(session, operation, *(statement for lane in operation.lanes
+                                          for statement in statements.call(lane, operation.txn)))
 
     def by_copy(self, session: Session, operation: Operation) -> None:
         send(session, operation, "BEGIN", statements.OWN_ID)

@@ -84,7 +84,8 @@ def prepare(load: Load) -> None:
     on_primary(load.hosts, "SELECT 1")
     subprocess.run(pgbench(load, "-i", "-I", "dtpG", f"--scale={load.pgbench_scale}"),
                    check=True, capture_output=True)
-    lsn = on_primary(load.hosts, *statements.CREATE, *guards.CREATE, *purses.CREATE,
+    lsn = on_primary(load.hosts, *statements.CREATE, *statements.routines(),
+                     *guards.CREATE, *purses.CREATE,
                      *(statements.PUBLISH if load.stream else []))
     for host in load.hosts:
         retry(lambda: caught_up(host, lsn)).close()

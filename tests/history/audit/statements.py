@@ -117,6 +117,39 @@ def advance(lane: int, txn: int, count: int | None = None) -> list[str]:
             trim(lane)]
 
 
+def routines() -> list[str]:
+    """With these, `call` does what `advance` does, after a try that it undoes."""
+    lane, txn = 111, 222
+
+    def body(*steps: str) -> str:
+        return ";".join(steps).replace(str(lane), "its_lane").replace(str(txn), "its_txn")
+
+    return [
+        "DROP TABLE IF EXISTS audit_calls", "CREATE TABLE audit_calls (lane int)",
+        f"""CREATE OR REPLACE FUNCTION audit_enqueue() RETURNS trigger LANGUAGE plpgsql AS $$
+            DECLARE its_lane int := NEW.lane;
+            BEGIN {body(*advance(lane, txn)[2:])}; RETURN NULL; END $$""",
+        """CREATE TRIGGER enqueue BEFORE INSERT ON audit_calls
+           FOR EACH ROW EXECUTE FUNCTION audit_enqueue()""",
+        f"""CREATE OR REPLACE FUNCTION audit_advance(its_lane int, its_txn bigint)
+            RETURNS SETOF record LANGUAGE plpgsql AS $$ BEGIN
+                BEGIN
+                    UPDATE audit_lanes SET n = n + 1, txn = -its_txn WHERE lane = its_lane;
+                    INSERT INTO audit_calls VALUES (its_lane);
+                    RAISE 'undo';
+                EXCEPTION WHEN raise_exception THEN NULL;
+                END;
+                RETURN QUERY {body(count_up(lane, txn))};
+                INSERT INTO audit_calls VALUES (its_lane);
+                PERFORM pg_notify('audit', its_txn::text);
+            END $$"""]
+
+
+def call(lane: int, txn: int) -> list[str]:
+    return [f"SELECT * FROM audit_advance({lane}, {txn}) AS (lane int, n bigint, writer bigint)",
+            enter(lane)]
+
+
 def merge(lane: int, txn: int) -> list[str]:
     """Does what `advance` does."""
     return [
