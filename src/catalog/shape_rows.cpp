@@ -404,6 +404,12 @@ void write_shape(Session& session, const types::EnumType& type) {
 }
 
 void write_shape(Session& session, const Routine& routine) {
+  if (is_temporary(routine.oid)) {
+    if (routine.schema != kTemporarySchema || !routine.event_triggers.empty()) {
+      throw unsupported("making a temporary function outlast its session");
+    }
+    return session.change_temporary().set(routine.oid, std::make_shared<const Routine>(routine));
+  }
   require_none_temporary(objects_used_by(routine), routine.name);
   replace_pieces(session, routine.oid, encode(ShapeKind::kRoutine, routine));
 }

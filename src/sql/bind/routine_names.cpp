@@ -54,7 +54,8 @@ std::vector<const catalog::Routine*> find_routines(const ast::QualifiedName& nam
                                            ? catalog.searched_schemas(search_path, false)
                                            : std::vector{catalog.find_schema(name.schema)}) {
     std::ranges::copy_if(named, std::back_inserter(found), [&](const catalog::Routine* routine) {
-      return schema != nullptr && routine->schema == schema->oid;
+      return schema != nullptr && routine->schema == schema->oid &&
+             (!name.schema.empty() || schema->oid != catalog::kTemporarySchema);
     });
   }
   return found;

@@ -283,7 +283,7 @@ Oid Edit::schema_for(const ast::QualifiedName& name) {
   }
   if (is_made_temporary(name, context_)) {
     throw SqlError(sqlstate::kFeatureNotSupported,
-                   "only new tables, views and sequences can go into a temporary schema");
+                   "only new relations and functions can go into a temporary schema");
   }
   for (Oid locked = catalog::kNoOid;;) {
     const CatalogPtr newest = catalog();

@@ -69,6 +69,12 @@ bool is_temporary(const ast::Ddl& statement, const Context& context) {
           [&](const ast::CreateTable& each) { return made(each.name); },
           [&](const ast::CreateTableAs& each) { return made(each.name); },
           [&](const ast::CreateSequence& each) { return made(each.name); },
+          [&](const ast::CreateRoutine& each) { return made(each.name); },
+          [](const ast::DropRoutine& each) {
+            return std::ranges::all_of(each.names, [](const ast::RoutineName& routine) {
+              return catalog::names_temporary_schema(routine.name.schema);
+            });
+          },
           [&](const ast::CreateView& each) {
             return made(each.name) ||
                    (each.name.schema.empty() && reads_temporary(*each.query, context));
@@ -135,6 +141,14 @@ void run_commit_actions(Context context) {
 }
 
 void drop_temporary_relations(Context context) {
+  context.notice = [](const SqlError& /*of_cascade*/) {};
+  Edit edit(context, Edit::Of::kTemporary);
+  for (const CatalogPtr before = edit.catalog();
+       const catalog::Routine& routine : before->routines()) {
+    if (routine.schema == kTemporarySchema) {
+      Dropper(edit, true).drop_routine(routine.oid);
+    }
+  }
   drop_temporary_where(context, [](const Table& /*table*/) { return true; });
 }
 

@@ -313,6 +313,10 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"integer_datetimes", "on", nullptr, kReported},
     {"lc_collate", "C", nullptr},
     {"lc_ctype", "C.UTF-8", nullptr},
+    // pg-boss reads these three.
+    {"autovacuum_naptime", "1min", nullptr},
+    {"autovacuum_vacuum_scale_factor", "0.2", nullptr},
+    {"autovacuum_vacuum_threshold", "50", nullptr},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
     {"max_prepared_transactions", "0", nullptr},
