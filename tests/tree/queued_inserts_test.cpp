@@ -24,9 +24,10 @@ TEST(QueuedInserts, AmongUpdatesLeaveAPackedLeafAsTheyLeaveAWholeOne) {
     std::string packed(pages::kPageBytes, '\0');
     std::string list;
     const std::uint64_t steps = 41 + random() % 70;
-    for (std::uint64_t step = 1, number = 0; step <= steps; ++step) {
-      number = seed % 2 == 0 && step + 12 > steps ? 100 + step : random() % 100;
-      const std::string key = fmt::format("{:08}", number);
+    for (std::uint64_t step = 1; step <= steps; ++step) {
+      const bool is_in_run = seed % 2 == 0 && step + 12 > steps;
+      const std::string key =
+          fmt::format("{:08}", is_in_run ? 50'000 + step : random() % 100 * 1000);
       const int slot = node.lower_bound(key);
       const std::string value(random() % 12 == 0 ? 9 : 8, static_cast<char>(step));
       LeafChange change{ChangeKind::kInsert, slot, {TxnId{step}}, key, value};
