@@ -20,7 +20,8 @@ The machine was shared and has no hardware counters, so totals moved by 10% and 
 | Room for the next change at a load | 0.6 | under 0.25 | The overlay was moved at once |
 | The evictor offers long queues to the merger | 2.8 | 1.6 | That is the merger's thread. Reads fell from 1.34 to 1.29 |
 
-Fewer steps through a root, a table of lock modes, and searching a packed leaf by one field were not measured apart: each is under the noise.
+Fewer steps through a root, a table of lock modes, searching a packed leaf by one field and opening its symbols eight at a time were not timed apart: each is under the noise.
+With them, and with the features that came meanwhile, a cached transaction takes 70,600 instructions.
 
 For the chains, larger chunks would waste a third of the queues' memory at fifty times, and links kept apart stay in the CPU's cache only on a small node.
 The evictor could have written such pages itself, but a few at a time, and with every miss waiting behind its writes.

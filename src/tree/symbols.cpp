@@ -187,9 +187,16 @@ void SymbolReader::open(const char* table) {
   for (std::size_t length = 1; length <= kLongestSymbol; ++length) {
     const std::size_t end =
         std::min<std::size_t>(code + static_cast<std::uint8_t>(table[length - 1]), kVerbatimCode);
-    for (; code < end; ++code, offset += length) {
-      places_[code] = offset << kLengthBits | length;
+    // Eight at a time, since a lookup pays for this whole table. The next length mends the excess.
+    using Eight = std::uint16_t __attribute__((vector_size(16)));
+    const auto step = static_cast<std::uint16_t>(length << kLengthBits);
+    Eight places = Eight{0, 1, 2, 3, 4, 5, 6, 7} * step +
+                   static_cast<std::uint16_t>(offset << kLengthBits | length);
+    for (std::size_t at = code; at < end; at += 8, places += static_cast<std::uint16_t>(8 * step)) {
+      std::memcpy(&places_[at], &places, sizeof places);
     }
+    offset += (end - code) * length;
+    code = end;
   }
   std::fill(places_.begin() + code, places_.end(), 0);
 }

@@ -131,8 +131,8 @@ class SymbolReader {
 
   bool is_wide_;
   const char* symbols_;
-  std::array<std::uint16_t, 256> places_;  // Each code's offset and length.
-  std::array<std::uint64_t, 256> words_;   // These two take the place of those if it is wide.
+  std::array<std::uint16_t, 256 + 8> places_;  // Each code's offset and length.
+  std::array<std::uint64_t, 256> words_;       // These two take the place of those if it is wide.
   std::array<std::uint8_t, 256> lengths_;
 };
 
