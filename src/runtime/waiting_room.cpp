@@ -15,9 +15,6 @@ constexpr WaitEvent kAdmission{"IPC", "Admission"};
 
 // New sessions count as last served this long ago, so a stream of them cannot starve the rest.
 constexpr Duration kLongestHeadStart = std::chrono::seconds(5);
-constexpr Duration kHeadStartInTurn = std::chrono::seconds(1);
-// After a longer wait than this, a turn is one request, so that the waits shorten again.
-constexpr Duration kLongestWaitForWholeTurn = std::chrono::milliseconds(800);
 // Sessions that hold locks never wait here, and could keep the run queue long by themselves.
 constexpr std::uint64_t kMostStepsUnserved = 64;
 
@@ -66,9 +63,7 @@ bool WaitingRoom::try_pass(Fiber& fiber, Deadline now) {
 void WaitingRoom::wait(Fiber& fiber, Deadline now) {
   Waiter waiter{.fiber = fiber,
                 .kind = fiber.kind(),
-                .rank = std::clamp(fiber.admitted_at, now - kLongestHeadStart,
-                                   fiber.left_in_turn > 0 ? now - kHeadStartInTurn : now),
-                .arrived = now};
+                .rank = std::max(fiber.admitted_at, now - kLongestHeadStart)};
   line_of(waiter.kind).insert(waiter);
   by_arrival_.push_back(waiter);
   const absl::Cleanup leaves = [&] { remove(waiter); };
@@ -88,14 +83,8 @@ void WaitingRoom::remove(Waiter& waiter) {
 
 void WaitingRoom::admit(Waiter& waiter, Deadline now) {
   remove(waiter);
-  Fiber& fiber = waiter.fiber;
-  if (waiter.kind != Work::kFresh || now > waiter.arrived + kLongestWaitForWholeTurn) {
-    fiber.left_in_turn = 0;
-  } else {
-    fiber.left_in_turn = (fiber.left_in_turn == 0 ? kRequestsInTurn : fiber.left_in_turn) - 1;
-  }
-  last_admitted_ = fiber.admitted_at = now;
-  fiber.unpark();
+  last_admitted_ = waiter.fiber.admitted_at = now;
+  waiter.fiber.unpark();
 }
 
 void WaitingRoom::let_in(Deadline now) {

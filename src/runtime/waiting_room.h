@@ -5,8 +5,7 @@
 // for one row would then shut out all the others from an idle node.
 //
 // Sessions take turns: the one that was let in longest ago goes first. So an operator, or any
-// other light user, passes a crowd of busy ones. A turn is a few requests, since the first has to
-// fetch all of the session's state into the CPU's cache.
+// other light user, passes a crowd of busy ones.
 //
 // Invariant: nobody waits for ever, even if all that is under way waits for a request in here.
 #pragma once
@@ -27,7 +26,6 @@ class WaitingRoom {
   // A longer run queue adds no throughput, and only delays the requests that hold locks.
   static constexpr std::size_t kMostReady = 64;
   static constexpr int kMostReading = 64;
-  static constexpr int kRequestsInTurn = 8;
 
   explicit WaitingRoom(const RunQueue& ready) : ready_(ready) {}
 
@@ -64,7 +62,6 @@ class WaitingRoom {
     Fiber& fiber;
     Work kind;
     Deadline rank;
-    Deadline arrived;
     bool is_waiting = true;
 
     bool operator<(const Waiter& other) const { return rank < other.rank; }

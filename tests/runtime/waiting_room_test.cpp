@@ -84,30 +84,6 @@ TEST_F(Admission, ACancelGivesThePlaceUp) {
   });
 }
 
-// Each session notes its number as it is served. No wait seems long, since `now` is in the future.
-TEST_F(Admission, ACrowdIsServedAFewSessionsAtATime) {
-  constexpr std::uint64_t kCrowd = 5 * WaitingRoom::kMostReady;
-  std::vector<std::uint64_t> served;
-  Watermark ready;
-  {
-    Scheduler scheduler(1);
-    for (std::uint64_t session = 0; session < kCrowd; ++session) {
-      scheduler.spawn([&, session, now = Deadline::max() - std::chrono::hours(1)] {
-        Fiber& fiber = *Fiber::running();
-        ready.advance(ready.value() + 1);
-        pass(ready, kCrowd);
-        for (int request = 0; request < 2 * WaitingRoom::kRequestsInTurn; ++request) {
-          fiber.admitted_at = now;
-          fiber.worker().waiting_room().wait(fiber, now);
-          served.push_back(session);
-        }
-      });
-    }
-  }
-  served.resize(served.size() / 4);
-  EXPECT_EQ(std::ranges::count(served, served.front()), WaitingRoom::kRequestsInTurn);
-}
-
 TEST_F(Admission, ANewSessionPassesACrowdOfBusyOnes) {
   constexpr std::uint64_t kCrowd = 2000;
   Watermark ready;
