@@ -49,3 +49,17 @@ leaves a read inside each turn. So every eighth grant wakes those of the next 32
 
 Each waiter also looked for a deadlock once a second, which locks all 512 shards of the lock table. It now first looks whether any holder
 of its lock is waiting at all.
+
+## Several requests in a turn, which lost
+
+On a quiet machine with 32 cores, `bench/run_peak.py` served 9,990 sessions only four fifths of what 512 make, where nine tenths is the aim. A profile on two busy
+cores showed a small extra cost, spread over whatever first touches a session's state. So the guess was cold caches, and a session was given eight requests in its turn.
+
+| Three runs in turn | Transactions a second |
+|---|---|
+| One request | 102,700, 104,000 and 108,700: 75%, 82% and 78% of capacity |
+| Eight | 98,700, 98,100 and 101,500 |
+
+With eight, 6,400 to 8,700 sessions were waiting for a lock, where none had on two cores. That points at the hottest account's queue, which the waiting
+room does not bound, and not at the room itself. Why that row is passed on more slowly when its queue is long has not been measured. The code is in the commit
+"Give a waiting session several requests in its turn".
