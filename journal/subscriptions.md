@@ -58,3 +58,16 @@ Digests by SQL on both sides need writes stopped until both snapshots are taken,
 |---|---|---|
 | A row of the first copy | 6.2 | 2.6 |
 | A transaction of the night, in three backlogs | 38.7, 48.8, 47.0 | 13.8, 13.8, 14.2 |
+
+## Beyond memory
+
+One fiber applies the changes in order, so it would wait for each miss in turn. It looks ahead in the stream instead.
+With 2 million accounts and 96MB, three backlogs each. The rates are from the same loaded machine, and only a hint.
+
+| | Misses a transaction | µs of CPU | A second |
+|---|---|---|---|
+| Fetch the leaves of 64 KiB of messages together, then apply them | 1.5 | 45 to 55 | 10,100 to 13,500 |
+| Other workers fetch for 192 KiB ahead | 2.0 to 2.5 | 85 to 89 | 3,300 to 8,100 |
+| **The same for 64 KiB, and for more only with more memory** | 1.6 to 1.7 | 47 to 51 | 13,400 to 14,800 |
+
+**Wrong guess:** that the second lost because it stopped looking ahead too soon. The clock was evicting the fetched pages before their turn, since a new page has no credit and a small pool's hand goes round fast.

@@ -187,6 +187,18 @@ def test_a_copy_that_is_cut_short_starts_again(standalone, publisher):
     standalone.psql("INSERT INTO t VALUES (-1)")
 
 
+def test_it_follows_with_more_data_than_memory(start_cluster, postgres):
+    node = start_cluster(replicas=0, memory="64MB")
+    follow(node, postgres, TABLE + "CREATE INDEX ON t (note);", MANY)
+    node.psql("CHECKPOINT")
+    node.stop()
+    postgres.psql("""UPDATE t SET note = md5(note) WHERE id % 20 = 0;
+                     DELETE FROM t WHERE id % 30 = 0""")
+    node.start()
+    assert_same(node, postgres, "t")
+    node.run(node.program, "check")
+
+
 def test_a_drop_leaves_no_half_of_a_copy(standalone, postgres):
     with copy_held_half_way(standalone, postgres):
         standalone.psql("DROP SUBSCRIPTION s; INSERT INTO t VALUES (-1)")

@@ -121,6 +121,7 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
     }
     const StatementFrame::Running running(env_.frame(), catalog_, view, &relation.table);
     session_.mark_origin(*catalog_);
+    schema_version_ = view.schema_version();
     bool is_done = false;
     session_.work_on(relation.table.front(), [&] {
       if (!relation.target) {
@@ -167,31 +168,18 @@ void Applier::take(const input::Truncation& truncation) {
     ast::Truncate options;
     options.cascade = truncation.cascade;
     options.restart_identity = truncation.restart_identity;
+    has_own_trees_ = true;
     truncate_as_replica(env_, std::move(tables), options);
   }
 }
 
-// A tree can be looked into only while its table is locked.
 void Applier::foresee(std::string_view message) try {
   const input::Message decoded = input::decode_message(message);
   const auto* change = std::get_if<input::RowChange>(&decoded);
   const auto found = change != nullptr ? relations_.find(change->relation) : relations_.end();
-  if (found == relations_.end() || !found->second.target) {
-    return;
-  }
-  session_.begin();
-  env_.transaction.lock_table(found->second.table.front(), txn::TableLock::kWrite);
-  if (env_.catalogs.newest_catalog() == catalog_) {
+  if (found != relations_.end() && found->second.target && !has_own_trees_) {
     found->second.target->foresee(*change, foreseen_);
   }
-} catch (const SqlError& error) {
-  if (is_interrupt(error) || error.state == sqlstate::kDeadlockDetected) {
-    throw;
-  }
-}
-
-void Applier::fetch_foreseen() try {
-  env_.engine.store.fetch_leaves(std::exchange(foreseen_, {}));
 } catch (const SqlError& error) {
   if (is_interrupt(error)) {
     throw;
@@ -202,6 +190,7 @@ void Applier::save() {
   session_.commit(
       [&] { stream::write_progress(env_.transaction, session_.subscription(), progress_); });
   saved_ = progress_;
+  has_own_trees_ = false;
 }
 
 Lsn Applier::give_up() {

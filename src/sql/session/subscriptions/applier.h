@@ -4,6 +4,7 @@
 // them ends. So each is applied whole and once, and the wait for a commit is shared.
 #pragma once
 
+#include "sql/session/subscriptions/leaf_fetch.h"
 #include "sql/session/subscriptions/target_table.h"
 
 namespace baton::sql::subscriptions {
@@ -24,7 +25,7 @@ class Applier {
   void pass(Lsn position);
   // Notes the leaves that a message to come will need. It only guesses, and throws only interrupts.
   void foresee(std::string_view message);
-  void fetch_foreseen();
+  ForeseenKeys take_foreseen() { return {schema_version_, std::exchange(foreseen_, {})}; }
 
   bool is_in_transaction() const { return open_.has_value(); }
   bool has_unsaved_changes() const { return env_.block.is_active(); }
@@ -64,6 +65,8 @@ class Applier {
   const Lsn held_at_;
   absl::node_hash_map<Oid, Relation> relations_;
   catalog::CatalogPtr catalog_;
+  Lsn schema_version_{};        // Of the last view that a target was used in.
+  bool has_own_trees_ = false;  // A rollback would free them at once.
   std::optional<TransactionBlock::Subtransaction> open_;
   Lsn commit_{};  // Of the open transaction.
   bool is_skipping_ = false;

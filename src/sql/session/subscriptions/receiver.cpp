@@ -1,5 +1,7 @@
 #include "sql/session/subscriptions/receiver.h"
 
+#include <deque>
+
 #include "runtime/heap.h"
 
 namespace baton::sql::subscriptions {
@@ -7,7 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kBytesReadAhead = 64 << 10;
+constexpr std::size_t kBytesInAStretch = 32 << 10;
+constexpr std::size_t kWorkspaceForEachStretch = 16 << 20;
 // While changes keep coming. Local writers may wait this long for a row.
 constexpr Duration kLongestBatch = 20ms;
 // For a position with no change before it, which costs a commit all the same.
@@ -24,14 +27,14 @@ class Receiver {
     for (;;) {
       const bool has_work = !applier_.is_in_transaction() && applier_.has_unsaved_changes();
       read_ahead(has_work ? Deadline() : after(kPauseBetweenIdleSaves));
-      foresee();
-      for (const stream::input::Frame& frame : frames_) {
-        take(frame);
+      if (!stretches_.empty()) {
+        take(stretches_.front());
+        stretches_.pop_front();
+        heard_at_ = Clock::now();
       }
       const Deadline now = Clock::now();
-      heard_at_ = frames_.empty() ? heard_at_ : now;
       if (applier_.has_unsaved_changes()
-              ? is_drained_
+              ? is_drained_ && stretches_.empty()
               : applier_.has_unsaved_position() && now > saved_at_ + kPauseBetweenIdleSaves) {
         save_between_transactions();
       }
@@ -45,12 +48,38 @@ class Receiver {
   }
 
  private:
-  // Waits only for the first.
+  struct Stretch {
+    Arena arena;
+    std::vector<stream::input::Frame> frames;
+    std::size_t bytes = 0;
+    std::optional<LeafFetch> fetch;
+  };
+
+  // Changes are applied one by one. So while pages are missed, those of the next few stretches are
+  // read meanwhile. It waits only if it has nothing, and reads nothing past a large row.
   void read_ahead(Deadline deadline) {
-    frames_.clear();
-    arena_.reset();
-    is_drained_ = false;
-    for (std::size_t bytes = 0; bytes < kBytesReadAhead; deadline = {}) {
+    const std::uint64_t misses = store_.page_misses();
+    if (std::exchange(misses_seen_, misses) != misses) {
+      foresees_until_ = after(1s);
+    }
+    const bool foresees = Clock::now() < foresees_until_;
+    for (is_drained_ = false;
+         !is_drained_ &&
+         (stretches_.empty() || (foresees && stretches_.size() < most_stretches_ &&
+                                 stretches_.back().bytes < 2 * kBytesInAStretch));) {
+      const Deadline first = stretches_.empty() ? deadline : Deadline();
+      Stretch& stretch = stretches_.emplace_back();
+      receive(stretch, first);
+      if (stretch.frames.empty()) {
+        stretches_.pop_back();
+      } else if (foresees) {
+        foresee(stretch);
+      }
+    }
+  }
+
+  void receive(Stretch& stretch, Deadline deadline) {
+    for (; stretch.bytes < kBytesInAStretch; deadline = {}) {
       const std::optional<std::string_view> message = publisher_.receive(deadline);
       if (!message) {
         is_drained_ = true;
@@ -60,26 +89,33 @@ class Receiver {
         throw SqlError(sqlstate::kConnectionFailure, "the publisher has ended the stream");
       }
       const runtime::heap::Refusable refusable;
-      frames_.push_back(stream::input::decode_frame(arena_.copy(*message)));
-      bytes += message->size();
+      stretch.frames.push_back(stream::input::decode_frame(stretch.arena.copy(*message)));
+      stretch.bytes += message->size();
     }
-    if (!frames_.empty()) {
-      sent_at_ = frames_.back().time;
+    if (!stretch.frames.empty()) {
+      sent_at_ = stretch.frames.back().time;
       received_at_ = types::current_timestamp();
     }
   }
 
-  // Changes are applied one by one, so their reads must be started together beforehand.
-  void foresee() {
-    const std::uint64_t misses = session_.env().engine.store.page_misses();
-    if (std::exchange(misses_seen_, misses) != misses) {
-      for (const stream::input::Frame& frame : frames_) {
-        if (!frame.message.empty()) {
-          applier_.foresee(frame.message);
-          pace_.step(kStepsForAMessage);
-        }
+  void foresee(Stretch& stretch) {
+    for (const stream::input::Frame& frame : stretch.frames) {
+      if (!frame.message.empty()) {
+        applier_.foresee(frame.message);
+        pace_.step(kStepsForAMessage);
       }
-      applier_.fetch_foreseen();
+    }
+    if (ForeseenKeys foreseen = applier_.take_foreseen(); !foreseen.keys.empty()) {
+      stretch.fetch.emplace(store_, std::move(foreseen), fetches_++);
+    }
+  }
+
+  void take(Stretch& stretch) {
+    if (stretch.fetch) {
+      stretch.fetch->await();
+    }
+    for (const stream::input::Frame& frame : stretch.frames) {
+      take(frame);
     }
   }
 
@@ -133,8 +169,13 @@ class Receiver {
   stream::Publisher& publisher_;
   Applier& applier_;
   runtime::Pace pace_;
-  Arena arena_;
-  std::vector<stream::input::Frame> frames_;
+  txn::Store& store_ = session_.env().engine.store;
+  // A small pool would evict what is fetched further ahead before it is used.
+  const std::size_t most_stretches_ = std::clamp<std::size_t>(
+      session_.env().engine.workspace.memory_bytes() / kWorkspaceForEachStretch, 2, 6);
+  std::deque<Stretch> stretches_;
+  Deadline foresees_until_{};
+  unsigned fetches_ = 0;
   bool is_drained_ = false;
   std::uint64_t misses_seen_ = 0;
   Lsn received_{};
