@@ -63,10 +63,9 @@ class Receiver {
       foresees_until_ = after(1s);
     }
     const bool foresees = Clock::now() < foresees_until_;
-    for (is_drained_ = false;
-         !is_drained_ &&
-         (stretches_.empty() || (foresees && stretches_.size() < most_stretches_ &&
-                                 stretches_.back().bytes < 2 * kBytesInAStretch));) {
+    for (is_drained_ = false; !is_drained_ && (stretches_.empty() ||
+                                               (foresees && stretches_.size() < most_stretches_ &&
+                                                stretches_.back().bytes < 2 * kBytesInAStretch));) {
       const Deadline first = stretches_.empty() ? deadline : Deadline();
       Stretch& stretch = stretches_.emplace_back();
       receive(stretch, first);
