@@ -65,3 +65,17 @@ zstd was 74% of the command. On the same pages, on one core:
 | -32, with Huffman codes | 0.72 | 477 | 825 |
 
 Log and dumps stay at level 1.
+
+That level alone took the command from 2.8 to 1.0 s of CPU and a restore from 1.3 to 0.7 s, for 344 MB in place of 301. One run in a quieter minute, whose times are only a hint:
+
+| | Seconds |
+|---|---|
+| `cp` and sync | 0.46, 0.45, 0.49 |
+| A full backup | 0.92, 0.71, 0.71 |
+| Its restore | 0.89, 0.64, 0.58 |
+| An incremental one with nothing changed | 0.04 |
+| With 9% of the bytes, in one run of pages | 0.09 |
+| With 14%, scattered | 0.27 |
+| Replaying 273,000 transactions that took 10 s to write | 1.08 |
+
+Scattered pages cost nearly three times their share. A likely cause is that gaps of up to 64 KiB between them are read too. That was not tried.
