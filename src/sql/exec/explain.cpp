@@ -59,9 +59,9 @@ class Outliner {
     for (std::size_t i = 0; with != nullptr && i < with->ctes.size(); ++i) {
       shown.children.push_back(show(node.input(i + 1), "InitPlan", "CTE " + with->ctes[i].name));
     }
-    const bool has_members = node.as<plan::Append>() != nullptr ||
-                             node.as<plan::MergeAppend>() != nullptr ||
-                             node.as<plan::Either>() != nullptr;
+    const bool has_members =
+        node.as<plan::Append>() != nullptr || node.as<plan::MergeAppend>() != nullptr ||
+        node.as<plan::Either>() != nullptr || node.as<plan::Attempt>() != nullptr;
     for (std::size_t i = 0; i < (with != nullptr ? 1 : node.inputs.size()); ++i) {
       shown.children.push_back(show(node.input(i), has_members ? "Member"
                                                    : i == 0    ? "Outer"

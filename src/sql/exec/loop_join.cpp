@@ -3,6 +3,7 @@
 
 #include "sql/exec/operator.h"
 #include "sql/exec/table_access.h"
+#include "sql/plan/cost.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -47,6 +48,7 @@ class NestedLoop final : public Operator {
       // Operators above may have given these references other values since the last call.
       outer_.set(left_.columns, row_);
       if (!std::exchange(right_is_open_, true)) {
+        state_.spend(plan::cost::kSeek);
         input(1).open();
         matched_ = false;
       }
@@ -168,6 +170,7 @@ class LookupJoin final : public Operator {
       }
     }
     uses_->add(Usage::kScans, fetcher_.queued());
+    state_.spend(plan::cost::kBatchedLookup * fetcher_.queued());
     const std::span<const txn::Entry> entries = fetcher_.fetch_queued(state_.view(), arena_);
     uses_->add(Usage::kRowsRead, entries.size());
     const std::span<const RowIndex> found = fetcher_.labels();

@@ -93,6 +93,7 @@ OperatorPtr make_step(const plan::Project& step, const plan::Node& node, State& 
 OperatorPtr make_step(const plan::Append& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::MergeAppend& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Either& step, const plan::Node& node, State& state);
+OperatorPtr make_step(const plan::Attempt& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::NestedLoop& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::LookupJoin& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::HashJoin& step, const plan::Node& node, State& state);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <limits>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -41,7 +42,20 @@ struct NodeActivity {
 };
 using Activity = absl::node_hash_map<const plan::Node*, NodeActivity>;
 
+// Ends the first input of an Attempt.
+struct OutOfWork : std::exception {};
+
 struct State {
+  static constexpr double kEndlessWork = std::numeric_limits<double>::infinity();
+
+  // In the planner's costs.
+  void spend(double work) {
+    work_left -= work;
+    if (work_left < 0) [[unlikely]] {
+      throw OutOfWork();
+    }
+  }
+
   const txn::View& view() const { return context->view; }
   txn::Transaction& transaction() const { return context->session.transaction(); }
   Workspace& workspace() const { return context->workspace; }
@@ -65,6 +79,7 @@ struct State {
   types::Context functions;
   std::uint64_t run_number = 1;  // Tells whether a cached result is from an earlier run.
   std::uint64_t rows_changed = 0;
+  double work_left = kEndlessWork;
   Activity* activity = nullptr;
   plan::StackLimit stack;
   runtime::Pace pace;  // Of function calls.

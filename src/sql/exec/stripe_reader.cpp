@@ -99,6 +99,9 @@ void StripeReader::add_test(const ExprPtr& condition) {
     return;
   }
   test.suits_dictionary = plan::cannot_fail(*condition);
+  if (condition->as<bound::InList>() != nullptr && test.suits_dictionary) {
+    add_list(*condition, test.columns[0]);
+  }
   std::optional<plan::Comparison> found = plan::as_comparison(*condition);
   if (found && is_fixed(*found->left)) {
     found = found->mirrored();
@@ -111,6 +114,27 @@ void StripeReader::add_test(const ExprPtr& condition) {
     test.comparison = found->op;
     test.operand = make_evaluator(found->right, {state_});
   }
+}
+
+// A list of integers thins the rows as a join's keys do, and is then tested as usual.
+void StripeReader::add_list(const Expr& list, std::size_t column) {
+  const auto* operand = list.args[0]->as<bound::ColumnRef>();
+  const auto items = std::span(list.args).subspan(1);
+  const auto is_integer = [](const ExprPtr& arg) {
+    return plan::same_ordering(arg->type, types::TypeId::kInt8);
+  };
+  const auto lasts = [](const ExprPtr& item) {
+    return item->as<bound::Constant>() != nullptr || item->as<bound::Parameter>() != nullptr;
+  };
+  if (operand == nullptr || !std::ranges::all_of(list.args, is_integer) ||
+      !std::ranges::all_of(items, lasts)) {
+    return;
+  }
+  std::vector<std::int64_t> keys;
+  for (const EvaluatorPtr& item : make_evaluators(items, {state_})) {
+    keys.push_back(item->scalar(scratch_).as_int());
+  }
+  joins_.push_back({column, {operand->id, &lists_.emplace_back(std::in_place, keys), true}});
 }
 
 std::optional<IntegerRange> StripeReader::range_of(Test& test, std::uint32_t scale) {

@@ -55,6 +55,7 @@ class StripeReader {
 
   std::size_t add_column(ColumnId id);
   void add_test(const ExprPtr& condition);
+  void add_list(const Expr& list, std::size_t column);
   bool is_fixed(const Expr& expr) const;
   std::optional<IntegerRange> range_of(Test& test, std::uint32_t scale);
   bool may_have_rows();
@@ -69,6 +70,7 @@ class StripeReader {
   std::deque<Column> columns_;
   std::deque<Test> tests_;
   std::vector<Join> joins_;
+  std::deque<std::optional<KeyFilter>> lists_;
   std::vector<std::size_t> given_;
   Columns output_;
   std::optional<Columns> tested_;

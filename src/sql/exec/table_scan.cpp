@@ -9,6 +9,7 @@
 #include "sql/exec/stripe_reader.h"
 #include "sql/exec/table_access.h"
 #include "sql/exec/token_scan.h"
+#include "sql/plan/cost.h"
 #include "txn/scan.h"
 
 namespace baton::sql::exec {
@@ -128,6 +129,7 @@ class TableScan final : public Operator {
 
   Batch from_rows(Entries entries) {
     uses_->add(Usage::kRowsRead, entries.size());
+    state_.spend((fetcher_ ? plan::cost::kBatchedLookup : plan::cost::kScanRow) * entries.size());
     entries = filter_ ? filter_->apply(entries, state_.view(), arena_) : entries;
     if (!entries.empty()) {
       output_.reserve(entries.size());
@@ -139,6 +141,7 @@ class TableScan final : public Operator {
   Batch from_columns(std::size_t wanted) {
     const std::size_t rows = std::min(wanted, run_.size());
     uses_->add(Usage::kRowsRead, rows);
+    state_.spend(plan::cost::kScanRow * rows);
     const auto passed =
         filter_ ? filter_->select(run_, rows, state_.view(), arena_) : std::span<const RowIndex>();
     const std::size_t count = filter_ ? passed.size() : rows;
@@ -211,7 +214,9 @@ class TableScan final : public Operator {
         chunks_ = std::make_unique<StripeReader>(step_, layout(), offered_, state_);
       }
       if (chunks_->open(*steady)) {
-        uses_->add(Usage::kRowsRead, chunks_->was_skipped() ? 0 : steady->entries());
+        const std::size_t rows = chunks_->was_skipped() ? 0 : steady->entries();
+        uses_->add(Usage::kRowsRead, rows);
+        state_.spend(plan::cost::kChunkValue * rows);
         way_ = Way::kChunks;
         return;
       }

@@ -235,6 +235,11 @@ bool rejects_nulls(const Conditions& conditions, const ColumnSet& columns) {
                              [&](const ExprPtr& part) { return rejects_nulls(*part, columns); });
 }
 
+bool has_parameter(const Expr& expr) {
+  return expr.as<bound::Parameter>() != nullptr ||
+         std::ranges::any_of(expr.args, [](const ExprPtr& arg) { return has_parameter(*arg); });
+}
+
 bool same_ordering(types::Type left, types::Type right) {
   return left.id == right.id || types::find_ordering(left.id) == types::find_ordering(right.id);
 }

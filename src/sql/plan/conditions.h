@@ -38,6 +38,7 @@ ExprPtr is_not_null(ExprPtr operand);
 Conditions take_substituted(Conditions& conditions, std::span<const NamedExpr> definitions);
 
 bool same_expression(const Expr& left, const Expr& right);
+bool has_parameter(const Expr& expr);
 
 // Whether `condition` cannot be true when all of `columns` are NULL.
 bool rejects_nulls(const Expr& condition, const ColumnSet& columns);

@@ -96,6 +96,7 @@ class StepDescriber {
   void operator()(const Append& /*append*/) { out_.title = "Append"; }
   void operator()(const MergeAppend& /*merge*/) { out_.title = "Merge Append"; }
   void operator()(const Either& /*either*/) { out_.title = "Either"; }
+  void operator()(const Attempt& /*attempt*/) { out_.title = "Attempt"; }
   void operator()(const NestedLoop& join) {
     out_.title = join.kind == bound::JoinKind::kInner
                      ? "Nested Loop"

@@ -59,8 +59,7 @@ std::string like_bound(const Expr& condition, bool low) {
 
 }  // namespace
 
-KeyMatcher::KeyMatcher(const Planner& planner, const bound::Scan& table,
-                       const catalog::Index& index)
+KeyMatcher::KeyMatcher(Planner& planner, const bound::Scan& table, const catalog::Index& index)
     : planner_(planner),
       table_(table),
       index_(index),
@@ -177,6 +176,21 @@ ExprPtr KeyMatcher::implied_bound(const Expr& condition, std::size_t part, bool 
   return shared;
 }
 
+// Of those that the conditions imply. The first, unless their values are known.
+ExprPtr KeyMatcher::tightest_bound(const Conditions& conditions, std::size_t part, bool low) const {
+  ExprPtr best;
+  for (const ExprPtr& condition : conditions) {
+    const ExprPtr next = implied_bound(*condition, part, low);
+    const auto old_value = best && next ? planner_.estimator().preview(*best) : std::nullopt;
+    const auto value = old_value ? planner_.estimator().preview(*next) : std::nullopt;
+    if (!best || (value && same_ordering(best->type, next->type) &&
+                  (types::ordering_of(best->type.id).compare(*value, *old_value) > 0) == low)) {
+      best = next;
+    }
+  }
+  return best;
+}
+
 void KeyMatcher::match_bounds(Conditions& conditions, TableScan& scan) const {
   const std::size_t part = scan.prefix.size();
   std::erase_if(conditions, [&](const ExprPtr& condition) {
@@ -192,11 +206,9 @@ void KeyMatcher::match_bounds(Conditions& conditions, TableScan& scan) const {
     scan.key_conditions.push_back(condition);
     return true;
   });
-  for (const ExprPtr& condition : conditions) {
-    for (KeyBound* edge : {&scan.low, &scan.high}) {
-      if (!edge->value) {
-        edge->value = implied_bound(*condition, part, edge == &scan.low);
-      }
+  for (KeyBound* edge : {&scan.low, &scan.high}) {
+    if (!edge->value) {
+      edge->value = tightest_bound(conditions, part, edge == &scan.low);
     }
   }
   if (std::ranges::any_of(conditions, &Expr::as<bound::Or>)) {
@@ -224,11 +236,15 @@ Conditions KeyMatcher::given_equal(const Conditions& conditions, std::size_t par
       return test && (test->op == Op::kLt || test->op == Op::kGt) &&
              same_expression(*test->right, value);
     });
+    const std::size_t earlier = left.size();
     const bool is_narrowed = !branches.empty() && branches.size() < condition->args.size();
     add_conditions(!is_narrowed           ? condition
                    : branches.size() == 1 ? branches.front()
                                           : make_expr(bound::Or{}, condition->type, branches),
                    left);
+    if (is_narrowed) {  // A page's bound moves on, and so is likely the tighter.
+      std::rotate(left.begin(), left.begin() + earlier, left.end());
+    }
   }
   return left;
 }
@@ -240,10 +256,7 @@ void KeyMatcher::extend_bound(Conditions conditions, std::size_t part, bool low,
   for (ExprPtr value = edge.inclusive ? edge.value : nullptr;
        value && ++part < index_.parts.size();) {
     conditions = given_equal(conditions, part - 1, *value);
-    value = nullptr;
-    for (std::size_t i = 0; i < conditions.size() && !value; ++i) {
-      value = implied_bound(*conditions[i], part, is_at_start != index_.parts[part].descending);
-    }
+    value = tightest_bound(conditions, part, is_at_start != index_.parts[part].descending);
     if (value && cannot_fail(*value)) {
       edge.further.push_back(value);
     } else {

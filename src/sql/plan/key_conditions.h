@@ -12,7 +12,7 @@ namespace baton::sql::plan {
 class KeyMatcher {
  public:
   // `index` is one of the scanned table's.
-  KeyMatcher(const Planner& planner, const bound::Scan& table, const catalog::Index& index);
+  KeyMatcher(Planner& planner, const bound::Scan& table, const catalog::Index& index);
 
   // A scan that uses as many of `conditions` for its key as it can, and removes those. Nothing if
   // the index is partial and may lack rows that they select.
@@ -34,12 +34,13 @@ class KeyMatcher {
   std::optional<Comparison> compare_part(const Expr& condition, std::size_t part) const;
   std::optional<KeyMatch> match_part(const Expr& condition, std::size_t part) const;
   std::optional<KeyMatch> match_alternatives(const Expr& condition, std::size_t part) const;
+  ExprPtr tightest_bound(const Conditions& conditions, std::size_t part, bool low) const;
   ExprPtr implied_bound(const Expr& condition, std::size_t part, bool low) const;
   void match_bounds(Conditions& conditions, TableScan& scan) const;
   Conditions given_equal(const Conditions& conditions, std::size_t part, const Expr& value) const;
   void extend_bound(Conditions conditions, std::size_t part, bool low, KeyBound& edge) const;
 
-  const Planner& planner_;
+  Planner& planner_;
   const bound::Scan& table_;
   const catalog::Index& index_;
   const ColumnSet own_;

@@ -93,6 +93,24 @@ void for_each_expression(const Node& node, absl::FunctionRef<void(const Expr&)> 
   std::visit(ExpressionVisitor(visit), node.step);
 }
 
+bool have_same_steps(const Node& special, const Node& generic) {
+  if (generic.as<Either>() != nullptr && special.as<Either>() == nullptr) {
+    return have_same_steps(special, generic.input(0)) || have_same_steps(special, generic.input(1));
+  }
+  const auto access = [](const Node& node) {
+    const auto* scan = node.as<TableScan>();
+    return scan == nullptr
+               ? std::nullopt
+               : std::optional(std::tuple(scan->tree(), scan->prefix.size(),
+                                          scan->low.value != nullptr, scan->high.value != nullptr));
+  };
+  return special.step.index() == generic.step.index() && access(special) == access(generic) &&
+         std::ranges::equal(special.inputs, generic.inputs,
+                            [](const NodePtr& one, const NodePtr& other) {
+                              return have_same_steps(*one, *other);
+                            });
+}
+
 bool has_subquery(const Node& node) {
   bool found = false;
   for_each_subquery(node, [&](const Expr& /*subquery*/) { found = true; });

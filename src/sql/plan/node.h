@@ -130,6 +130,12 @@ struct Either {
   double most_entries;  // For the first.
 };
 
+// Its inputs give the same few rows. The first should be far quicker, but may be far slower. So its
+// rows are held back, and if it has not ended after so much work, the second runs instead.
+struct Attempt {
+  double most_work;
+};
+
 // Runs its second input again for each row of the first. The join's condition is inside it.
 struct NestedLoop {
   bound::JoinKind kind;  // Not kRight or kFull.
@@ -297,9 +303,9 @@ struct Exchange {
 };
 
 using Step = std::variant<TableScan, VirtualScan, Values, ExternalRows, ExpandSets, Filter, Gate,
-                          Project, Append, MergeAppend, Either, NestedLoop, LookupJoin, HashJoin,
-                          Aggregate, Distinct, SetCompare, Window, Sort, Limit, Materialize, With,
-                          CteScan, Recursive, Lock, Modify, Exchange>;
+                          Project, Append, MergeAppend, Either, Attempt, NestedLoop, LookupJoin,
+                          HashJoin, Aggregate, Distinct, SetCompare, Window, Sort, Limit,
+                          Materialize, With, CteScan, Recursive, Lock, Modify, Exchange>;
 
 // Costs are in rough nanoseconds, inputs included.
 struct Estimate {
@@ -328,5 +334,8 @@ void for_each_expression(const Node& node, absl::FunctionRef<void(const Expr&)> 
 // The subqueries in those expressions, but not the ones nested inside these.
 void for_each_subquery(const Node& node, absl::FunctionRef<void(const Expr&)> visit);
 bool has_subquery(const Node& node);
+
+// And the same key ranges. Where only the second has an Either, one of its inputs will do.
+bool have_same_steps(const Node& special, const Node& generic);
 
 }  // namespace baton::sql::plan

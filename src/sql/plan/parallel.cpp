@@ -261,6 +261,10 @@ class Splitter {
     return visit(node->inputs[is_narrow ? 0 : 1], need);
   }
 
+  Forms split(const Attempt& /*step*/, const NodePtr& node, const Need& need) {
+    return {over(*node, {node->inputs[0], visit(node->inputs[1], need).whole})};
+  }
+
   Forms split(HashJoin join, const NodePtr& node, const Need& need) {
     const Forms probe = visit(node->inputs[0], {.reads_all = need.reads_all});
     const Forms build = visit(node->inputs[1], {});

@@ -19,6 +19,17 @@ namespace {
 // In rough nanoseconds: several times what planning takes.
 constexpr double kWorthPlanningAgain = 1e6;
 
+// Under a LIMIT a scan looks cheap, but a parameter may let no row pass.
+bool may_read_far(const Node& node) {
+  const auto* scan = node.as<TableScan>();
+  return scan != nullptr ? scan->filter && node.estimate.total > kWorthPlanningAgain &&
+                               has_parameter(*scan->filter)
+                         : node.as<Either>() == nullptr &&
+                               std::ranges::any_of(node.inputs, [](const NodePtr& input) {
+                                 return may_read_far(*input);
+                               });
+}
+
 PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> parameters,
                     const txn::View& view) {
   plan->statement.root =
@@ -28,7 +39,7 @@ PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> pa
   keep_calls_in_order(*plan);
   plan->is_large = is_worth_splitting(*plan);
   const auto is_costly = [](const NodePtr& root) {
-    return root->estimate.total > kWorthPlanningAgain;
+    return root->estimate.total > kWorthPlanningAgain || may_read_far(*root);
   };
   if (plan->use_of_values == UseOfValues::kNone && !plan->generic &&
       !plan->statement.parameters.empty() &&
@@ -39,24 +50,6 @@ PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> pa
     plan->use_of_values = UseOfValues::kMayHelp;
   }
   return plan;
-}
-
-bool have_same_steps(const Node& special, const Node& generic) {
-  if (generic.as<Either>() != nullptr && special.as<Either>() == nullptr) {
-    return have_same_steps(special, generic.input(0)) || have_same_steps(special, generic.input(1));
-  }
-  const auto access = [](const Node& node) {
-    const auto* scan = node.as<TableScan>();
-    return scan == nullptr
-               ? std::nullopt
-               : std::optional(std::tuple(scan->tree(), scan->prefix.size(),
-                                          scan->low.value != nullptr, scan->high.value != nullptr));
-  };
-  return special.step.index() == generic.step.index() && access(special) == access(generic) &&
-         std::ranges::equal(special.inputs, generic.inputs,
-                            [](const NodePtr& one, const NodePtr& other) {
-                              return have_same_steps(*one, *other);
-                            });
 }
 
 }  // namespace

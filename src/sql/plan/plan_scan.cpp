@@ -246,14 +246,32 @@ class ScanPlanner {
     return cost::kExpression * (test.as<bound::Or>() != nullptr ? test.args.size() : 1.0);
   }
 
-  // For each entry. A plain test of one column reads only codes. The chunks may have to be made
+  // As exec::StripeReader decides it.
+  bool is_tried_on_codes(const Expr& test) const {
+    constexpr double kValuesInDictionary = 250;
+    const std::vector<ColumnId> read = free_columns(test).list();
+    if (read.size() != 1 || test.args.empty()) {
+      return read.size() == 1;
+    }
+    const types::Type type = planner_.statement().type_of(read[0]);
+    const bool is_integer = same_ordering(type, types::TypeId::kInt8);
+    const bool is_bare = std::ranges::any_of(test.args, &Expr::as<bound::ColumnRef>);
+    if (is_bare && as_comparison(test) && (is_integer || type.id == types::TypeId::kNumeric)) {
+      return true;
+    }
+    return cannot_fail(test) &&
+           ((is_bare && is_integer && test.as<bound::InList>() != nullptr) ||
+            planner_.estimator().group_count(read, planner_.estimator().table_rows(table_)) <
+                kValuesInDictionary);
+  }
+
+  // For each entry. The chunks may have to be made
   // first, which a statement that is short anyway should not risk.
   double cost_in_chunks(const Conditions& tests, double entries, double fraction) const {
     double each = cost::kWorthASecondLook / entries +
                   cost::kChunkValue * (0.5 + (0.2 + fraction) * columns_.size());
     for (const ExprPtr& test : tests) {
-      const bool is_plain = cannot_fail(*test) && free_columns(*test).list().size() == 1;
-      each += is_plain ? cost_of_test(*test) / 10 : cost_of_test(*test);
+      each += cost_of_test(*test) * (is_tried_on_codes(*test) ? 0.1 : 3);
     }
     return each;
   }
@@ -276,10 +294,13 @@ class ScanPlanner {
     // A scan for each outer row would be ruinous with too many of those, or if the table changed.
     if (scan.uses_stripes && ColumnSet(scan_.columns).contains(columns_of(request_.filters))) {
       scan.chunk_share = planner_.estimator().steady_share(table_) * (1 - at_ends / entries);
+    }
+    if (scan.chunk_share > 0) {
       row_cost +=
           scan.chunk_share * std::min(0.0, cost_in_chunks(rest, entries, fraction) - row_cost);
     }
-    const double passed_over = gives_order ? entries * (1 - fraction) * kClusteringRisk : 0;
+    const double passed_over =
+        gives_order && !planner_.is_hopeful() ? entries * (1 - fraction) * kClusteringRisk : 0;
     const Estimate estimate{entries * fraction, start + passed_over * row_cost,
                             start * planner_.estimator().range_count(scan) + entries * row_cost};
     scan.filter = all_of(std::move(rest));

@@ -50,11 +50,6 @@ catalog::RowChanges changes_of(const bound::Modify& change) {
   return changes;
 }
 
-bool has_parameter(const Expr& expr) {
-  return expr.as<bound::Parameter>() != nullptr ||
-         std::ranges::any_of(expr.args, [](const ExprPtr& arg) { return has_parameter(*arg); });
-}
-
 void add_once(std::vector<catalog::Oid>& tables, catalog::Oid table) {
   if (std::ranges::count(tables, table) == 0) {
     tables.push_back(table);

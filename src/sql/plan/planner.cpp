@@ -35,6 +35,14 @@ RelPtr rank_only_first(const RelPtr& rel, std::span<const SortKey> keys, const E
   });
 }
 
+// A subquery or CTE that was left half run would stay so.
+bool can_be_given_up(const Node& node) {
+  return !has_subquery(node) && node.as<With>() == nullptr && node.as<CteScan>() == nullptr &&
+         node.as<ExternalRows>() == nullptr &&
+         std::ranges::all_of(node.inputs,
+                             [](const NodePtr& input) { return can_be_given_up(*input); });
+}
+
 ExprPtr true_once_evaluated(const ExprPtr& value) {
   constexpr types::TypeId kBool = types::TypeId::kBool;
   return is_not_null(make_expr(bound::IsNull{}, kBool, {value}));
@@ -474,7 +482,7 @@ NodePtr Planner::plan_op(const bound::Sort& sort, Request request) {
   return plan_sorted(sort.input, std::move(request), sort.keys);
 }
 
-NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
+NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& request) {
   const auto estimate = [&](const ExprPtr& clause) {
     const std::optional<types::Value> value = estimator_.preview(*clause);
     return value ? std::max<double>(0, value->as_int()) : kDefaultLimitRows;
@@ -499,7 +507,31 @@ NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
   Node node = passing(Limit{limit.count, limit.offset, limit.ties}, std::move(input));
   node.estimate.total = cost_of(node, Request{.goal = goal});
   node.estimate.rows = std::min(count, node.estimate.rows - offset);
-  return filter(make_node(std::move(node)), std::move(request.filters), request.needed);
+  return make_node(std::move(node));
+}
+
+NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
+  constexpr double kLeastGain = 4;
+  constexpr double kMostRowsHeldBack = 1000;
+  NodePtr node = plan_first_rows(limit, request);
+  const double safe_cost = node->estimate.total;
+  if (limit.count && node->estimate.rows <= kMostRowsHeldBack && !is_hopeful_ &&
+      safe_cost > kLeastGain * cost::kWorthASecondLook && can_be_given_up(*node) &&
+      usage_of(bound::Rel{limit}).free().empty() && !usage_of(*statement().root).is_volatile) {
+    is_hopeful_ = true;
+    const NodePtr hopeful = on_trial([&] { return plan_first_rows(limit, request); });
+    is_hopeful_ = false;
+    if (hopeful && kLeastGain * hopeful->estimate.total < safe_cost && can_be_given_up(*hopeful) &&
+        !have_same_steps(*hopeful, *node)) {
+      node =
+          make_node({Attempt{safe_cost / 2},
+                     {hopeful, node},
+                     keep_needed(node->columns, ColumnSet(hopeful->columns)),
+                     node->estimate,
+                     is_sorted_by(*hopeful, node->order) ? node->order : std::vector<SortKey>()});
+    }
+  }
+  return filter(std::move(node), std::move(request.filters), request.needed);
 }
 
 }  // namespace baton::sql::plan

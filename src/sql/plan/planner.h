@@ -46,6 +46,8 @@ class Planner {
   const catalog::Catalog& catalog() const { return *plan_.catalog; }
   Estimator& estimator() { return estimator_; }
   // How often the part that is being planned will run: more than once in a recursive step.
+  // Whether the plan will be given up if it goes badly, and so need not allow for that.
+  bool is_hopeful() const { return is_hopeful_; }
   double expected_runs() const { return expected_runs_; }
 
   // The column that holds `expr`: its own if it is one, or else a new one, added to `computed`.
@@ -84,6 +86,7 @@ class Planner {
   NodePtr plan_tree(const RelPtr& rel, ColumnSet needed, double goal);
   std::vector<SortKey> order_below(std::vector<SortKey> order, std::span<const NamedExpr> computed);
   NodePtr plan_if_sorted(const RelPtr& rel, Request request);
+  NodePtr plan_first_rows(const bound::Limit& limit, const Request& request);
   NodePtr plan_partly_sorted(const bound::Limit& limit, const Request& request);
 
   // plan_subquery.cpp
@@ -141,6 +144,7 @@ class Planner {
   std::size_t subqueries_numbered_ = 0;
   int orders_on_trial_ = 0;
   std::size_t operators_on_trial_ = 0;
+  bool is_hopeful_ = false;
   bool in_cte_ = false;
   bool in_union_ = false;
   bool in_partitions_ = false;
