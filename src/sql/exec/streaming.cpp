@@ -154,6 +154,7 @@ class Limit final : public Operator {
     to_give_ = evaluate(count_, kUnlimited, sqlstate::kInvalidRowCountInLimitClause, "LIMIT");
     to_give_ += gives_skipped_ ? std::exchange(to_skip_, 0) : 0;
     may_tie_ = false;
+    ties_given_ = 0;
     if (to_give_ != 0) {
       input().open();
       if (!with_ties_) {
@@ -179,11 +180,13 @@ class Limit final : public Operator {
     return batch;
   }
 
+  // There are mostly few, and each row may be costly to find.
   Batch next_ties(std::size_t wanted) {
-    const Batch batch = input().next(wanted);
+    const Batch batch = input().next(std::min(wanted, ties_given_ + 1));
     const bool* begins = batch ? last_.advance(batch) : nullptr;
     const std::size_t rows = std::find(begins, begins + batch.rows, true) - begins;
     may_tie_ = rows == batch.rows;
+    ties_given_ += rows;
     return {rows, batch.columns};
   }
 
@@ -194,6 +197,7 @@ class Limit final : public Operator {
   LastKey last_;
   std::size_t to_skip_ = 0;
   std::size_t to_give_ = 0;
+  std::size_t ties_given_ = 0;
   bool may_tie_ = false;
 };
 
