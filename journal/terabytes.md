@@ -113,7 +113,7 @@ only syncs that a commit awaited. It now follows lag too. One limit for both wou
 
 ## Index inserts that read nothing
 
-A trial, on the branch `experiment/blind-inserts`, logs such an insert with its key and no slot, and queues it beside the absent leaf while it holds the parent's latch. A byte for each
+A first trial logs such an insert with its key and no slot, and queues it beside the absent leaf while it holds the parent's latch. A byte for each
 page says how much room the leaf had when it was last written. With 12 million accounts and 82 MB, in turn, the last two steps of each run:
 
 | For a transaction | Pages read | Written | CPU, µs |
@@ -123,3 +123,14 @@ page says how much room the leaf had when it was last written. With 12 million a
 
 The first run's earlier step is left out, since its queues were not full. So it saves a quarter of the reads and an eighth of the CPU, on a busy machine. The trial is not safe: it
 queues changes before they are saved, and overlooks a tombstone with the same key.
+
+| Where an unsaved insert waits | Verdict |
+|---|---|
+| In the queue, as in the trial | Journals, copies, backups and a deposed primary's cache would each have to keep it out |
+| In a frame that has no page yet | Every reader would meet a third form of leaf. Not built |
+| **In a short list of its slice, which only the pool reads** | Kept. It joins the queue once it is saved |
+
+The room is now noted at eviction, which costs writers nothing. The row's own insert must have found no tombstone: then no snapshot sees an old index entry with that
+key, and the insert may replace it. If the leaf is loaded between the logging and the queueing, the change goes both to its frame and to the list, since a checkpoint may have passed the frame.
+
+As built, one run read 1.54 and 1.61 pages and took 89 and 88 µs in its last two steps. It was not run in turn with the others.

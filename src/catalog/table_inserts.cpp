@@ -106,8 +106,19 @@ void TableWriter::Impl::insert(const WriteContext& context, Row row) {
 
 void TableWriter::Impl::write_row(const WriteContext& context, Row row, const txn::Entry& stored) {
   insert_row(context, row, stored);
+  const bool is_unused = context.transaction().found_key_unused();
   for (IndexEntries& index : indexes_) {
-    insert_entry(context, index, row, stored.key);
+    const Index& shape = index.index();
+    if (!is_unused || !shape.readable || shape.unique || shape.is_deferrable() ||
+        shape.is_exclusion()) {
+      insert_entry(context, index, row, stored.key);
+      continue;
+    }
+    index.for_each_entry(row, stored.key, context.arena, new_entry_, [&](const txn::Entry& entry) {
+      if (!context.transaction().insert_unused(context.view, shape.tree, entry)) {
+        throw stale_entry(shape);
+      }
+    });
   }
   finish_insert(context, row, stored);
 }

@@ -11,6 +11,8 @@ namespace baton::pages {
 
 using runtime::Interruptible;
 
+constexpr double kQueuesNearlyFull = 0.97;
+
 BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, ChunkPool& chunks,
                        Borrower& borrower, Room& room, Tally& tally)
     : frames_(frames),
@@ -18,6 +20,7 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, Chun
       forms_(evictor.forms()),
       always_packs_(forms_.packing() == Packing::kAlways),
       store_(borrower.holdings()),
+      local_(local),
       chunks_(chunks),
       borrower_(borrower),
       room_(room),
@@ -190,7 +193,36 @@ bool BufferPool::defer(PageId page, Lsn position, std::string_view change) {
   thread_local std::string list;
   list.clear();
   add_change(position, change, list);
-  return frames_.if_absent(page, [&] { return store_.queue_if_kept(page, list); });
+  return frames_.if_absent(page, [&] {
+    evictor_.absent_room().set(page, 0);
+    return store_.queue_if_kept(page, list);
+  });
+}
+
+bool BufferPool::can_change_unread(PageId page, std::size_t bytes, Lsn saved) {
+  return chunks_.fullness() < kQueuesNearlyFull &&
+         frames_.if_absent(
+             page,
+             [&] {
+               return room_if_absent(page) >= bytes && !lacks(page) &&
+                      local_.can_hold_unsaved(page, saved);
+             });
+}
+
+// Also if the page has been loaded meanwhile, since a checkpoint may already have passed its frame.
+void BufferPool::change_unread(PageId page, Lsn position, std::string_view change) {
+  std::string list;
+  add_change(position, change, list);
+  store_.note_change(page, position);  // If it is found damaged, a peer's copy must have this.
+  local_.hold_unsaved(page, std::move(list));
+  ++tally_.unread_changes;
+}
+
+bool BufferPool::take_room_if_absent(PageId page, std::size_t bytes) {
+  return frames_.if_absent(page, [&] {
+    evictor_.absent_room().set(page, std::max(room_if_absent(page), bytes) - bytes);
+    return true;
+  });
 }
 
 bool BufferPool::pass_over_damaged(PageId page, std::string_view list) {
@@ -199,9 +231,8 @@ bool BufferPool::pass_over_damaged(PageId page, std::string_view list) {
 
 void BufferPool::await_room_to_defer() const {
   using namespace std::chrono_literals;
-  constexpr double kNearlyFull = 0.97;
   constexpr int kMostPauses = 200;
-  for (int pauses = 0; chunks_.fullness() > kNearlyFull && pauses < kMostPauses; ++pauses) {
+  for (int pauses = 0; chunks_.fullness() > kQueuesNearlyFull && pauses < kMostPauses; ++pauses) {
     runtime::sleep_for(200us);
   }
 }

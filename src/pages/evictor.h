@@ -14,6 +14,7 @@
 
 #include "io/background.h"
 #include "log/log.h"
+#include "pages/absent_room.h"
 #include "pages/forms.h"
 #include "pages/frames.h"
 #include "pages/merge_offers.h"
@@ -58,6 +59,8 @@ class Evictor {
   // unsaved pages. The store must not commit after that, so they are gone at the next start.
   void allow_spilling() { may_spill_.store(true); }
   bool has_spilled() const { return spilled_.load(); }
+  bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
+  AbsentRoom& absent_room() const { return absent_room_; }
 
  private:
   struct Sweeper {
@@ -71,7 +74,6 @@ class Evictor {
   bool free_any_clean();
   bool try_pack(Frame& frame);
   bool offer_to_merger(Frame& frame);
-  bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
   Lsn limit() const { return spilled_.load() ? kAnyPosition : log_.saved(); }
   std::size_t evict(WriteBatch& batch, std::size_t wanted);
 
@@ -82,6 +84,7 @@ class Evictor {
   Tally& tally_;
   Forms forms_;
   MergeOffers offers_;
+  mutable AbsentRoom absent_room_;
   const std::size_t reserve_;  // Free frames to keep.
   std::atomic<bool> has_evicted_ = false;
   alignas(kCacheLineBytes) std::atomic<std::size_t> hand_ = 0;

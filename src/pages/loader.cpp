@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/schedule_point.h"
+#include "pages/changes.h"
 
 namespace baton::pages {
 namespace {
@@ -32,6 +33,16 @@ std::vector<io::Request> requests_for(std::vector<Wanted>& wanted) {
   std::vector<io::Request> requests(wanted.size());
   std::ranges::transform(wanted, requests.begin(), request_for, &Wanted::place);
   return requests;
+}
+
+// In this order, since unsaved changes may join the queue meanwhile.
+LocalStore::Queue all_changes(const LocalStore& store, PageId page, Extent extent,
+                              std::string& list) {
+  std::string unsaved;
+  store.copy_unsaved(page, unsaved);
+  const LocalStore::Queue queue = store.queue_for(page, extent, list);
+  list += unsaved;
+  return queue;
 }
 
 }  // namespace
@@ -85,7 +96,7 @@ io::Reads Loader::start_passing(std::span<const PageId> pages, OnPassing on_pass
             tally_.bytes_read += stored.size();
             thread_local std::string list;
             const auto copy_queue = [&] {
-              return store_.queue_for(page, extent, list) == LocalStore::Queue::kCopied;
+              return all_changes(store_, page, extent, list) == LocalStore::Queue::kCopied;
             };
             if (is_intact(page, extent, stored) && frames_.if_absent(page, copy_queue) &&
                 !lacks(page)) {
@@ -139,7 +150,7 @@ bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view 
   evictor_.welcome(frame);
   using Queue = LocalStore::Queue;
   thread_local std::string list;
-  const Queue queue = is_whole ? store_.queue_for(page, extent, list) : Queue::kNeedsDisk;
+  const Queue queue = is_whole ? all_changes(store_, page, extent, list) : Queue::kNeedsDisk;
   const bool is_current =
       (queue == Queue::kCopied && evictor_.forms().fill(frame, page, extent, packed, list, form)) ||
       (queue != Queue::kPageHasMoved && on_damage == OnDamage::kFindOut && read_again(frame, page));
@@ -154,7 +165,10 @@ bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view 
 // The page may only have moved. With its frame latched it is written no more, so this read tells.
 bool Loader::read_again(Frame& frame, PageId page) {
   try {
+    std::string unsaved;
+    store_.copy_unsaved(page, unsaved);
     runtime::run_blocking([&] { store_.read(page, frame.bytes.data()); });
+    apply_changes(store_.format(), unsaved, frame.bytes.data());
     return true;
   } catch (const SqlError& error) {
     if (!borrower_.take_over(page, error)) {

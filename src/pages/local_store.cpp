@@ -146,6 +146,31 @@ std::shared_ptr<Slice> LocalStore::find_or_add(PageId page) {
                                                                      SliceRoot(), chunks_));
 }
 
+bool LocalStore::can_hold_unsaved(PageId page, Lsn saved) {
+  const auto slice = find(page);
+  if (slice) {
+    slice->queue_saved(saved);
+  }
+  return slice && slice->can_hold_unsaved(page);
+}
+
+void LocalStore::hold_unsaved(PageId page, std::string list) {
+  tally_.bytes_queued += list.size();
+  find(page)->hold_unsaved(page, std::move(list));
+}
+
+void LocalStore::copy_unsaved(PageId page, std::string& list) const {
+  if (const auto slice = is_version_page(page) ? nullptr : find(page)) {
+    slice->copy_unsaved(page, list);
+  }
+}
+
+void LocalStore::queue_saved(Lsn saved) {
+  for (const auto& slice : tree_slices()) {
+    slice->queue_saved(saved);
+  }
+}
+
 void LocalStore::erase(PageId page) {
   if (const auto slice = find(page)) {
     slice->erase(page);
@@ -391,6 +416,7 @@ std::vector<PageId> LocalStore::take_long_queues(std::size_t most) {
 }
 
 bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) {
+  queue_saved(checkpoint.redo);
   const std::vector<QueueFiles::Chain> unused_chains = find_unused_chains();
   std::string body;
   ByteWriter out(body);

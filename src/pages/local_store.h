@@ -63,6 +63,10 @@ class LocalStore : public PageStore {
   std::vector<std::string> check_own_files();
 
   // As in Slice.
+  bool can_hold_unsaved(PageId page, Lsn saved);
+  void hold_unsaved(PageId page, std::string list);
+  void copy_unsaved(PageId page, std::string& list) const;
+  void queue_saved(Lsn saved);
   void erase(PageId page);
   void spoil(PageId page);
   // For a page that cannot be read now. It may take more memory than queues are allowed.

@@ -53,6 +53,8 @@ struct PageFormat {
   std::size_t (*spell_out)(const char* page, char* out) = nullptr;
   // Whether the page is on the way to many others. It may be changing.
   bool (*is_inner)(const char* page) = nullptr;
+  // The bytes that changes may add to a page or an overlay's page while it is not in the pool.
+  std::size_t (*room)(const char* page) = nullptr;
 };
 
 }  // namespace baton::pages

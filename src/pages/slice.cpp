@@ -19,6 +19,7 @@ constexpr std::uint32_t kLeastLostBlocks = 256;
 // On a full disk, once this share of it is gaps.
 constexpr std::uint32_t kGapShareDivisor = 32;
 constexpr std::size_t kPagesMovedInOneStep = 128;
+constexpr std::size_t kMostUnsavedChanges = 256;
 
 std::uint32_t count_live(const SliceFile& file) {
   return file.with_blocks([](const BlockAllocator& blocks) { return blocks.count_live(); });
@@ -112,11 +113,61 @@ bool Slice::copy_queue(PageId page, Extent extent, std::string& list) const {
   return extent == (index < map_.size() ? map_[index] : Extent{});
 }
 
+// A page's room bounds what can come before its next load, so the queue will take them all.
+bool Slice::can_hold_unsaved(PageId page) const {
+  const std::size_t index = index_of(page);
+  const std::scoped_lock lock(mutex_);
+  return unsaved_.size() < kMostUnsavedChanges && index < map_.size() && map_[index].sectors > 0 &&
+         queues_.bytes(index) < ChangeQueues::kLongBytes;
+}
+
+void Slice::hold_unsaved(PageId page, std::string list) {
+  const Lsn position = last_position(list);
+  const std::scoped_lock lock(mutex_);
+  unsaved_.push_back({page, position, std::move(list)});
+  has_unsaved_ = true;
+}
+
+void Slice::copy_unsaved(PageId page, std::string& list) const {
+  if (has_unsaved_) {
+    const std::scoped_lock lock(mutex_);
+    for (const Unsaved& each : unsaved_) {
+      if (each.page == page) {
+        list += each.list;
+      }
+    }
+  }
+}
+
+// The page may have been written with a change meanwhile, and will then pass over it.
+template <typename Choose>
+void Slice::queue_unsaved_if(const Choose& choose) {
+  for (const Unsaved& each : unsaved_) {
+    if (choose(each) && map_[index_of(each.page)].sectors > 0) {
+      unsettle(index_of(each.page));
+      const bool is_queued = queues_.add(index_of(each.page), each.list, ChunkPool::Force::kYes);
+      CHECK(is_queued, "page {} has too many changes", raw(each.page));
+      has_new_changes_ = true;
+    }
+  }
+  if (std::erase_if(unsaved_, choose) > 0) {
+    has_unsaved_ = !unsaved_.empty();
+  }
+}
+
+void Slice::queue_saved(Lsn saved) {
+  if (has_unsaved_) {
+    const std::scoped_lock lock(mutex_);
+    queue_unsaved_if([saved](const Unsaved& each) { return each.position <= saved; });
+  }
+}
+
 std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
                                         ChunkPool::Force force) {
   const std::size_t index = index_of(page);
   const std::scoped_lock lock(mutex_);
   unsettle(index);
+  queue_unsaved_if([page](const Unsaved& each) { return each.page == page; });  // They are older.
   if (was_recovered(index, last_position(list))) {
     return 0;
   }

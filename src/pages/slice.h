@@ -74,6 +74,12 @@ class Slice {
   // Returns the queue's new length, or zero if it had those changes already. Gives nothing if the
   // page is not stored or there is no room.
   std::optional<std::size_t> queue(PageId page, std::string_view list, ChunkPool::Force force);
+  // A change to an absent page that may be unsaved. It follows the page's queue, and joins that
+  // once it is known to be saved. Until then only the pool sees it.
+  bool can_hold_unsaved(PageId page) const;
+  void hold_unsaved(PageId page, std::string list);
+  void copy_unsaved(PageId page, std::string& list) const;
+  void queue_saved(Lsn saved);
   // Does nothing unless the page is still at that extent, with the queue `old`.
   void replace_queue(PageId page, Extent extent, std::string_view old, std::string_view list);
   void write(std::span<const PageId> pages, std::span<Extent> extents, const char* packed);
@@ -123,6 +129,12 @@ class Slice {
   static_assert(pages_in_slice(PageId{}) - 1 <= UINT16_MAX);
   static constexpr std::size_t kEntriesPerMapPage = kPageBytes / sizeof(Extent);
 
+  struct Unsaved {
+    PageId page;
+    Lsn position;
+    std::string list;
+  };
+
   std::size_t index_of(PageId page) const { return raw(page) - raw(first_); }
   PageId own_page_id(std::uint64_t kind, std::size_t index) const;
   bool read_copy(PageId id, Extent extent, char* out) const;
@@ -139,6 +151,8 @@ class Slice {
   void pin_map(BlockAllocator& blocks) const;
   bool move_pages_down();
   // These need mutex_.
+  template <typename Choose>
+  void queue_unsaved_if(const Choose& choose);
   void renew_own_pages();
   bool is_journal_wasteful() const;
   bool is_worth_storing_map() const;
@@ -160,6 +174,8 @@ class Slice {
 
   // Never held across I/O, so a fiber may take it.
   mutable std::mutex mutex_;
+  std::vector<Unsaved> unsaved_;  // Guarded by mutex_. Each page's are in order.
+  std::atomic<bool> has_unsaved_ = false;
   PageArray<Extent> map_;               // Guarded by mutex_. Whole map pages.
   std::vector<bool> map_page_changed_;  // Guarded by mutex_. Since that page was stored.
   std::vector<bool> settled_;           // Guarded by mutex_. Empty before the first backup.

@@ -124,6 +124,7 @@ void Storage::keep_pages() try {
     return;
   }
   const Lsn saved = log_.saved();
+  local_.queue_saved(saved);
   const auto remember_saved = [this] {
     log_.remember_saved();
     return true;

@@ -41,6 +41,7 @@ struct Tally {
             {"page_bytes_borrowed", bytes_borrowed},
             {"pages_merged", merges},
             {"pages_passed", pages_passed},
+            {"unread_inserts", unread_changes},
             {"pages_packed", pages_packed},
             {"pages_unpacked", pages_unpacked},
             {"change_bytes_queued", bytes_queued}};
@@ -48,6 +49,7 @@ struct Tally {
 
   Count hits = 0;
   Count misses = 0;
+  Count unread_changes = 0;
   Count pages_passed = 0;  // Among misses: read for a scan, and not cached.
   Count bytes_read = 0;
   Count wait_microseconds = 0;  // Of tasks that waited for reads.

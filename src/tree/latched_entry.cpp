@@ -3,8 +3,6 @@
 #include "tree/chain.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
-#include "tree/place.h"
-#include "tree/short_write.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
 
@@ -123,34 +121,8 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
     }
     record.change = context.change;
   }
-  context.version.clear();
-  version.encode(context.version);
-  record.encoded_version = context.version;
-
-  VersionStore& versions = forest_->versions;
-  const VersionStore::Shelf shelf = choose_shelf(version, context);
-  unsigned lane = context.lane;
-  if (shelf == VersionStore::Shelf::kPlaced) {
-    const bool is_root = leaf.id() == root_of(version.tree);
-    lane = is_root ? 0 : place_of(*forest_, version.tree, key_, versions.places());
-  }
-  VersionStore::Reservation room = versions.reserve(shelf, lane, version, context.version.size());
-  on_address(shelf, room.address);
-  versions.last_anchors().note_added(version, room.address);
-  stamp.base.address = version.is_base ? room.address : VersionAddress{};
-  stamp.previous = exists_ ? room.address : VersionAddress{};
-  record.address = room.address;
   record.stamp = stamp;
-  context.record.clear();
-  record.encode(context.record);
-  const log::RecordType type =
-      forest_->log.version() >= kVersionOfShortWrites && shorten_write(context.record)
-          ? log::RecordType::kShortWrite
-          : log::RecordType::kWrite;
-  const Lsn position = forest_->log.append(type, context.record);
-
-  VersionStore::put(room.page.data(), room.address, version, context.version);
-  room.page.mark_changed(position);
+  const Lsn position = record.append(*forest_, context, on_address);
   record.apply_to_leaf(*forest_, position, leaf);
   return leaf;
 }

@@ -7,6 +7,16 @@
 #include "tree/packed_leaf.h"
 
 namespace baton::tree {
+namespace {
+
+PackedNode::Found find_in(const PackedLeaf& leaf, std::string_view key) { return leaf.find(key); }
+
+PackedNode::Found find_in(const Node& leaf, std::string_view key) {
+  const int slot = leaf.lower_bound(key);
+  return {slot, leaf.holds(slot, key)};
+}
+
+}  // namespace
 
 Stamp LeafChange::stamp_after(std::string_view its_key, std::string_view payload) const {
   CHECK(its_key.ends_with(key), "a page lacks the entry that a record changes");
@@ -29,8 +39,9 @@ void LeafChange::apply_to(Leaf& node) const {
   thread_local std::string payload;
   if (kind == ChangeKind::kInsert) {
     make_payload(stamp, bytes, payload);
-    node.insert(slot, key, payload);
-    return;
+    const auto [place, exists] =
+        slot == kSlotOfKey ? find_in(node, key) : PackedNode::Found{slot, false};
+    return exists ? node.replace(place, payload) : node.insert(place, key, payload);
   }
   CHECK(slot < node.count(), "a page of tree {} lacks the entry that a record changes",
         raw(node.tree()));
@@ -54,7 +65,10 @@ void LeafChange::apply(PackedLeaf& leaf) const { apply_to(leaf); }
 
 std::size_t LeafChange::most_growth_of(PackedLeaf& leaf) const {
   if (kind == ChangeKind::kInsert) {
-    return PackedLeaf::row_bytes(key.size(), payload_bytes(bytes.size()));
+    const auto [place, exists] =
+        slot == kSlotOfKey ? leaf.find(key) : PackedNode::Found{slot, false};
+    return PackedLeaf::row_bytes(key.size(), payload_bytes(bytes.size())) +
+           (exists ? leaf.bytes_to_reach(place) : 0);
   }
   return leaf.bytes_to_reach(slot) +
          (is_reversible(bytes) ? 0 : bytes.size() + Stamp::kLongBytes - Stamp::kShortBytes);

@@ -24,6 +24,9 @@ enum class ChangeKind : std::uint8_t {
 class PackedLeaf;
 
 struct LeafChange {
+  // For an insert that did not read its leaf. It replaces any entry with its key.
+  static constexpr int kSlotOfKey = 4095;
+
   ChangeKind kind;
   int slot;
   Stamp stamp;

@@ -291,7 +291,8 @@ bool PackedLeaf::apply_queue(std::string_view list) {
       return false;
     }
     const LeafChange change = LeafChange::decode(encoded);
-    return change.kind == ChangeKind::kInsert || change.is_in_place()
+    return (change.kind == ChangeKind::kInsert && change.slot != LeafChange::kSlotOfKey) ||
+                   change.is_in_place()
                ? order.add(change, encoded)
                : order.apply() && apply_queued(change, encoded);
   };

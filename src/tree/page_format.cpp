@@ -77,6 +77,8 @@ std::size_t spell_out(const char* page, char* out) {
 
 bool is_inner(const char* page) { return !NodeView(page).is_leaf(); }
 
+std::size_t free_bytes_of(const char* page) { return NodeView(page).free_bytes(); }
+
 void apply(std::string_view change, char* page) {
   ByteReader from(change);
   if (const auto kind = from.fixed<ChangeKind>(); kind == ChangeKind::kEdits) {
@@ -95,7 +97,7 @@ void apply(std::string_view change, char* page) {
 const pages::PageFormat& page_format() {
   static constexpr pages::PageFormat kFormat{
       pack,   unpack_node, apply,     can_stay_packed, make_overlay, PackedLeaf::overlay_bytes,
-      expand, repack,      spell_out, is_inner};
+      expand, repack,      spell_out, is_inner,        free_bytes_of};
   return kFormat;
 }
 

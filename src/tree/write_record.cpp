@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "pages/redo.h"
 #include "tree/leaf.h"
+#include "tree/place.h"
 #include "tree/short_write.h"
 
 namespace baton::tree {
@@ -41,6 +42,38 @@ WriteRecord WriteRecord::decode(const log::Record& logged, std::string& buffer) 
   record.stamp.writer = record.version.writer;
   record.stamp.previous = record.version.replaced ? address : VersionAddress{};
   return record;
+}
+
+Lsn WriteRecord::append(Forest& forest, WriteContext& context,
+                        absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address) {
+  context.version.clear();
+  version.encode(context.version);
+  encoded_version = context.version;
+
+  VersionStore& versions = forest.versions;
+  const VersionStore::Shelf shelf = choose_shelf(version, context);
+  unsigned lane = context.lane;
+  if (shelf == VersionStore::Shelf::kPlaced) {
+    const bool is_root = leaf == root_of(version.tree);
+    lane = is_root ? 0 : place_of(forest, version.tree, version.key, versions.places());
+  }
+  VersionStore::Reservation room = versions.reserve(shelf, lane, version, context.version.size());
+  on_address(shelf, room.address);
+  versions.last_anchors().note_added(version, room.address);
+  stamp.base.address = version.is_base ? room.address : VersionAddress{};
+  stamp.previous = version.replaced ? room.address : VersionAddress{};
+  address = room.address;
+  context.record.clear();
+  encode(context.record);
+  const log::RecordType type =
+      forest.log.version() >= kVersionOfShortWrites && shorten_write(context.record)
+          ? log::RecordType::kShortWrite
+          : log::RecordType::kWrite;
+  const Lsn position = forest.log.append(type, context.record);
+
+  VersionStore::put(room.page.data(), room.address, version, context.version);
+  room.page.mark_changed(position);
+  return position;
 }
 
 void WriteRecord::forget_outdated(Forest& forest) const {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "log/record.h"
+#include "tree/chain.h"
 #include "tree/forest.h"
 #include "tree/leaf_change.h"
 #include "tree/version.h"
@@ -31,6 +32,9 @@ struct WriteRecord {
   // The result points into the record or the buffer.
   static WriteRecord decode(const log::Record& logged, std::string& buffer);
 
+  // Gives the version its address, completes the stamp, logs the record and stores the version.
+  Lsn append(Forest& forest, WriteContext& context,
+             absl::FunctionRef<void(VersionStore::Shelf, VersionAddress)> on_address);
   void apply_to_leaf(Forest& forest, Lsn position, pages::WriteGuard& page) const;
 
   // The version is in place before the leaf that points to it.
@@ -38,7 +42,6 @@ struct WriteRecord {
   // The part for one of its two pages.
   void replay_on(Forest& forest, Lsn position, pages::WriteGuard& page) const;
 
- private:
   LeafChange leaf_change() const;
   // Of dead ranges and cached rows, whatever this change makes wrong.
   void forget_outdated(Forest& forest) const;

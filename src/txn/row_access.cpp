@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "tree/unread_leaf.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
 #include "txn/patience.h"
@@ -328,10 +329,25 @@ void RowAccess::write(std::uint8_t flags, std::string_view value) {
   }
 }
 
+bool RowAccess::try_insert_unread(std::string_view value) {
+  check_sizes(row_.key, value.size());
+  auto leaf = tree::UnreadLeaf::find(core_.forest, row_.tree, {row_.key, value});
+  view_.pin().check();
+  if (!leaf) {
+    return false;
+  }
+  std::move(*leaf).insert(begin_write(0), transaction_.writes_,
+                          [&](auto shelf, tree::VersionAddress address) {
+                            transaction_.note_version(row_.tree, shelf, address);
+                          });
+  return true;
+}
+
 bool RowAccess::insert(std::string_view value) {
   latch(value.size());
   // An absent key has no lock, and a committed row is a duplicate whoever has locked it.
   outwait_writers(value.size());
+  transaction_.found_key_unused_ = !entry_->exists();
   if (!entry_->exists()) {
     write(0, value);
     return true;

@@ -27,6 +27,7 @@ class RowAccess {
   static void check_sizes(std::string_view key, std::size_t value_bytes);
 
   bool insert(std::string_view value);
+  bool try_insert_unread(std::string_view value);
   std::size_t insert_run(std::span<const Entry> rising);
   Outcome update(std::string_view value, LockMode mode, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);

@@ -206,11 +206,13 @@ void Store::clean_up() {
 }
 
 void Store::fetch_leaves(std::span<const KeyInTree> keys) {
+  constexpr std::size_t kUsualEntryOverhead = 48;  // With the row's key.
   pages::BufferPool& pool = core_->forest.pool;
   absl::InlinedVector<PageId, 8> absent;
-  for (const auto& [tree, key] : keys) {
+  for (const auto& [tree, key, is_unused] : keys) {
     if (const auto leaf = tree::guess_leaf(core_->forest, tree, key);
-        leaf && !pool.is_cached(*leaf)) {
+        leaf && !pool.is_cached(*leaf) &&
+        (!is_unused || pool.room_if_absent(*leaf) < key.size() + kUsualEntryOverhead)) {
       absent.push_back(*leaf);
     }
   }

@@ -43,6 +43,7 @@ struct HorizonHolder {
 struct KeyInTree {
   TreeId tree;
   std::string key;
+  bool is_unused = false;  // It is for Transaction::insert_unused().
 };
 
 struct Core;

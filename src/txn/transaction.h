@@ -117,6 +117,12 @@ class Transaction {
 
   // Returns false if a live entry has the key. Waits for an unfinished writer of that key.
   bool insert(const View& view, TreeId tree, std::string_view key, std::string_view value);
+  // Whether the last insert() found not even a tombstone. Then no snapshot sees an earlier row with
+  // that key, nor any index entry of one.
+  bool found_key_unused() const { return found_key_unused_; }
+  // As insert(), for a key that no snapshot sees and no other writer can want, such as that row's
+  // in an index that is not unique. It need not read the leaf, and then replaces whatever is there.
+  bool insert_unused(const View& view, TreeId tree, const Entry& entry);
   // Inserts the first entry, and as many of the next as rise and go in the same leaf, for little
   // more than the cost of one. Returns how many, or zero where insert() would return false.
   std::size_t insert_run(const View& view, TreeId tree, std::span<const Entry> rising);
@@ -214,6 +220,7 @@ class Transaction {
 
   Isolation isolation_ = Isolation::kReadCommitted;
   bool has_snapshot_ = false;
+  bool found_key_unused_ = false;
   bool reads_appended_ = false;
   Lsn notified_from_{};
   bool changed_schema_ = false;

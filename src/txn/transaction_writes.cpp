@@ -24,6 +24,15 @@ bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
   return RowAccess(*this, view, tree, key).insert(value);
 }
 
+bool Transaction::insert_unused(const View& view, TreeId tree, const Entry& entry) {
+  if (is_private(tree)) [[unlikely]] {
+    return insert(view, tree, entry.key, entry.value);
+  }
+  require_room(core_, tree, id());
+  RowAccess access(*this, view, tree, entry.key);
+  return access.try_insert_unread(entry.value) || access.insert(entry.value);
+}
+
 std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
   if (is_private(tree)) [[unlikely]] {
     return private_->insert_run(view, tree, rising);

@@ -51,11 +51,13 @@ bool Foresight::is_wanted(const txn::Store& store) {
 }
 
 // Parts that are not known are taken to rise, as a sequence or the time does.
-void Foresight::add_key(const catalog::Index& index, std::span<const types::Value> parts) {
+void Foresight::add_key(const catalog::Index& index, std::span<const types::Value> parts,
+                        bool is_unused) {
   if (parts.empty() || keys_.size() == kMostKeys || txn::is_private(index.tree)) {
     return;
   }
   txn::KeyInTree& added = keys_.emplace_back(index.tree);
+  added.is_unused = is_unused;
   catalog::append_key(index, parts, added.key);
   if (parts.size() < index.parts.size() || !index.unique) {
     added.key.push_back('\xFF');
@@ -87,7 +89,7 @@ void Foresight::add(const plan::Node& node, std::span<const types::Value> parame
           break;
         }
       }
-      add_key(index, parts);
+      add_key(index, parts, !index.unique);
     }
   }
   for (const plan::NodePtr& input : node.inputs) {

@@ -26,7 +26,8 @@ class Foresight {
   void forget() { keys_.clear(); }
 
  private:
-  void add_key(const catalog::Index& index, std::span<const types::Value> parts);
+  void add_key(const catalog::Index& index, std::span<const types::Value> parts,
+               bool is_unused = false);
 
   std::vector<txn::KeyInTree> keys_;
   std::uint64_t misses_seen_ = 0;

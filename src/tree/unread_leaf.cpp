@@ -1,0 +1,64 @@
+#include "tree/unread_leaf.h"
+
+#include "base/release.h"
+#include "base/schedule_point.h"
+#include "tree/descent.h"
+#include "tree/write_record.h"
+
+namespace baton::tree {
+namespace {
+
+constexpr ClusterVersion kVersionOfUnreadInserts = kFirstClusterVersion;
+
+std::size_t room_for(const Entry& entry) {
+  return NodeView::entry_bytes(entry.key.size(), payload_bytes(entry.value.size()));
+}
+
+}  // namespace
+
+std::optional<UnreadLeaf> UnreadLeaf::find(Forest& forest, TreeId tree, const Entry& entry) {
+  const std::optional<Path> path =
+      forest.pool.has_evicted() && forest.log.version() >= kVersionOfUnreadInserts
+          ? descend(forest, tree, {entry.key}, 1)
+          : std::nullopt;
+  if (!path) {
+    return std::nullopt;
+  }
+  const PageId leaf = [&] {
+    const pages::RacyReads racy;
+    const NodeView node(path->node.data());
+    return node.child(Target{entry.key}.slot_in(node));
+  }();
+  if (!path->node.valid() || forest.pool.room_if_absent(leaf) < room_for(entry)) {
+    return std::nullopt;
+  }
+  std::optional<pages::WriteGuard> parent = path->node.try_upgrade();
+  if (!parent || !forest.pool.can_change_unread(leaf, room_for(entry), forest.log.saved())) {
+    return std::nullopt;
+  }
+  return UnreadLeaf(forest, std::move(*parent), leaf, entry);
+}
+
+void UnreadLeaf::insert(const Stamp& stamp, WriteContext& context,
+                        LatchedEntry::OnAddress on_address) && {
+  const pages::WriteGuard parent = std::move(parent_);
+  WriteRecord record{
+      .leaf = leaf_, .slot = LeafChange::kSlotOfKey, .stamp = stamp, .change = entry_.value};
+  record.version.writer = stamp.writer;
+  record.version.tree = NodeView(parent.data()).tree();
+  record.version.key = entry_.key;
+  const Lsn position = record.append(*forest_, context, on_address);
+  schedule_point("unread_leaf.logged");
+  context.change.clear();
+  record.leaf_change().encode(context.change);
+  forest_->pool.change_unread(leaf_, position, context.change);
+  while (!forest_->pool.take_room_if_absent(leaf_, room_for(entry_))) {
+    if (std::optional<pages::WriteGuard> loaded = forest_->pool.write_if_cached(leaf_)) {
+      record.replay_on(*forest_, position, *loaded);
+      break;
+    }
+  }
+  record.forget_outdated(*forest_);
+}
+
+}  // namespace baton::tree

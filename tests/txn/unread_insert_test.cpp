@@ -1,0 +1,152 @@
+// Inserts into leaves that are not in the pool.
+#include <random>
+
+#include "tree/check.h"
+#include "tree/descent.h"
+#include "txn/core.h"
+#include "txn/harness.h"
+
+namespace baton::txn {
+namespace {
+
+class UnreadInsertTest : public StoreTest {
+ protected:
+  static constexpr std::uint64_t kFirstKeys = 12'000;  // In several times the pool.
+  static constexpr std::uint64_t kKeysApart = 1000;
+
+  UnreadInsertTest() {
+    options_.storage.memory_bytes = 3 << 20;
+    options_.storage.packing = pages::Packing::kOnLoad;
+  }
+
+  // Their tails do not pack.
+  static std::string key(std::uint64_t number) {
+    std::string text = key_of(number);
+    for (std::mt19937_64 random(number); text.size() < 200;) {
+      ByteWriter(text).fixed(random());
+    }
+    return text;
+  }
+
+  void SetUp() override {
+    start();
+    Client client(primary(), tree_);
+    for (std::uint64_t each = kFirstKeys; each-- > 0;) {  // Falling keys leave leaves half full.
+      add(client, each * kKeysApart);
+    }
+    client.commit();
+  }
+
+  void add(Client& client, std::uint64_t number) {
+    const View view = client.begin_statement(Intent::kWrite);
+    EXPECT_TRUE(client.insert_unused(view, tree_, {key(number), expected_[key(number)] = "8"}));
+  }
+  // One key in every other leaf, or so. Returns how many read none.
+  std::uint64_t add_all_over(Client& client, std::uint64_t offset) {
+    const pages::Tally& tally = primary().storage().tally();
+    const std::uint64_t before = tally.unread_changes;
+    for (std::uint64_t each = 0; each < kFirstKeys; each += 60) {
+      add(client, each * kKeysApart + offset);
+    }
+    return tally.unread_changes - before;
+  }
+  void expect_rows(Store& store) {
+    EXPECT_TRUE(Client(store, tree_).rows() == expected_);
+    tree::check_tree(store.core().forest, tree_,
+                     [](const auto& damage) { ADD_FAILURE() << damage; });
+  }
+
+  Rows expected_;
+};
+
+TEST_F(UnreadInsertTest, LeavesFillAndSplitAlikeOnEveryNode) {
+  std::uint64_t unread = 0;
+  for (std::uint64_t offset = 1; offset <= 45; ++offset) {
+    Client client(primary(), tree_);
+    const Rows before = offset % 20 == 0 ? expected_ : Rows();
+    unread += add_all_over(client, offset);
+    if (before.empty()) {
+      client.commit();
+    } else {
+      client.rollback();
+      expected_ = before;
+    }
+  }
+  EXPECT_GT(unread, 500U);
+  expect_rows(primary());
+  catch_up();
+  expect_rows(replica());
+  restart_primary();
+  expect_rows(primary());
+}
+
+TEST_F(UnreadInsertTest, ACheckpointKeepsThem) {
+  {
+    Client client(primary(), tree_);
+    EXPECT_GT(add_all_over(client, 1), 20U);
+    client.commit();
+  }
+  ASSERT_TRUE(primary().storage().checkpoint_now(kNever));
+  restart_primary();
+  expect_rows(primary());
+}
+
+TEST_F(UnreadInsertTest, UnsavedOnesAreSeenByTheirWriterButNotByTheStore) {
+  restart_primary(Saving::kByHand);
+  save();
+  ASSERT_TRUE(primary().storage().checkpoint_now(kNever));
+  expect_rows(primary());
+  pages::Storage& storage = primary().storage();
+  Client client(primary(), tree_);
+  std::uint64_t number = 1;
+  for (; storage.tally().unread_changes == 0; number += 400 * kKeysApart) {
+    ASSERT_LT(number, kFirstKeys * kKeysApart);
+    add(client, number);
+  }
+  const std::string last = key(number - 400 * kKeysApart);
+  const PageId leaf = tree::guess_leaf(primary().core().forest, tree_, last).value();
+  add(client, number - 400 * kKeysApart + 1);
+  tree::PageBuffer stored;
+  storage.holdings().read(leaf, stored.bytes);
+  EXPECT_LE(pages::page_lsn(stored.bytes), primary().log().saved());
+  EXPECT_EQ(client.get(last), "8");
+  save();
+}
+
+TEST_F(UnreadInsertTest, ALeafMayBeLoadedMeanwhile) {
+  tree::Forest& forest = primary().core().forest;
+  std::vector<PageId> leaves;
+  int loads = 0;
+  const ScheduleHook hook("unread_leaf.logged", [&] {
+    forest.pool.read(leaves.back(), pages::Form::kAny);
+    ++loads;
+  });
+  Client client(primary(), tree_);
+  for (std::uint64_t each = 0; each < kFirstKeys; each += 200) {
+    leaves.push_back(tree::guess_leaf(forest, tree_, key(each * kKeysApart + 1)).value());
+    add(client, each * kKeysApart + 1);
+    EXPECT_EQ(client.get(key(each * kKeysApart + 1)), "8");
+  }
+  client.commit();
+  EXPECT_GT(loads, 5);
+  expect_rows(primary());
+}
+
+TEST_F(UnreadInsertTest, TheyReplaceTombstonesThatCleanupHasLeft) {
+  Client client(primary(), tree_);
+  for (std::uint64_t each = 0; each < kFirstKeys; each += 60) {
+    client.remove(key(each * kKeysApart));
+    expected_.erase(key(each * kKeysApart));
+  }
+  client.commit();
+  expect_rows(primary());
+  EXPECT_GT(add_all_over(client, 0), 20U);
+  client.commit();
+  primary().clean_up();
+  expect_rows(primary());
+  catch_up();
+  expect_rows(replica());
+}
+
+}  // namespace
+}  // namespace baton::txn
