@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/session/foresight.h"
+#include "sql/session/recent_catalogs.h"
 #include "sql/session/routines/embedded.h"
 
 namespace baton::sql::routines {
@@ -79,10 +80,12 @@ class CompiledCache {
 
  private:
   static std::size_t bytes_of(const Compiled& compiled);
+  void forget(const catalog::Catalog* old);
 
   // By the OID of the trigger, or else of the routine. The newest is last.
   absl::flat_hash_map<catalog::Oid, std::vector<CompiledPtr>> entries_;
   std::size_t bytes_ = 0;
+  RecentCatalogs catalogs_;
 };
 
 }  // namespace baton::sql::routines
