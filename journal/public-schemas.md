@@ -6,8 +6,8 @@ PostgreSQL 18 accepts. Loading runs few of a schema's functions, so it does not 
 | With | These load |
 |---|---|
 | Functions and triggers | Cala, Midaz, NBXplorer, pg_partman, pgledger, Stripe Sync |
-| What is below | Blnk, Formance, Graphile Worker, Hyperswitch, Kill Bill, Lago, pg-boss, PGMQ, River, Tracer |
-| Not yet | OpenMeter needs functions in `pg_temp`, and Pagila needs text search |
+| What is below | Blnk, Formance, Graphile Worker, Hyperswitch, Kill Bill, Lago, OpenMeter, pg-boss, PGMQ, River, Tracer |
+| Not yet | Pagila needs text search |
 
 No option below was timed against another. They were chosen by what has to stay true on replicas and old snapshots.
 
@@ -18,3 +18,14 @@ No option below was timed against another. They were chosen by what has to stay 
 | Exclusion | A B-tree on the equal parts and then the range. Stored ranges cannot overlap, so only neighbours matter | GiST, which none of the constraints needed |
 | Domains | A relation of one column with checks. Values keep the base type, and a tag says what to check | A type of its own, which every operator would have to see through |
 | Row security | Policies are bound into the query, and ask for the role as it runs. So roles share plans | A plan for each role, and one more way for a cached plan to be wrong |
+
+Server CPU, as PostgreSQL 18's over Baton's, at best of two runs on a busy machine: GIN searches 2.9, inserts under GIN 0.6, under a domain's
+check 0.9 and under an exclusion constraint 12, a PL/pgSQL aggregate 1.3, and `pg_notify` 1.4.
+
+## Running them
+
+Six pgledger payers, and a producer and two workers each of pg-boss 12 and Graphile Worker 0.18, ran against three nodes while the primary was
+killed twice. All 6,064 acknowledged transfers were there once, with balances that fit, and each of 705 jobs was finished once.
+
+pg-boss's own tests make and drop a schema each, and ran a 1 GB node out of memory. Every cached plan and function body kept its whole
+catalog alive, and counted only its own bytes. Those caches now keep entries for six catalogs at most.

@@ -30,6 +30,7 @@ Registry::Registry() {
   add_extract(*this);
   add_json_access(*this);
   add_json_building(*this);
+  add_json_populating(*this);
   add_id_snapshot_functions(*this);
   add_statistics(*this);
   add_collecting_aggregates(*this);

@@ -165,7 +165,9 @@ std::string Definitions::index_part(const catalog::Table& table,
     return quote_identifier(table.columns[*part.column].name);
   }
   const std::string text = expression(part.expression_sql);
-  return parse_expression(text)->as<ast::FunctionCall>() != nullptr ? text : "(" + text + ")";
+  const ast::ExprPtr parsed = parse_expression(text);
+  return parsed->as<ast::FunctionCall>() || parsed->as<ast::SpecialCall>() ? text
+                                                                           : "(" + text + ")";
 }
 
 std::string Definitions::index(catalog::Relation index) const {

@@ -103,6 +103,15 @@ void add_sequence_functions(types::Registry& registry) {
            next_values<sequence_of>)
       .varying();
   registry
+      .function("pg_sequence_last_value", {kRegClass}, kInt8,
+                [](const Call& call, Oid oid) {
+                  Host& host = host_of(call);
+                  const catalog::CounterState state =
+                      host.catalog_session().read_sequence(sequence_to_read(host, oid));
+                  return state.called ? types::Value::of_int(state.last) : types::Value::null();
+                })
+      .varying();
+  registry
       .function("currval", {kRegClass}, kInt8,
                 [](const Call& call, Oid oid) {
                   Host& host = host_of(call);

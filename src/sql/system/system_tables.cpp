@@ -180,6 +180,10 @@ constexpr auto kSystemTables = std::to_array<Definition>({
      "relid:oid schemaname:name relname:name heap_blks_read:int8 heap_blks_hit:int8 "
      "idx_blks_read:int8 idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 "
      "tidx_blks_read:int8 tidx_blks_hit:int8"},
+    {12053, "pg_stats", no_rows,
+     "schemaname:name tablename:name attname:name inherited:bool null_frac:float4 avg_width:int4 "
+     "n_distinct:float4 most_common_vals:_text most_common_freqs:_float4 histogram_bounds:_text "
+     "correlation:float4"},
     {3381, "pg_statistic_ext", no_rows,
      "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
      "stxkeys:int2vector stxkind:_char stxexprs:pg_node_tree"},

@@ -29,6 +29,7 @@ void add_datetime_patterns(Registry& registry);
 void add_extract(Registry& registry);
 void add_json_access(Registry& registry);
 void add_json_building(Registry& registry);
+void add_json_populating(Registry& registry);
 void add_id_snapshot_functions(Registry& registry);
 void add_statistics(Registry& registry);
 void add_collecting_aggregates(Registry& registry);
