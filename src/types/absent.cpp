@@ -84,7 +84,9 @@ constexpr std::string_view kOperators =
 // Each is a name and its parameters' types.
 constexpr std::string_view kOverloads =
     "!~~,bytea,bytea +,_aclitem,aclitem +,numeric,pg_lsn -,_aclitem,aclitem "
-    "@>,_aclitem,aclitem age,xid array_to_json,anyarray,bool btrim,bytea,bytea "
+    "@>,_aclitem,aclitem age,xid array_to_json,anyarray,bool "
+    "json_populate_record,anyelement,json,bool json_populate_recordset,anyelement,json,bool "
+    "btrim,bytea,bytea "
     "length,bytea,name ltrim,bytea,bytea "
     "overlaps,time,interval,time,interval overlaps,time,interval,time,time "
     "overlaps,time,time,time,interval overlay,bytea,bytea,int4 overlay,bytea,bytea,int4,int4 "
