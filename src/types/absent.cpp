@@ -91,7 +91,7 @@ constexpr std::string_view kOverloads =
     "overlaps,time,interval,time,interval overlaps,time,interval,time,time "
     "overlaps,time,time,time,interval overlay,bytea,bytea,int4 overlay,bytea,bytea,int4,int4 "
     "pg_database_size,oid pg_get_viewdef,oid,int4 pg_relation_size,regclass,text "
-    "row_to_json,record,bool rtrim,bytea,bytea width_bucket,anycompatible,anycompatiblearray "
+    "row_to_json,record,bool rtrim,bytea,bytea "
     "~~,bytea,bytea like_escape,bytea,bytea bit_count,bytea set_bit,bytea,int8,int4";
 
 constexpr std::string_view kSystemTables =

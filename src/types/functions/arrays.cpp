@@ -187,7 +187,24 @@ bool contains(const Array& array, const Array& wanted, bool all) {
              : std::ranges::any_of(wanted.elements, found);
 }
 
+Int bucket_among(Row row) {
+  const Array bounds = Array::unpack(row[1]);
+  if (bounds.dimensions.size() > 1) {
+    throw SqlError(sqlstate::kArraySubscriptError, "thresholds must be one-dimensional array");
+  }
+  if (std::ranges::any_of(bounds.elements, &Value::is_null)) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "thresholds array must not contain NULLs");
+  }
+  const auto compare = ordering_of(bounds.element_type).compare;
+  return std::ranges::partition_point(bounds.elements,
+                                      [&](Value bound) { return compare(bound, row[0]) <= 0; }) -
+         bounds.elements.begin();
+}
+
 void add_searching(Registry& registry) {
+  registry.function("width_bucket", {kAnyCompatible, kAnyCompatibleArray}, kInt4, [](Row row) {
+    return row.has_null() ? Value::null() : Value::of_int(bucket_among(row));
+  });
   const auto position = [](Row row) {
     const Int start = row.size() > 2 ? row[2].as_int() : INT32_MIN;
     if (row.size() > 2 && row[2].is_null()) {
