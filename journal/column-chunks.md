@@ -18,7 +18,8 @@ odd ones of `bench/analyst`, were used for tuning.
 
 Chunks, the keys that joins offer, the new costs and quicker `numeric` arithmetic were measured only together.
 
-The even queries at scale 0.7 went from 2.6 times to [6.5 and 7.3](../docs/performance.md#tpc-h).
+The even queries at scale 0.7 went from 2.6 times to [6.5 and 7.3](../docs/performance.md#tpc-h). The analyst's even queries went from 4.8 to 9.9, with 2.8 the lowest.
+Their first pass, which makes the chunks, gave 4.1, and its worst query 0.13.
 
 ## Where the columns are
 
@@ -48,6 +49,9 @@ the pool has given up is made again only at its fourth miss.
 
 **Wrong guess: a stripe that has changed should rest.** The night's range summary over 400,000 accounts, beside 200 and 1,000 payments a second, took 993 and
 1,418 µs. With a second's rest before making chunks again it took 1,382 and 1,562, and 0.3.0 took about 1,530 and 1,580. That was committed and reverted.
+
+A repeated dump made chunks of every column. Beyond memory its second pass took 3,300 µs a megabyte for the first's 1,950, and later ones 2,300 to 2,700, so a
+statement that only lists rows now makes none.
 
 The planner samples eight stripes. Taking every table as cached would make a selective report that runs once up to ten times slower. So a
 table on which nobody has run a full scan keeps its index plans. Two existing cases showed the first costs to be wrong: they chose a scan for

@@ -69,3 +69,20 @@ Storing them first then moved volatile calls ahead of those above, so a statemen
 - A loop's index scans go down the tree one at a time. Descents of all kinds were a quarter of the odd queries' CPU.
 - Of 300 queries from `bench/compare_plans.py`, before the last estimates were mended, 46 took over 1.5 times PostgreSQL's CPU. The mean was 1.7 times as fast. The worst,
   110 times slower, counted a prefix twice, which is mended. A pattern's OR above a view with a join still waits for the join.
+
+## The first few rows
+
+A scan in an index's order is charged a twentieth of the rows that it may pass over, in case those that it wants come late. So it lost to plans that were
+ten times slower. PostgreSQL takes the risk. An `Attempt` takes it too, but only until it has spent half of what the safe plan costs. It counts rows and not time, so a
+query's plan does not depend on the machine's load.
+
+With it came the tighter of two bounds on a page, a second plan for values under a LIMIT, and ties that are asked for a few at a time, which showed no gain of its own.
+
+| 400 queries of `bench/compare_plans.py` | Times as fast as PostgreSQL | The worst, times slower | Over twice as slow |
+|---|---|---|---|
+| Seed 41, before | 2.6 | 44 | not counted |
+| Seed 41, which was used for tuning | 2.6 | 8 and 11 | 28 and 25 |
+| Seed 42, held out | 2.3 | 124 and 198 | 27 and 29 |
+
+The worst joins on two keys whose ranges differ, and walks 300,000 rows to its first partner. Bounding each side by the other's least and greatest key would mend it.
+Most of the rest that were looked at take under 7 ms, where PostgreSQL takes 0.4. `min` and `max` make no attempt yet, and a scan in order that wins outright has no way out.

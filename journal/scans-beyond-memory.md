@@ -24,3 +24,20 @@ They did so only for numbers, and only from leaves with no queued change, and be
 function has more than 7%.
 
 Decoding in the read's callback would save one more copy. It runs outside any fiber, where long work would escape the scheduler's ranks, and was not built.
+
+## Against 0.3.0
+
+In turns, all threads' CPU. The mix ran for 8 s from 32 sessions beside 1,000 transactions a second, whose CPU and reads are counted in it.
+
+| | 0.3.0 | Now | Ratio of medians | Target |
+|---|---|---|---|---|
+| A report of the mix, µs | 572, 629, 566, 580 | 414, 414, 503, 380 | 0.72 | 0.55 |
+| Its reads | 23 to 24 | 17 to 18 | | |
+| Summing a column, ns a row | 183, 212, 189 | 66, 94, 91 | 0.48, and 0.33 in two turns an hour before | 0.2 |
+| A megabyte of `COPY`, µs | 2,894, 2,843, 2,892, 2,737 | 2,643, 2,478, 2,352, 2,390 | 0.85 | |
+
+**Both targets are missed.** A summary still reads 240 whole leaves for a twentieth of their bytes. Reading only a leaf's columns would need a checksum for that part alone.
+
+With all cached, on one node, a statement took 46 µs in both versions, the newest holds 22 to 28, the recent activity 326 to 381 against 460 to 493, and
+a summary [less](column-chunks.md#when-chunks-are-made). So the reports' own CPU does not now explain why the cached night served a fifth fewer than 0.3.0. The replicas'
+cores are the next suspect.
