@@ -47,6 +47,9 @@ by half between runs, and these are its best.
    does not need: that is most of the first and fifth rows. In the loop, half of the evaluator's time was clearing 96 bytes with `rep stos`,
    and loading a value and its type as 16-byte words just after storing them as smaller ones.
 
+An assignment that has once proved plain now skips the checks of its variables' types, and a loop's counter is set in place. Those took the loop
+to 0.29 and then 0.19, against 0.40. In that run PostgreSQL used at least 1.7 times Baton's CPU in every row. Runs differ by a quarter.
+
 ## Whose rights
 
 The first rule switched roles at the call of a user's function during upkeep. A review of every path found five ways round that, each of

@@ -29,3 +29,9 @@ killed twice. All 6,064 acknowledged transfers were there once, with balances th
 
 pg-boss's own tests make and drop a schema each, and ran a 1 GB node out of memory. Every cached plan and function body kept its whole
 catalog alive, and counted only its own bytes. Those caches now keep entries for six catalogs at most.
+
+| Its own tests, with only their setup of databases changed | Pass | The rest |
+|---|---|---|
+| Graphile Worker | 120 of 122 | Load CommonJS files, and send no SQL |
+| pg-boss, less three files that need other packages | 2,188 of 2,259, before `width_bucket` took arrays | Mostly watch vacuum and index bloat, or compare a check's text with PostgreSQL's |
+| PGMQ's five SQL files | The same output as PostgreSQL 18 | |

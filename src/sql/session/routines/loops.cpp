@@ -52,8 +52,9 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
   const auto is_within = [&](std::int64_t value) {
     return loop.reverse ? value >= to : value <= to;
   };
+  Cell& counter = variables_[loop.variable].scalar();
   for (std::int64_t value = from; is_within(value); value += loop.reverse ? -by : by) {
-    variables_[loop.variable].borrow(Value::of_int(value), call_.context());
+    counter.borrow(Value::of_int(value));
     if (!go_round()) {
       break;
     }
