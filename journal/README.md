@@ -47,7 +47,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored packed, in 512-byte sectors |
 | [purging](purging.md) | Large deletes, cleanup and rollback sort their keys, and change each leaf once |
 | [slowing-writers](slowing-writers.md) | A large cache lists its changes too, and writers slow to the pace of checkpoints before they must stop |
-| [one-policy-for-room](one-policy-for-room.md) | A disk has one level of fullness, and a full page server erases what the log frees later |
+| [one-policy-for-room](one-policy-for-room.md) | A disk has one level of fullness |
 | [filling-gaps](filling-gaps.md) | Rewritten pages go into the gaps between others, by writes of single sectors |
 | [giving-space-back](giving-space-back.md) | A freed page is only its log position, and files shrink by moving pages |
 | [cache-pressure](cache-pressure.md) | Pages that keep changing stay cached longest, and queries' reads yield to replay's |

@@ -25,9 +25,12 @@ written and taken out again, since beside a load the log's writer may never be i
 |---|---|
 | Give the folder up, as with three copies | It [lost a page](bugs/full-server-erased-the-last-good-page.md) once |
 | The same, after the other server has read all its pages from disk | For hours there is one copy of everything |
-| **Borrow the map of free pages, and erase those that the log frees later** | No live page loses a copy. They are holes until replay frees them, which restarts and lending already understand |
+| Borrow the map of free pages, and erase those that the log frees later | Built in 707724ec, and taken out. No live page loses a copy. They are holes until replay frees them, which restarts and lending already understand |
 
 In the test it erased 18,757 pages, had room 0.6 s later, and caught up. A dropped table's root is freed without being rewritten, so it is fetched again as a damaged page would be.
+
+A reader then found three faults, none of which was run. It erased before its own log had the drop, so `baton recover` from older voters could bring back a table with holes.
+An erased root that replay never rewrites could stay a hole, and block backups and trimming. And a backup could read a newly erased page as blank, which it now refuses.
 
 ## Left
 

@@ -114,6 +114,10 @@ std::string BackupPages::read(std::span<const PageId> pages) {
   std::ranges::copy(read_neighbours(store, pages, add), std::back_inserter(one_by_one));
   for (const PageId page : one_by_one) {
     const PackedPages one = FolderSource::read_page(storage_, page);
+    // One that was erased since it was listed reads as blank, and may be back by the next check.
+    if (one.extents.front().is_absent() && !is_version_page(page)) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "it lacks page {}", raw(page));
+    }
     add({page, one.extents.front(), one.bytes});
   }
   return body;

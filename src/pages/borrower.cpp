@@ -293,18 +293,6 @@ void Borrower::look_again(PageId page) {
   }
 }
 
-void Borrower::give_up(std::span<const PageId> pages, Lsn free_at) {
-  holdings_.list_holes_ahead(pages);
-  for (const PageId page : pages) {
-    frames_.if_absent(page, [&] {
-      if (const Lsn saved = log_.saved(); saved <= free_at) {
-        holdings_.make_hole(page, saved);
-      }
-      return true;
-    });
-  }
-}
-
 bool Borrower::skip(PageId page, const log::Record& record, Part part,
                     absl::FunctionRef<std::string()> list, Held& held) {
   const std::scoped_lock lock(mutex_);

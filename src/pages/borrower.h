@@ -88,9 +88,6 @@ class Borrower {
   void note_admitted(PageId page);
   // Takes a lost page back if the disk gives it after all. Blocks on the disk.
   void look_again(PageId page);
-  // Makes holes of stored pages that are free at a position, unless they are in the pool or this
-  // node's log has passed that. Blocks on the disk.
-  void give_up(std::span<const PageId> pages, Lsn free_at);
 
   // Replay passes over the record's part for a page that is lacking, or for a fresh one that is not
   // wanted. Returns false if that is not so, if the page is in the pool, or if keep_missed() does.

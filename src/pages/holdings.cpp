@@ -199,19 +199,6 @@ void Holdings::leave_hole(PageId page, Lsn saved) {
   holes_.insert(page);
 }
 
-void Holdings::list_holes_ahead(std::span<const PageId> pages) {
-  std::set<PageId> all = holes();
-  all.insert(pages.begin(), pages.end());
-  write_shard_list(folder_, held_, all);
-}
-
-// It is lost before it reads as blank, and a hole only then, or a commit would take it for filled.
-void Holdings::make_hole(PageId page, Lsn saved) {
-  lose(page, saved);
-  local_.erase(page);
-  leave_hole(page, saved);
-}
-
 void Holdings::begin_keeping(ShardSet shards) {
   erase(shards);
   const std::scoped_lock no_writes(writing_);

@@ -78,9 +78,6 @@ class Holdings final : public PageStore {
   ShardSet held() const { return held_.load(); }
   void begin_keeping(ShardSet shards);
   void leave_hole(PageId page, Lsn saved);
-  // To erase stored pages. The second never waits, and is for one that is not in the pool.
-  void list_holes_ahead(std::span<const PageId> pages);
-  void make_hole(PageId page, Lsn saved);
   void mark_filled(ShardSet shards);
   void mark_held(ShardSet shards);
   // Erases their pages. Those that stay in the pool reflect nothing after what `log` has saved.

@@ -56,12 +56,6 @@ std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page
   return position;
 }
 
-bool unpack_from_peer(PageId page, std::string_view lent, char* out) {
-  return lent.size() >= sizeof(LentHeader) &&
-         unpack_page(nullptr, page, load<LentHeader>(lent.data()).extent,
-                     lent.substr(sizeof(LentHeader)), out);
-}
-
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form) {
   if (lent.size() < sizeof(LentHeader)) {
     return false;

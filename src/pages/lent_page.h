@@ -18,7 +18,5 @@ std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page
 
 // As Forms::fill(). Returns false if it was damaged on the way.
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form);
-// The same into a buffer, for a page that is no node of a tree.
-bool unpack_from_peer(PageId page, std::string_view lent, char* out);
 
 }  // namespace baton::pages

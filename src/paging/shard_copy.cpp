@@ -62,7 +62,7 @@ class Copier {
           holdings_.mark_filled(shards_);
           return true;
         }
-        in_use = tree::pages_in_use(map, latched.data());
+        in_use = tree::pages_in_use(latched);
       }
       if (!std::ranges::all_of(in_use, [this](PageId page) { return add(page); })) {
         return false;

@@ -150,11 +150,11 @@ bool is_map(PageId page) { return map_of(raw(page)) == page; }
 
 PageId next_map(PageId map) { return PageId{raw(map) + kGroupPages}; }
 
-std::vector<PageId> pages_in_use(PageId id, const char* map) {
+std::vector<PageId> pages_in_use(const pages::WriteGuard& map) {
   std::vector<PageId> in_use;
   for (std::uint64_t index = 0; index < kGroupPages; ++index) {
-    if (has_bit(map, index)) {
-      in_use.push_back(PageId{raw(id) + index});
+    if (has_bit(map.data(), index)) {
+      in_use.push_back(PageId{raw(map.id()) + index});
     }
   }
   return in_use;

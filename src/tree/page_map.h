@@ -27,7 +27,7 @@ bool is_map(PageId page);
 // The first map is page zero. One that has never been changed ends the maps that are in use.
 PageId next_map(PageId map);
 // Those of the map's group, with the map itself and the fixed roots.
-std::vector<PageId> pages_in_use(PageId id, const char* map);
+std::vector<PageId> pages_in_use(const pages::WriteGuard& map);
 
 // Reads every map page that is in use.
 std::uint64_t count_allocated_pages(Forest& forest);

@@ -44,7 +44,7 @@ void owe(tree::Forest& forest, UndoDebts& debts, const tree::VersionPage::Item& 
 std::vector<PageId> pages_of_group(tree::Forest& forest, PageId map, bool& is_last) {
   const pages::WriteGuard latched = forest.pool.write(map);
   is_last = latched.lsn() == Lsn{};
-  return tree::pages_in_use(latched.id(), latched.data());
+  return tree::pages_in_use(latched);
 }
 
 bool is_root(tree::Forest& forest, PageId page) {

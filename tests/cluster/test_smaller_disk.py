@@ -15,16 +15,3 @@ def test_a_drop_gives_room_to_a_node_that_has_run_out_of_it(start_cluster, node,
     with filled_and_dropped(start_cluster, node, **options) as (cluster, has_caught_up):
         wait_until(has_caught_up, "it has caught up")
         assert cluster.rows("TABLE kept", node if node < 4 else None) == [(2,)]
-
-
-def test_one_of_two_page_servers_gets_room_without_giving_up_a_live_page(start_cluster):
-    options = ["--page-servers=2", "--page-copies=2"]
-    with filled_and_dropped(start_cluster, 4, options=options) as (cluster, has_caught_up):
-        wait_until(has_caught_up, "it has caught up")
-        wait_until(lambda: cluster.status()[4]["damaged_pages"] == 0, "it has no hole left")
-        assert "replacing" not in (cluster.folder / "node4.log").read_text()
-        assert cluster.status()[4]["counters"]["pages_repaired"] <= 2  # The dropped tables' roots.
-        cluster.kill(1, 3)
-        cluster.start_node(1)  # With nothing cached.
-        wait_until(lambda: cluster.status()[1]["serving"], "the replica is back")
-        assert cluster.rows("TABLE kept", 1) == [(2,)]

@@ -4,9 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/json.h"
-#include "paging/freed_pages.h"
 #include "paging/shard_copy.h"
-#include "txn/core.h"
 
 namespace baton::paging {
 
@@ -27,7 +25,6 @@ constexpr const char* kPlacementKey = "placement";
 constexpr Duration kBusyStep = 100ms;
 constexpr Duration kSteadyStep = 300ms;
 constexpr Duration kIdleStep = 1s;
-constexpr Duration kBetweenErasures = 2s;
 constexpr Duration kLinesLinger = 10s;
 // Each group of shards costs a checkpoint, and is lost if a copy is cut short.
 constexpr unsigned kShardsAtOnce = 8;
@@ -308,8 +305,6 @@ void PageService::tend(txn::Store& store, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "page tender");
   std::string last_problem;
   PageId last_repair{};
-  Deadline next_erasure{};
-  Lsn holes_filled_by{};
   for (Duration step{}; pause(stop, step);) {
     step = keeping_ == Keeping::kShards || (keeping_ == Keeping::kNothing && store.is_primary())
                ? kBusyStep
@@ -329,26 +324,11 @@ void PageService::tend(txn::Store& store, const std::stop_token& stop) {
     } else if (keeping_ == Keeping::kShards) {
       attempt([&] { step = obey_placement(store, stop) ? Duration::zero() : step; });
     }
-    if (keeping_ == Keeping::kShards && Clock::now() >= next_erasure &&
-        is_left_behind_without_room(store)) {
-      attempt(
-          [&] { holes_filled_by = erase_freed_pages(store, fetcher_).value_or(holes_filled_by); });
-      next_erasure = after(kBetweenErasures);
-    }
-    if (store.published() < holes_filled_by) {
-      continue;
-    }
     attempt([&] { repair_lost_pages(store.storage(), last_repair, stop); });
     for (const PageId page : store.storage().holdings().lost_pages()) {
       store.storage().borrower().look_again(page);
     }
   }
-}
-
-bool PageService::is_left_behind_without_room(txn::Store& store) const {
-  return store.core().options.storage.disk->is_out_of_room() &&
-         !store.log().numbering().is_stranded() &&
-         held_beyond(fetcher_.sightings(), store.published()) == ShardSet::kAll;
 }
 
 void PageService::set_limits(txn::Store& store) {

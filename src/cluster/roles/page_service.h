@@ -62,7 +62,6 @@ class PageService {
 
   // The thread that works on the store.
   void tend(txn::Store& store, const std::stop_token& stop);
-  bool is_left_behind_without_room(txn::Store& store) const;
   void set_limits(txn::Store& store);
   bool obey_placement(txn::Store& store, const std::stop_token& stop);
 
