@@ -59,3 +59,10 @@ A payment still borrows whole leaves, 8 kB in all, so 40,000 a second need 330 M
 A writer needs a frame, so this is the third form after all. The trimmed leaf with only its keys and lengths would do, with the row in its overlay: about 600 bytes.
 Since a packed leaf loses no entries, it can be completed at any time by putting its overlay's rows into a newer copy. What stands in the way is that
 `BufferPool::unpack()` is called with latches held, and even after the log record is appended. It could then not wait for a page server that may be away.
+
+## At full size
+
+One `bench/run_night.py --size 100gb --rate 20000` at `92e4f7ec`, on a quiet 32-core machine, with every answer right. Loading took 455 s and
+indexing 156, with 68 GB of log and 20 cores idle. It made 22,400 reports a second at a p99 of 364 ms, dumped 550 MB/s, and lagged 39 ms.
+The writers' p99 was 5.3 and 5.1 ms in the last two minutes, but 1,813 in the first: they fell behind between 10 and 30 s. The cause was
+not traced. The primary used 235 µs a transaction.
