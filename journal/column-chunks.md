@@ -18,6 +18,8 @@ odd ones of `bench/analyst`, were used for tuning.
 
 Chunks, the keys that joins offer, the new costs and quicker `numeric` arithmetic were measured only together.
 
+The even queries at scale 0.7 went from 2.6 times to [6.5 and 7.3](../docs/performance.md#tpc-h).
+
 ## Where the columns are
 
 | Option | Verdict |
@@ -43,6 +45,9 @@ A leaf that is copied ahead now carries its own count.
 
 At the second whole scan with no change in between. So a table that keeps changing never pays, nor does a report that runs once. A chunk that
 the pool has given up is made again only at its fourth miss.
+
+**Wrong guess: a stripe that has changed should rest.** The night's range summary over 400,000 accounts, beside 200 and 1,000 payments a second, took 993 and
+1,418 µs. With a second's rest before making chunks again it took 1,382 and 1,562, and 0.3.0 took about 1,530 and 1,580. That was committed and reverted.
 
 The planner samples eight stripes. Taking every table as cached would make a selective report that runs once up to ten times slower. So a
 table on which nobody has run a full scan keeps its index plans. Two existing cases showed the first costs to be wrong: they chose a scan for
