@@ -28,7 +28,7 @@ Positions mean the same only in one history, so the base's manifest has the epoc
 
 Pages of versions are always given. Another node may have dropped one sooner, and then a backup that was reported as saved would lack it.
 
-Each backup starts with a checkpoint. Without one, a base taken just after a load has that load as log, and the next backup has it again as pages.
+A backup starts with a checkpoint, unless it is a full one and the log since the last is short. Without one, a base taken just after a load has that load as log, and the next backup has it again as pages.
 
 ## Restoring page servers
 

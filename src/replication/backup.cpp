@@ -96,7 +96,10 @@ void send_backup_log(txn::Store& store, Channel& channel, std::string_view base)
   const std::int64_t began = absl::ToUnixMicros(absl::Now());
   log::Log& log = store.log();
   const bool continues = !base.empty() && continues_proof(log, base);
-  store.storage().await_checkpoint(after(kPatience / 3));
+  constexpr std::uint64_t kShortLogBytes = 64 << 20;
+  if (continues || log.saved() > store.storage().last_checkpoint().redo + kShortLogBytes) {
+    store.storage().await_checkpoint(after(kPatience / 3));
+  }
   pages::FolderSource source(store.storage(), pages::FolderSource::OnlyLog::kYes);
   std::string answer;
   ByteWriter(answer).varint(source.redo()).fixed(continues);

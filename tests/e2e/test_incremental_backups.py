@@ -19,6 +19,9 @@ DIGEST = "SELECT count(*), md5(string_agg(md5(noise), '' ORDER BY noise)) FROM f
 def take(vault, cluster, *arguments):
     """Returns where it ends, and the files that it has added."""
     older = set(vault.folder.glob("parts/*/*"))
+    if not older:
+        for node in range(cluster.replicas + 1):
+            cluster.psql("CHECKPOINT", node)  # So that the base has pages, and not only log.
     said = vault.run("take", "--dir", cluster.folder, "--incremental", *arguments)
     return re.search(r"at (\S+),", said)[1], set(vault.folder.glob("parts/*/*")) - older
 
@@ -30,6 +33,7 @@ def size(files):
 @pytest.mark.sanitize
 def test_only_changed_pages_are_stored_whichever_node_gives_them(cluster, vault, restore):
     cluster.psql(f"{filler(20_000)}; CREATE TABLE marks (n int); ALTER TABLE filler ADD n serial")
+    cluster.wait_for_replicas()
     _, full = take(vault, cluster, "--node=node1")
     assert size(full) > 19e6
     ends = []
@@ -109,6 +113,7 @@ def test_a_cluster_with_page_servers_comes_back_from_the_store_alone(start_clust
     bucket.receive_from(old)
     await_protection(old)
     old.load_night(20_000)
+    old.psql("CHECKPOINT", 1)
     with Payers(old, 20_000) as payers, old.connect() as unfinished:
         bucket.run("take", "--dir", old.folder)
         payers.wait_for(200)
