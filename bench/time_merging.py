@@ -9,6 +9,7 @@ With --replica, one is stopped during each step, and then timed as it catches up
 
 import argparse
 import contextlib
+import itertools
 import os
 import sys
 import tempfile
@@ -23,6 +24,7 @@ from time_replay import check, held_back, pid_of, write
 
 MB = 1 << 20
 FIXED_MB = 24
+WRITE_BUFFERS_MB = 8
 ACCOUNTS_IN_A_TB = 4.1e9
 POOL_IN_MEMORY = 0.6  # Of a large machine's, by default.
 REPLICA_CORES = 4
@@ -31,8 +33,10 @@ COUNTS = ["pages_written", "page_bytes_written", "page_misses", "pages_merged",
 
 
 def memory_for(pool_bytes: float) -> int:
-    """In MB. Storage gets 70% of what is not fixed in a small node, and its log buffer a little."""
-    return FIXED_MB + round(pool_bytes / MB * 1.05 / 0.7)
+    """In MB. A small node's cache gets 70% of what is not fixed, less some buffers."""
+    def cache(working: int) -> float:
+        return (0.7 * working - min(WRITE_BUFFERS_MB, max(working - FIXED_MB, 0) / 2)) / 1.05
+    return FIXED_MB + next(each for each in itertools.count() if cache(each) * MB >= pool_bytes)
 
 
 def take_counts(up: BatonUp, node: int) -> dict[str, float]:

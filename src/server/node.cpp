@@ -44,6 +44,15 @@ std::size_t storage_memory(const Config& config) {
   return working / 100 * 95 - std::min(kSessionsBytes, working / 100 * 25);
 }
 
+// Under a load, the threads that write pages take more buffers than the fixed part has room for. A
+// very small budget is overrun by those too.
+std::size_t cache_memory(const Config& config) {
+  constexpr std::uint64_t kWriteBuffersBytes = 8 << 20;
+  const std::uint64_t spare =
+      std::max(working_memory(config), kFixedMemoryBytes) - kFixedMemoryBytes;
+  return storage_memory(config) - std::min(kWriteBuffersBytes, spare / 2);
+}
+
 // A node may go a tenth and 64 MB past `memory`. Some of that is kept for what is not measured:
 // stacks, and memory that the allocator has yet to give back.
 std::size_t heap_limit(const Config& config) {
@@ -249,7 +258,7 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
   const bool always_packs = ::secure_getenv("BATON_DEBUG_PACKING") != nullptr;
   return {
       .storage = {.dir = config.data_dir,
-                  .memory_bytes = storage_memory(config),
+                  .memory_bytes = cache_memory(config),
                   .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
                   .disk = &disk,
                   .packing = always_packs ? pages::Packing::kAlways : pages::Packing::kWhenShort},
