@@ -1,24 +1,18 @@
 """The same record is damaged on two voters, so that neither can mend it from the other."""
 
-import subprocess
-
 from damaged_logs import COUNT, TABLE, fill, flip, mark, wait_until_copied
-from harness import PATIENCE_SECONDS, wait_until
+from harness import wait_until
 
 
-def test_voters_that_have_found_it_can_open_their_folders_again(start_cluster):
+def test_voters_that_have_found_it_can_open_their_folders_again(start_cluster, baton, tmp_path):
     cluster = start_cluster(memory="32MB")
     cluster.psql(TABLE)
-    cluster.psql("CREATE PUBLICATION nothing")
-    cluster.psql("SELECT pg_create_logical_replication_slot('reader', 'pgoutput')")
     cluster.kill(2)
     mark(cluster, "the victim")
     fill(cluster, 10_000)
     assert flip(cluster, 0, "the victim") and flip(cluster, 1, "the victim")
     # It reads node 0's log, and node 0 then asks node 1 for the record.
-    subprocess.run(["pg_recvlogical", "--dbname=baton", "--slot=reader", "--start", "--no-loop",
-                    "--file=-", "--option=proto_version=1", "--option=publication_names=nothing"],
-                   env=cluster.environment(0), timeout=PATIENCE_SECONDS)
+    baton("backup", "take", "--folder", tmp_path / "vault", "--dir", cluster.folder, "--node=node0")
     for node in (0, 1):
         wait_until(lambda: "damaged" in cluster.status()[node]["detail"], "it has found the damage")
         wait_until(lambda: not cluster.rows("SELECT unnest(baton_check_pages(0, 1))", node),
