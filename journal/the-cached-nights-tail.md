@@ -50,7 +50,28 @@ second took over 3 ms. Replicas that do not vote wrote their log once 512 kB had
 the voters' syncs. With 128 kB, switched in one run, 2 a second did, and p99 fell from 7-8 ms to 5-7. 64 kB gained no more, nor did
 filling new segments in 64 kB steps.
 
+With both, three nights at 60,000 had a p99 of 15.2, 12.3 and 7.8 ms, in turn with 0.3.0's 11.2, 217 and 9.7. So the collapse is gone from
+those runs, but an ordinary minute is no better.
+
+## Tried for more headroom
+
+Switched every four seconds, three windows each. None is kept.
+
+| | At 66,000 on the disk: p99, ms; cores | At 75,000 in `/dev/shm`, batches 600 us apart |
+|---|---|---|
+| As it is | 14, 11, 12; 5.9 | 446, 358, 67; 7.2 |
+| Workers pinned | 12, 9, 40; 6.0 | 10, 60, 9; 7.0 |
+| Batches 1.0 or 1.1 ms apart | 69, 8, 25; 5.9 | 12, 10, 8; 6.2 |
+| A saved commit's session runs first | 35, 180, 362 | 311, 113, 15; 7.0 |
+
+The last row left a backlog, which the first inherited in `/dev/shm`. Spacing saves a ninth of the CPU only where syncs are free, and would
+slow a few dozen clients that wait for each commit. Pinning deserves longer runs.
+
 ## The disk
+
+Writing a fresh 30 GB file, `fio` got 717 MB/s for 17 s and then 345. Thirteen nodes at 60,000 a second write 360 to 420: each 285 bytes
+of log a transaction, a third as much in pages, and on voters as much again in zeros until segments are recycled. Higher rates on one
+machine need fewer bytes.
 
 `fio` on such a machine, with three writers syncing 16 kB 1,200 times a second each:
 
@@ -71,5 +92,5 @@ lowers each thread's depth while syncs are slow. Its effect on a night beyond me
 
 - That checkpoints made the cached night's lag.
 - That more clients could only help. 2,048 took eight seconds to start, and then overloaded the hottest account.
-- That the host limits the disk to the 450 MB/s that the night writes. `fio` wrote 2,100 for 24 s.
+- That the disk had bandwidth to spare, because `fio` wrote 2,100 MB/s. It was rewriting 2 GB, which the host kept in memory.
 - That pinning the primary's workers would end the hottest account's queue. It changed nothing that we could see.
