@@ -315,6 +315,27 @@ def test_only_replica_triggers_fire_and_as_the_tables_owner(standalone, postgres
     catch_up(standalone, postgres)
 
 
+def test_reading_a_value_lends_its_checks_no_rights(standalone, postgres):
+    postgres.psql("CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES ('(0)');" + PUBLISH)
+    standalone.psql("""
+        CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; SET ROLE clerk;
+        CREATE SEQUENCE borrowed;
+        CREATE FUNCTION tell() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+          IF current_user <> 'clerk' THEN PERFORM nextval('public.borrowed'); END IF;
+          RETURN true; END $$;
+        CREATE DOMAIN watched AS int CHECK (public.tell());
+        CREATE TYPE wrapped AS (n watched);
+        CREATE TABLE t (id wrapped PRIMARY KEY, own wrapped DEFAULT '(1)')""")
+    subscribe(standalone, postgres)
+    catch_up(standalone, postgres)
+    standalone.psql("CHECKPOINT")
+    standalone.stop()  # So that it misses pages, and looks ahead.
+    postgres.psql("INSERT INTO t SELECT '(' || generate_series(1, 5000) || ')'")
+    standalone.start()
+    assert standalone.rows("SELECT is_equal FROM baton_compare_subscription('s')") == [(True,)]
+    assert standalone.rows("SELECT is_called FROM borrowed") == [(False,)]
+
+
 def test_the_password_is_neither_shown_nor_logged(standalone, postgres):
     standalone.psql("CREATE ROLE clerk; ALTER ROLE CURRENT_USER SET log_min_duration_statement = 0")
     follow(standalone, postgres)

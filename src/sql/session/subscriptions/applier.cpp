@@ -120,14 +120,15 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
       continue;
     }
     const StatementFrame::Running running(env_.frame(), catalog_, view, &relation.table);
-    if (!relation.target) {
-      relation.target =
-          std::make_unique<TargetTable>(env_, catalog_, relation.table.front(), relation.remote);
-    }
     session_.mark_origin(*catalog_);
     bool is_done = false;
-    session_.write_to(relation.table.front(),
-                      [&] { is_done = relation.target->apply(view, change); });
+    session_.work_on(relation.table.front(), [&] {
+      if (!relation.target) {
+        relation.target = std::make_unique<TargetTable>(session_, catalog_, relation.table.front(),
+                                                        relation.remote);
+      }
+      is_done = relation.target->apply(view, change);
+    });
     if (is_done) {
       return;
     }

@@ -143,7 +143,9 @@ class SubscriptionComparison {
       for (const std::string& range :
            stream::cut_into_ranges(publisher, each.remote, slot_.snapshot)) {
         jobs.emplace_back([this, &each, range](SubscriberSession& session, auto& source) {
-          read_theirs(session, source, each, range);
+          session.begin();
+          session.work_on(each.table->oid, [&] { read_theirs(session, source, each, range); });
+          session.env().block.fail();  // Nothing that a check has written is to stay.
         });
       }
       for (const catalog::Table* member : catalog::family_of(*catalog_, *each.table)) {
@@ -164,7 +166,7 @@ class SubscriptionComparison {
                    const std::string& range) const {
     session.describe("comparing", each.table->oid);
     stream::start_reading(publisher, each.remote, slot_.snapshot, range);
-    const auto rows = remote_rows(publisher, *each.table, each.positions, session.env().functions);
+    const auto rows = remote_rows(publisher, *each.table, each.positions, session);
     RowHasher hasher(each, session.env().functions, each.theirs);
     while (const exec::Batch batch = rows->next(exec::kBatchRows)) {
       for (std::size_t row = 0; row < batch.rows; ++row) {

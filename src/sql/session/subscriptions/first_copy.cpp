@@ -45,7 +45,6 @@ bool start_filling(SubscriberSession& session, Oid oid) {
 void load_rows(SubscriberSession& session, Oid oid, const stream::RemoteTable& remote,
                stream::Publisher& publisher) {
   Environment& env = session.env();
-  session.begin();
   catalog::CatalogPtr catalog;
   plan::PlanPtr plan;
   std::vector<catalog::ColumnPosition> positions;
@@ -62,17 +61,15 @@ void load_rows(SubscriberSession& session, Oid oid, const stream::RemoteTable& r
     return *plan;
   });
   session.mark_origin(*catalog);
-  const auto rows = remote_rows(publisher, catalog->table(oid), positions, env.functions);
+  const auto rows = remote_rows(publisher, catalog->table(oid), positions, session);
   exec::Context context = env.execution_context(view, {});
   context.external_rows = rows.get();
   const StatementFrame::Running running(env.frame(), catalog, view, &plan->written_tables);
   exec::Execution execution(plan);
   const absl::Cleanup finish = [&] { execution.finish(); };
-  session.write_to(oid, [&] {
-    execution.start(context);
-    while (execution.next()) {
-    }
-  });
+  execution.start(context);
+  while (execution.next()) {
+  }
 }
 
 struct TableCopy {
@@ -91,7 +88,8 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
   session.env().catalogs.copy_for(session.subscription().oid);
   try {
     stream::start_reading(publisher, table.remote, slot.snapshot, range);
-    load_rows(session, table.oid, table.remote, publisher);
+    session.begin();
+    session.work_on(table.oid, [&] { load_rows(session, table.oid, table.remote, publisher); });
     publisher.query("COMMIT");
   } catch (SqlError& error) {
     error.context += (error.context.empty() ? "" : "\n") + work;

@@ -50,13 +50,13 @@ std::vector<catalog::ColumnPosition> positions_of(const catalog::Catalog& catalo
 // The loader drops a byte order mark at the start, where a value may have one. So it is given one.
 std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const catalog::Table& table,
                                           std::span<const catalog::ColumnPosition> positions,
-                                          const types::Context& context) {
+                                          const SubscriberSession& session) {
   std::vector<copy::Column> columns;
   for (const catalog::ColumnPosition position : positions) {
     columns.push_back({table.columns[position].name, table.columns[position].type});
   }
   return std::make_unique<copy::Loader>(
-      table.name, std::move(columns), copy::Options(), context,
+      table.name, std::move(columns), copy::Options(), session.parsing(),
       [&publisher, is_first = true]() mutable {
         return std::exchange(is_first, false) ? copy::kByteOrderMark : *publisher.receive(kNever);
       });

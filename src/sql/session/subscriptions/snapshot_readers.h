@@ -23,7 +23,7 @@ std::vector<catalog::ColumnPosition> positions_of(const catalog::Catalog& catalo
 // After stream::start_reading(): gives its rows, with the types of those columns.
 std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const catalog::Table& table,
                                           std::span<const catalog::ColumnPosition> positions,
-                                          const types::Context& context);
+                                          const SubscriberSession& session);
 
 // Each reader has a session and a connection of its own, and takes the jobs in order. The first
 // failure or interrupt ends them all, and is then thrown.

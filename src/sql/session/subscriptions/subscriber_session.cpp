@@ -1,5 +1,8 @@
 #include "sql/session/subscriptions/subscriber_session.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/check.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/truncate.h"
 #include "sql/session/commands/commands.h"
@@ -67,9 +70,16 @@ void SubscriberSession::mark_origin(const catalog::Catalog& catalog) {
   }
 }
 
-void SubscriberSession::write_to(Oid table, absl::FunctionRef<void()> work) {
+void SubscriberSession::work_on(Oid table, absl::FunctionRef<void()> work) {
   env_.refresh_identity();
+  is_at_work_ = true;
+  const absl::Cleanup end = [this] { is_at_work_ = false; };
   subscription_.run_as_owner ? work() : env_.run_as_owner(table, work);
+}
+
+const types::Context& SubscriberSession::parsing() const {
+  CHECK(is_at_work_, "a publisher's values would be read with the superuser's rights");
+  return env_.functions;
 }
 
 void SubscriberSession::commit(absl::FunctionRef<void()> record) {

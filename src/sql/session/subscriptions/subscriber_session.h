@@ -30,8 +30,10 @@ class SubscriberSession {
   // Call before changing rows, so that change streams can tell that they came from elsewhere.
   void mark_origin(const catalog::Catalog& catalog);
   // The table's triggers, defaults and checks get its owner's rights, and leave nothing behind for
-  // those of the next table.
-  void write_to(Oid table, absl::FunctionRef<void()> work);
+  // those of the next table. Planning can run them too, and so can parsing, for a domain's check.
+  void work_on(Oid table, absl::FunctionRef<void()> work);
+  // For reading a publisher's values, which may be done only inside that.
+  const types::Context& parsing() const;
   // `record` runs last, under the lock, and may write the subscription's progress.
   void commit(absl::FunctionRef<void()> record);
 
@@ -45,6 +47,7 @@ class SubscriberSession {
   NoClient client_;
   Environment env_;
   bool has_origin_ = false;
+  bool is_at_work_ = false;
 };
 
 SqlError subscription_changed();

@@ -23,14 +23,14 @@ ColumnPosition find_replicated_column(const catalog::Catalog& catalog, const cat
   return *position;
 }
 
-TargetTable::TargetTable(Environment& env, const catalog::CatalogPtr& catalog, Oid table,
+TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& catalog, Oid table,
                          const stream::input::Relation& relation)
-    : env_(env),
+    : env_(session.env()),
       catalog_(for_replica_writes(catalog, table)),
       table_(catalog_->table(table)),
       uses_(exec::Usage::uses_of(&env_.engine.usage, {table, catalog::kNoOid}, *catalog)),
       compiler_(*catalog_, env_.functions, exec::ShapeCompiler::RunAs::kCaller),
-      parsing_(env_.functions),
+      parsing_(session.parsing()),
       row_(table_.columns.size()) {
   parsing_.arena = &arena_;
   for (const auto& [name, type, identifies] : relation.columns) {
@@ -43,7 +43,8 @@ TargetTable::TargetTable(Environment& env, const catalog::CatalogPtr& catalog, O
       return catalog::contains(index.uses, position);
     });
     sources_.push_back(
-        {position, &types::codec_of(own_type), identifies, is_indexed,
+        {position, &types::codec_of(own_type), identifies,
+         is_indexed && raw(own_type) < catalog::kFirstUserOid,
          type == raw(own_type) || std::min<Oid>(type, raw(own_type)) >= catalog::kFirstUserOid});
     if (identifies) {
       identity_.push_back(position);
@@ -224,7 +225,8 @@ void TargetTable::foresee(const RowChange& change, std::vector<txn::KeyInTree>& 
     return;
   }
   arena_.reset();
-  parse(change.identity(), &Source::is_indexed);
+  std::ranges::fill(row_, Value::null());
+  parse(change.identity(), &Source::is_foreseen);
   for (const catalog::Index& index : table_.indexes) {
     values_.clear();
     for (const catalog::IndexPart& part : index.parts) {

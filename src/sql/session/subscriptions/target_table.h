@@ -17,7 +17,7 @@ class TargetTable {
   using RowChange = stream::input::RowChange;
 
   // Throws 55000 if the table lacks one of the relation's columns.
-  TargetTable(Environment& env, const catalog::CatalogPtr& catalog, Oid table,
+  TargetTable(SubscriberSession& session, const catalog::CatalogPtr& catalog, Oid table,
               const stream::input::Relation& relation);
 
   // The caller holds the table's lock. False if another writer came between, and it needs a new
@@ -32,7 +32,7 @@ class TargetTable {
     catalog::ColumnPosition position;
     const types::Codec* codec;
     bool identifies;
-    bool is_indexed;
+    bool is_foreseen;  // It is indexed, and reading it runs no user's function.
     bool has_same_type;
   };
 
