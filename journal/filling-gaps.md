@@ -29,6 +29,11 @@ Of what is left, 0.02 is the last checkpoint's pages and up to 0.03 the file's l
 
 The search takes the best fit within 512 blocks of the first. With 2,048 the files were no smaller, and it cost 6 µs a page. With 128 or 32 they were 1.16 and 1.17 times.
 
+## Only where sectors are physically small
+
+At first the kernel's alignment for direct writes decided. But a disk like the one above takes such a write by rewriting 4 KiB, with sectors that the last
+checkpoint needs, and a power cut could destroy those. That was found by reading, and not seen. Now the disk must report 512 physical bytes, so that one has the whole blocks' figures.
+
 ## Memory
 
 A bit for each sector, for the live pages and for two checkpoints, would take 1.1 GB at 1.5 TB of pages. So only live sectors have bits, in the byte that used to count

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "io/sectors.h"
 
 namespace baton::io {
 namespace {
@@ -70,11 +71,13 @@ class SystemFile final : public File {
   void bypass_cache() const { fcntl(descriptor_, F_SETFL, O_DIRECT); }
 
   int descriptor() const override { return descriptor_; }
-  // Linux says so from 6.1 on.
+  // Linux gives the alignment from 6.1 on.
   bool can_write_sectors() const override {
     struct statx status{};
     return statx(descriptor_, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
-           status.stx_dio_offset_align == kSectorBytes;
+           status.stx_dio_offset_align == kSectorBytes &&
+           has_small_physical_sectors(
+               fmt::format("/sys/dev/block/{}:{}", status.stx_dev_major, status.stx_dev_minor));
   }
   void read(std::uint64_t offset, std::span<char> blocks) override {
     while (!blocks.empty()) {

@@ -8,12 +8,15 @@ namespace {
 
 using namespace test;
 
+constexpr int kFirstSeedWithLargeSectors = 1000;
+
 class PowerCut : public testing::TestWithParam<int> {};
 
 TEST_P(PowerCut, RecoveryRebuildsEveryPageFromAPrefixOfTheLog) {
   std::mt19937_64 random(GetParam());
   std::array workloads{Workload(random()), Workload(random())};
   auto disk = std::make_unique<SimDisk>();
+  disk->set_large_sectors(GetParam() >= kFirstSeedWithLargeSectors);
   std::array<Lsn, workloads.size()> acknowledged{};
   for (int round = 0; round < 8 && !HasFailure(); ++round) {
     StorageOptions options = tiny_storage(*disk);
@@ -51,6 +54,9 @@ TEST_P(PowerCut, RecoveryRebuildsEveryPageFromAPrefixOfTheLog) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PowerCut, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(LargeSectors, PowerCut,
+                         testing::Range(kFirstSeedWithLargeSectors,
+                                        kFirstSeedWithLargeSectors + 3));
 
 TEST(Checkpoint, WaitsForAPageThatIsLatchedButNotYetChanged) {
   SimDisk disk;

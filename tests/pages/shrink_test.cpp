@@ -87,10 +87,15 @@ TEST_F(Shrink, TheFileFallsToItsLivePagesAndSurvivesAPowerCutAtEveryStep) {
   EXPECT_LT(disk_.bytes_in("/node/pages"), full_bytes_ / 5);
 }
 
+// Whether the disk has large sectors, which rule gaps out.
+class Gaps : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Sectors, Gaps, testing::Bool());
+
 // Pages of about 7 KiB, as a table's are, which share most of their blocks with neighbours.
-TEST(Gaps, PagesThatAreRewrittenAtRandomFillThemAndSpareTheLastCheckpoints) {
+TEST_P(Gaps, PagesThatAreRewrittenAtRandomFillThemAndSpareTheLastCheckpoints) {
   constexpr std::uint64_t kPages = 1200;
   SimDisk disk;
+  disk.set_large_sectors(GetParam());
   const Folder folder(tiny_storage(disk), Folder::Purpose::kOpen);
   const log::Log log(folder.log_options(), log::kLogStart);
   BareStore store(folder);
@@ -135,7 +140,7 @@ TEST(Gaps, PagesThatAreRewrittenAtRandomFillThemAndSpareTheLastCheckpoints) {
   for (std::uint64_t page = 0; page < kPages; ++page) {
     live += store.locate(PageId{page}).extent.bytes();
   }
-  EXPECT_LT(disk.bytes_in("/node/pages"), live * 6 / 5);  // Whole blocks alone give 1.35 times.
+  EXPECT_LT(disk.bytes_in("/node/pages"), GetParam() ? live * 3 / 2 : live * 6 / 5);
 }
 
 TEST_F(Shrink, AFullDiskGetsBackGapsThatWouldOtherwiseBeKept) {

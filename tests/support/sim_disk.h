@@ -52,6 +52,8 @@ class SimDisk final : public io::Disk {
     one_read_fails_in_ = one_fails_in;
   }
   // A batch's reads do not end at all while this is set.
+  // Before any file is opened.
+  void set_large_sectors(bool large) { has_large_sectors_ = large; }
   void set_hung(bool hung) { hung_.store(hung); }
   void set_full(bool full) { full_.store(full); }
 
@@ -194,9 +196,9 @@ class SimDisk final : public io::Disk {
       next_read_fails = ready && random && (*random)() % disk_.one_read_fails_in_ == 0;
       return ready;
     }
-    bool can_write_sectors() const override { return true; }
+    bool can_write_sectors() const override { return writes_sectors_ = !disk_.has_large_sectors_; }
     void write(std::uint64_t offset, std::span<const char> blocks) override {
-      check_aligned(offset, blocks, kSectorBytes);
+      check_aligned(offset, blocks, writes_sectors_ ? kSectorBytes : io::kBlockBytes);
       if (disk_.failing_.load()) {
         throw SqlError(sqlstate::kIoError, "simulated write failure");
       }
@@ -256,6 +258,7 @@ class SimDisk final : public io::Disk {
     SimDisk& disk_;
     std::shared_ptr<Inode> inode_;
     bool has_lock_ = false;
+    mutable std::atomic<bool> writes_sectors_ = false;  // Only once it has asked.
   };
 
   void change_name(NameChange change) {
@@ -283,6 +286,7 @@ class SimDisk final : public io::Disk {
     }
     auto copy = std::make_unique<SimDisk>();
     copy->folders_ = folders_;
+    copy->has_large_sectors_ = has_large_sectors_;
     for (const auto& [path, inode] : names) {
       std::string bytes = inode->synced;
       for (const std::size_t sector : inode->unsynced_sectors) {
@@ -309,6 +313,7 @@ class SimDisk final : public io::Disk {
   std::atomic<bool> failing_ = false;
   std::atomic<bool> full_ = false;
   std::atomic<bool> hung_ = false;
+  bool has_large_sectors_ = false;
   std::optional<std::mt19937_64> disturbance_;
   unsigned one_read_fails_in_ = 0;
 };
