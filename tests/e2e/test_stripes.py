@@ -69,6 +69,14 @@ def test_every_snapshot_gets_its_own_rows(cluster):
             assert counter(session, "stripes_read") > 0 and counter(session, "stripes_skipped") > 0
 
 
+def test_dumps_make_no_chunks(standalone):
+    standalone.psql(f"{TABLE}; {new_rows(f'1, {ROWS}')}")
+    for source in ("payments", "(SELECT * FROM payments WHERE id > 0 ORDER BY id)") * 3:
+        assert len(standalone.psql(f"COPY {source} TO STDOUT").splitlines()) == ROWS
+    with standalone.connect() as session:
+        assert counter(session, "chunks_made") == 0
+
+
 def test_a_column_that_was_rolled_back_leaves_no_chunks(standalone):
     standalone.psql(f"{TABLE}; {new_rows(f'1, {ROWS}')}")
     with standalone.connect() as session:

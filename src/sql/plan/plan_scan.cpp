@@ -25,6 +25,14 @@ ExprPtr is_not_true(const ExprPtr& test) {
   return make_expr(bound::Not{}, kBool, {make_expr(bound::Coalesce{}, kBool, {test, no})});
 }
 
+// As a dump does. Printing then costs more than reading, and chunks would only fill the cache.
+bool only_lists_rows(const bound::Rel& rel) {
+  bool does = rel.as<bound::Scan>() != nullptr || rel.as<bound::Filter>() != nullptr ||
+              rel.as<bound::Compute>() != nullptr || rel.as<bound::Sort>() != nullptr;
+  for_each_input(rel, [&](const RelPtr& input) { does = does && only_lists_rows(*input); });
+  return does;
+}
+
 class ScanPlanner {
  public:
   ScanPlanner(Planner& planner, const bound::Scan& scan, const Request& request)
@@ -272,7 +280,8 @@ class ScanPlanner {
         scan.has_key_range() ? kEntriesInStripe * planner_.estimator().range_count(scan) : 0;
     scan.uses_stripes = scan.tree() == table_.tree && scan.direction == txn::Direction::kForward &&
                         !scan.is_lookup() && !request_.needed.contains(scan_.row) &&
-                        entries > at_ends;
+                        entries > at_ends &&
+                        !(rest.empty() && only_lists_rows(*planner_.statement().root));
     // A scan for each outer row would be ruinous with too many of those, or if the table changed.
     if (scan.uses_stripes && ColumnSet(scan_.columns).contains(columns_of(request_.filters))) {
       scan.chunk_share = planner_.estimator().steady_share(table_) * (1 - at_ends / entries);
