@@ -65,11 +65,14 @@ std::string action_clause(std::string_view event, KeyAction action) {
 
 std::string unquoted_value(std::string text) {
   constexpr std::string_view kQuoted = "\"VALUE\"";
-  bool in_string = false;
+  char open_quote = 0;
   for (std::size_t at = 0; at < text.size(); ++at) {
-    in_string ^= text[at] == '\'';
-    if (!in_string && text.compare(at, kQuoted.size(), kQuoted) == 0) {
+    if (open_quote != 0) {
+      open_quote = text[at] == open_quote ? '\0' : open_quote;
+    } else if (text.compare(at, kQuoted.size(), kQuoted) == 0) {
       text.replace(at, kQuoted.size(), "VALUE");
+    } else if (text[at] == '\'' || text[at] == '"') {
+      open_quote = text[at];
     }
   }
   return text;
