@@ -326,7 +326,7 @@ void LockTable::leave_legacy_everywhere(const Locker& holder, LockMode mode) {
 // Returns whether the lock is now the locker's. If not, the locker is in its queue.
 bool LockTable::claim(Locker& locker, const Grant& grant) {
   Lock& lock = *grant.lock;
-  for (Patience patience;;) {
+  for (BriefSpin spin;;) {
     std::unique_lock guard(lock.shard.lock);
     if (locker.awaited != nullptr) {
       return false;
@@ -338,7 +338,7 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
     }
     const bool is_held_asleep = lock.has_sleeper_against(locker, grant.mode);
     guard.unlock();
-    if (is_held_asleep || !patience.pause()) {
+    if (is_held_asleep || !spin.pause()) {
       break;
     }
   }

@@ -5,7 +5,9 @@
 // One that only looks again costs the row nothing (journal/hot-locks.md).
 #pragma once
 
+#include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
@@ -13,38 +15,50 @@
 
 namespace baton::txn {
 
-class Patience {
+// For about one short transaction's hold. Both pause() return false once it is time to queue.
+class BriefSpin {
  public:
-  // It outlasts a holder's wait for a core. Requests this close together have no order.
-  static constexpr Duration kLongest = std::chrono::milliseconds(5);
-
-  // Returns false, without a pause, once it is time to queue instead. Hold no latch.
   bool pause() {
-    const Deadline now = Clock::now();
-    if (ends_at_ == Deadline{}) {
-      ends_at_ = now + kLongest;
-      spins_until_ = now + kSpin;
-    }
-    if (now >= ends_at_ && has_yielded_) {
+    constexpr int kMostLooks = 15;
+    if (++looks_ > kMostLooks) {
       return false;
     }
-    if (now >= spins_until_) {
-      runtime::yield();
-      has_yielded_ = true;
-      spins_until_ = after(kSpin);
-    }
-    while (Clock::now() < now + kBetweenLooks) {
+    for (const Deadline until = after(std::chrono::microseconds(4)); Clock::now() < until;) {
       relax_cpu();
     }
     return true;
   }
 
  private:
-  static constexpr Duration kBetweenLooks = std::chrono::microseconds(4);
-  static constexpr Duration kSpin = std::chrono::microseconds(60);
+  int looks_ = 0;
+};
 
-  Deadline ends_at_{};
-  Deadline spins_until_{};
+// For a newcomer only: one that has had its turn in the queue must not be passed for so long.
+class Patience {
+ public:
+  // It outlasts a holder's wait for a core. Requests this close together have no order.
+  static constexpr Duration kLongest = std::chrono::milliseconds(5);
+
+  explicit Patience(Deadline timeout) : timeout_(timeout) {}
+  Deadline timeout() const { return timeout_; }
+
+  // Hold no latch.
+  bool pause() {
+    if (spin_.pause()) {
+      return true;
+    }
+    if (std::exchange(has_yielded_, true) && Clock::now() >= std::min(ends_at_, timeout_)) {
+      return false;
+    }
+    runtime::yield();
+    spin_ = {};
+    return true;
+  }
+
+ private:
+  Deadline timeout_;
+  Deadline ends_at_ = after(kLongest);
+  BriefSpin spin_;
   bool has_yielded_ = false;
 };
 

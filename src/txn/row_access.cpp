@@ -127,7 +127,7 @@ bool RowAccess::is_held_elsewhere(LockMode mode, bool will_queue) {
 Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
                            std::optional<std::size_t> value_bytes, std::string& newest) {
   Locker& locker = transaction_.self_.locker;
-  Patience patience;
+  std::optional<Patience> patience;
   for (bool may_queue = false;;) {
     latch(value_bytes);
     if (entry_->exists() && view_.is_own(entry_->stamp()) && mode_of(entry_->stamp()) >= mode) {
@@ -159,12 +159,16 @@ Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis ba
       if (policy != WaitPolicy::kWait) {
         return Outcome::kBusy;
       }
+      if (!patience) {
+        patience.emplace(transaction_.lock_deadline());
+      }
       may_queue = core_.participants.is_writing_but_asleep(writer) ||
-                  core_.locks.is_held_asleep(locker, row_, mode) || !patience.pause();
+                  core_.locks.is_held_asleep(locker, row_, mode) || !patience->pause();
       continue;
     }
     schedule_point("row.before_wait");
-    core_.locks.wait(locker, grant, {transaction_.lock_deadline()});
+    core_.locks.wait(locker, grant,
+                     {patience && !had_turn_ ? patience->timeout() : transaction_.lock_deadline()});
     transaction_.hold_row_lock(grant);
     had_turn_ = true;
   }
