@@ -3,6 +3,7 @@
 import threading
 import time
 
+import psutil
 import psycopg
 import pytest
 from harness import paused, wait_until
@@ -120,3 +121,16 @@ def test_a_restore_runs_a_tables_functions_as_its_owner(standalone, start_cluste
     standalone.run(build / "baton", "dump", "-f", tmp_path / "dump")
     copy.run(build / "baton", "restore", "-f", tmp_path / "dump")
     assert copy.rows("TABLE s.t") == [(1,)]
+
+
+def test_calls_do_not_keep_dropped_definitions_in_memory(start_cluster):
+    node = start_cluster(replicas=0, memory="64MB")
+    with node.connect() as session:
+        for turn in range(150):
+            session.execute("CREATE FUNCTION one() RETURNS int LANGUAGE plpgsql "
+                            "AS 'BEGIN RETURN 1; END'")
+            session.execute(f"COMMENT ON FUNCTION one IS '{'x' * 500_000}'", prepare=False)
+            session.execute(f"SELECT one() AS c{turn}, %s", [turn])
+            session.execute("DROP FUNCTION one")
+    used = psutil.Process(node.status()[0]["pid"]).memory_info()
+    assert used.rss - used.shared < 64 << 20

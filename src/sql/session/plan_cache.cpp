@@ -59,6 +59,10 @@ bool PlanCache::add(const PlannedQueryPtr& planned) {
   }
   const Key key = key_of(*planned->text, planned->declared_types);
   entries_.erase(key);
+  if (const catalog::Catalog* old = catalogs_.add(planned->plan->catalog.get())) {
+    absl::erase_if(entries_,
+                   [&](const auto& entry) { return entry.second->plan->catalog.get() == old; });
+  }
   if (entries_.size() == kMaxEntries) {
     entries_.erase(entries_.begin());
   }

@@ -17,6 +17,7 @@
 #include "sql/session/activity.h"
 #include "sql/session/client.h"
 #include "sql/session/patterns.h"
+#include "sql/session/recent_catalogs.h"
 
 namespace baton::sql {
 
@@ -74,6 +75,7 @@ class PlanCache {
   static Key key_of(std::string_view text, std::span<const types::TypeId> declared_types);
 
   absl::flat_hash_map<Key, PlannedQueryPtr> entries_;
+  RecentCatalogs catalogs_;
 };
 
 }  // namespace baton::sql

@@ -239,6 +239,17 @@ std::size_t CompiledCache::bytes_of(const Compiled& compiled) {
   return kLeastBytes + kBytesForEachOfText * compiled.routine->body.size();
 }
 
+void CompiledCache::forget(const catalog::Catalog* old) {
+  for (auto& [key, variants] : entries_) {
+    std::erase_if(variants, [&](const CompiledPtr& each) {
+      const bool goes = each->catalog.get() == old;
+      bytes_ -= goes ? bytes_of(*each) : 0;
+      return goes;
+    });
+  }
+  absl::erase_if(entries_, [](const auto& entry) { return entry.second.empty(); });
+}
+
 CompiledPtr CompiledCache::get(Environment& env, const catalog::CatalogPtr& catalog,
                                const Routine& routine, const Usage& usage) {
   constexpr std::size_t kMostVariants = 4;
@@ -258,6 +269,9 @@ CompiledPtr CompiledCache::get(Environment& env, const catalog::CatalogPtr& cata
   }
   // This yields, so the entries may change.
   CompiledPtr compiled = compile(env, catalog::CatalogPtr(catalog), routine, usage, like.get());
+  if (const catalog::Catalog* old = catalogs_.add(compiled->catalog.get())) {
+    forget(old);
+  }
   std::vector<CompiledPtr>& variants = entries_[key];
   if (variants.size() == kMostVariants) {
     bytes_ -= bytes_of(*variants.front());

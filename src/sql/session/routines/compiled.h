@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "sql/session/recent_catalogs.h"
 #include "sql/session/routines/embedded.h"
 
 namespace baton::sql::routines {
@@ -77,10 +78,12 @@ class CompiledCache {
 
  private:
   static std::size_t bytes_of(const Compiled& compiled);
+  void forget(const catalog::Catalog* old);
 
   // By the OID of the trigger, or else of the routine. The newest is last.
   absl::flat_hash_map<catalog::Oid, std::vector<CompiledPtr>> entries_;
   std::size_t bytes_ = 0;
+  RecentCatalogs catalogs_;
 };
 
 }  // namespace baton::sql::routines
