@@ -259,7 +259,7 @@ void add_point_in_time(CLI::App& command, const std::shared_ptr<PlaceOptions>& w
       .add_option("--page-server", options->page_server, "For one of its page servers, such as 2/8")
       ->needs(position)
       ->excludes(voter);
-  command.add_option("--memory", options->memory_bytes, "For replaying the log (1GB)")
+  command.add_option("--memory", options->memory_bytes, "For replaying the log")
       ->transform(size_in_bytes());
   command.callback([options, where] {
     options->vault = where->place();

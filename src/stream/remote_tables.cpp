@@ -123,6 +123,10 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
   return tables;
 }
 
+std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot) {
+  return publisher.query_row(begin_in(snapshot) + "; SELECT pg_export_snapshot()", 1)[0];
+}
+
 std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable& table,
                                          const std::string& snapshot) {
   const bool is_baton = publisher.is_baton();

@@ -20,6 +20,9 @@ struct RemoteTable {
 std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
                                             std::span<const std::string> publications);
 
+// Keeps the snapshot for as long as this connection lasts, under the name that it returns.
+std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot);
+
 // Pieces that follow how the rows are stored, and together have each row once. There is at least
 // one.
 std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable& table,

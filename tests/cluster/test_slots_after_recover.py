@@ -10,6 +10,7 @@ import pytest
 from consumer import Consumer, parse_position
 from harness import wait_until
 from oracle import postgres_session
+from publishers import catch_up, subscribe
 
 TABLE = "CREATE TABLE t (id int PRIMARY KEY)"
 PEEK = ("SELECT lsn::text FROM pg_logical_slot_peek_binary_changes("
@@ -112,6 +113,20 @@ def test_postgresql_goes_on_subscribing(cluster, baton):
         recover_from_a_power_cut(cluster, baton)
         arrives(2)
         postgres.execute("DROP SUBSCRIPTION s")
+
+
+def test_baton_goes_on_subscribing(cluster, standalone, baton):
+    publish(cluster)
+    standalone.psql(TABLE)
+    subscribe(standalone, cluster)
+    catch_up(standalone, cluster)
+    insert(cluster, 1)
+    catch_up(standalone, cluster)
+    settle(cluster)
+    recover_from_a_power_cut(cluster, baton)
+    insert(cluster, 2)
+    catch_up(standalone, cluster)
+    assert standalone.rows("SELECT count(*) FROM t") == [(2,)]
 
 
 def test_only_a_position_that_proves_it_lets_a_consumer_go_on(cluster, baton):

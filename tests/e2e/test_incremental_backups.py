@@ -1,7 +1,9 @@
 """Backups of only the pages that have changed, and of clusters with page servers."""
 
+import contextlib
 import re
 import shutil
+import threading
 
 import pytest
 import test_backup
@@ -106,6 +108,38 @@ def await_protection(cluster):
                "every shard has its copies")
 
 
+@contextlib.contextmanager
+def running(cluster):
+    try:
+        cluster.start()
+        yield
+    finally:
+        cluster.stop()
+    assert not cluster.bug_reports()
+    shutil.rmtree(cluster.folder)
+
+
+def test_a_backup_outlasts_a_page_server_and_restores_without_any(start_cluster, bucket, build,
+                                                                  tmp_path):
+    def kill_at_the_first_part(request, pass_on):
+        with killing:
+            if request.command == "PUT" and "/parts/" in request.path and victims:
+                old.kill(victims.pop())
+        return pass_on()
+
+    old = start_cluster(options=["--page-servers=2", "--page-copies=2"])
+    await_protection(old)
+    old.psql(filler(20_000))
+    victims, killing = old.with_role("pages")[:1], threading.Lock()
+    bucket.gateway.handle = kill_at_the_first_part
+    assert "goes on without" in bucket.run("take", "--dir", old.folder)
+    new = LocalCluster(build / "baton", tmp_path / "new", 0, ["--memory=128MB"])
+    bucket.run("restore", "--data-dir", new.folder / "node0")
+    with running(new):
+        assert new.rows(DIGEST) == old.rows(DIGEST)
+        new.run(new.program, "check")
+
+
 @pytest.mark.sanitize
 def test_a_cluster_with_page_servers_comes_back_from_the_store_alone(start_cluster, bucket, build,
                                                                      tmp_path):
@@ -138,8 +172,7 @@ def test_a_cluster_with_page_servers_comes_back_from_the_store_alone(start_clust
     for server in (1, 2):
         bucket.run("restore", "--data-dir", new.folder / f"node{2 + server}", "--memory=64MB",
                    f"--page-server={server}/2", "--position", re.search(r"to (\S+);", said)[1])
-    try:
-        new.start()
+    with running(new):
         assert new.rows("SELECT memo FROM transfers ORDER BY id") == then
         new.psql("INSERT INTO night_probe VALUES (1, 1)")
         await_protection(new)
@@ -147,7 +180,3 @@ def test_a_cluster_with_page_servers_comes_back_from_the_store_alone(start_clust
         with Payers(new, 20_000) as payers:
             payers.wait_for(100)
         new.check_night()
-    finally:
-        new.stop()
-    assert not new.bug_reports()
-    shutil.rmtree(new.folder)

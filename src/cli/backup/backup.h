@@ -24,7 +24,7 @@ struct PointInTime {
   std::filesystem::path data_dir;
   std::string time;  // With neither of these, everything that the vault has.
   std::string position;
-  std::uint64_t memory_bytes = 1ULL << 30;
+  std::uint64_t memory_bytes = 0;  // Zero to go by the backup and the machine.
   // For a cluster with page servers: a voter's folder, or that of one server of so many, as "2/8".
   bool without_pages = false;
   std::string page_server;

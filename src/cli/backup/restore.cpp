@@ -19,6 +19,7 @@
 #include "log/frame.h"
 #include "pages/folder_sink.h"
 #include "pages/folder_source.h"
+#include "server/machine.h"
 #include "txn/core.h"
 #include "txn/token.h"
 
@@ -82,7 +83,7 @@ pages::ShardSet parse_share(const std::string& text) {
 // A new cluster needs a new key for tokens, so even a voter's restore has that one shard for a
 // while.
 Workplace workplace_of(const PointInTime& options) {
-  Workplace place{{.dir = options.data_dir, .memory_bytes = options.memory_bytes}};
+  Workplace place{{.dir = options.data_dir}};
   if (options.without_pages) {
     place.storage.dir /= "draft";
     place.shards = pages::only(pages::shard_of(tree::root_of(txn::kTokenKeyTree)));
@@ -93,6 +94,16 @@ Workplace workplace_of(const PointInTime& options) {
   }
   place.storage.keeping = pages::Keeping::kShards;
   return place;
+}
+
+// Replay slows sharply once the changes that wait beside the pages no longer fit.
+std::uint64_t memory_to_replay(const BackupManifest& backup, pages::ShardSet shards) {
+  std::uint64_t stored = backup.layers.empty() ? 0 : backup.layers.back().bytes;
+  for (const server::BackupFile& file : backup.files) {
+    stored += file.bytes;
+  }
+  return std::min(std::max<std::uint64_t>(stored / pages::kShards * count(shards) / 4, 1 << 30),
+                  server::available_memory() / 2);
 }
 
 // Where the restored log is to end.
@@ -108,7 +119,7 @@ Lsn find_target(const PointInTime& options, const Vault& vault, const Archive& a
 
 // Copies the newest sound backup from which the log leads to the target.
 BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const Archive& archive,
-                           Lsn target, const Workplace& place,
+                           Lsn target, Workplace& place,
                            std::optional<cluster::RestoredFolder>& folder) {
   std::vector<Lsn> backups = vault.backups();
   std::erase_if(backups, [&](Lsn backup) { return backup > target; });
@@ -136,6 +147,8 @@ BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const
     if (options.time.empty() && options.position.empty()) {
       archive.require_for(backup.facts);
     }
+    place.storage.memory_bytes =
+        options.memory_bytes != 0 ? options.memory_bytes : memory_to_replay(backup, place.shards);
     folder.emplace(options.data_dir);
     if (is_sound([&] { unpack_backup(vault, backup, place.storage, place.shards); })) {
       return backup;
@@ -193,7 +206,7 @@ void make_voters_folder(txn::Store& draft, const server::Fork& fork,
 
 void restore_backup(const PointInTime& options) {
   io::exit_on_failure();
-  const Workplace place = workplace_of(options);
+  Workplace place = workplace_of(options);
   const Vault vault(options.vault);
   const Archive archive(vault);
   const Lsn target = find_target(options, vault, archive);

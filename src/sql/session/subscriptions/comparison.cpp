@@ -72,6 +72,9 @@ class SubscriptionComparison {
 
   void run(types::RowList& rows) {
     const stream::Publisher::Route route = publisher_.route_for_copies();
+    stream::Publisher keeper(route);
+    slot_.snapshot = stream::take_over_snapshot(keeper, slot_.snapshot);
+    stream::drop_remote_slot(publisher_, slot_.name);  // It would keep hours of log.
     run_readers(engine_, subscription_, route, plan(stream::Publisher(route)));
     for (const auto& [oid, each] : tables_) {
       rows.add(types::Value::of_int(oid));
