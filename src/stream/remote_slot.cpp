@@ -14,6 +14,8 @@ namespace {
 
 using log::format_position;
 
+constexpr std::uint64_t kHalfARecoverysJump = std::uint64_t{1} << 39;
+
 // The grammar of replication commands has its own keywords, and no escapes.
 std::string in_quotes(const std::string& text, const std::string& quote = "\"") {
   return quote + absl::StrReplaceAll(text, {{quote, quote + quote}}) + quote;
@@ -118,6 +120,9 @@ void require_continuity(Publisher& publisher, const catalog::Subscription& subsc
     throw_discontinuity(
         fmt::format("the subscriber has changes up to {}, and the publisher only up to {}",
                     format_position(newest), format_position(shared)));
+  } else if (publisher.is_baton() && shared - newest > kHalfARecoverysJump) {
+    // Starting the stream would show only that the last transaction was kept, and not a copy's.
+    publisher.query(fmt::format("SELECT baton_require_position('{}')", format_position(newest)));
   } else if (system.timeline != progress.timeline) {
     progress.passed = std::min(progress.passed, shared);
   }

@@ -10,7 +10,7 @@ import pytest
 from consumer import Consumer, parse_position
 from harness import wait_until
 from oracle import postgres_session
-from publishers import catch_up, subscribe
+from publishers import await_error, catch_up, subscribe
 
 TABLE = "CREATE TABLE t (id int PRIMARY KEY)"
 PEEK = ("SELECT lsn::text FROM pg_logical_slot_peek_binary_changes("
@@ -127,6 +127,25 @@ def test_baton_goes_on_subscribing(cluster, standalone, baton):
     insert(cluster, 2)
     catch_up(standalone, cluster)
     assert standalone.rows("SELECT count(*) FROM t") == [(2,)]
+
+
+def test_baton_stops_if_it_has_copied_rows_that_were_given_up(cluster, standalone, baton):
+    publish(cluster)
+    standalone.psql(f"{TABLE}; CREATE TABLE u (n int)")
+    subscribe(standalone, cluster, "copy_data = false")
+    cluster.psql("CREATE TABLE u (n int)")
+    insert(cluster, 1)
+    catch_up(standalone, cluster)
+    settle(cluster)
+    cluster.kill(2)
+    cluster.psql("INSERT INTO u VALUES (1); ALTER PUBLICATION p ADD TABLE u")
+    standalone.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+    catch_up(standalone, cluster)
+    standalone.psql("ALTER SUBSCRIPTION s DISABLE")
+    (copied,), = standalone.rows("SELECT max(srsublsn)::text FROM pg_subscription_rel")
+    recover_from_node2(cluster, baton)
+    standalone.psql("ALTER SUBSCRIPTION s ENABLE")
+    assert copied in await_error(standalone, "55000")[1]
 
 
 def test_only_a_position_that_proves_it_lets_a_consumer_go_on(cluster, baton):

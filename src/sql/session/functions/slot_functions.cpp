@@ -186,6 +186,13 @@ void add_slot_functions(types::Registry& registry) {
                   return Value::of_bytes("");
                 })
       .varying();
+  registry
+      .function("baton_require_position", {kLsn}, kVoid,
+                [](const Call& call, Value position) {
+                  env_of(call).engine.store.log().numbering().position_of(position_of(position));
+                  return Value::of_bytes("");
+                })
+      .varying();
   add_reader(registry, "pg_logical_slot_get_binary_changes", ChangeRows<true>::open);
   add_reader(registry, "pg_logical_slot_peek_binary_changes", ChangeRows<false>::open);
 }
