@@ -24,3 +24,8 @@ too short for merging to have begun on the primary. Every answer was right.
 - Each replica read 50,000 to 80,000 pages a second for reports, which nothing held back for replay.
 
 Not run: ten minutes, and a probe of what these machines' network allows at all.
+
+## Second question
+
+How much of that p99 is the machines' own? `bench/probe` exchanges the same messages and syncs as many bytes, with no database. Four machines
+answer this: the primary, two voters and one for the writers. Baton then runs on the same four, with each voter's twelfth of the reports and dump.
