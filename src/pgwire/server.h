@@ -15,8 +15,8 @@
 #include "runtime/socket.h"
 #include "runtime/tls.h"
 #include "sql/exec/workspace.h"
-#include "sql/session/node_row.h"
-#include "sql/session/settings.h"
+#include "sql/session/monitoring/node_row.h"
+#include "sql/session/settings/settings.h"
 #include "txn/slot_table.h"
 #include "txn/store.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/session/settings.h"
+#include "sql/session/settings/settings.h"
 #include "types/io.h"
 
 namespace baton::pgwire {

@@ -19,7 +19,7 @@
 #include "runtime/socket.h"
 #include "server/depot/depot.h"
 #include "server/machine.h"
-#include "sql/session/settings.h"
+#include "sql/session/settings/settings.h"
 
 namespace baton::server {
 namespace {

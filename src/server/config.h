@@ -46,7 +46,7 @@ struct Config {
   unsigned workers = 0;  // Zero is one for each core that the process may run on.
   unsigned max_connections = 10'000;
   std::optional<std::uint64_t> temp_file_bytes;   // By default it follows the disk.
-  std::string log_min_duration_statement = "-1";  // Off: sql/session/setting_definitions.cpp.
+  std::string log_min_duration_statement = "-1";  // Off: see sql/session/settings.
   std::string user = "baton";
   std::string database = "baton";
   std::string password_verifier;  // "SCRAM-SHA-256$...", never the password itself.

@@ -6,7 +6,7 @@
 
 #include "base/schedule_point.h"
 #include "pgwire/raw_client.h"
-#include "sql/session/activity.h"
+#include "sql/session/monitoring/activity.h"
 #include "support/test_server.h"
 #include "txn/core.h"
 

@@ -16,7 +16,7 @@
 #include "cluster/status.h"
 #include "server/backup/backup_keeper.h"
 #include "server/backup/patient_vault.h"
-#include "sql/session/node_row.h"
+#include "sql/session/monitoring/node_row.h"
 #include "txn/slots.h"
 #include "txn/store.h"
 

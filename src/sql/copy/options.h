@@ -33,7 +33,7 @@ struct Options {
   ColumnChoice force_quote;
   ColumnChoice force_not_null;
   ColumnChoice force_null;
-  // Only the rows between these stored keys (session/table_ranges.h).
+  // Only the rows between these stored keys (session/functions/table_ranges.h).
   std::optional<std::string> key_from;
   std::optional<std::string> key_below;
   bool keep_generated = false;  // Generated columns are copied like any others.

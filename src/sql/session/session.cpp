@@ -10,8 +10,8 @@
 #include "runtime/heap.h"
 #include "sql/ddl/ddl.h"
 #include "sql/parse/replication_command.h"
-#include "sql/session/replication.h"
-#include "sql/session/slow_log.h"
+#include "sql/session/commands/replication.h"
+#include "sql/session/monitoring/slow_log.h"
 
 namespace baton::sql {
 namespace {

@@ -16,8 +16,8 @@
 #include "sql/session/client.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
-#include "sql/session/foresight.h"
-#include "sql/session/portal.h"
+#include "sql/session/queries/foresight.h"
+#include "sql/session/queries/portal.h"
 
 namespace baton::sql {
 

@@ -1,6 +1,6 @@
 // Runs every short sequence of a session's events through the gate, beside a plain record of what
 // its replies show and tell of.
-#include "sql/session/reply_gate.h"
+#include "sql/session/replies/reply_gate.h"
 
 #include <gtest/gtest.h>
 

@@ -7,7 +7,7 @@
 #include "sql/ast/statement.h"
 #include "sql/ddl/ddl.h"
 #include "sql/session/environment.h"
-#include "sql/session/portal.h"
+#include "sql/session/queries/portal.h"
 
 namespace baton::sql {
 

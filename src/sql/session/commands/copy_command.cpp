@@ -6,9 +6,9 @@
 #include "sql/copy/dumper.h"
 #include "sql/copy/loader.h"
 #include "sql/copy/target.h"
+#include "sql/session/access/row_security.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/functions/table_ranges.h"
-#include "sql/session/row_security.h"
 #include "types/json/json.h"
 
 namespace baton::sql {

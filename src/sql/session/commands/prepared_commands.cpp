@@ -3,7 +3,7 @@
 
 #include "sql/exec/row_expression.h"
 #include "sql/session/commands/commands.h"
-#include "sql/session/stored_rows.h"
+#include "sql/session/queries/stored_rows.h"
 
 namespace baton::sql {
 namespace {

@@ -1,4 +1,4 @@
-#include "sql/session/replication.h"
+#include "sql/session/commands/replication.h"
 
 namespace baton::sql {
 namespace {

@@ -1,9 +1,9 @@
 // CALL and DO, and what CREATE FUNCTION needs of the session.
 #include "sql/bind/routine_names.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/queries/stored_rows.h"
 #include "sql/session/routines/calls.h"
 #include "sql/session/routines/compiled.h"
-#include "sql/session/stored_rows.h"
 #include "types/array.h"
 
 namespace baton::sql {

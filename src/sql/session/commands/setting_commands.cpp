@@ -6,7 +6,7 @@
 
 #include "sql/ddl/upgrade.h"
 #include "sql/session/commands/commands.h"
-#include "sql/session/stored_rows.h"
+#include "sql/session/queries/stored_rows.h"
 
 namespace baton::sql {
 namespace {

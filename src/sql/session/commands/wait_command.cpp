@@ -5,7 +5,7 @@
 
 #include "runtime/wait_event.h"
 #include "sql/session/commands/commands.h"
-#include "sql/session/stored_rows.h"
+#include "sql/session/queries/stored_rows.h"
 
 namespace baton::sql {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "runtime/wait_event.h"
+#include "sql/session/access/row_security.h"
+#include "sql/session/commands/replication.h"
 #include "sql/session/environment.h"
-#include "sql/session/replication.h"
-#include "sql/session/row_security.h"
 #include "types/array.h"
 #include "types/io.h"
 #include "types/row_list.h"

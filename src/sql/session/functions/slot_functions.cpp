@@ -1,7 +1,7 @@
 // pg_replication_slots, and the functions that make, read, advance and drop slots.
 #include <deque>
 
-#include "sql/session/replication.h"
+#include "sql/session/commands/replication.h"
 #include "sql/system/row_builder.h"
 #include "types/row_list.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "sql/session/row_security.h"
+#include "sql/session/access/row_security.h"
 #include "types/array.h"
 
 namespace baton::sql {

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "sql/session/queries/stored_rows.h"
 #include "sql/session/routines/compiled.h"
-#include "sql/session/stored_rows.h"
 
 namespace baton::sql::routines {
 

@@ -7,8 +7,8 @@
 #include <memory>
 #include <vector>
 
-#include "sql/session/foresight.h"
-#include "sql/session/recent_catalogs.h"
+#include "sql/session/queries/foresight.h"
+#include "sql/session/queries/recent_catalogs.h"
 #include "sql/session/routines/embedded.h"
 
 namespace baton::sql::routines {

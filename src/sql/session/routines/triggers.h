@@ -11,7 +11,7 @@
 #include "catalog/key_queue.h"
 #include "catalog/triggers.h"
 #include "catalog/virtual_table.h"
-#include "sql/session/settings.h"
+#include "sql/session/settings/settings.h"
 
 namespace baton::sql {
 class Environment;

@@ -6,7 +6,7 @@
 #include "catalog/shape_rows.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
-#include "sql/session/query_run.h"
+#include "sql/session/queries/query_run.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
 #include "stream/remote_slot.h"
 #include "txn/scan.h"

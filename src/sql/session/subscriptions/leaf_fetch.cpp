@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/idle_workers.h"
-#include "sql/session/activity.h"
+#include "sql/session/monitoring/activity.h"
 
 namespace baton::sql::subscriptions {
 namespace {

@@ -4,8 +4,8 @@
 #include <array>
 
 #include "sql/parse/redact.h"
+#include "sql/session/commands/replication.h"
 #include "sql/session/environment.h"
-#include "sql/session/replication.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/system_tables.h"
 #include "txn/core.h"

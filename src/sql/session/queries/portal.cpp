@@ -1,0 +1,229 @@
+#include "sql/session/queries/portal.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "runtime/heap.h"
+#include "sql/session/environment.h"
+
+namespace baton::sql {
+namespace {
+
+constexpr std::size_t kMaxNamedPortals = 10'000;
+constexpr std::size_t kFewPortals = 16;
+
+}  // namespace
+
+void Portal::start_query(Environment& env, const PreparedPtr& query) {
+  query_.emplace(env, *query, parameters);
+  planned_ = query->planned();
+  started_as_ = env.identity.assumed();
+  const bound::Command command = query_->plan().statement.command;
+  // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
+  tag_ = command == bound::Command::kInsert ? "INSERT 0" : command_name(command);
+  count_ = command == bound::Command::kSelect ? Count::kRowsSent : Count::kRowsChanged;
+  reveals_ =
+      query_->plan().statement.returns_rows ? txn::Reveals::kContents : query_->plan().reveals;
+  state_ = State::kStarted;
+}
+
+void Portal::start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows) {
+  tag_ = tag;
+  count_ = Count::kNone;
+  reveals_ = txn::Reveals::kContents;
+  rows_ = std::move(rows);
+  if (state_ != State::kClosed) {
+    state_ = rows_ ? State::kStarted : State::kDone;
+  }
+}
+
+void Portal::start_transaction_command(std::string_view tag) {
+  start_command(tag);
+  reveals_ = txn::Reveals::kExistence;
+}
+
+void Portal::start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows) {
+  start_command(tag, std::move(rows));
+  count_ = Count::kRowsSent;
+}
+
+void Portal::reauthorize(Environment& env) const {
+  if (planned_) {
+    env.authorize(*planned_->plan, started_as_);
+    env.use_catalog(planned_->plan->catalog);  // Stored rows are printed by it too.
+  }
+}
+
+void Portal::reads_from(const Portal& cursor) {
+  planned_ = cursor.planned_;
+  started_as_ = cursor.started_as_;
+}
+
+exec::Batch Portal::next(std::size_t limit) {
+  if (state_ != State::kStarted) {
+    return {};
+  }
+  absl::Cleanup on_error = [&] { close(); };
+  const exec::Batch batch = query_ ? query_->next(limit) : rows_->next(limit);
+  std::move(on_error).Cancel();
+  position_ += batch.rows;
+  if (!batch) {
+    end_rows();
+    state_ = State::kDone;
+  }
+  return batch;
+}
+
+exec::Batch Portal::next_for_client(std::size_t limit) {
+  if (!scrollable_rows) [[likely]] {
+    return next(limit);
+  }
+  const auto size = static_cast<std::int64_t>(scrollable_rows->size());
+  if (scroll_position >= size) {
+    scroll_position = size + 1;
+    return {};
+  }
+  const exec::Batch batch =
+      scrollable_rows->slice(scroll_position, std::min<std::size_t>(limit, size - scroll_position));
+  scroll_position += static_cast<std::int64_t>(batch.rows);
+  return batch;
+}
+
+void Portal::store_rest(Environment& env) {
+  if (state_ != State::kStarted || stored_) {
+    return;
+  }
+  auto stored = std::make_unique<StoredRows>(env.engine.workspace, columns ? columns->size() : 0,
+                                             StoredRows::Spill::kIfNeeded);
+  stored->add_all(query_ ? *query_ : *rows_);
+  end_rows();
+  rows_ = std::move(stored);
+  stored_ = true;
+}
+
+std::string Portal::tag(std::uint64_t rows) const {
+  std::string text = tag_;
+  if (count_ != Count::kNone) {
+    const fmt::format_int count(count_ == Count::kRowsSent || columns ? rows : rows_changed_);
+    text.push_back(' ');
+    text.append(count.data(), count.size());
+  }
+  return text;
+}
+
+std::uint64_t Portal::rows_handled() const {
+  std::uint64_t rows = count_ == Count::kRowsChanged ? rows_changed_ : position_;
+  if (count_ == Count::kNone) {
+    std::from_chars(tag_.data() + (tag_.rfind(' ') + 1), tag_.data() + tag_.size(), rows);
+  }
+  return rows;
+}
+
+void Portal::end_rows() {
+  if (query_) {
+    rows_changed_ = query_->rows_changed();
+    query_.reset();
+  }
+  rows_.reset();
+}
+
+void Portal::close() {
+  end_rows();
+  planned_.reset();
+  stored_ = false;
+  scrollable_rows.reset();
+  state_ = State::kClosed;
+}
+
+const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& statement) {
+  const PortalPtr* slot = &unnamed_;
+  if (!name.empty()) {
+    if (find_open(name) != nullptr) {
+      throw SqlError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
+    }
+    if (named_.size() >= kFewPortals) {
+      runtime::heap::require_ease();
+    }
+    if (named_.size() == kMaxNamedPortals) {
+      throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} cursors",
+                     kMaxNamedPortals);
+    }
+    slot = &named_.insert_or_assign(std::string(name), std::make_shared<Portal>()).first->second;
+  }
+  Portal& portal = **slot;
+  portal.close();
+  portal.arena.reset();
+  portal.parameters.clear();
+  portal.formats.clear();
+  portal.statement_ = statement;
+  portal.position_ = 0;
+  portal.earlier_microseconds = 0;
+  portal.number_ = ++opened_;
+  portal.state_ = Portal::State::kReady;
+  return *slot;
+}
+
+const PortalPtr* Portals::find_open(std::string_view name) const {
+  const PortalPtr* slot = &unnamed_;
+  if (!name.empty()) {
+    const auto found = named_.find(name);
+    slot = found != named_.end() ? &found->second : nullptr;
+  }
+  return slot != nullptr && (*slot)->state() != Portal::State::kClosed ? slot : nullptr;
+}
+
+const Portal* Portals::find(std::string_view name) const {
+  const PortalPtr* slot = find_open(name);
+  return slot != nullptr ? slot->get() : nullptr;
+}
+
+const PortalPtr& Portals::get(std::string_view name, std::string_view noun) const {
+  const PortalPtr* slot = find_open(name);
+  if (slot == nullptr) {
+    throw SqlError(sqlstate::kInvalidCursorName, "{} \"{}\" does not exist", noun, name);
+  }
+  return *slot;
+}
+
+void Portals::close(std::string_view name) {
+  if (const PortalPtr* slot = find_open(name)) {
+    (*slot)->close();
+    named_.erase(std::string(name));
+  }
+}
+
+void Portals::close_opened_after(std::uint64_t opened) {
+  if (unnamed_->number_ > opened) {
+    unnamed_->close();
+  }
+  for (const auto& [name, portal] : named_) {
+    if (portal->number_ > opened) {
+      portal->close();
+    }
+  }
+  forget_closed();
+}
+
+void Portals::prepare_to_commit() {
+  unnamed_->close();
+  for (const auto& [name, portal] : named_) {
+    portal->outlives_transaction ? portal->store_rest(env_) : portal->close();
+  }
+  forget_closed();
+}
+
+void Portals::forget_closed() {
+  std::erase_if(named_,
+                [](const auto& entry) { return entry.second->state() == Portal::State::kClosed; });
+}
+
+void Portals::trim() {
+  if (unnamed_->state() == Portal::State::kClosed) {
+    unnamed_->statement_.reset();
+    unnamed_->arena.reset();
+  }
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,137 @@
+// A statement with its parameters, ready to run or part-way through its rows. A cursor is a portal
+// that SQL declared.
+//
+// A running query holds a view, so every portal is closed, or has its rows stored, before its
+// transaction ends.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/arena.h"
+#include "sql/session/queries/query_run.h"
+#include "sql/session/queries/stored_rows.h"
+
+namespace baton::sql {
+
+class Portal final : public exec::RowSource {
+ public:
+  enum class State { kClosed, kReady, kStarted, kDone };
+
+  Portal() = default;
+  // For a statement inside a function, which no client can name.
+  explicit Portal(PreparedPtr statement)
+      : state_(State::kReady), statement_(std::move(statement)) {}
+
+  State state() const { return state_; }
+  const PreparedPtr& statement() const { return statement_; }
+  // How many rows it has given.
+  std::uint64_t position() const { return position_; }
+
+  // What its tag tells the client, and its rows if it has any.
+  txn::Reveals reveals() const { return reveals_; }
+
+  // Those that it has given, changed or copied.
+  std::uint64_t rows_handled() const;
+
+  // Starting it is one of these. A query takes `parameters`.
+  void start_query(Environment& env, const PreparedPtr& query);
+  void start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows = nullptr);
+  // The same, for BEGIN, COMMIT and their kin, whose tags show no data.
+  void start_transaction_command(std::string_view tag);
+  // The same, for a tag that ends with the number of rows.
+  void start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows);
+
+  // Throws 42501 if the role that started its query could not start it now.
+  void reauthorize(Environment& env) const;
+  // For a FETCH, whose rows are then subject to the cursor's privileges.
+  void reads_from(const Portal& cursor);
+
+  // Any error closes the portal.
+  exec::Batch next(std::size_t limit) override;
+  // The same for Execute, which moves a SCROLL cursor as FETCH does.
+  exec::Batch next_for_client(std::size_t limit);
+  // Runs it to its end, and keeps the rows that are left.
+  void store_rest(Environment& env);
+  // `rows` is how many the client has just been sent.
+  std::string tag(std::uint64_t rows) const;
+
+  void close();
+  // For a statement that ended its own transaction, and has rows all the same.
+  void reopen() { state_ = State::kReady; }
+
+  Arena arena;
+  std::vector<types::Value> parameters;
+  ColumnsPtr columns;
+  std::vector<Format> formats;
+  bool outlives_transaction = false;
+  std::int64_t earlier_microseconds = 0;  // Of the Executes that left rows for a later one.
+  // Of a SCROLL cursor.
+  std::unique_ptr<StoredRows> scrollable_rows;
+  std::int64_t scroll_position = 0;
+
+ private:
+  friend class Portals;
+  enum class Count { kNone, kRowsSent, kRowsChanged };
+
+  void end_rows();
+
+  State state_ = State::kClosed;
+  std::uint64_t number_ = 0;  // In order of opening, or of starting if it has started.
+  PreparedPtr statement_;
+  std::optional<QueryRun> query_;
+  PlannedQueryPtr planned_;  // Outlasts `query_`, as its stored rows do.
+  AssumedRoles started_as_;
+  std::unique_ptr<exec::RowSource> rows_;
+  bool stored_ = false;
+  std::uint64_t position_ = 0;
+  std::string tag_;
+  Count count_ = Count::kNone;
+  std::uint64_t rows_changed_ = 0;
+  txn::Reveals reveals_ = txn::Reveals::kContents;
+};
+
+// Shared, because a statement such as COMMIT closes the very portal that runs it.
+using PortalPtr = std::shared_ptr<Portal>;
+
+class Portals {
+ public:
+  explicit Portals(Environment& env) : env_(env) {}
+
+  // Replaces the unnamed portal. Throws 42P03 if another name is taken.
+  const PortalPtr& open(std::string_view name, const PreparedPtr& statement);
+  // Throws 34000, calling it `noun`.
+  const PortalPtr& get(std::string_view name, std::string_view noun) const;
+  const Portal* find(std::string_view name) const;
+  void close(std::string_view name);
+  const auto& named() const { return named_; }
+
+  std::uint64_t mark() const { return opened_; }
+  void rollback_to(std::uint64_t mark) { close_opened_after(mark); }
+  // Its view and locks date from now, so it goes with any savepoint that is older.
+  void note_start(Portal& portal) { portal.number_ = ++opened_; }
+  void close_opened_after(std::uint64_t opened);
+  void close_uncommitted() { close_opened_after(opened_before_transaction_); }
+  void prepare_to_commit();
+  void end_transaction(bool /*committed*/) { opened_before_transaction_ = opened_; }
+
+  // Lets go of what the unnamed portal last held.
+  void trim();
+
+ private:
+  const PortalPtr* find_open(std::string_view name) const;
+  void forget_closed();
+
+  Environment& env_;
+  PortalPtr unnamed_ = std::make_shared<Portal>();  // Reused, so that Bind allocates nothing.
+  std::map<std::string, PortalPtr, std::less<>> named_;
+  std::uint64_t opened_ = 0;
+  std::uint64_t opened_before_transaction_ = 0;
+};
+
+}  // namespace baton::sql

@@ -1,0 +1,189 @@
+#include "sql/session/replies/held_replies.h"
+
+#include <algorithm>
+
+#include "base/schedule_point.h"
+#include "sql/session/environment.h"
+#include "txn/core.h"
+
+namespace baton::sql {
+namespace {
+
+constexpr Duration kLeastWait = std::chrono::seconds(1);
+
+SqlError unsaved_holder_timed_out() {
+  return txn::lock_timed_out().with_detail(
+      "The lock's last holder has committed, and that commit is not yet saved.");
+}
+
+}  // namespace
+
+HeldReplies::HeldReplies(Environment& env, Client& client)
+    : env_(env), client_(client), lease_(env.engine.store.core().read_lease) {}
+
+void HeldReplies::complete(std::string_view tag) {
+  client_.complete(tag);
+  if (gate_.has_unreleased_commit() && may_leave()) {
+    gate_.release_commit();
+    release();
+  }
+}
+
+void HeldReplies::begin_exchange() {
+  gate_.begin_exchange();
+  reopen();
+}
+
+void HeldReplies::begin_step() {
+  gate_.begin_step();
+  runtime::Task::current().resume_interrupts();
+  reopen();
+}
+
+void HeldReplies::note_request() {
+  round_ = lease_.next_round();
+  gate_.note_request();
+}
+
+void HeldReplies::note_lock(const txn::AdvisoryLock& lock) {
+  schedule_point("effect.made");
+  ++locks_[lock];
+  gate_.take_lock();
+}
+
+// A statement that goes on for longer is doing something else, which must be possible to stop.
+void HeldReplies::note_irreversible() {
+  constexpr Duration kTimeToEnd = std::chrono::seconds(1);
+  schedule_point("effect.made");
+  gate_.make_irreversible_effect();
+  locks_.clear();
+  runtime::Task::current().defer_interrupts(kTimeToEnd);
+}
+
+bool HeldReplies::may_leave() const {
+  const ReplyGate::Needs needs = gate_.needs();
+  return (!needs.saved || env_.transaction.is_saved(*needs.saved)) &&
+         (!needs.confirmation || lease_.is_confirmed(round_));
+}
+
+void HeldReplies::reopen() {
+  if (may_leave()) {
+    release();
+    gate_.reopen();
+    moved_cursors_.clear();
+  }
+}
+
+void HeldReplies::await() {
+  const ReplyGate::Action action = gate_.to_send(may_leave());
+  if (action == ReplyGate::Action::kWaitOrWithdraw) [[unlikely]] {
+    await_or_withdraw();
+  } else if (action == ReplyGate::Action::kWait) [[unlikely]] {
+    env_.transaction.await_saved(*gate_.needs().saved);
+    await_confirmation();
+  }
+  pass();
+}
+
+// If the statement has ended, its client may have paused since, so the wait has the whole limit to
+// itself. A statement that changes the limit runs under the old one, which must not be too short
+// ever to be lifted.
+void HeldReplies::await_while_withdrawable() {
+  if (gate_.to_send(may_leave()) != ReplyGate::Action::kWaitOrWithdraw) {
+    return;
+  }
+  if (time_limit_) {
+    const bool is_kept = time_limit_ == env_.settings.values().statement_timeout;
+    env_.statement_timeout.start(is_kept ? *time_limit_ : std::max(*time_limit_, kLeastWait));
+  }
+  await();
+}
+
+// The statement's own time may be up, so its error gets some more.
+std::optional<SqlError> HeldReplies::await_error(const SqlError& error) {
+  const bool is_cancel = error.state == sqlstate::kQueryCanceled;
+  std::optional<SqlError> instead;
+  const ReplyGate::Action action = gate_.after_error(is_cancel, may_leave());
+  if (action == ReplyGate::Action::kWithdraw) {
+    withdraw();
+    instead = error;
+  } else if (action == ReplyGate::Action::kWaitOrWithdraw) {
+    if (is_cancel || time_limit_) {
+      env_.statement_timeout.start(is_cancel ? kLeastWait : std::max(*time_limit_, kLeastWait));
+    }
+    try {
+      await();
+    } catch (const SqlError& interrupt) {
+      if (interrupt.ends_session) {
+        throw;
+      }
+      instead = is_cancel ? error : interrupt;
+    }
+    env_.statement_timeout.stop();
+  }
+  gate_.finalize();
+  if (gate_.is_withdrawn()) {
+    for (const std::string& name : moved_cursors_) {
+      env_.portals.close(name);
+    }
+  }
+  return instead;
+}
+
+void HeldReplies::note_error(const SqlError& error) {
+  if (error.state == sqlstate::kQueryCanceled && !lacks_confirmation()) {
+    round_ = {};  // It says nothing about the data.
+  }
+  reveal_contents();
+}
+
+bool HeldReplies::lacks_confirmation() const {
+  return gate_.wants_confirmation() && !lease_.is_confirmed(round_);
+}
+
+void HeldReplies::await_confirmation() {
+  if (lacks_confirmation()) {
+    lease_.await_confirmation(round_);
+  }
+}
+
+// The commit has passed its locks on, but to the client this is still the wait for them.
+void HeldReplies::await_or_withdraw() {
+  try {
+    if (const txn::Reveals reveals = *gate_.needs().saved; !env_.transaction.is_saved(reveals)) {
+      runtime::Timeout timeout(unsaved_holder_timed_out);
+      timeout.start(env_.settings.values().lock_timeout);
+      env_.transaction.await_saved(reveals);
+    }
+    await_confirmation();
+  } catch (const SqlError& error) {
+    if (!error.ends_session) {
+      withdraw();
+    }
+    throw;
+  }
+}
+
+void HeldReplies::pass() {
+  gate_.pass();
+  if (!locks_.empty()) [[unlikely]] {
+    locks_ = {};
+  }
+}
+
+void HeldReplies::release() {
+  client_.release_replies();
+  pass();
+}
+
+void HeldReplies::withdraw() {
+  client_.withdraw_replies();
+  for (auto [lock, times] : std::exchange(locks_, {})) {
+    while (times > 0 && env_.transaction.advisory_locks().unlock(lock)) {
+      --times;
+    }
+  }
+  gate_.withdraw();
+}
+
+}  // namespace baton::sql

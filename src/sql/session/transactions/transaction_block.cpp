@@ -1,0 +1,370 @@
+#include "sql/session/transactions/transaction_block.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/ddl/temporary.h"
+#include "sql/session/commands/commands.h"
+
+namespace baton::sql {
+namespace {
+
+using Kind = ast::Transaction::Kind;
+
+constexpr std::size_t kMaxSavepoints = 100'000;
+
+SqlError transaction_timed_out() {
+  return SqlError(SqlState{"25P04"}, "terminating connection due to transaction timeout").fatal();
+}
+
+SqlError outside_block(std::string_view command) {
+  return {sqlstate::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", command};
+}
+
+SqlError too_late(std::string_view message) {
+  return {sqlstate::kActiveSqlTransaction, "{}", message};
+}
+
+void warn_of_state(Environment& env, const SqlError& warning) {
+  if (env.settings.values().show_warnings) {
+    env.replies.client_without_data().notify(Severity::kWarning, warning);
+  }
+}
+
+// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL. SERIALIZABLE orders a transaction only
+// among serializable writers. There are none, so a snapshot gives a reader all that it promises.
+txn::Isolation engine_isolation(Isolation isolation) {
+  return isolation >= Isolation::kRepeatableRead ? txn::Isolation::kRepeatableRead
+                                                 : txn::Isolation::kReadCommitted;
+}
+
+}  // namespace
+
+TransactionBlock::TransactionBlock(Environment& env)
+    : env_(env),
+      parts_(env.portals, {env.transaction}, {env.catalogs}, env.triggers, env.notifications,
+             env.settings),
+      timeout_(transaction_timed_out) {}
+
+TransactionBlock::Modes TransactionBlock::default_modes() const {
+  const SettingValues& settings = env_.settings.values();
+  const bool on_replica = !env_.engine.store.is_primary();
+  return {settings.isolation, settings.read_only || on_replica, settings.deferrable, on_replica};
+}
+
+void TransactionBlock::start(Modes modes) {
+  env_.transaction.begin(engine_isolation(modes.isolation));
+  env_.functions.transaction_start = env_.functions.statement_start;
+  time_limit_ = env_.settings.values().transaction_timeout;
+  timeout_.start(time_limit_);
+  modes_ = modes;
+  active_ = true;
+  in_script_ = queried_ = false;
+  statements_ = 0;
+}
+
+void TransactionBlock::follow_settings() {
+  if (const auto limit = env_.settings.values().transaction_timeout;
+      active_ && limit != time_limit_) {
+    time_limit_ = limit;
+    timeout_.stop();
+    timeout_.start(limit);
+  }
+}
+
+bool TransactionBlock::has_deferred_work() const {
+  return !env_.catalogs.deferred().empty() || env_.triggers.has_deferred();
+}
+
+void TransactionBlock::commit() {
+  // If this fails, the whole transaction is rolled back and the block is over.
+  status_ = TransactionStatus::kIdle;
+  if (has_deferred_work()) {
+    run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
+  }
+  env_.portals.prepare_to_commit();
+  if (has_deferred_work()) {  // A held cursor's functions may have added some.
+    run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
+  }
+  if (!env_.catalogs.temporary().empty()) [[unlikely]] {
+    if (ddl::has_commit_actions(*env_.catalogs.newest_catalog())) {
+      ddl::run_commit_actions(ddl_context(env_));
+    }
+    env_.catalogs.temporary().close_if_unused();
+  }
+  env_.notifications.prepare_to_commit();
+  runtime::Task& task = runtime::Task::current();
+  const absl::Cleanup resume = [&] { task.resume_interrupts(); };
+  if (env_.transaction.id() == TxnId{}) {
+    // A cancel has nothing left to stop or undo, and its error would wait for the same log.
+    task.resume_interrupts();
+    task.defer_interrupts(std::chrono::years(1));
+  }
+  task.check_interrupt();
+  // Interrupting the wait for a commit costs the connection, which no timeout is meant to do.
+  env_.statement_timeout.stop();
+  timeout_.stop();
+  const Lsn position = env_.transaction.commit();
+  const Lsn number = env_.engine.store.log().numbering().number_of(position);
+  env_.replies.note_commit(number > last_commit_);
+  last_commit_ = std::max(last_commit_, number);
+  ended(true);
+}
+
+void TransactionBlock::rollback() {
+  if (active_) {
+    env_.portals.close_uncommitted();
+    env_.transaction.rollback();
+    ended(false);
+  }
+}
+
+void TransactionBlock::ended(bool committed) {
+  env_.engine.usage.count(committed ? exec::Usage::kCommit : exec::Usage::kRollback);
+  active_ = false;
+  savepoints_.clear();
+  timeout_.stop();
+  parts_.end_transaction(committed);
+}
+
+void TransactionBlock::commit_if_implicit() {
+  if (active_ && status_ == TransactionStatus::kIdle) {
+    commit();
+  }
+}
+
+// The statement's timeout goes on from where the commit stopped it.
+void TransactionBlock::end_inside_procedure(bool commits, bool chain) {
+  commits ? commit() : rollback();
+  env_.replies.finalize();
+  start(chain ? modes_ : default_modes());
+  env_.functions.transaction_start = types::current_timestamp();
+  env_.use_newest_catalog();
+  if (const std::optional<Duration> limit = env_.settings.values().statement_timeout) {
+    env_.statement_timeout.start(*limit -
+                                 std::chrono::microseconds(env_.functions.transaction_start -
+                                                           env_.functions.statement_start));
+  }
+  runtime::yield_point();
+}
+
+TransactionBlock::Subtransaction::~Subtransaction() {
+  if (block_ != nullptr) {
+    block_->savepoints_.pop_back();
+  }
+}
+
+bool TransactionBlock::Subtransaction::roll_back() {
+  block_->undo_to_last_savepoint();
+  block_->savepoints_.pop_back();
+  Environment& env = std::exchange(block_, nullptr)->env_;
+  return !env.transaction.is_doomed();
+}
+
+// Locks are given up at once, not when the client gets round to ROLLBACK.
+void TransactionBlock::fail() {
+  if (status_ != TransactionStatus::kIdle && !savepoints_.empty()) {
+    undo_to_last_savepoint();
+  } else {
+    rollback();
+  }
+  if (status_ == TransactionStatus::kInBlock) {
+    status_ = TransactionStatus::kFailed;
+  }
+}
+
+std::string_view TransactionBlock::run(const ast::Transaction& statement) {
+  switch (statement.kind) {
+    case Kind::kBegin:
+    case Kind::kStart:
+      if (status_ == TransactionStatus::kInBlock) {
+        warn_of_state(env_, too_late("there is already a transaction in progress"));
+      }
+      // A script that goes on after the refusal must not find itself in autocommit.
+      if (is_serializable_writer(statement.modes)) {
+        status_ = TransactionStatus::kInBlock;
+      }
+      set_modes(statement.modes);
+      status_ = TransactionStatus::kInBlock;
+      return statement.kind == Kind::kBegin ? "BEGIN" : "START TRANSACTION";
+    case Kind::kSavepoint:
+      add_savepoint(statement.savepoint);
+      return "SAVEPOINT";
+    case Kind::kRelease: {
+      const auto released = find_savepoint(statement.savepoint, "RELEASE SAVEPOINT");
+      modes_.read_only = released->read_only;
+      savepoints_.erase(released, savepoints_.end());
+      return "RELEASE";
+    }
+    case Kind::kRollbackTo:
+      savepoints_.erase(find_savepoint(statement.savepoint, "ROLLBACK TO SAVEPOINT") + 1,
+                        savepoints_.end());
+      undo_to_last_savepoint();
+      status_ = TransactionStatus::kInBlock;
+      return "ROLLBACK";
+    case Kind::kCommit:
+    case Kind::kRollback:
+      break;
+  }
+  return end_block(statement);
+}
+
+std::string_view TransactionBlock::end_block(const ast::Transaction& statement) {
+  const bool commits = statement.kind == Kind::kCommit && status_ != TransactionStatus::kFailed;
+  const std::string_view tag = commits ? "COMMIT" : "ROLLBACK";
+  if (status_ == TransactionStatus::kIdle) {
+    if (statement.chain) {
+      throw outside_block(fmt::format("{} AND CHAIN", tag));
+    }
+    warn_of_state(
+        env_, SqlError(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress"));
+  }
+  commits ? commit() : rollback();
+  status_ = statement.chain ? TransactionStatus::kInBlock : TransactionStatus::kIdle;
+  if (statement.chain) {
+    start(modes_);
+  }
+  return tag;
+}
+
+bool TransactionBlock::is_serializable_writer(const ast::TransactionModes& changes) const {
+  return changes.isolation.value_or(modes_.isolation) == Isolation::kSerializable &&
+         !changes.read_only.value_or(modes_.read_only);
+}
+
+void TransactionBlock::set_modes(const ast::TransactionModes& modes) {
+  if (is_serializable_writer(modes)) {
+    refuse_serializable(Isolation::kSerializable);
+  }
+  if (modes.isolation) {
+    set_isolation(*modes.isolation);
+  }
+  if (modes.read_only) {
+    set_read_only(*modes.read_only);
+  }
+  modes_.deferrable = modes.deferrable.value_or(modes_.deferrable);
+}
+
+void TransactionBlock::set_isolation(Isolation isolation) {
+  if (isolation == modes_.isolation) {
+    return;
+  }
+  if (queried_) {
+    throw too_late("SET TRANSACTION ISOLATION LEVEL must be called before any query");
+  }
+  if (!savepoints_.empty()) {
+    throw too_late("SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+  }
+  env_.transaction.set_isolation(engine_isolation(isolation));
+  modes_.isolation = isolation;
+}
+
+void TransactionBlock::set_read_only(bool read_only) {
+  if (modes_.read_only && !read_only) {
+    if (!savepoints_.empty()) {
+      throw too_late("cannot set transaction read-write mode inside a read-only transaction");
+    }
+    if (queried_) {
+      throw too_late("transaction read-write mode must be set before any query");
+    }
+    if (!env_.engine.store.is_primary()) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot set transaction read-write mode during recovery");
+    }
+  }
+  modes_.read_only = read_only;
+}
+
+void TransactionBlock::add_savepoint(const std::string& name) {
+  if (status_ == TransactionStatus::kIdle) {
+    throw outside_block("SAVEPOINT");
+  }
+  push_savepoint(name);
+}
+
+void TransactionBlock::push_savepoint(const std::string& name) {
+  if (savepoints_.size() == kMaxSavepoints) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} savepoints",
+                   kMaxSavepoints);
+  }
+  savepoints_.push_back({name, parts_.mark(), modes_.read_only});
+}
+
+std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepoint(
+    const std::string& name, std::string_view command) {
+  if (status_ == TransactionStatus::kIdle) {
+    throw outside_block(command);
+  }
+  const auto newest =
+      std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
+  if (newest == savepoints_.rend()) {
+    throw SqlError(sqlstate::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist",
+                   name);
+  }
+  return newest.base() - 1;
+}
+
+void TransactionBlock::undo_to_last_savepoint() {
+  const Savepoint& savepoint = savepoints_.back();
+  parts_.rollback_to(savepoint.parts);
+  modes_.read_only = savepoint.read_only;
+}
+
+void TransactionBlock::import_snapshot(std::string_view token) {
+  if (queried_ || !savepoints_.empty()) {
+    throw too_late("SET TRANSACTION SNAPSHOT must be called before any query");
+  }
+  if (modes_.isolation < Isolation::kRepeatableRead) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
+                   "REPEATABLE READ");
+  }
+  env_.transaction.import_snapshot(token);
+  queried_ = true;
+}
+
+std::string TransactionBlock::export_snapshot(const txn::View& view) {
+  if (!savepoints_.empty()) {
+    throw too_late("cannot export a snapshot from a subtransaction");
+  }
+  if (env_.catalogs.has_newer_shapes()) {
+    throw txn::concurrent_change("schema change")
+        .with_detail("The transaction uses a table's newer shape, which importers could not see.")
+        .with_hint("Export the snapshot before the first change or row lock.");
+  }
+  return env_.transaction.export_snapshot(view);
+}
+
+void TransactionBlock::require_writable(std::string_view command) const {
+  if (modes_.read_only) {
+    throw SqlError(sqlstate::kReadOnlySqlTransaction,
+                   "cannot execute {} in a read-only transaction", command);
+  }
+}
+
+void TransactionBlock::require_block(std::string_view command) const {
+  if (is_one_statement() && env_.frame().depth() == 0) {
+    throw outside_block(command);
+  }
+}
+
+void TransactionBlock::warn_unless_block(std::string_view command) const {
+  if (is_one_statement() && env_.frame().depth() == 0) {
+    env_.warn(outside_block(command));
+  }
+}
+
+void TransactionBlock::require_alone(std::string_view command) const {
+  if (env_.frame().depth() > 0) {
+    throw too_late(fmt::format("{} cannot be executed from a function", command));
+  }
+  if (status_ != TransactionStatus::kIdle || in_script_) {
+    throw too_late(fmt::format("{} cannot run inside a transaction block", command));
+  }
+  if (statements_ > 1) {
+    throw too_late(fmt::format("{} cannot be executed within a pipeline", command));
+  }
+}
+
+}  // namespace baton::sql

@@ -1,0 +1,127 @@
+// A session's transactions as SQL sees them: implicit or between BEGIN and COMMIT, with named
+// savepoints, modes, and a failed state that only a rollback leaves.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/task.h"
+#include "sql/ast/statement.h"
+#include "sql/session/transactions/transaction_parts.h"
+
+namespace baton::sql {
+
+class Environment;
+
+// The values are those of ReadyForQuery.
+enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+class TransactionBlock {
+ public:
+  // A savepoint with no name, for a block with handlers. It is released as it ends.
+  class [[nodiscard]] Subtransaction {
+   public:
+    explicit Subtransaction(TransactionBlock& block) : block_(&block) { block.push_savepoint({}); }
+    Subtransaction(const Subtransaction&) = delete;
+    Subtransaction& operator=(const Subtransaction&) = delete;
+    ~Subtransaction();
+
+    // Also releases it. Returns false if the transaction cannot go on.
+    bool roll_back();
+
+   private:
+    TransactionBlock* block_;
+  };
+
+  explicit TransactionBlock(Environment& env);
+
+  TransactionStatus status() const { return status_; }
+  bool is_active() const { return active_; }
+  Isolation isolation() const { return modes_.isolation; }
+  bool is_read_only() const { return modes_.read_only; }
+  // The node may have been promoted since.
+  bool began_on_replica() const { return modes_.began_on_replica; }
+  bool is_deferrable() const { return modes_.deferrable; }
+  // Of this session's last commit that wrote anything.
+  Lsn last_commit() const { return last_commit_; }
+
+  // Call as each step begins. Starts an implicit transaction if none is open.
+  void ensure_started() {
+    if (!active_ && status_ == TransactionStatus::kIdle) {
+      start(default_modes());
+    }
+  }
+  // Several statements that arrive as one text behave much as a block.
+  void mark_as_script() { in_script_ = true; }
+  void count_statement() { ++statements_; }
+  // From here on the modes and the snapshot are fixed.
+  void mark_as_queried() { queried_ = true; }
+
+  // Returns the command tag.
+  std::string_view run(const ast::Transaction& statement);
+  void set_modes(const ast::TransactionModes& modes);
+  void commit_if_implicit();
+  // Whether the transaction is only that of the running statement, which may then end it.
+  bool is_one_statement() const { return status_ == TransactionStatus::kIdle && !in_script_; }
+  // For a procedure's COMMIT and ROLLBACK. It starts the next.
+  void end_inside_procedure(bool commits, bool chain);
+  void fail();
+  // A new transaction_timeout counts from now.
+  void follow_settings();
+
+  void import_snapshot(std::string_view token);
+  std::string export_snapshot(const txn::View& view);
+
+  // Each takes the command's name for its message.
+  void require_writable(std::string_view command) const;
+  void require_block(std::string_view command) const;
+  void warn_unless_block(std::string_view command) const;
+  void require_alone(std::string_view command) const;
+
+ private:
+  struct Modes {
+    Isolation isolation = Isolation::kReadCommitted;
+    bool read_only = false;
+    bool deferrable = false;
+    bool began_on_replica = false;
+  };
+  struct Savepoint {
+    std::string name;
+    TransactionParts::Mark parts;
+    bool read_only;
+  };
+
+  Modes default_modes() const;
+  void start(Modes modes);
+  void commit();
+  void rollback();
+  void ended(bool committed);
+  std::string_view end_block(const ast::Transaction& statement);
+  bool is_serializable_writer(const ast::TransactionModes& changes) const;
+  void set_isolation(Isolation isolation);
+  void set_read_only(bool read_only);
+  bool has_deferred_work() const;
+  void push_savepoint(const std::string& name);
+  void add_savepoint(const std::string& name);
+  std::vector<Savepoint>::iterator find_savepoint(const std::string& name,
+                                                  std::string_view command);
+  void undo_to_last_savepoint();
+
+  Environment& env_;
+  TransactionParts parts_;
+  TransactionStatus status_ = TransactionStatus::kIdle;
+  bool active_ = false;  // A failed block with no savepoint has already been rolled back.
+  bool in_script_ = false;
+  bool queried_ = false;
+  std::uint64_t statements_ = 0;
+  Modes modes_;
+  std::vector<Savepoint> savepoints_;
+  Lsn last_commit_{};
+  runtime::Timeout timeout_;
+  std::optional<Duration> time_limit_;
+};
+
+}  // namespace baton::sql
