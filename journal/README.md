@@ -33,7 +33,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 
 | Entry | Decided |
 |---|---|
-| [short-writes](short-writes.md) | A write's record has a shorter spelling, from cluster version 5 |
+| [short-writes](short-writes.md) | A write's record has a shorter spelling |
 | [log-writes](log-writes.md) | One direct, synchronous write at a time, into segments that were written before |
 | [damaged-log](damaged-log.md) | A seal in each write tells damage from a torn end, and a voter's copy mends it |
 | [page-store](page-store.md) | Pages are never overwritten, in place of a double-write buffer, and checkpoints are a rolling sweep |

@@ -23,6 +23,14 @@ Bytes of log for a transaction, over 128,000 of the night's writes on 8.4 millio
 | Alone | 246 | 213 |
 | Beside an old snapshot | 307 | 254 |
 
-The aim of 150 is missed. Its cost in CPU, on the primary and in replay, has not been measured. It is written from cluster version 5 on.
+Counting a real log's records by their form then showed three misses. With 3 million accounts and no old snapshot, 191 bytes became 170:
+
+| | Bytes saved |
+|---|---|
+| The two forms for a plain update never matched, since they forgot the stamp's depth. The test had made up its own records | 7 |
+| An index's key starts with a byte that says "not null", and so was not taken for integers | 8 |
+| A split logs its new leaf packed, where it used LZ4 | 6 |
+
+The aim of 150 is missed: frames alone take 35, and a commit's time 7. The cost in CPU, on the primary and in replay, was not measured by itself.
 
 The larger lever is that ten of those nodes never vote, and could write their log compressed in batches. Positions would then no longer be offsets in files.

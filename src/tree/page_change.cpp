@@ -68,6 +68,7 @@ void restore_packed(std::string_view packed, char* page) {
 }
 
 constexpr std::size_t kShortestRunToPack = kPageBytes / 8;
+constexpr std::size_t kShortestNodeToPack = kPageBytes / 4;
 
 // A larger part, as of a merge, is not worth keeping in place of its page.
 constexpr std::size_t kLongestPartBytes = 1024;
@@ -109,6 +110,13 @@ void PageChange::edit(Page page, Edit kind, const WriteArguments& write_argument
 }
 
 void PageChange::set_node(Page page, const NodeView& contents) {
+  if (contents.is_leaf() && contents.back().size() >= kShortestNodeToPack) {
+    std::string packed(contents.back().size(), '\0');
+    packed.resize(pack_node(contents.front().data() - NodeView::kTreeOffset, packed));
+    if (!packed.empty()) {
+      return edit(page, Edit::kSetPackedNode, [&](ByteWriter to) { to.bytes(packed); });
+    }
+  }
   edit(page, Edit::kSetNode, [&](ByteWriter to) {
     to.sized(contents.front()).varint(contents.back().size()).bytes(compress(contents.back()));
   });
@@ -174,7 +182,7 @@ void PageChange::apply(Forest& forest, pages::WriteGuard& page, Edit kind,
   apply_in_place(page.data(), kind, arguments);
   // The page may have been another tree's root.
   if (const TreeId tree = NodeView(page.data()).tree();
-      kind == Edit::kSetNode && root_of(tree) == page.id()) {
+      sets_node(kind) && root_of(tree) == page.id()) {
     forest.dead_ranges.forget(tree);
     forest.rows.forget(tree);
   }
@@ -187,6 +195,7 @@ void PageChange::apply_in_place(char* page, Edit kind, std::string_view argument
     case Edit::kSetNode:
       return restore_node(from, page);
     case Edit::kSetPacked:
+    case Edit::kSetPackedNode:
       return restore_packed(arguments, page);
     case Edit::kRefence: {
       Fences fences{.lower = from.sized()};
@@ -233,7 +242,7 @@ void PageChange::describe_part(std::string_view edits, std::size_t index, std::s
     const auto kind = from.fixed<Edit>();
     const std::string_view arguments = from.sized();
     if (is_own && parts == Parts::kShort &&
-        (kind == Edit::kSetNode || kind == Edit::kClear ||
+        (sets_node(kind) || kind == Edit::kClear ||
          part.size() + arguments.size() > kLongestPartBytes)) {
       return part.clear();
     }

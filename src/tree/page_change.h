@@ -86,7 +86,8 @@ class PageChange {
     kClear,
     kInsertRun,
     kPatch,
-    kSetPacked
+    kSetPacked,
+    kSetPackedNode  // As kSetNode, and so never queued.
   };
   struct Latched {
     pages::WriteGuard guard;
@@ -98,6 +99,9 @@ class PageChange {
   };
   using NamedPages = absl::InlinedVector<Named, 4>;
 
+  static bool sets_node(Edit kind) {
+    return kind == Edit::kSetNode || kind == Edit::kSetPackedNode;
+  }
   static NamedPages read_page_list(ByteReader& record);
 
   template <typename WriteArguments>

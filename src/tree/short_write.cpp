@@ -14,7 +14,6 @@ using namespace std::string_view_literals;
 constexpr std::size_t kLongestShortened = 400;
 constexpr std::uint64_t kKeySignBit = std::uint64_t{1} << 63;
 constexpr std::size_t kStatementFollows = 7;
-constexpr std::size_t kMostKeyIntegers = 3;
 constexpr int kGiven = -1;
 
 struct WriteForm {
@@ -31,13 +30,21 @@ struct WriteForm {
 // without and with a base; any other plain update; and anything.
 constexpr std::array<WriteForm, 7> kWriteForms{{
     {0, 0, "", WriteForm::Rest::kChange},
-    {2, 4, "\0\0\0\0"sv, WriteForm::Rest::kVersion},
-    {2, 4, "\0\0\4\0"sv, WriteForm::Rest::kVersion},
+    {2, 0x14, "\0\0\0\0"sv, WriteForm::Rest::kVersion},
+    {2, 0x14, "\0\0\4\0"sv, WriteForm::Rest::kVersion},
     {14, 4, "\0\0\0\0\0\0\1\0"sv, WriteForm::Rest::kBoth},
     {14, 4, "\0\0\4\0\0\0\1\0"sv, WriteForm::Rest::kBoth},
     {2, kGiven, "", WriteForm::Rest::kVersion},
     {kGiven, kGiven, "", WriteForm::Rest::kBoth},
 }};
+
+struct KeyForm {
+  std::string_view lead;
+  std::size_t integers;  // None for a key that is spelt out.
+};
+
+// These places are stored too. They are a table's keys, an index's on one integer, and anything.
+constexpr std::array<KeyForm, 4> kKeyForms{{{"", 1}, {"", 2}, {"\1", 2}, {"", 0}}};
 
 // Like ByteWriter, without its checks for room. Neither direction makes more than eight bytes of
 // one, beside a few for the form.
@@ -101,16 +108,13 @@ std::uint64_t key_integer(std::string_view key, std::size_t index) {
   return __builtin_bswap64(load<std::uint64_t>(&key[8 * index])) ^ kKeySignBit;
 }
 
-// Zero unless it is all integers that a varint makes shorter.
-std::size_t count_key_integers(std::string_view key) {
-  const std::size_t count =
-      key.size() % 8 == 0 && key.size() / 8 <= kMostKeyIntegers ? key.size() / 8 : 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    if (key_integer(key, index) >> 56 != 0) {
-      return 0;
-    }
+// Its integers must be ones that a varint makes no longer.
+bool has_form(std::string_view key, const KeyForm& form) {
+  bool fits = key.size() == form.lead.size() + 8 * form.integers && key.starts_with(form.lead);
+  for (std::size_t index = 0; fits && index < form.integers; ++index) {
+    fits = key_integer(key.substr(form.lead.size()), index) >> 56 == 0;
   }
-  return count;
+  return fits || form.integers == 0;
 }
 
 }  // namespace
@@ -134,11 +138,12 @@ bool shorten_write(std::string& record) {
            (each.rest != WriteForm::Rest::kChange || end.empty()) &&
            (each.rest != WriteForm::Rest::kVersion || from.done());
   });
-  const std::size_t integers = count_key_integers(key);
+  const KeyForm& key_form =
+      *std::ranges::find_if(kKeyForms, [&](const KeyForm& each) { return has_form(key, each); });
 
   Spelling to;
   to.byte((&form - kWriteForms.data()) << 5 | std::min(statement, kStatementFollows) << 2 |
-          integers);
+          (&key_form - kKeyForms.data()));
   if (statement >= kStatementFollows) {
     to.varint(statement);
   }
@@ -150,10 +155,10 @@ bool shorten_write(std::string& record) {
   }
   to.bytes(place);
   to.bytes(writer_and_tree);
-  for (std::size_t index = 0; index < integers; ++index) {
-    to.varint(key_integer(key, index));
+  for (std::size_t index = 0; index < key_form.integers; ++index) {
+    to.varint(key_integer(key.substr(key_form.lead.size()), index));
   }
-  if (integers == 0) {
+  if (key_form.integers == 0) {
     to.varint(key.size());
     to.bytes(key);
   }
@@ -184,8 +189,8 @@ void restore_write(std::string_view shortened, std::string& record) {
   body.byte(form.parts == kGiven ? from.fixed<std::uint8_t>() : form.parts);
   const std::string_view place = take_varints(from, 3);
   body.bytes(take_varints(from, 2));
-  const std::size_t integers = head & 3;
-  const std::string_view key = integers == 0 ? from.sized() : "";
+  const auto [lead, integers] = kKeyForms[head & 3];
+  const std::string_view key = integers == 0 ? from.sized() : lead;
   body.varint(key.size() + 8 * integers);
   body.bytes(key);
   for (std::size_t index = 0; index < integers; ++index) {

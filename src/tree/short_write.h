@@ -1,21 +1,15 @@
 // A shorter spelling, for the log, of an encoded WriteRecord. It loses nothing.
 //
-//   head    one byte: which of a few usual forms it has, a small statement number, and how many
-//           integers its key is made of
-//   fields  those that the head does not give, with each of those integers as a varint
+//   head    one byte: which of a few usual forms it has, a small statement number, and the form
+//           of its key
+//   fields  those that the head does not give, with each of the key's integers as a varint
 //   rest    the version's end and the change, in most forms with their runs of zeros counted
 #pragma once
 
 #include <string>
 #include <string_view>
 
-#include "base/release.h"
-
 namespace baton::tree {
-
-// It makes the night's log 13 to 17% shorter. Release 0.4.0 cannot read it, so it is not written
-// until a release has this version (journal/short-writes.md).
-inline constexpr ClusterVersion kVersionOfShortWrites{5};
 
 // Returns false, and leaves it as it is, if it would be no shorter.
 bool shorten_write(std::string& record);

@@ -1,14 +1,11 @@
 #include "tree/unread_leaf.h"
 
-#include "base/release.h"
 #include "base/schedule_point.h"
 #include "tree/descent.h"
 #include "tree/write_record.h"
 
 namespace baton::tree {
 namespace {
-
-constexpr ClusterVersion kVersionOfUnreadInserts = kFirstClusterVersion;
 
 std::size_t room_for(const Entry& entry) {
   return NodeView::entry_bytes(entry.key.size(), payload_bytes(entry.value.size()));
@@ -18,9 +15,7 @@ std::size_t room_for(const Entry& entry) {
 
 std::optional<UnreadLeaf> UnreadLeaf::find(Forest& forest, TreeId tree, const Entry& entry) {
   const std::optional<Path> path =
-      forest.pool.has_evicted() && forest.log.version() >= kVersionOfUnreadInserts
-          ? descend(forest, tree, {entry.key}, 1)
-          : std::nullopt;
+      forest.pool.has_evicted() ? descend(forest, tree, {entry.key}, 1) : std::nullopt;
   if (!path) {
     return std::nullopt;
   }

@@ -66,9 +66,7 @@ Lsn WriteRecord::append(Forest& forest, WriteContext& context,
   context.record.clear();
   encode(context.record);
   const log::RecordType type =
-      forest.log.version() >= kVersionOfShortWrites && shorten_write(context.record)
-          ? log::RecordType::kShortWrite
-          : log::RecordType::kWrite;
+      shorten_write(context.record) ? log::RecordType::kShortWrite : log::RecordType::kWrite;
   const Lsn position = forest.log.append(type, context.record);
 
   VersionStore::put(room.page.data(), room.address, version, context.version);

@@ -23,7 +23,7 @@ TEST(ShortWrite, GivesBackEveryRecordAndHasAUseForEachForm) {
   };
   std::set<int> forms;
   for (int round = 0; round < 20'000; ++round) {
-    std::string key = often() ? "" : bytes(40);
+    std::string key = often() ? std::string(random() % 2, 1) : bytes(40);
     for (auto integers = random() % 5; integers > 0; --integers) {
       ByteWriter(key).fixed(__builtin_bswap64(number()) ^ 0x80);
     }
@@ -41,7 +41,8 @@ TEST(ShortWrite, GivesBackEveryRecordAndHasAUseForEachForm) {
     std::string encoded;
     version.encode(encoded);
     const Stamp stamp{.statement = static_cast<std::uint32_t>(often() ? random() % 10 : number()),
-                      .flags = static_cast<std::uint8_t>(random() % 3 * Stamp::kOnSavedRow)};
+                      .flags = static_cast<std::uint8_t>(random() % 3 * Stamp::kOnSavedRow),
+                      .depth = static_cast<std::uint8_t>(random() % 3)};
     std::string record;
     WriteRecord{PageId{number()}, round % 300, VersionAddress{number()}, stamp, version,
                 encoded,          change}
