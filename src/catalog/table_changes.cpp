@@ -122,6 +122,9 @@ void TableWriter::Impl::check_update(const WriteContext& context, const txn::Ent
     assign(values);
     return after_;
   };
+  if (context.admission != nullptr) [[unlikely]] {
+    context.admission->admit(table_, whole_row(), context.arena);
+  }
   if (update_->checks_bounds && !bounds_->passes(after_, context.arena)) {
     throw violations(context).out_of_bounds(whole_row());
   }

@@ -27,6 +27,9 @@ TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& co
     generated_.compute(generated_.positions(), completed_, context.arena, context.as_stored);
     row = completed_;
   }
+  if (context.admission != nullptr) [[unlikely]] {
+    context.admission->admit(table_, row, context.arena);
+  }
   for (const ColumnPosition column : required_) {
     if (row[column].is_null()) [[unlikely]] {
       throw violations(context).null_in(column, row);
@@ -126,7 +129,7 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
 bool TableWriter::Impl::try_append(const WriteContext& context, BatchEncoder& encoder,
                                    std::span<const types::Argument> columns, std::size_t rows) {
   if (!may_hold_back() || !table_.indexes.empty() || !generated_.empty() || !checks_.empty() ||
-      !parents_.empty() || bounds_ || recorder_) {
+      !parents_.empty() || bounds_ || recorder_ || context.admission != nullptr) {
     return false;
   }
   for (const ColumnPosition column : required_) {

@@ -7,6 +7,14 @@
 
 namespace baton::catalog {
 
+// Sees each inserted or updated row as its triggers have left it, before any constraint does, and
+// throws to refuse it. The row is in the positions of the table or partition that is to hold it.
+class RowAdmission {
+ public:
+  virtual ~RowAdmission() = default;
+  virtual void admit(const Table& holder, std::span<const types::Value> row, Arena& arena) = 0;
+};
+
 // The statement that a row is written for.
 struct WriteContext {
   txn::Transaction& transaction() const { return session.transaction(); }
@@ -17,6 +25,7 @@ struct WriteContext {
   const types::Context& printing;  // For the values in error messages.
   bool keeps_generated = false;    // New rows bring the values of their generated columns.
   bool as_stored = false;          // A generated value that cannot be computed is NULL.
+  RowAdmission* admission = nullptr;
 };
 
 }  // namespace baton::catalog

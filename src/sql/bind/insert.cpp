@@ -252,14 +252,8 @@ bound::OnConflict bind_on_conflict(Scope& scope, const ast::Insert& insert,
     rows.add_table(table, "excluded", modify.result);
     result.assignments = bind_set_list(rows, table, clause.assignments, nullptr);
     result.condition = bind_condition(rows, clause.where, {.name = "WHERE"}, "WHERE");
-    for (const ExprPtr& allows : {allows_old_row(scope.binder, table, result.existing, "rw"),
-                                  allows_new_row(scope.binder, table, modify.result, "a")}) {
-      if (allows) {
-        result.condition = make_expr(
-            bound::Case{}, TypeId::kBool,
-            {require_allowed(scope.binder, table, allows),
-             result.condition ? result.condition : bool_constant(true), bool_constant(false)});
-      }
+    if (const ExprPtr allows = allows_old_row(scope.binder, table, result.existing, "rw")) {
+      result.condition = only_if(require_allowed(scope.binder, table, allows), result.condition);
     }
   }
   return result;

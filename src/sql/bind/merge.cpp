@@ -50,6 +50,23 @@ bound::MergeAction bind_action(Scope& scope, const ast::MergeAction& syntax,
   return action;
 }
 
+// An action fails for a row that it may not change, where UPDATE and DELETE would pass over that.
+void check_merged_rows(Binder& binder, const bound::Scan& scan, bound::Modify& modify) {
+  modify.result = new_table_columns(binder, *scan.table);
+  for (bound::MergeAction& action : modify.actions) {
+    if (action.kind == ModifyKind::kInsert) {
+      modify.inserted_check = new_row_check(binder, modify, "a");
+    } else if (action.kind) {
+      const bool updates = action.kind == ModifyKind::kUpdate;
+      const ExprPtr allows = allows_old_row(binder, *scan.table, scan.columns, updates ? "w" : "d");
+      action.condition = only_if(action.condition, require_allowed(binder, *scan.table, allows));
+      if (updates) {
+        modify.updated_check = new_row_check(binder, modify, "wr");
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bound::Modify bind_merge(Scope& scope, const ast::Merge& merge, const catalog::Table& table) {
@@ -74,10 +91,12 @@ bound::Modify bind_merge(Scope& scope, const ast::Merge& merge, const catalog::T
     modify.actions.push_back(bind_action(scope, action, table));
   }
   const bool only_matches = std::ranges::all_of(merge.actions, &ast::MergeAction::matched);
-  modify.input = make_rel(bound::Join{
-      only_matches ? bound::JoinKind::kInner : bound::JoinKind::kLeft,
-      refuse_under_policies(scope.binder, table, source), make_rel(std::move(scan)), condition});
-
+  modify.input =
+      make_rel(bound::Join{only_matches ? bound::JoinKind::kInner : bound::JoinKind::kLeft, source,
+                           allowed_rows(scope.binder, scan, "r"), condition});
+  if (table.row_security.enabled) {
+    check_merged_rows(scope.binder, scan, modify);
+  }
   return modify;
 }
 

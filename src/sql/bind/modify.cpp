@@ -20,33 +20,19 @@ const catalog::Table& resolve_target(Binder& binder, const ast::QualifiedName& n
   return table;
 }
 
-// A statement that reads its table's columns is bound by the policies for SELECT too.
-std::string commands_of(const Scope& scope, char own) {
-  const std::vector<ScopeColumn>& columns = scope.entries.front().columns;
-  const bool reads =
-      !columns.empty() && !scope.binder.statement.needs[*columns[0].need].columns.empty();
-  return reads ? std::string{own, 'r'} : std::string{own};
-}
-
-// It is checked once it is written, as its triggers have left it.
-RelPtr with_new_rows_checked(Scope& scope, const RelPtr& change) {
-  const auto& modify = std::get<bound::Modify>(change->node);
-  const catalog::Table& table = *modify.table;
-  if (!table.row_security.enabled || modify.kind == bound::ModifyKind::kDelete) {
-    return change;
+void check_new_rows(Scope& scope, bound::Modify& modify) {
+  if (modify.kind == bound::ModifyKind::kUpdate) {
+    modify.updated_check =
+        new_row_check(scope.binder, modify, commands_of(scope.binder, scope.entries.front(), 'w'));
+  } else if (modify.kind == bound::ModifyKind::kInsert) {
+    const bool reads_key = modify.on_conflict && !modify.on_conflict->names_no_key;
+    modify.inserted_check =
+        new_row_check(scope.binder, modify,
+                      reads_key ? "ar" : commands_of(scope.binder, scope.entries.front(), 'a'));
+    if (modify.on_conflict && !modify.on_conflict->assignments.empty()) {
+      modify.updated_check = new_row_check(scope.binder, modify, "wr");
+    }
   }
-  Binder& binder = scope.binder;
-  const auto allows = [&](std::string_view commands) {
-    return allows_new_row(binder, table, modify.result, commands);
-  };
-  const ExprPtr test =
-      modify.on_conflict && !modify.on_conflict->assignments.empty()
-          ? make_expr(bound::Case{}, TypeId::kBool,
-                      {call_operator(binder, "=",
-                                     {binder.reference(modify.result.back()), int_constant(0)}),
-                       allows("ar"), allows("wr")})
-          : allows(commands_of(scope, modify.kind == bound::ModifyKind::kInsert ? 'a' : 'w'));
-  return make_rel(bound::Filter{change, require_allowed(binder, table, test)});
 }
 
 void apply_rules(bound::Modify& modify, bool returns_rows) {
@@ -108,12 +94,14 @@ BoundQuery bind_returning(Scope& scope, bound::Modify modify, const std::string&
   TargetList targets(scope, returning);
   targets.bind_all();
   if (is_secured && target != nullptr) {
-    *target =
-        *allowed_rows(scope.binder, std::get<bound::Scan>(target->node),
-                      commands_of(scope, modify.kind == bound::ModifyKind::kUpdate ? 'w' : 'd'));
+    *target = *allowed_rows(scope.binder, std::get<bound::Scan>(target->node),
+                            commands_of(scope.binder, scope.entries.front(),
+                                        modify.kind == bound::ModifyKind::kUpdate ? 'w' : 'd'));
   }
-  return settle_columns(scope.binder, {with_new_rows_checked(scope, make_rel(std::move(modify))),
-                                       std::move(targets.values())});
+  if (is_secured) {
+    check_new_rows(scope, modify);
+  }
+  return settle_columns(scope.binder, {make_rel(std::move(modify)), std::move(targets.values())});
 }
 
 }  // namespace

@@ -77,14 +77,20 @@ ExprPtr allows_row(Binder& binder, const catalog::Table& table, std::span<const 
 
 }  // namespace
 
+std::string commands_of(const Binder& binder, const RangeEntry& table, char own) {
+  const bool reads =
+      !table.columns.empty() && !binder.statement.needs[*table.columns[0].need].columns.empty();
+  return reads ? std::string{own, 'r'} : std::string{own};
+}
+
 ExprPtr allows_old_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
                        std::string_view commands) {
   return allows_row(binder, table, row, commands, false);
 }
 
-ExprPtr allows_new_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
-                       std::string_view commands) {
-  return allows_row(binder, table, row, commands, true);
+ExprPtr new_row_check(Binder& binder, const bound::Modify& modify, std::string_view commands) {
+  return require_allowed(binder, *modify.table,
+                         allows_row(binder, *modify.table, modify.result, commands, true));
 }
 
 // With no policy the condition reads no row, so it comes before any is read.
@@ -101,12 +107,11 @@ ExprPtr require_allowed(Binder& binder, const catalog::Table& table, const ExprP
                 : nullptr;
 }
 
-RelPtr refuse_under_policies(Binder& binder, const catalog::Table& table, RelPtr input) {
-  return table.row_security.enabled
-             ? make_rel(
-                   bound::Filter{std::move(input),
-                                 ask_about_role(binder, "baton_require_no_policies", table.oid)})
-             : input;
+ExprPtr only_if(const ExprPtr& first, const ExprPtr& second) {
+  if (!first || !second) {
+    return first ? first : second;
+  }
+  return make_expr(bound::Case{}, TypeId::kBool, {first, second, bool_constant(false)});
 }
 
 }  // namespace binding

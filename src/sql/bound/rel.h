@@ -296,6 +296,9 @@ struct Modify {
   std::vector<ColumnId> result;
   std::optional<OnConflict> on_conflict;
   std::vector<MergeAction> actions;
+  // Over `result`, if the table has row security. Each fails for a row that the policies refuse.
+  ExprPtr inserted_check;
+  ExprPtr updated_check;
 };
 
 // Rows from outside, as for COPY FROM (exec::RowSource).

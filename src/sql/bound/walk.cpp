@@ -78,6 +78,8 @@ void visit_expressions(Node& node, const Visit& visit) {
           one(op.offset);
         } else if constexpr (std::is_same_v<Kind, Modify>) {
           each(op.assignments, &Assignment::value);
+          one(op.inserted_check);
+          one(op.updated_check);
           for (auto& action : op.actions) {
             one(action.condition, true);
             each(action.assignments, &Assignment::value);
@@ -169,6 +171,8 @@ class OperatorUsage {
     usage_.is_volatile = usage_.modifies = true;
     define(op.result);
     read(op.assignments);
+    read(op.inserted_check);
+    read(op.updated_check);
     for (const MergeAction& action : op.actions) {
       read(action.condition);
       read(action.assignments);

@@ -172,7 +172,7 @@ class Upsert final : public Modify {
     }
     updates_.evaluate(conflict, arena_);
     const std::span<const Value> values = updates_.values(0);
-    if (writer_.update(next_write(), entry, values, txn::Basis::kNewest, newest_) !=
+    if (writer_.update(next_update(), entry, values, txn::Basis::kNewest, newest_) !=
         Outcome::kDone) {
       return true;
     }

@@ -97,7 +97,7 @@ class Merge final : public Modify {
     }
     turn_to_row(action->writer ? *action->writer : writer_, target);
     const Outcome outcome =
-        action->writer ? action->writer->update(next_write(), old, action->assignments.values(0),
+        action->writer ? action->writer->update(next_update(), old, action->assignments.values(0),
                                                 basis, newest_)
                        : writer_.erase(next_write(), old, basis, newest_);
     state_.rows_changed +=

@@ -1,6 +1,7 @@
 #include "sql/exec/modify.h"
 
 #include "runtime/task.h"
+#include "sql/exec/policy_check.h"
 #include "sql/exec/table_access.h"
 
 namespace baton::sql::exec {
@@ -58,6 +59,8 @@ Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
       compiler_(*state.plan->catalog, state.functions, ShapeCompiler::RunAs::kCaller),
       writer_(*state.plan->catalog, table_, compiler_, assigned(updated)),
       table_row_(table_.columns.size()),
+      inserted_check_(make_policy_check(*step.change, step.change->inserted_check, state)),
+      updated_check_(make_policy_check(*step.change, step.change->updated_check, state)),
       output_(layout().size()),
       uses_(Usage::uses_of(state.context->usage, {table_.oid, catalog::kNoOid},
                            *state.plan->catalog)) {
@@ -162,7 +165,7 @@ void Modify::count_inserted(std::size_t rows) {
   uses_->add(Usage::kInserted, rows);
 }
 
-catalog::WriteContext Modify::next_write() {
+catalog::WriteContext Modify::next_write(catalog::RowAdmission* admission) {
   if (++writes_ % kWritesBetweenYields == 0) {
     runtime::yield_point();
   }
@@ -172,7 +175,8 @@ catalog::WriteContext Modify::next_write() {
           scratch_,
           state_.functions,
           state_.context->keeps_generated,
-          state_.context->as_stored};
+          state_.context->as_stored,
+          admission};
 }
 
 bool Modify::release() {

@@ -57,7 +57,8 @@ class Modify : public Operator {
   // The positions that RETURNING reads.
   std::span<const catalog::ColumnPosition> returned() const { return returned_; }
   // Empties the scratch memory.
-  catalog::WriteContext next_write();
+  catalog::WriteContext next_write() { return next_write(inserted_check_.get()); }
+  catalog::WriteContext next_update() { return next_write(updated_check_.get()); }
 
   const plan::Modify& step_;
   const catalog::Table& table_;
@@ -67,7 +68,10 @@ class Modify : public Operator {
 
  private:
   Batch produce(std::size_t wanted) final;
+  catalog::WriteContext next_write(catalog::RowAdmission* admission);
 
+  const std::unique_ptr<catalog::RowAdmission> inserted_check_;
+  const std::unique_ptr<catalog::RowAdmission> updated_check_;
   std::vector<std::size_t> passed_;  // The input's columns, which come first in the output.
   std::vector<catalog::ColumnPosition> returned_;
   Columns output_;

@@ -94,7 +94,7 @@ class UpdateOrDelete final : public Modify {
     }
     return deletes_
                ? writer_.erase(next_write(), old, basis, newest_, bulk_ ? bulk_->sink() : nullptr)
-               : writer_.update(next_write(), old, assignments.values(row), basis, newest_);
+               : writer_.update(next_update(), old, assignments.values(row), basis, newest_);
   }
 
   void try_newest(const Batch& batch, std::size_t row, std::string_view key, Outcome first) {

@@ -24,6 +24,7 @@ class ExpressionVisitor {
   }
   void operator()(const Modify& modify) {
     each(modify.change->assignments, modify.recheck.steps);
+    each(modify.change->inserted_check, modify.change->updated_check);
     for (const bound::MergeAction& action : modify.change->actions) {
       each(action.condition, action.assignments);
     }

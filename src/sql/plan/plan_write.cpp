@@ -68,7 +68,8 @@ txn::Reveals what_count_reveals(const Plan& plan) {
   const catalog::Table& table = *change.table;
   const bool is_bounded = table.partitioning || table.partition_of != catalog::kNoOid;
   const bool constrained =
-      change.on_conflict || (is_bounded && change.kind != bound::ModifyKind::kInsert) ||
+      change.on_conflict || table.row_security.enabled ||
+      (is_bounded && change.kind != bound::ModifyKind::kInsert) ||
       std::ranges::any_of(catalog::family_of(*plan.catalog, table), [](const catalog::Table* each) {
         return !each->checks.empty() || !each->foreign_keys.empty() || !each->referenced_by.empty();
       });
@@ -136,10 +137,9 @@ NodePtr Planner::plan_op(const bound::Modify& written, Request request) {
   }
   const bool inserts = change.kind == bound::ModifyKind::kInsert;
   const ColumnSet needed = request.needed | columns_of(request.filters);
-  Modify step{
-      .change = &change,
-      .returns_rows = in_cte_ || statement().returns_rows || change.table->row_security.enabled,
-      .counts_rows = !in_cte_};
+  Modify step{.change = &change,
+              .returns_rows = in_cte_ || statement().returns_rows,
+              .counts_rows = !in_cte_};
   ColumnSet read = inserts ? ColumnSet() : needed;
   for (const bound::Assignment& assignment : change.assignments) {
     read.add(free_columns(*assignment.value));

@@ -61,13 +61,6 @@ void add_row_security_functions(types::Registry& registry) {
                 })
       .stable();
   registry
-      .function("baton_require_no_policies", {kOid, kOid}, kBool,
-                [](Call call, Oid table, Oid /*view*/) {
-                  require_no_policies(env_of(call), secured_table(call, table));
-                  return true;
-                })
-      .stable();
-  registry
       .function("baton_require_policies", {kBool, kText}, kBool,
                 [](types::Row row) {
                   return row[0].is_true()
