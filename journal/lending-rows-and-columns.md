@@ -52,13 +52,22 @@ Trimming moves the decoding of text to the page server, whose CPU for a summary 
 | A server's disk and link get 15 ms slower | The rate and p99 never left their targets, with the choice of copies as it was |
 | The primary is killed | Nine tenths of the offered rate after 1.25 s |
 
-## Not built: a writer's rows
+## A writer's rows
 
-A payment still borrows whole leaves, 8 kB in all, so 40,000 a second need 330 MB/s. On one machine their copying is about 5 µs of a payment's 90.
+A payment borrowed whole leaves, 8 kB in all, so 40,000 a second needed 330 MB/s. A writer needs a frame, whose latch decides who holds the row, so this is the third form after all.
 
-A writer needs a frame, so this is the third form after all. The trimmed leaf with only its keys and lengths would do, with the row in its overlay: about 600 bytes.
-Since a packed leaf loses no entries, it can be completed at any time by putting its overlay's rows into a newer copy. What stands in the way is that
-`BufferPool::unpack()` is called with latches held, and even after the log record is appended. It could then not wait for a page server that may be away.
+| Option | Verdict |
+|---|---|
+| The packed leaf with only its keys and lengths, and the row in its overlay | Not built. 600 bytes, which the lender would have to pack |
+| **Only an overlay, with the leaf's header, a range of keys and its first slot** | About 300 bytes. The code that changes a packed leaf changes it too |
+| To get the rest: wait until its changes are saved, evict it, and borrow again | Not built. A hot row is never all saved, and no scan could pass while the voters are away |
+| **Borrow any copy, and put the part's range in place of the copy's** | Nothing outside the range can have changed |
+
+What had stood in the way was that a packed leaf is unpacked under its latch when its overlay outgrows its memory, and cannot wait for a page server there.
+A part moves to a whole block instead, and is given to a writer only while the largest change would still fit.
+
+A second key in the same leaf replaces a saved part, and the third recent miss takes the leaf. With 4 million accounts and 128 MB, a transaction
+borrowed **553 bytes**, in 1.6 loans, of which one in a hundred was a whole leaf.
 
 ## At full size
 

@@ -43,6 +43,7 @@ struct Borrower::Arrival {
   std::vector<QueuedRecord> queue;
   std::size_t queued_bytes = 0;
   std::atomic<int> skips = 0;  // Queued records that replay has not finished.
+  bool completes = false;      // A part that is in the pool. Fixed before the loan is asked for.
   bool awaited = false;
   bool over = false;  // It has been installed or given up.
 };
@@ -71,10 +72,37 @@ bool Borrower::make_room_to_expect() {
   return arrivals_.size() < std::min(kMostExpected, frames_.capacity() / 8);
 }
 
-std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need, Loans& to_ask) {
+// A pool with room takes whole leaves, but only as fast as they come without a queue.
+bool Borrower::prefers_part(PageId page) {
+  constexpr std::size_t kFewArrivals = 8;
+  return (takes_excerpts() || arrivals_.size() > kFewArrivals ||
+          evictor_.forms().packing() == Packing::kAlways) &&
+         !recent_misses_.note(page);
+}
+
+bool Borrower::try_drop_part(Frame& frame, PageId page) {
+  if (!frame.try_latch(frame.version.load())) {
+    return false;
+  }
+  const Lsn position = page_lsn(frame.bytes.data());
+  if (frame.page.load() != page || !frame.is_part() || position > log_.saved()) {
+    frame.unlatch_unchanged();
+    return false;
+  }
+  holdings_.note_change(page, position);
+  frames_.remove(frame);
+  frame.unlatch();
+  evictor_.try_free(frame);  // If a write has claimed it, the clock frees it later.
+  return true;
+}
+
+std::shared_ptr<Borrower::Arrival> Borrower::request(const Sought& sought, Need need,
+                                                     Loans& to_ask) {
+  const PageId page = sought.page;
   std::unique_lock lock(mutex_);
   ever_asked_ = true;
-  if (frames_.find(page) != nullptr) {
+  Frame* const part = frames_.find(page);
+  if (part != nullptr && !part->is_part()) {
     return nullptr;
   }
   if (need == Need::kSoon && !make_room_to_expect()) {
@@ -93,6 +121,12 @@ std::shared_ptr<Borrower::Arrival> Borrower::request(PageId page, Need need, Loa
   }
   Loan& loan = *arrival->loan;
   loan.page = page;
+  if (sought.key && takes_parts() && prefers_part(page) &&
+      (part == nullptr || try_drop_part(*part, page))) {
+    loan.wish = wish_for_part(*sought.key);
+  } else {
+    arrival->completes = part != nullptr;
+  }
   const Lsn needed = holdings_.needed_for(page);
   if (need == Need::kSoon) {
     expected_.push_back(arrival);
@@ -110,10 +144,10 @@ void Borrower::cancel(Arrival& arrival) {
   }
 }
 
-void Borrower::expect(std::span<const PageId> pages) {
+void Borrower::expect(std::span<const Sought> pages) {
   Loans loans;
-  for (const PageId page : pages) {
-    request(page, Need::kSoon, loans);
+  for (const Sought& sought : pages) {
+    request(sought, Need::kSoon, loans);
   }
   if (!loans.empty()) {
     peers_->ask(loans);
@@ -148,9 +182,9 @@ bool Borrower::is_still_newest(const Loan& loan) const {
          holdings_.needed_for(loan.page) <= std::max(loan.needed.position, loan.reflects.position);
 }
 
-Frame* Borrower::borrow(PageId page, Form form, runtime::Interruptible interruptible) {
+Frame* Borrower::borrow(const Sought& sought, Form form, runtime::Interruptible interruptible) {
   Loans loans;
-  const std::shared_ptr<Arrival> arrival = request(page, Need::kNow, loans);
+  const std::shared_ptr<Arrival> arrival = request(sought, Need::kNow, loans);
   if (!arrival) {
     return nullptr;
   }
@@ -220,9 +254,13 @@ Frame* Borrower::install(Arrival& arrival, Form form) {
   const PageId page = arrival.loan->page;
   Frame& frame = evictor_.take_frame();
   evictor_.welcome(frame);
-  if (!fill_from_peer(evictor_.forms(), frame, page, arrival.loan->packed, form)) {
+  if (!fill_from_peer(evictor_.forms(), frame, page, arrival.loan->packed,
+                      arrival.completes ? Form::kWhole : form)) {
     frames_.give_back(frame);
     throw damaged_on_the_way(page);
+  }
+  if (arrival.completes) {
+    return complete(arrival, frame);
   }
   if (!enter_pool(arrival, frame)) {
     frames_.give_back(frame);
@@ -232,7 +270,7 @@ Frame* Borrower::install(Arrival& arrival, Form form) {
   for (const QueuedRecord& record : arrival.queue) {
     replayer_.redo({record.type, record.end, record.payload}, guard);
   }
-  ++borrowed_;
+  ++(frame.is_part() ? tally_.parts : borrowed_);
   ++tally_.misses;
   if (holdings_.regain(page)) {
     guard.mark_for_writing();
@@ -253,6 +291,34 @@ bool Borrower::enter_pool(Arrival& arrival, Frame& frame) {
       return frames_.insert(frame, arrival.loan->page);
     }
   }
+}
+
+// The part's holder may be waiting for a free frame, so this does not wait long with one.
+Frame* Borrower::complete(Arrival& arrival, Frame& copy) {
+  constexpr int kTries = 256;
+  const PageId page = arrival.loan->page;
+  for (int tries = 0; tries < kTries; ++tries, relax_cpu()) {
+    std::unique_lock lock(mutex_);
+    Frame* const part = frames_.find(page);
+    const std::uint64_t version = part != nullptr ? part->version.load() : 0;
+    if (arrival.over || part == nullptr || part->page.load() != page || !part->is_part()) {
+      cancel(arrival);
+      break;
+    }
+    if (part->try_latch(version)) {
+      cancel(arrival);
+      lock.unlock();
+      frames_.format()->complete(part->bytes.data(), copy.bytes.data());
+      frames_.take_block_of(copy, *part);
+      part->uses.store(1, std::memory_order_relaxed);  // It is packed when it cools.
+      ++borrowed_;
+      ++tally_.misses;
+      ++tally_.parts_completed;
+      return part;
+    }
+  }
+  frames_.give_back(copy);
+  return nullptr;
 }
 
 bool Borrower::take_over(PageId page, const SqlError& failed_read) {

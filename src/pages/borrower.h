@@ -11,6 +11,8 @@
 //   page would show a split that the record's other pages do not.
 // - An arrival is void if its page enters the pool in any other way, since it may then change and
 //   be evicted again unseen.
+// - One that is to complete a part is void if the part leaves, for the same reason. No other part
+//   can take its place meanwhile, since a page has one arrival at a time.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -39,6 +41,11 @@ inline constexpr runtime::WaitEvent kPageRead{"IO", "DataFileRead"};
 
 SqlError damaged_on_the_way(PageId page);
 
+struct Sought {
+  PageId page;
+  OnlyKey key;
+};
+
 class Borrower {
  public:
   // What the layers above know of replay.
@@ -62,10 +69,15 @@ class Borrower {
   Holdings& holdings() const { return holdings_; }
 
   // Returns the page's frame, latched, or null if the caller should look in the pool again. Throws
-  // SqlError if no peer can give it.
-  Frame* borrow(PageId page, Form form, runtime::Interruptible interruptible);
+  // SqlError if no peer can give it. The frame may have a part, even one for another task's key.
+  Frame* borrow(const Sought& sought, Form form, runtime::Interruptible interruptible);
   // Asks for the pages without waiting. One enters the pool only if borrow() follows soon.
-  void expect(std::span<const PageId> pages);
+  void expect(std::span<const Sought> pages);
+
+  // Replay has ended for good. From now on a node that keeps nothing borrows only a part
+  // (tree/leaf_part.h) of a leaf that is seldom wanted, and for one key.
+  void allow_parts() { takes_parts_ = keeps_nothing_; }
+  bool takes_parts() const { return takes_parts_.load(std::memory_order_relaxed); }
 
   // Once the pool of a node that keeps nothing is nearly full, readers take excerpts
   // (tree/excerpt.h) of the leaves that are seldom wanted. The second counts a miss of the page.
@@ -111,11 +123,14 @@ class Borrower {
   using Loans = absl::InlinedVector<std::shared_ptr<Loan>, 2>;
 
   // Adds the page's loan to `to_ask`, if it is a new one.
-  std::shared_ptr<Arrival> request(PageId page, Need need, Loans& to_ask);
+  std::shared_ptr<Arrival> request(const Sought& sought, Need need, Loans& to_ask);
   bool agrees_with(log::Mark proof);
   Frame* install(Arrival& arrival, Form form);
   bool enter_pool(Arrival& arrival, Frame& frame);
-  // These two need mutex_.
+  Frame* complete(Arrival& arrival, Frame& copy);
+  // These need mutex_.
+  bool prefers_part(PageId page);
+  bool try_drop_part(Frame& frame, PageId page);
   bool make_room_to_expect();
   void cancel(Arrival& arrival);
 
@@ -130,6 +145,7 @@ class Borrower {
   LogPoints points_{log_};
   Replayer replayer_;
   std::atomic<bool> stopped_ = false;
+  std::atomic<bool> takes_parts_ = false;
   std::atomic<std::uint64_t> borrowed_ = 0;
   std::atomic<std::uint64_t> repaired_ = 0;
 

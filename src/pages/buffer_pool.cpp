@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstring>
 
+#include "base/check.h"
 #include "io/long_wait.h"
 #include "pages/changes.h"
 #include "runtime/task.h"
@@ -28,10 +29,11 @@ BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, Chun
       loader_(frames, evictor, local, borrower, tally) {}
 
 // Returns the page's frame, latched, or null if another task has brought the page in.
-Frame* BufferPool::bring_in(PageId page, Contents contents, Form form,
+Frame* BufferPool::bring_in(const Sought& sought, Contents contents, Form form,
                             Interruptible interruptible) {
+  const PageId page = sought.page;
   if (contents == Contents::kStored && lacks(page)) {
-    return borrower_.borrow(page, form, interruptible);
+    return borrower_.borrow(sought, form, interruptible);
   }
   if (contents != Contents::kAny) {
     return loader_.load(page, form, interruptible);
@@ -59,7 +61,9 @@ Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible
     }
     return nullptr;
   }
-  if (spare != nullptr) {
+  if (spare != nullptr && page.is_part()) {  // Only for create().
+    frames_.take_block_of(*spare, frame);
+  } else if (spare != nullptr) {
     forms_.unpack(frame, *spare);
   } else if (!page.is_packed()) {
     forms_.try_pack(frame);
@@ -69,16 +73,22 @@ Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible
   return &frame;
 }
 
-std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents, Form form) {
+std::optional<ReadGuard> BufferPool::read_slowly(Sought sought, Contents contents, Form form) {
+  const PageId page = sought.page;
   io::LongWait wait;
   for (runtime::Backoff backoff;;) {
     Frame* frame = nullptr;
     if (Frame* cached = frames_.find(page)) {
       const auto guard = ReadGuard::try_begin(cached, page);
-      if (guard && suits(*guard, form)) {
+      if (guard && suits(*guard, form, sought.key)) {
         return guard;
       }
-      frame = guard ? latch_in_form(*guard, form, Interruptible::kYes) : nullptr;
+      if (guard && guard->is_part() && contents == Contents::kKept) {
+        return std::nullopt;
+      }
+      frame = !guard             ? nullptr
+              : guard->is_part() ? borrower_.borrow(sought, form, Interruptible::kYes)
+                                 : latch_in_form(*guard, form, Interruptible::kYes);
       if (frame == nullptr) {
         backoff.pause();
         wait.check_interrupt();  // The latch's holder may be waiting for the disk.
@@ -86,12 +96,13 @@ std::optional<ReadGuard> BufferPool::read_slowly(PageId page, Contents contents,
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
     } else {
-      frame = bring_in(page, contents, form, Interruptible::kYes);
+      frame = bring_in(sought, contents, form, Interruptible::kYes);
     }
     if (frame != nullptr) {
       const ReadGuard guard(*frame, page, frame->version.load() + 1);
       frame->unlatch();
-      if (form != Form::kWhole || !guard.is_packed()) {
+      if (guard.is_part() ? suits(guard, form, sought.key)
+                          : form != Form::kWhole || !guard.is_packed()) {
         return guard;
       }
     }
@@ -102,7 +113,13 @@ std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents content
   for (runtime::Backoff backoff;;) {
     Frame* frame = nullptr;
     if (Frame* cached = frames_.find(page)) {
-      if (const auto guard = ReadGuard::try_begin(cached, page)) {
+      if (const auto guard = ReadGuard::try_begin(cached, page); guard && guard->is_part()) {
+        if (contents == Contents::kKept) {
+          return std::nullopt;
+        }
+        frame = contents == Contents::kAny ? latch_in_form(*guard, Form::kWhole, Interruptible::kNo)
+                                           : borrower_.borrow({page}, form, Interruptible::kNo);
+      } else if (guard) {
         frame = !suits(*guard, form) ? latch_in_form(*guard, form, Interruptible::kNo)
                 : cached->try_latch(guard->version_) ? cached
                                                      : nullptr;
@@ -113,9 +130,11 @@ std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents content
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
     } else {
-      frame = bring_in(page, contents, form, Interruptible::kNo);
+      frame = bring_in({page}, contents, form, Interruptible::kNo);
     }
-    if (frame != nullptr) {
+    if (frame != nullptr && frame->is_part()) {
+      frame->unlatch();
+    } else if (frame != nullptr) {
       WriteGuard guard(*frame);
       if (form == Form::kWhole) {
         unpack(guard);
@@ -127,6 +146,7 @@ std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents content
 
 void BufferPool::unpack(WriteGuard& page) {
   if (page.is_packed()) {
+    CHECK(!page.frame_->is_part(), "a part of page {} is taken for all of it", raw(page.id()));
     forms_.unpack(*page.frame_, evictor_.take_frame());
   }
 }
@@ -144,7 +164,8 @@ bool BufferPool::pack_for_lending(const ReadGuard& page) {
 void BufferPool::make_room(WriteGuard& page, std::size_t overlay_bytes,
                            std::size_t more_listed_bytes) {
   if (!forms_.try_make_room(*page.frame_, overlay_bytes, more_listed_bytes)) {
-    unpack(page);
+    page.frame_->is_part() ? forms_.move_part_to_block(*page.frame_, evictor_.take_frame())
+                           : unpack(page);
   }
 }
 
@@ -240,6 +261,30 @@ void BufferPool::await_room_to_defer() const {
 void BufferPool::fetch(std::span<const PageId> pages) {
   io::Reads reads = loader_.start(pages, io::Need::kNow);
   wait(reads);
+}
+
+// A page that two keys want is taken whole.
+void BufferPool::fetch_for_keys(std::span<const Sought> pages) {
+  if (!borrower_.takes_parts()) {
+    absl::InlinedVector<PageId, 8> ids(pages.size());
+    std::ranges::transform(pages, ids.begin(), &Sought::page);
+    return fetch(ids);
+  }
+  const auto is_at_hand = [this](const Sought& sought) {
+    const auto guard = ReadGuard::try_begin(frames_.find_quickly(sought.page), sought.page);
+    return guard ? suits(*guard, Form::kAny, sought.key)
+                 : frames_.find_quickly(sought.page) != nullptr || !lacks(sought.page);
+  };
+  absl::InlinedVector<Sought, 8> absent;
+  std::ranges::remove_copy_if(pages, std::back_inserter(absent), is_at_hand);
+  std::ranges::sort(absent, {}, &Sought::page);
+  for (std::size_t index = absent.size(); index-- > 1;) {
+    if (Sought& earlier = absent[index - 1];
+        earlier.page == absent[index].page && earlier.key != absent[index].key) {
+      earlier.key.reset();
+    }
+  }
+  borrower_.expect(absent);
 }
 
 void BufferPool::forget(PageId page) {

@@ -41,18 +41,18 @@ class BufferPool {
   // These wait for the disk, for a peer if this node lacks the page, and for another holder of the
   // latch. They throw SqlError if the page is not to be had. Only a read can be interrupted, and
   // only once it has waited unusually long.
-  ReadGuard read(PageId page, Form form = Form::kWhole) {
+  ReadGuard read(PageId page, Form form = Form::kWhole, const OnlyKey& key = {}) {
     if (const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
-        guard && suits(*guard, form)) [[likely]] {
+        guard && suits(*guard, form, key)) [[likely]] {
       tally_.note_hit();
       return *guard;
     }
-    return *read_slowly(page, Contents::kStored, form);
+    return *read_slowly({page, key}, Contents::kStored, form);
   }
   WriteGuard write(PageId page) { return *latch(page, Contents::kStored, Form::kWhole); }
   // The same, but they give nothing where those would ask a peer.
   std::optional<ReadGuard> read_if_kept(PageId page, Form form = Form::kWhole) {
-    return read_slowly(page, Contents::kKept, form);
+    return read_slowly({page}, Contents::kKept, form);
   }
   std::optional<WriteGuard> write_if_kept(PageId page, Form form = Form::kWhole) {
     return latch(page, Contents::kKept, form);
@@ -61,7 +61,7 @@ class BufferPool {
   WriteGuard create(PageId page);
 
   // These two may wait for memory, and move the page. The second lets a packed page's overlay grow
-  // to one length and its list of changes by another, or else unpacks it.
+  // to one length and its list of changes by another, or else unpacks it. A part is never unpacked.
   void unpack(WriteGuard& page);
   void make_room(WriteGuard& page, std::size_t overlay_bytes, std::size_t more_listed_bytes);
   // On a page server, packs a whole page once for all its loans. Returns whether that has spoilt
@@ -103,14 +103,15 @@ class BufferPool {
   void await_room_to_defer() const;
 
   // These never wait for the disk. A page that stays latched for more than a moment gives no
-  // guard, nor does one in the wrong form.
-  bool is_cached(PageId page) const { return frames_.find_quickly(page) != nullptr; }
+  // guard, nor does one in the wrong form. A part does not count as its page.
+  bool is_cached(PageId page) const { return address_if_cached(page) != nullptr; }
   std::optional<ReadGuard> read_if_cached(PageId page, Form form = Form::kWhole) {
     constexpr int kTries = 64;
     Frame* frame = frames_.find_quickly(page);
     for (int tries = 0; frame != nullptr && tries < kTries; ++tries, relax_cpu()) {
       if (const auto guard = ReadGuard::try_begin(frame, page)) [[likely]] {
-        return form == Form::kWhole && guard->is_packed() ? std::nullopt : guard;
+        return (form == Form::kWhole ? guard->is_packed() : guard->is_part()) ? std::nullopt
+                                                                              : guard;
       }
     }
     return std::nullopt;
@@ -119,7 +120,10 @@ class BufferPool {
   // Brings many pages in at once, as far as that is easily done: read() must still follow. Peers
   // are asked for those that this node lacks, but not waited for. Interruptible as read() is.
   void fetch(std::span<const PageId> pages);
-  // The same in two steps, for a reader that has other work meanwhile. Both are for one thread.
+  // The same for pages that will be read with those keys.
+  void fetch_for_keys(std::span<const Sought> pages);
+  // As the first, in two steps, for a reader that has other work meanwhile. Both are for one
+  // thread.
   io::Reads start_fetching(std::span<const PageId> pages) {
     return loader_.start(pages, io::Need::kSoon);
   }
@@ -135,7 +139,7 @@ class BufferPool {
   }
   const char* address_if_cached(PageId page) const {
     const Frame* frame = frames_.find_quickly(page);
-    return frame != nullptr ? frame->bytes.data() : nullptr;
+    return frame != nullptr && !frame->is_part() ? frame->bytes.data() : nullptr;
   }
 
   // Forgets version pages before `end`, without writing them, and frees their disk space. The log
@@ -148,9 +152,12 @@ class BufferPool {
   // Uses in about two turns of the clock, which then pay for unpacking and packing again.
   static constexpr int kUsesToUnpack = 64;
 
-  bool suits(const ReadGuard& page, Form form) const {
+  bool suits(const ReadGuard& page, Form form, const OnlyKey& key = {}) const {
     if (!page.is_packed()) [[likely]] {
       return form != Form::kBest || !always_packs_;
+    }
+    if (page.is_part()) {
+      return key && frames_.format()->part_serves(page.data(), *key);
     }
     if (form == Form::kBest && !always_packs_) {
       note_uses(page, 1);
@@ -165,11 +172,12 @@ class BufferPool {
     }
     return write_slowly(page, contents, form);
   }
-  std::optional<ReadGuard> read_slowly(PageId page, Contents contents, Form form);
+  std::optional<ReadGuard> read_slowly(Sought sought, Contents contents, Form form);
   std::optional<WriteGuard> write_slowly(PageId page, Contents contents, Form form);
   Frame* latch_in_form(const ReadGuard& page, Form form, runtime::Interruptible interruptible);
   bool lacks(PageId page) const { return store_.lacks(page); }
-  Frame* bring_in(PageId page, Contents contents, Form form, runtime::Interruptible interruptible);
+  Frame* bring_in(const Sought& sought, Contents contents, Form form,
+                  runtime::Interruptible interruptible);
   void forget(PageId page);
 
   Frames& frames_;

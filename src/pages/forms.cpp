@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMostHeldBytes = kPageBytes * 7 / 8;
 // A page with a queue is likely to be changed again, and this much room spares it a move for that.
 constexpr std::size_t kSpareShareDivisor = 28;
+constexpr std::size_t kSpareBytesOfPart = 320;
 
 struct FormBuffers {
   std::array<char, kMostOverlayBytes> overlay;
@@ -61,7 +62,12 @@ bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stor
 }
 
 void Forms::fill(Frame& frame, std::string_view packed, std::string_view overlay, Form form) {
-  if (!keeps_packed(form) || !try_hold(frame, packed, overlay)) {
+  if (packed.empty()) {
+    frames_.mark_as_part(frame);
+    if (!try_hold(frame, {}, overlay, kSpareBytesOfPart)) {
+      overlay.copy(frame.bytes.data(), kMostOverlayBytes);
+    }
+  } else if (!keeps_packed(form) || !try_hold(frame, packed, overlay)) {
     char* aligned = form_buffers().overlay.data();
     overlay.copy(aligned, kMostOverlayBytes);
     format_->expand(packed, aligned, frame.bytes.data());
@@ -80,7 +86,7 @@ bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view ove
 }
 
 bool Forms::try_pack(Frame& frame) {
-  if (!may_pack() || frame.page.load() >= kFirstScratchPage) {
+  if (!may_pack() || frame.is_part() || frame.page.load() >= kFirstScratchPage) {
     return false;
   }
   FormBuffers& mine = form_buffers();
@@ -125,11 +131,18 @@ void Forms::unpack(Frame& frame, Frame& spare) {
   ++tally_.pages_unpacked;
 }
 
+void Forms::move_part_to_block(Frame& frame, Frame& spare) {
+  std::copy_n(frame.bytes.data(), format_->overlay_bytes(frame.bytes.data()), spare.bytes.data());
+  frames_.take_block_of(spare, frame);
+  frames_.mark_as_part(frame);
+}
+
 bool Forms::has_large_overlay(const Frame& frame) {
   constexpr std::size_t kLeastWorthPacking = 640;
   const io::RacyReads racy;
   const std::size_t room = frame.page_room.load(std::memory_order_relaxed);
-  return room >= kLeastWorthPacking && frame.is_packed() && room > frame.packed_bytes().size() / 2;
+  return room >= kLeastWorthPacking && frame.is_packed() && !frame.is_part() &&
+         room > frame.packed_bytes().size() / 2;
 }
 
 }  // namespace baton::pages

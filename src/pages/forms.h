@@ -2,7 +2,8 @@
 // the frame's latch.
 //
 // A whole page takes a block. A packed one takes two pieces: the bytes that its format packed,
-// which never change, and an overlay with what has changed since.
+// which never change, and an overlay with what has changed since. A part is only an overlay, in a
+// piece or, if none was free, a block.
 //
 // Invariant: the page means the same in either form, and stays in its frame. So the claim, the
 // dirty flag and the list of changes need no handing over, and a checkpoint cannot miss it.
@@ -31,7 +32,7 @@ class Forms {
   // stays packed if `form` allows and memory is short. Returns false if the page is malformed.
   bool fill(Frame& frame, PageId page, Extent extent, std::string_view stored,
             std::string_view list, Form form);
-  // The same for what another node's guard showed.
+  // The same for what another node's guard showed, or with no packed bytes, for a part.
   void fill(Frame& frame, std::string_view packed, std::string_view overlay, Form form);
 
   // These two return false, having changed nothing, if no memory is free or the page has no such
@@ -42,6 +43,7 @@ class Forms {
 
   // `spare` is from Frames::try_take_free(), and is given back.
   void unpack(Frame& frame, Frame& spare);
+  void move_part_to_block(Frame& frame, Frame& spare);
 
   // Whether packing it afresh would give back much of its memory. Needs no latch, and may be wrong.
   static bool has_large_overlay(const Frame& frame);

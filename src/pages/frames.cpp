@@ -30,7 +30,11 @@ void give_block(Frame& frame, char* block) {
   frame.density.store(1, std::memory_order_relaxed);
 }
 
+alignas(kCacheLineBytes) constinit std::array<char, kOverrunBytes> blank_piece{};
+
 }  // namespace
+
+constinit char* const kNoPackedBytes = blank_piece.data() + kCacheLineBytes;
 
 // Only the copies are decoded, so the format never meets torn bytes here.
 bool Frame::copy_page(std::uint64_t seen, char* copy, Form form) const {
@@ -42,8 +46,8 @@ bool Frame::copy_page(std::uint64_t seen, char* copy, Form form) const {
   {
     const io::RacyReads racy;
     const std::string_view source = packed_bytes();
-    if (source.data() == nullptr) {
-      std::memcpy(copy, bytes.data(), kPageBytes);
+    if (source.data() == nullptr || source.data() == kNoPackedBytes) {
+      std::memcpy(copy, bytes.data(), source.data() == nullptr ? kPageBytes : kPageHeaderBytes);
       return is_unchanged_since(seen);
     }
     if (!mine) {
@@ -145,9 +149,11 @@ Block* Frames::take_block(Take take) {
   return block;
 }
 
-// A packed frame has two pieces, so this limit leaves a frame for every block.
+// A packed frame has two pieces, or counts so if it is a part. So this limit leaves a frame for
+// every block.
 char* Frames::take_piece(const Frame& owner, std::size_t bytes) {
-  if (pieces_.count() >= 2 * (kMostFramesInBlock - 1) * capacity_) {
+  if (pieces_.count() + parts_.load(std::memory_order_relaxed) >=
+      2 * (kMostFramesInBlock - 1) * capacity_) {
     return nullptr;
   }
   const Pieces::Label label{static_cast<std::uint32_t>(&owner - frames_),
@@ -165,7 +171,10 @@ char* Frames::take_piece(const Frame& owner, std::size_t bytes) {
 
 // Returns whether that freed a block.
 bool Frames::give_back_memory(char* memory) {
-  if (memory == nullptr) {
+  if (memory == nullptr || memory == kNoPackedBytes) {
+    if (memory != nullptr) {
+      --parts_;
+    }
     return false;
   }
   Block& block = blocks_[(memory - block_memory_.data()) / sizeof(Block)];
@@ -242,6 +251,11 @@ void Frames::take_block_of(Frame& spare, Frame& frame) {
   spare.packed.set(frame.packed.data());
   give_block(frame, block);
   give_back(spare);
+}
+
+void Frames::mark_as_part(Frame& frame) {
+  ++parts_;
+  frame.packed.set(kNoPackedBytes);
 }
 
 // The piece may have been freed, and taken by another, since it was chosen. Returns whether it

@@ -24,6 +24,9 @@ namespace baton::pages {
 
 inline constexpr PageId kNoPage{~std::uint64_t{0}};
 
+// A part's packed bytes (page_format.h): a piece of no length, which a stale reader may overrun.
+extern char* const kNoPackedBytes;
+
 // A page's place in the pool. Its memory is apart: a block if it is whole, or two pieces (forms.h).
 struct alignas(kCacheLineBytes) Frame {
   struct Shared {
@@ -79,6 +82,7 @@ struct alignas(kCacheLineBytes) Frame {
   }
 
   bool is_packed() const { return packed.data() != nullptr; }
+  bool is_part() const { return packed.data() == kNoPackedBytes; }
   // Empty if the page is whole.
   std::string_view packed_bytes() const { return piece_at(packed.data()); }
   static std::string_view piece_at(const char* piece) {
@@ -90,7 +94,7 @@ struct alignas(kCacheLineBytes) Frame {
   char* list() const { return bytes.data() + page_room.load(std::memory_order_relaxed); }
   std::size_t list_room() const { return list_units * kListUnitBytes; }
   // Returns whether the frame was at that version throughout. In any form but whole, the copy is
-  // good only for storing (PageFormat::repack).
+  // good only for storing (PageFormat::repack). A part is never stored, and gives only its header.
   bool copy_page(std::uint64_t seen, char* copy, Form form = Form::kWhole) const;
 
   // The claim is the right to write the page out or evict it. It does not hold up the page's users.
@@ -184,6 +188,8 @@ class Frames {
                    std::size_t overlay_room, std::size_t more_list_room);
   // The spare frame is given back, with the other's pieces.
   void take_block_of(Frame& spare, Frame& frame);
+  // The frame has a block, which starts with a part.
+  void mark_as_part(Frame& frame);
 
   // Moves pieces into holes until a block is free, if the holes are worth more than `slack` blocks.
   // Returns whether it freed one. Never waits.
@@ -242,6 +248,7 @@ class Frames {
   std::atomic<std::size_t> used_blocks_ = 0;
   std::atomic<std::size_t> free_count_;  // Counts unused blocks too.
   Pieces pieces_;
+  std::atomic<std::size_t> parts_ = 0;
 };
 
 }  // namespace baton::pages

@@ -85,6 +85,7 @@ class ReadGuard {
   // As in WriteGuard. Call overlay() and packed_bytes() only inside RacyReads.
   const char* data() const { return bytes_; }
   bool is_packed() const { return packed_ != nullptr; }
+  bool is_part() const { return packed_ == kNoPackedBytes; }
   const char* packed() const { return packed_; }
   std::string_view packed_bytes() const { return Frame::piece_at(packed_); }
   std::string_view overlay() const {

@@ -56,6 +56,19 @@ std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page
   return position;
 }
 
+std::string wish_for_part(std::string_view key) { return std::string(1, '\0').append(key); }
+
+OnlyKey key_wished_by(std::string_view wish) {
+  return wish.starts_with('\0') ? OnlyKey(wish.substr(1)) : std::nullopt;
+}
+
+void copy_part_for_peer(PageId page, std::string_view part, std::string& lent) {
+  LentHeader header{.overlay_bytes = static_cast<std::uint32_t>(part.size())};
+  header.extent.checksum = checksum_of_lent(page, part, part.size());
+  lent.assign(sizeof header, '\0').append(part);
+  store(lent.data(), header);
+}
+
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form) {
   if (lent.size() < sizeof(LentHeader)) {
     return false;

@@ -16,6 +16,13 @@ namespace baton::pages {
 std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page,
                                  std::string& lent);
 
+// A loan's wish for the part that serves a key, which no excerpt's wish is like. The lender may
+// give the page all the same.
+std::string wish_for_part(std::string_view key);
+OnlyKey key_wished_by(std::string_view wish);
+// Replaces `lent`.
+void copy_part_for_peer(PageId page, std::string_view part, std::string& lent);
+
 // As Forms::fill(). Returns false if it was damaged on the way.
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form);
 

@@ -49,13 +49,14 @@ LocalStore::Queue all_changes(const LocalStore& store, PageId page, Extent exten
 
 io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
   std::vector<Wanted> wanted;
-  std::vector<PageId> lacking;
+  std::vector<Sought> lacking;
   for (const PageId page : pages) {
-    if (frames_.find_quickly(page) != nullptr) [[likely]] {
+    if (const Frame* frame = frames_.find_quickly(page); frame != nullptr && !frame->is_part())
+        [[likely]] {
       continue;
     }
     if (lacks(page)) {
-      lacking.push_back(page);
+      lacking.push_back({page});
     } else if (LocalStore::Place place = store_.locate(page);
                place.extent.sectors > 0 && wanted.size() < frames_.capacity() / 4) {
       wanted.push_back({page, std::move(place)});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -23,6 +24,9 @@ enum class Form {
   kBest,  // Either. A packed page that is asked for often in this way is unpacked.
   kAny,
 };
+
+// If a caller wants a page for only one key, a part of it will do too.
+using OnlyKey = std::optional<std::string_view>;
 
 inline constexpr std::size_t kMostOverlayBytes = 8 << 10;
 inline constexpr std::size_t kMostRepackedBytes = 15 << 10;
@@ -55,6 +59,12 @@ struct PageFormat {
   bool (*is_inner)(const char* page) = nullptr;
   // The bytes that changes may add to a page or an overlay's page while it is not in the pool.
   std::size_t (*room)(const char* page) = nullptr;
+
+  // A part is an overlay with no packed bytes, which has all that the page has for some keys.
+  // Whether it can answer for the key, and take any change to it. It may be changing.
+  bool (*part_serves)(const char* part, std::string_view key) = nullptr;
+  // Brings a copy of the whole page, which is no older than the part was when cut, up to the part.
+  void (*complete)(const char* part, char* page) = nullptr;
 };
 
 }  // namespace baton::pages

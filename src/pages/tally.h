@@ -38,6 +38,8 @@ struct Tally {
             {"write_delay_peers_microseconds", peer_delay_microseconds},
             {"pages_warmed", pages_warmed},
             {"excerpts_borrowed", excerpts},
+            {"leaf_parts_borrowed", parts},
+            {"leaf_parts_completed", parts_completed},
             {"page_bytes_borrowed", bytes_borrowed},
             {"pages_merged", merges},
             {"pages_passed", pages_passed},
@@ -65,6 +67,8 @@ struct Tally {
   Count peer_delay_microseconds = 0;
   Count pages_warmed = 0;
   Count excerpts = 0;
+  Count parts = 0;
+  Count parts_completed = 0;
   Count bytes_borrowed = 0;  // Of pages and excerpts that a reader came for.
   Count merges = 0;
   Count pages_packed = 0;  // These two are changes of form within the pool.

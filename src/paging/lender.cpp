@@ -9,6 +9,7 @@
 #include "pages/lent_page.h"
 #include "paging/urgency.h"
 #include "tree/excerpt.h"
+#include "tree/leaf_part.h"
 #include "txn/core.h"
 
 namespace baton::paging {
@@ -90,8 +91,9 @@ class Lender::Answerer {
         points_.at(job.question.needed.position) != job.question.needed) {
       return refusal();
     }
+    const pages::OnlyKey key = pages::key_wished_by(job.question.wish);
     std::optional<Lsn> reflects =
-        job.question.wish.empty() ? copy(page) : copy_excerpts(job.question);
+        key || job.question.wish.empty() ? copy(page, key) : copy_excerpts(job.question);
     if (!reflects) {
       return source_ == Source::kMemory ? std::nullopt : std::optional(refusal());
     }
@@ -115,9 +117,9 @@ class Lender::Answerer {
   }
 
   // These two give the last position that shows in packed_.
-  std::optional<Lsn> copy(PageId page) {
-    return with_page(page, Packs::kYes, [&](const pages::ReadGuard& guard) {
-      return pages::copy_for_peer(store_.storage().holdings().format(), guard, packed_);
+  std::optional<Lsn> copy(PageId page, const pages::OnlyKey& key) {
+    return with_page(page, key ? Packs::kNo : Packs::kYes, [&](const pages::ReadGuard& guard) {
+      return tree::lend_page(guard, key, packed_);
     });
   }
 

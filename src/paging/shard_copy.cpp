@@ -90,7 +90,7 @@ class Copier {
     if (!covers(shards_, page) || !holdings_.lacks(page)) {
       return true;
     }
-    unasked_.push_back(page);
+    unasked_.push_back({page});
     expected_.push_back(page);
     if (expected_.size() < kPagesInFlight) {
       return true;
@@ -131,7 +131,7 @@ class Copier {
   pages::ShardSet shards_;
   const std::function<bool()>& give_up_;
   std::deque<PageId> expected_;
-  std::vector<PageId> unasked_;  // The last of those.
+  std::vector<pages::Sought> unasked_;  // The last of those.
   std::optional<SqlError> failure_;
 };
 

@@ -80,8 +80,12 @@ Places trace(Forest& forest, TreeId tree, const ChooseSlot& choose_slot) {
   }
 }
 
+pages::OnlyKey only_key(bool is_leaf, Scope scope, std::string_view key) {
+  return is_leaf && scope == Scope::kEntry ? pages::OnlyKey(key) : std::nullopt;
+}
+
 std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& target, int level,
-                                    pages::Form leaf_form) {
+                                    pages::Form leaf_form, Scope scope = Scope::kLeaf) {
   Path path{forest.pool.read(root_of(tree))};
   while (true) {
     const Step step = look(path.node, target, level);
@@ -94,7 +98,8 @@ std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& t
       }
       schedule_point("descent.before_child");
       const pages::Form form = step.level == 1 ? leaf_form : pages::Form::kWhole;
-      path = {forest.pool.read(step.child, form), path.node, step.slot};
+      path = {forest.pool.read(step.child, form, only_key(step.level == 1, scope, target.key)),
+              path.node, step.slot};
       if (step.level == 1) {
         NodeView(path.node.data()).prefetch_slots();
         prefetch_packed(path.node);
@@ -159,8 +164,9 @@ std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, i
   return descend_in_form(forest, tree, target, level, pages::Form::kWhole);
 }
 
-std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& target) {
-  return descend_in_form(forest, tree, target, 0, pages::Form::kBest);
+std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& target,
+                                    Scope scope) {
+  return descend_in_form(forest, tree, target, 0, pages::Form::kBest, scope);
 }
 
 std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key) {
@@ -173,7 +179,7 @@ std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view k
 }
 
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
-                 std::span<std::optional<pages::ReadGuard>> leaves, RowLoans* loans) {
+                 std::span<std::optional<pages::ReadGuard>> leaves, Scope scope, RowLoans* loans) {
   std::ranges::fill(leaves, forest.pool.read(root_of(tree)));
   absl::InlinedVector<PageId, kLookupsInFlight> children(keys.size());
   const auto for_each_search = [&](const auto& visit) {
@@ -203,23 +209,24 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
         leaves[i].reset();
       }
     });
-    absl::InlinedVector<PageId, kLookupsInFlight> absent;
+    absl::InlinedVector<pages::Sought, kLookupsInFlight> absent;
     for_each_search([&](std::size_t i) {
       if (const char* child = forest.pool.address_if_cached(children[i])) {
         NodeView(child).prefetch_slot(0);
       } else if (level == 0 && loans != nullptr && loans->add(i, children[i], keys[i])) {
         leaves[i].reset();
       } else {
-        absent.push_back(children[i]);
+        absent.push_back({children[i], only_key(level == 0, scope, keys[i])});
       }
     });
     if (level == 0 && loans != nullptr) {
       loans->ask();
     }
-    forest.pool.fetch(absent);
+    forest.pool.fetch_for_keys(absent);
     for_each_search([&](std::size_t i) {
       const pages::ReadGuard child =
-          forest.pool.read(children[i], level == 0 ? pages::Form::kBest : pages::Form::kWhole);
+          forest.pool.read(children[i], level == 0 ? pages::Form::kBest : pages::Form::kWhole,
+                           only_key(level == 0, scope, keys[i]));
       prefetch_packed(child);
       leaves[i] = leaves[i]->valid() ? std::optional(child) : std::nullopt;
     });
@@ -234,7 +241,7 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
 
 bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,
                 std::string& value) {
-  while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key})) {
+  while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key}, Scope::kEntry)) {
     const Lookup result = copy_entry(path->node, key, stamp, value);
     if (result != Lookup::kLeafChanged) {
       return result == Lookup::kFound;

@@ -39,7 +39,10 @@ struct Path {
 // The node at `level` that covers the target. None if the tree has been freed or is not that high.
 std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level = 0);
 // The same for a leaf, which may be packed (leaf.h).
-std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& target);
+// With Scope::kEntry it may be only a part (leaf_part.h), which is good for that key alone.
+enum class Scope : bool { kLeaf, kEntry };
+std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& target,
+                                    Scope scope = Scope::kLeaf);
 
 // The leaf that covered the key a moment ago, without reading it. None if the root is a leaf.
 std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key);
@@ -50,7 +53,8 @@ inline constexpr std::size_t kLookupsInFlight = 64;
 // their cache misses and disk reads overlap. A leaf that it would have had to try again for is left
 // as none, and so is one whose entry `loans` has asked for. The others may be packed.
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
-                 std::span<std::optional<pages::ReadGuard>> leaves, RowLoans* loans = nullptr);
+                 std::span<std::optional<pages::ReadGuard>> leaves, Scope scope = Scope::kLeaf,
+                 RowLoans* loans = nullptr);
 
 // Copies the key's newest version. A freed tree has no entries.
 bool read_entry(Forest& forest, TreeId tree, std::string_view key, Stamp& stamp,

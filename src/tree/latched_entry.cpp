@@ -20,8 +20,9 @@ LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_v
 }
 
 std::optional<LatchedEntry> LatchedEntry::find(Forest& forest, TreeId tree, std::string_view key,
-                                               std::optional<std::size_t> value_bytes) {
-  while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key})) {
+                                               std::optional<std::size_t> value_bytes,
+                                               Scope scope) {
+  while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key}, scope)) {
     std::size_t needed = 0;
     if (std::optional<pages::WriteGuard> leaf = path->node.try_upgrade()) {
       LatchedEntry entry(forest, std::move(*leaf), key, value_bytes);

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "tree/chain.h"
+#include "tree/descent.h"
 #include "tree/forest.h"
 #include "tree/leaf.h"
 #include "tree/node.h"
@@ -22,9 +23,11 @@ namespace baton::tree {
 class [[nodiscard]] LatchedEntry {
  public:
   // Splits leaves until the key can take a value of `value_bytes`, if that is given. None if the
-  // tree has been freed. The key must outlive the result.
+  // tree has been freed. The key must outlive the result. With Scope::kEntry, the only change
+  // allowed is write(), or a run of one.
   static std::optional<LatchedEntry> find(Forest& forest, TreeId tree, std::string_view key,
-                                          std::optional<std::size_t> value_bytes = std::nullopt);
+                                          std::optional<std::size_t> value_bytes = std::nullopt,
+                                          Scope scope = Scope::kLeaf);
 
   bool exists() const { return exists_; }
   Stamp stamp() const { return Stamp::of(payload_); }

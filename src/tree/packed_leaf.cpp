@@ -52,7 +52,7 @@ PackedLeafView::Place PackedLeafView::search(std::string_view key,
                : in_node.exists ? 0
                                 : 1;
       },
-      {});
+      first_place(page_));
 }
 
 PackedNode::Found PackedLeafView::find(std::string_view key) const {
@@ -86,6 +86,20 @@ void PackedLeafView::finish_reading(std::size_t key_bytes, std::size_t pending_b
         .apply_in_place(all.substr(0, key_bytes), {&entry[key_bytes], end - key_bytes});
     entry.resize(end);
   }
+}
+
+void PackedLeafView::read_key(int slot, std::string& key) const {
+  const Place place = search([slot](Row, std::size_t, int its_slot) { return its_slot - slot; },
+                             first_place(page_));
+  if (const Row row = row_at(page_, place.offset); place.is_here && row.is_new != 0) {
+    key.assign(page_ + place.offset + sizeof row, row.key_bytes);
+    return;
+  }
+  const int packed_slot = std::clamp(slot - place.new_before, 0, node_.count());
+  const std::size_t key_bytes = node_.key_bytes(packed_slot);
+  key.resize(key_bytes + node_.payload_bytes(packed_slot));
+  node_.read(packed_slot, key_bytes, key);
+  key.resize(key_bytes);
 }
 
 bool PackedLeafView::can_be_narrowed(const Wanted& wanted, TxnId seen_below) const {
@@ -178,6 +192,10 @@ void PackedLeafView::apply_overlay(const char* overlay, int first, const KeyBoun
   if (any_grows) {
     apply(true);
   }
+  copy_progress(overlay, page);
+}
+
+void PackedLeafView::copy_progress(const char* overlay, char* page) {
   const auto newest = load<Header>(overlay + kTreeOffset);
   auto& made = *reinterpret_cast<Header*>(page + kTreeOffset);
   made.run_next = newest.run_next;
@@ -193,7 +211,7 @@ void PackedLeaf::start_overlay(const char* packed, char* overlay) {
 const PackedLeaf::Place& PackedLeaf::locate(int slot) {
   if (located_ != slot) {
     place_ = search([slot](Row, std::size_t, int its_slot) { return its_slot - slot; },
-                    located_ < slot ? place_ : Place());
+                    located_ < slot ? place_ : first_place(bytes_));
     located_ = slot;
   }
   return place_;

@@ -44,6 +44,7 @@ class PackedLeafView : protected NodeView {
   // bytes of a pending change. Once those are known to be whole, finish_reading() applies it.
   bool read(std::string_view key, std::string& entry, std::size_t& pending_bytes) const;
   static void finish_reading(std::size_t key_bytes, std::size_t pending_bytes, std::string& entry);
+  void read_key(int slot, std::string& key) const;
 
   // For the rest, the overlay must not be changing. Whether every writer is below `seen_below`, and
   // the pending changes can be applied to what the node would unpack of `wanted`.
@@ -72,6 +73,19 @@ class PackedLeafView : protected NodeView {
     bool is_here = false;
   };
 
+  // A part (leaf_part.h) has its first slot and its range between its header and its rows.
+  static constexpr std::uint8_t kPackingOfPart = 0xFF;
+  static constexpr std::size_t kPartRangeOffset = kSlotsOffset + sizeof(std::uint16_t);
+
+  static Place first_place(const char* overlay) {
+    const auto head = load<Header>(overlay + kTreeOffset);
+    return head.packing != kPackingOfPart
+               ? Place()
+               : Place{kPartRangeOffset + ((head.lower_bytes + head.upper_bytes) & kOffsetMask),
+                       load<std::uint16_t>(overlay + kSlotsOffset)};
+  }
+  // Gives the page the overlay's log position and its run of inserts.
+  static void copy_progress(const char* overlay, char* page);
   static Row row_at(const char* overlay, std::size_t offset) {
     auto row = load<Row>(overlay + offset);
     row.key_bytes &= kOffsetMask;
@@ -132,7 +146,7 @@ class PackedLeaf : public PackedLeafView {
 
   char* bytes_;
   int located_ = -1;
-  Place place_;
+  Place place_ = first_place(bytes_);
 };
 
 }  // namespace baton::tree

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "tree/leaf_change.h"
+#include "tree/leaf_part.h"
 #include "tree/packed_leaf.h"
 #include "tree/page_change.h"
 #include "tree/page_map.h"
@@ -95,9 +96,13 @@ void apply(std::string_view change, char* page) {
 }  // namespace
 
 const pages::PageFormat& page_format() {
-  static constexpr pages::PageFormat kFormat{
-      pack,   unpack_node, apply,     can_stay_packed, make_overlay, PackedLeaf::overlay_bytes,
-      expand, repack,      spell_out, is_inner,        free_bytes_of};
+  static constexpr pages::PageFormat kFormat{pack,          unpack_node,
+                                             apply,         can_stay_packed,
+                                             make_overlay,  PackedLeaf::overlay_bytes,
+                                             expand,        repack,
+                                             spell_out,     is_inner,
+                                             free_bytes_of, part_serves,
+                                             complete_part};
   return kFormat;
 }
 

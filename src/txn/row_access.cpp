@@ -48,9 +48,9 @@ void RowAccess::check_sizes(std::string_view key, std::size_t value_bytes) {
   check_size("row", value_bytes, kMaxValueBytes);
 }
 
-void RowAccess::latch(std::optional<std::size_t> value_bytes) {
+void RowAccess::latch(std::optional<std::size_t> value_bytes, tree::Scope scope) {
   check_sizes(row_.key, value_bytes.value_or(0));
-  entry_ = tree::LatchedEntry::find(core_.forest, row_.tree, row_.key, value_bytes);
+  entry_ = tree::LatchedEntry::find(core_.forest, row_.tree, row_.key, value_bytes, scope);
   view_.pin().check();
   CHECK(entry_, "tree {} was freed while a transaction writes to it", raw(row_.tree));
 }
@@ -377,7 +377,7 @@ bool RowAccess::insert(std::string_view value) {
 }
 
 std::size_t RowAccess::insert_run(std::span<const Entry> rising) {
-  latch(rising.front().value.size());
+  latch(rising.front().value.size(), rising.size() > 1 ? tree::Scope::kLeaf : tree::Scope::kEntry);
   if (entry_->exists()) {
     entry_.reset();
     return insert(rising.front().value) ? 1 : 0;

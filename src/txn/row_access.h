@@ -38,7 +38,7 @@ class RowAccess {
  private:
   enum class Hold : bool { kByStamp, kExplicitly };
 
-  void latch(std::optional<std::size_t> value_bytes);
+  void latch(std::optional<std::size_t> value_bytes, tree::Scope scope = tree::Scope::kEntry);
   // Leaves the leaf latched and the lock ours. Otherwise it gives kBusy, kGone or kMoved.
   Outcome acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
                   std::optional<std::size_t> value_bytes, std::string& newest);

@@ -143,6 +143,7 @@ void Store::promote(std::chrono::milliseconds least_lost) {
     core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
     core_->slots.inherit_claims();
+    core_->forest.pool.borrower().allow_parts();
     core_->order.lead(state, least_lost);
   }
   replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.
@@ -208,23 +209,23 @@ void Store::clean_up() {
 void Store::fetch_leaves(std::span<const KeyInTree> keys) {
   constexpr std::size_t kUsualEntryOverhead = 48;  // With the row's key.
   pages::BufferPool& pool = core_->forest.pool;
-  absl::InlinedVector<PageId, 8> absent;
+  absl::InlinedVector<pages::Sought, 8> absent;
   for (const auto& [tree, key, is_unused] : keys) {
     if (const auto leaf = tree::guess_leaf(core_->forest, tree, key);
         leaf && !pool.is_cached(*leaf) &&
         (!is_unused || pool.room_if_absent(*leaf) < key.size() + kUsualEntryOverhead)) {
-      absent.push_back(*leaf);
+      absent.push_back({*leaf, key});
     }
   }
-  pool.fetch(absent);
-  for (const PageId leaf : absent) {
-    pool.read(leaf, pages::Form::kAny);  // One that is borrowed has only been asked for.
+  pool.fetch_for_keys(absent);
+  for (const auto& [leaf, key] : absent) {
+    pool.read(leaf, pages::Form::kAny, key);  // One that is borrowed has only been asked for.
   }
 }
 
 void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {
   std::vector<std::optional<pages::ReadGuard>> leaves(keys.size());
-  tree::find_leaves(core_->forest, tree, keys, leaves);
+  tree::find_leaves(core_->forest, tree, keys, leaves, tree::Scope::kEntry);
 }
 
 Lsn Store::published() {

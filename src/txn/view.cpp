@@ -215,7 +215,7 @@ void View::read_many(TreeId tree, std::span<const std::string_view> keys, Arena&
     }
     absl::InlinedVector<std::optional<pages::ReadGuard>, kLookupsInFlight> leaves(sought.size());
     tree::RowLoans loans(core_->forest, tree);
-    tree::find_leaves(core_->forest, tree, sought, leaves,
+    tree::find_leaves(core_->forest, tree, sought, leaves, tree::Scope::kEntry,
                       core_->reads_excerpts() ? &loans : nullptr);
     for (std::size_t i = 0; i < sought.size(); ++i) {
       const tree::Lookup lookup = leaves[i] ? tree::copy_entry(*leaves[i], sought[i], stamp, value)

@@ -155,6 +155,26 @@ def test_a_replica_with_a_full_cache_borrows_only_rows_and_columns(cluster):
         assert borrowed() > before
 
 
+def test_a_primary_with_a_full_cache_borrows_only_the_rows_that_it_changes(cluster):
+    noise = " || ".join(f"md5(i || '.{part}')" for part in range(16))
+    cluster.psql(f"""CREATE TABLE wide (id int PRIMARY KEY, n int, c text);
+        INSERT INTO wide SELECT i, 0, {noise} FROM generate_series(1, 60000) i""")
+    before = cluster.status()[0]["counters"]
+    with cluster.connect() as writer:
+        for row in range(100, 30_001, 100):
+            writer.execute("UPDATE wide SET n = id WHERE id = %s", [row])
+        writer.execute("BEGIN; DELETE FROM wide WHERE id = 30000; ROLLBACK")
+        position = writer.execute("SELECT pg_current_wal_lsn()").fetchone()[0]
+    after = cluster.status()[0]["counters"]
+    assert after["leaf_parts_borrowed"] - before["leaf_parts_borrowed"] > 250
+    assert after["page_bytes_borrowed"] - before["page_bytes_borrowed"] < 300 * 3000
+    for node in (0, 1):
+        with cluster.connect(node) as reader:
+            if node:
+                reader.execute(f"WAIT FOR LSN '{position}'")
+            assert reader.execute("SELECT count(*) FROM wide WHERE n = id").fetchall() == [(300,)]
+
+
 def test_with_every_copy_away_statements_fail_and_nothing_is_lost(cluster):
     unindexed = "SELECT count(*) FROM accounts WHERE balance + 0 = 123456789"
     with cluster.connect() as writer, cluster.connect(1) as reader:

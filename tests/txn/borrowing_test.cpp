@@ -2,92 +2,19 @@
 #include <thread>
 
 #include "pages/counters.h"
-#include "pages/lent_page.h"
 #include "support/other_history.h"
-#include "tree/excerpt.h"
 #include "txn/core.h"
 #include "txn/harness.h"
+#include "txn/lender.h"
 #include "txn/token.h"
 
 namespace baton::txn {
 namespace {
 
 using namespace std::chrono_literals;
-using pages::Loan;
-using runtime::Interruptible;
 
 constexpr std::size_t kPadding = 500;
 constexpr std::uint64_t kRows = 400;
-
-// Copies a page when it is asked for, and answers at once unless it is holding answers back.
-class Lender final : public pages::PageSource {
- public:
-  void lend_from(Store* store) { store_ = store; }
-
-  void ask(std::span<const std::shared_ptr<Loan>> loans) override {
-    const std::scoped_lock lock(mutex_);
-    for (const auto& loan : loans) {
-      if (Store* store = store_) {
-        fill(*store, *loan);
-      } else {
-        loan->error = SqlError(sqlstate::kIoError, "away");
-      }
-      holding_ ? held_.push_back(loan) : loan->answered.advance(1);
-    }
-    asked_.advance(asked_.value() + 1);
-  }
-  Lsn oldest_needed_log() const override { return needed_log; }
-  Lsn pace_limit() const override { return Lsn{UINT64_MAX}; }
-
-  // Starts `action`, and returns once it has asked for a page whose answer is held back.
-  template <typename Action>
-  auto hold_during(Action action) {
-    const std::uint64_t before = asked_.value();
-    holding_ = true;
-    auto result = in_background(std::move(action));
-    asked_.wait(before + 1, kNever, Interruptible::kNo);
-    return result;
-  }
-  void answer() {
-    const std::scoped_lock lock(mutex_);
-    holding_ = false;
-    for (const auto& loan : std::exchange(held_, {})) {
-      loan->answered.advance(1);
-    }
-  }
-
-  std::atomic<Lsn> needed_log{Lsn{UINT64_MAX}};
-
- private:
-  static void fill(Store& store, Loan& loan) {
-    Lsn newest{};
-    const auto add = [&](PageId id) {
-      std::optional<Lsn> position;
-      while (!position) {
-        const pages::ReadGuard page = store.storage().pool().read(id, pages::Form::kAny);
-        position =
-            loan.wish.empty()
-                ? pages::copy_for_peer(store.storage().holdings().format(), page, loan.packed)
-                : tree::append_excerpt(page, tree::Wish::decode(loan.wish), loan.packed);
-      }
-      newest = std::max(newest, *position);
-    };
-    add(loan.page);
-    std::ranges::for_each(loan.more_pages, add);
-    loan.reflects = pages::point_at(store.log(), newest);
-    loan.proof = store.log().mark_at(std::max(newest, loan.saved));
-  }
-
-  std::atomic<Store*> store_ = nullptr;
-  std::atomic<bool> holding_ = false;
-  runtime::Watermark asked_;
-  std::mutex mutex_;
-  std::vector<std::shared_ptr<Loan>> held_;
-};
-
-struct HasLender {
-  Lender lender_;  // In a base, to outlive the stores.
-};
 
 class Borrowing : protected HasLender, public StoreTest {
  protected:
