@@ -13,11 +13,20 @@ A needless handover ends every session at the worst moment, and the successor is
 | The median sync against the voters' | Rejected. The primary also reads, which its voters hardly do |
 | Each second's quickest sync or round trip, against the voters' | Kept, but not enough: a disk with a cap on requests, or a full link, makes every one wait |
 | Only while it carries no more than it did when it was quick | Kept. The kernel's counts include reports and dumps, which the log's rate would miss |
-| A trial: hold new statements for up to 300 ms, and stay if it gets quick | Kept, for a load that has crept just past the limit. At most once a minute |
+| A trial: hold new statements for up to 300 ms, and stay if it gets quick | Kept, for a load that has crept just past the limit |
 | No trial if the traffic has fallen to a third | Kept, since a device that has lost its bandwidth is quick when it is idle |
 
 These were argued and then tried in the simulation, whose measurements are made up. No real capped disk or full link has been tried.
 A machine that was slow from the start of its term stays, so an operator can still put the primary at a distant site.
+
+## The one that stayed
+
+One of the first six slowed primaries, on a busy machine, had not handed over after 25 s. Its log was not kept, and twelve more tries did not
+repeat it. Reading found two ways for it to happen, and the simulation then showed both:
+
+- One quick sample, or one slow second of a voter's, lets a primary pass its trial, and the next came a minute later. The pause now starts at 4 s and doubles.
+- A load that rose just before the disk slowed, or after, counted as overload for ever. But the voters write the same log and pages, so what their
+  disks carry is no excuse. Their beacons now say how much that is. A link has no such measure, since a primary's always carries more.
 
 The handover is a switchover, which the Spin model already lets begin at any moment. So the model did not change.
 

@@ -23,6 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoomReport, capacity, available, full, log_li
 namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tip, epoch, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, in, out)
 // etcd may hold these two as an earlier release wrote them, with fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
                                                 voters, vouched, generation, spent, id_lead,
@@ -33,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Beacon, from, incarnation, sequence, record, note, stance,
                                    fenced, trusted, intact, promised, tip, replayed, damaged, full,
                                    lapsed, lease_asked, lease_granted, serial, holders, oldest_log,
-                                   unheard, lacks_etcd, sync_time, round_trip, room)
+                                   unheard, lacks_etcd, sync_time, round_trip, disk_traffic, room)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

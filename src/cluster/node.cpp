@@ -144,7 +144,7 @@ void Node::drive(const std::stop_token& stop) {
     for (Link& link : links_) {
       link.add_round_trip(facts);
     }
-    if (facts.open) {
+    if (is_voter()) {
       traffic_.add_facts(facts);
     }
     Orders orders = protocol_.step(facts, ReadLease::now());

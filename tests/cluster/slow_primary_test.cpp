@@ -47,6 +47,21 @@ TEST_F(SlowPrimary, HandsOverOnceIfItQueuesAtATenthOfItsUsualTraffic) {
   expect_one_handover();
 }
 
+TEST_F(SlowPrimary, HandsOverUnderARisingLoadThatItsVotersCarryToo) {
+  first->sync_time *= 10;
+  world.replicas_traffic = world.traffic *= 2;
+  expect_one_handover();
+}
+
+TEST_F(SlowPrimary, HandsOverSoonAfterPassingATrialByLuck) {
+  first->sync_time *= 10;
+  ASSERT_TRUE(world.run_until([this] { return world.primary() == nullptr; }, 8s));
+  const Duration slow = std::exchange(first->sync_time, world.machines[1].sync_time);
+  expect_none_in(100ms);
+  first->sync_time = slow;
+  expect_one_handover();
+}
+
 TEST_F(SlowPrimary, StaysIfAVoterIsAsSlow) {
   first->sync_time = world.machines[1].sync_time = 5ms;
   expect_none_in(30s);

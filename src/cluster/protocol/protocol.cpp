@@ -497,6 +497,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .lacks_etcd = last_request_failed_,
           .sync_time = sync_time_.value().count(),
           .round_trip = round_trip_.value().count(),
+          .disk_traffic = facts.disk_traffic,
           .room = facts.room};
 }
 

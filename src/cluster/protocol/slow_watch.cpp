@@ -11,7 +11,9 @@ constexpr int kSlowFactor = 5;
 constexpr Duration kLeastSlowdown = 1500us;  // Less is not worth ending every session for.
 constexpr int kSlowSeconds = 5;
 constexpr Duration kTrialLength = 300ms;
-constexpr Duration kBetweenTrials = 1min;
+// One may be passed by luck, as when a voter falters just then. So the pause starts short.
+constexpr Duration kLeastBetweenTrials = 4s;
+constexpr Duration kMostBetweenTrials = 1min;
 constexpr std::uint64_t kSlightTraffic = 1 << 20;
 
 bool is_much_slower(Duration own, Duration voters) {
@@ -22,6 +24,8 @@ bool is_much_slower(Duration own, Duration voters) {
 bool is_well_over(std::uint64_t bytes, std::uint64_t most) {
   return bytes > most + most / 4 + kSlightTraffic;
 }
+
+Traffic most_of(Traffic a, Traffic b) { return {std::max(a.in, b.in), std::max(a.out, b.out)}; }
 
 }  // namespace
 
@@ -45,9 +49,14 @@ bool Quickest::step(std::optional<Duration> sample, Duration awake) {
   return true;
 }
 
-void SlowWatch::step(std::optional<Duration> sample, Duration voters, Traffic traffic,
+void SlowWatch::Voters::add(Duration its_time, Traffic its_traffic) {
+  time = std::max(time, its_time);
+  traffic = most_of(traffic, its_traffic);
+}
+
+void SlowWatch::step(std::optional<Duration> sample, Traffic traffic, const Voters& voters,
                      Duration awake) {
-  if (sample && !is_much_slower(*sample, voters)) {
+  if (sample && !is_much_slower(*sample, voters.time)) {
     slow_seconds_ = 0;
     trial_began_.reset();
     is_slow_ = false;
@@ -55,21 +64,23 @@ void SlowWatch::step(std::optional<Duration> sample, Duration voters, Traffic tr
     trial_began_.reset();
     is_slow_ = true;
   }
-  if (own_.step(sample, awake) && voters != Duration::zero()) {
-    is_much_slower(own_.value(), voters) ? note_slow_second(traffic, awake)
-                                         : note_quick_second(traffic);
+  if (own_.step(sample, awake) && voters.time != Duration::zero()) {
+    is_much_slower(own_.value(), voters.time)
+        ? note_slow_second(traffic, most_of(most_, voters.traffic), awake)
+        : note_quick_second(traffic);
   }
 }
 
 void SlowWatch::note_quick_second(Traffic traffic) {
   const Traffic last = usual_.value_or(traffic);
   usual_ = {(3 * last.in + traffic.in) / 4, (3 * last.out + traffic.out) / 4};
-  most_ = {std::max(most_.in, usual_->in), std::max(most_.out, usual_->out)};
+  most_ = most_of(most_, *usual_);
 }
 
 // A busy second takes only one off the count, since a checkpoint can make one.
-void SlowWatch::note_slow_second(Traffic traffic, Duration awake) {
-  const bool is_busy = is_well_over(traffic.in, most_.in) || is_well_over(traffic.out, most_.out);
+void SlowWatch::note_slow_second(Traffic traffic, Traffic bearable, Duration awake) {
+  const bool is_busy =
+      is_well_over(traffic.in, bearable.in) || is_well_over(traffic.out, bearable.out);
   slow_seconds_ = std::clamp(slow_seconds_ + (is_busy ? -1 : 1), 0, kSlowSeconds);
   if (!usual_ || is_slow_ || slow_seconds_ < kSlowSeconds) {
     return;
@@ -79,7 +90,10 @@ void SlowWatch::note_slow_second(Traffic traffic, Duration awake) {
     is_slow_ = true;
   } else if (awake >= next_trial_) {
     trial_began_ = awake;
-    next_trial_ = awake + kBetweenTrials;
+    const bool is_first = awake > next_trial_ + kMostBetweenTrials;
+    between_trials_ =
+        std::clamp(is_first ? 0s : 2 * between_trials_, kLeastBetweenTrials, kMostBetweenTrials);
+    next_trial_ = awake + between_trials_;
   }
 }
 

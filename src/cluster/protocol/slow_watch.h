@@ -4,7 +4,8 @@
 // Overload makes them slow too, and a successor would fare no better. Three things tell them apart:
 //
 // - Only each second's quickest sync or round trip counts. A busy device still has some quick ones.
-// - One that carries more than it ever did while it was quick is overloaded.
+// - One that carries more than it ever did while it was quick, or than a voter's does, is
+// overloaded.
 // - One that carries about as much may be just past its limit. So new statements are held back for
 //   a moment, and it is let off as soon as it is quick again.
 #pragma once
@@ -33,15 +34,22 @@ std::optional<Duration> round_trip_to_a_replica(const Facts& facts, const Record
 
 class SlowWatch {
  public:
-  // `voters` is how quick they are, or zero if that is not known.
-  void step(std::optional<Duration> sample, Duration voters, Traffic traffic, Duration awake);
+  // How quick the slower is, or zero if that is not known, and the most that either carries.
+  struct Voters {
+    void add(Duration its_time, Traffic its_traffic = {});
+
+    Duration time{};
+    Traffic traffic;
+  };
+
+  void step(std::optional<Duration> sample, Traffic traffic, const Voters& voters, Duration awake);
 
   bool holds_statements() const { return trial_began_.has_value(); }
   bool is_slow() const { return is_slow_; }
 
  private:
   void note_quick_second(Traffic traffic);
-  void note_slow_second(Traffic traffic, Duration awake);
+  void note_slow_second(Traffic traffic, Traffic bearable, Duration awake);
 
   Quickest own_;
   std::optional<Traffic> usual_;  // Of late, while it was quick.
@@ -49,6 +57,7 @@ class SlowWatch {
   int slow_seconds_ = 0;
   std::optional<Duration> trial_began_;
   Duration next_trial_{};
+  Duration between_trials_{};
   bool is_slow_ = false;
 };
 

@@ -40,7 +40,8 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
   }
   last_heard_ = awake;
   replay_.on_beacon(beacon, awake);
-  speeds_[beacon.from] = {Duration(beacon.sync_time), Duration(beacon.round_trip)};
+  speeds_[beacon.from] = {Duration(beacon.sync_time), Duration(beacon.round_trip),
+                          beacon.disk_traffic};
   const Deadline until = Deadline(Duration(beacon.lease_granted)) + kLease;
   if (Deadline& grant = grants_[beacon.from]; beacon.lease_granted != 0 && until > grant) {
     grant = until;
@@ -112,15 +113,16 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
 
 // Against the slower voter, since either may take over.
 void Tenure::watch_speed(const Facts& facts, Duration awake) {
-  Speed voters{};
+  SlowWatch::Voters disks;
+  SlowWatch::Voters links;
   for (const std::string& voter : counted()) {
     const Speed its = speeds_[voter];
-    voters = {std::max(voters.sync, its.sync), std::max(voters.round_trip, its.round_trip)};
+    disks.add(its.sync, its.disk_traffic);
+    links.add(its.round_trip);
   }
   if (facts.open) {
-    disk_.step(facts.quickest_sync, voters.sync, facts.disk_traffic, awake);
-    link_.step(round_trip_to_a_replica(facts, record_), voters.round_trip, facts.network_traffic,
-               awake);
+    disk_.step(facts.quickest_sync, facts.disk_traffic, disks, awake);
+    link_.step(round_trip_to_a_replica(facts, record_), facts.network_traffic, links, awake);
   }
 }
 

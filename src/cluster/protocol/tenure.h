@@ -77,6 +77,7 @@ class Tenure {
   struct Speed {
     Duration sync;
     Duration round_trip;
+    Traffic disk_traffic;
   };
   struct Progress {
     Lsn target{};

@@ -140,6 +140,7 @@ struct Beacon {
   // Its quickest of late, or zero. The round trip is to the other synchronous replica.
   Duration::rep sync_time = 0;
   Duration::rep round_trip = 0;
+  Traffic disk_traffic;
   pages::RoomReport room;
 };
 
@@ -181,7 +182,7 @@ struct Facts {
   // Since the last Facts. The round trips are by voter.
   std::optional<Duration> quickest_sync;
   std::map<std::string, Duration> quickest_round_trips;
-  // On a primary, in the last second.
+  // On a voter, in the last second.
   Traffic disk_traffic;
   Traffic network_traffic;
 };

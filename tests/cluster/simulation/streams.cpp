@@ -56,7 +56,8 @@ Facts World::facts(const Machine& machine) const {
   }
   const Duration wait = process.open() && clock(machine) < process.orders.lease ? queueing : 0s;
   facts.quickest_sync = machine.sync_time + wait;
-  facts.disk_traffic = facts.network_traffic = {traffic, traffic};
+  const std::uint64_t bytes = process.open() ? traffic : replicas_traffic;
+  facts.disk_traffic = facts.network_traffic = {bytes, bytes};
   for (const Machine& other : machines) {
     if (other.name != machine.name && contains(process.protocol.record().voters, other.name)) {
       facts.quickest_round_trips[other.name] = machine.link_delay + other.link_delay + wait;

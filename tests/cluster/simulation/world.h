@@ -136,8 +136,9 @@ class World {
   Zones zones;
   bool writing = true;
   std::uint64_t traffic = 20 << 20;  // Each way, on the primary's disk and link.
-  Duration queueing{};               // Added to its times while it takes statements.
-  bool skipping_ids = false;         // The primary then wants a greater lead every two seconds.
+  std::uint64_t replicas_traffic = 0;
+  Duration queueing{};        // Added to its times while it takes statements.
+  bool skipping_ids = false;  // The primary then wants a greater lead every two seconds.
   std::uint64_t beacons = 0;
 
   // Deliberate bugs, to show that the checks can fail.
