@@ -131,6 +131,10 @@ queues changes before they are saved, and overlooks a tombstone with the same ke
 | **In a short list of its slice, which only the pool reads** | Kept. It joins the queue once it is saved |
 
 The room is now noted at eviction, which costs writers nothing. The row's own insert must have found no tombstone: then no snapshot sees an old index entry with that
-key, and the insert may replace it. If the leaf is loaded between the logging and the queueing, the change goes both to its frame and to the list, since a checkpoint may have passed the frame.
+key, and the insert may replace it.
+
+At first the leaf could be loaded between the logging and the queueing, and the writer then changed that frame too. That lost the entry if the writer stalled
+while the frame was written and evicted, since a write empties the queue. It was found on the way to `models/unread_insert.pml`, which has it as a broken variant,
+and a test then showed it. The page is now reserved, and a load waits.
 
 As built, one run read 1.54 and 1.61 pages and took 89 and 88 µs in its last two steps. It was not run in turn with the others.

@@ -220,30 +220,26 @@ bool BufferPool::defer(PageId page, Lsn position, std::string_view change) {
   });
 }
 
-bool BufferPool::can_change_unread(PageId page, std::size_t bytes, Lsn saved) {
-  return chunks_.fullness() < kQueuesNearlyFull &&
-         frames_.if_absent(
-             page,
-             [&] {
-               return room_if_absent(page) >= bytes && !lacks(page) &&
-                      local_.can_hold_unsaved(page, saved);
-             });
+AbsentRoom::Reservation BufferPool::reserve_unread(PageId page, std::size_t bytes, Lsn saved) {
+  AbsentRoom::Reservation reservation;
+  frames_.if_absent(page, [&] {
+    if (chunks_.fullness() < kQueuesNearlyFull && room_if_absent(page) >= bytes && !lacks(page) &&
+        local_.can_hold_unsaved(page, saved)) {
+      reservation = evictor_.absent_room().reserve(page, bytes);
+    }
+    return true;
+  });
+  return reservation;
 }
 
-// Also if the page has been loaded meanwhile, since a checkpoint may already have passed its frame.
-void BufferPool::change_unread(PageId page, Lsn position, std::string_view change) {
+void BufferPool::change_unread(PageId page, AbsentRoom::Reservation reservation, Lsn position,
+                               std::string_view change) {
   std::string list;
   add_change(position, change, list);
   store_.note_change(page, position);  // If it is found damaged, a peer's copy must have this.
   local_.hold_unsaved(page, std::move(list));
+  reservation.reset();
   ++tally_.unread_changes;
-}
-
-bool BufferPool::take_room_if_absent(PageId page, std::size_t bytes) {
-  return frames_.if_absent(page, [&] {
-    evictor_.absent_room().set(page, std::max(room_if_absent(page), bytes) - bytes);
-    return true;
-  });
 }
 
 bool BufferPool::pass_over_damaged(PageId page, std::string_view list) {

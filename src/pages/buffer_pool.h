@@ -86,16 +86,15 @@ class BufferPool {
   // the page is in the pool after all, or there is no room, and then the caller applies the change.
   bool defer(PageId page, Lsn position, std::string_view change);
   // The same for a primary's own change, which adds so many bytes. The caller holds another page's
-  // latch, which keeps writers from this one and holds up checkpoints. It asks, logs the change,
-  // queues it, and takes the room. That fails if the page has come into the pool, perhaps without
-  // it.
+  // latch, which keeps writers from this one and holds up checkpoints. It reserves the page, which
+  // fails unless that is absent and has the room. Then it logs the change, and hands it over.
   bool has_evicted() const { return evictor_.has_evicted(); }
   std::size_t room_if_absent(PageId page) const {
     return store_.keeping() == Keeping::kEverything ? evictor_.absent_room().of(page) : 0;
   }
-  bool can_change_unread(PageId page, std::size_t bytes, Lsn saved);
-  void change_unread(PageId page, Lsn position, std::string_view change);
-  bool take_room_if_absent(PageId page, std::size_t bytes);
+  AbsentRoom::Reservation reserve_unread(PageId page, std::size_t bytes, Lsn saved);
+  void change_unread(PageId page, AbsentRoom::Reservation reservation, Lsn position,
+                     std::string_view change);
   // For replay on a node with no peers, after a failed read. The list (changes.h) waits beside the
   // page, as with Holdings::keep_missed(). Returns false if the caller should read it again.
   bool pass_over_damaged(PageId page, std::string_view list);

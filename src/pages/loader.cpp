@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/schedule_point.h"
+#include "io/long_wait.h"
 #include "pages/changes.h"
 
 namespace baton::pages {
@@ -117,6 +118,12 @@ void Loader::wait(io::Reads& reads, runtime::Interruptible interruptible) {
 }
 
 Frame* Loader::load(PageId page, Form form, runtime::Interruptible interruptible) {
+  io::LongWait long_wait;
+  for (runtime::Backoff backoff; evictor_.absent_room().is_reserved(page); backoff.pause()) {
+    if (interruptible == runtime::Interruptible::kYes) {
+      long_wait.check_interrupt();
+    }
+  }
   const LocalStore::Place place = store_.locate(page);
   schedule_point("pages.load.located");
   std::string packed;
@@ -145,7 +152,8 @@ bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view 
   tally_.misses += packed.empty() ? 0 : 1;
   tally_.bytes_read += packed.size();
   const bool is_whole = is_intact(page, extent, packed);
-  if ((!is_whole && on_damage == OnDamage::kGiveUp) || !frames_.insert(frame, page)) {
+  if ((!is_whole && on_damage == OnDamage::kGiveUp) || !frames_.insert(frame, page) ||
+      evictor_.absent_room().is_reserved(page)) {
     return false;
   }
   evictor_.welcome(frame);

@@ -28,10 +28,12 @@ std::optional<UnreadLeaf> UnreadLeaf::find(Forest& forest, TreeId tree, const En
     return std::nullopt;
   }
   std::optional<pages::WriteGuard> parent = path->node.try_upgrade();
-  if (!parent || !forest.pool.can_change_unread(leaf, room_for(entry), forest.log.saved())) {
+  auto reservation =
+      parent ? forest.pool.reserve_unread(leaf, room_for(entry), forest.log.saved()) : nullptr;
+  if (!reservation) {
     return std::nullopt;
   }
-  return UnreadLeaf(forest, std::move(*parent), leaf, entry);
+  return UnreadLeaf(forest, std::move(*parent), leaf, std::move(reservation), entry);
 }
 
 void UnreadLeaf::insert(const Stamp& stamp, WriteContext& context,
@@ -46,13 +48,8 @@ void UnreadLeaf::insert(const Stamp& stamp, WriteContext& context,
   schedule_point("unread_leaf.logged");
   context.change.clear();
   record.leaf_change().encode(context.change);
-  forest_->pool.change_unread(leaf_, position, context.change);
-  while (!forest_->pool.take_room_if_absent(leaf_, room_for(entry_))) {
-    if (std::optional<pages::WriteGuard> loaded = forest_->pool.write_if_cached(leaf_)) {
-      record.replay_on(*forest_, position, *loaded);
-      break;
-    }
-  }
+  forest_->pool.change_unread(leaf_, std::move(reservation_), position, context.change);
+  schedule_point("unread_leaf.held");
   record.forget_outdated(*forest_);
 }
 

@@ -18,12 +18,18 @@ class UnreadLeaf {
   void insert(const Stamp& stamp, WriteContext& context, LatchedEntry::OnAddress on_address) &&;
 
  private:
-  UnreadLeaf(Forest& forest, pages::WriteGuard parent, PageId leaf, const Entry& entry)
-      : forest_(&forest), parent_(std::move(parent)), leaf_(leaf), entry_(entry) {}
+  UnreadLeaf(Forest& forest, pages::WriteGuard parent, PageId leaf,
+             pages::AbsentRoom::Reservation reservation, const Entry& entry)
+      : forest_(&forest),
+        parent_(std::move(parent)),
+        leaf_(leaf),
+        reservation_(std::move(reservation)),
+        entry_(entry) {}
 
   Forest* forest_;
   pages::WriteGuard parent_;
   PageId leaf_;
+  pages::AbsentRoom::Reservation reservation_;
   Entry entry_;
 };
 

@@ -1,5 +1,6 @@
 // Inserts into leaves that are not in the pool.
 #include <random>
+#include <thread>
 
 #include "tree/check.h"
 #include "tree/descent.h"
@@ -37,6 +38,9 @@ class UnreadInsertTest : public StoreTest {
     client.commit();
   }
 
+  PageId leaf_of(std::uint64_t number) {
+    return tree::guess_leaf(primary().core().forest, tree_, key(number)).value();
+  }
   void add(Client& client, std::uint64_t number) {
     const View view = client.begin_statement(Intent::kWrite);
     EXPECT_TRUE(client.insert_unused(view, tree_, {key(number), expected_[key(number)] = "8"}));
@@ -113,22 +117,56 @@ TEST_F(UnreadInsertTest, UnsavedOnesAreSeenByTheirWriterButNotByTheStore) {
   save();
 }
 
-TEST_F(UnreadInsertTest, ALeafMayBeLoadedMeanwhile) {
+TEST_F(UnreadInsertTest, ALeafMayBeWantedMeanwhile) {
   tree::Forest& forest = primary().core().forest;
-  std::vector<PageId> leaves;
-  int loads = 0;
+  PageId leaf{};
+  std::vector<std::jthread> readers;
   const ScheduleHook hook("unread_leaf.logged", [&] {
-    forest.pool.read(leaves.back(), pages::Form::kAny);
-    ++loads;
+    readers.emplace_back([&forest, leaf] { forest.pool.read(leaf, pages::Form::kAny); });
+    forest.pool.fetch({&leaf, 1});
   });
   Client client(primary(), tree_);
   for (std::uint64_t each = 0; each < kFirstKeys; each += 200) {
-    leaves.push_back(tree::guess_leaf(forest, tree_, key(each * kKeysApart + 1)).value());
+    leaf = leaf_of(each * kKeysApart + 1);
     add(client, each * kKeysApart + 1);
     EXPECT_EQ(client.get(key(each * kKeysApart + 1)), "8");
   }
   client.commit();
-  EXPECT_GT(loads, 5);
+  EXPECT_GT(readers.size(), 5U);
+  expect_rows(primary());
+}
+
+// Writing a leaf empties its queue. So a copy that was loaded just too early would lose the insert.
+TEST_F(UnreadInsertTest, AStalledWriterLosesNothingToAMerge) {
+  pages::BufferPool& pool = primary().storage().pool();
+  std::vector<PageId> leaves;
+  for (std::uint64_t each = 0; each < kFirstKeys; each += 10) {
+    leaves.push_back(leaf_of(each * kKeysApart));
+  }
+  PageId leaf{};
+  int stalls = 0;
+  const ScheduleHook loads("unread_leaf.logged", [&] { pool.fetch({&leaf, 1}); });
+  const ScheduleHook merges("unread_leaf.held", [&] {
+    log::Log& log = primary().log();
+    log.wait_saved(log.appended(), kNever, runtime::Interruptible::kNo);
+    primary().storage().local().tree_slices().front()->queue_saved(log.saved());
+    if (auto loaded = pool.write_if_cached(leaf)) {
+      loaded->mark_for_writing();
+    }
+    for (std::size_t each = 0; pool.is_cached(leaf); each = (each + 1) % leaves.size()) {
+      if (leaves[each] != leaf) {
+        pool.read(leaves[each], pages::Form::kWhole);
+      }
+    }
+    ++stalls;
+  });
+  Client client(primary(), tree_);
+  for (std::uint64_t each = 0; stalls < 3; each += 200) {
+    ASSERT_LT(each, kFirstKeys);
+    leaf = leaf_of(each * kKeysApart + 1);
+    add(client, each * kKeysApart + 1);
+  }
+  client.commit();
   expect_rows(primary());
 }
 
