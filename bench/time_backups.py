@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Time full backups and restores beside `cp`, then incremental backups, then the replay of archived
-log beside the writers that made it.
+log beside the writers that made it. Those write a day's worth, in runs of --seconds.
 
     time_backups.py [options of run_night.py]
 """
@@ -9,6 +9,7 @@ import contextlib
 import dataclasses
 import resource
 import shutil
+import statistics
 import sys
 import tempfile
 import time
@@ -23,6 +24,8 @@ from driver.processes import Command, RunError, run
 
 TOTALS = """SELECT concat_ws(' ', (SELECT sum(balance * (id % 1000)) FROM accounts),
                                   (SELECT count(*) FROM transfers))"""
+ACCOUNTS_FOR_A_DAYS_PAYMENT = 4
+PAGE_BYTES = 16 << 10
 
 
 def bytes_in(folder: Path) -> int:
@@ -35,6 +38,8 @@ class Trial:
         self.up = self.node(folder / "live")
         self.up.start()
         self.cluster = self.up.cluster(options.pg_bin)
+        self.full_seconds: list[float] = []
+        self.full_bytes = self.account_bytes = self.account_pages = 0
 
     def node(self, folder: Path) -> BatonUp:
         return BatonUp(self.options.build / "baton", folder, 0, [f"--memory={self.options.memory}"])
@@ -63,8 +68,35 @@ class Trial:
     def backup(self, what: str, verb: str, *arguments: str | Path) -> float:
         return self.timed(what, [self.up.program, "backup", verb, "-f", self.vault, *arguments])
 
-    def take(self, what: str, *arguments: str) -> None:
-        self.backup(what, "take", "--dir", self.up.folder, *arguments)
+    def take_full(self) -> None:
+        self.execute("SELECT txid_current()")  # At the same position, it would replace the last.
+        before = bytes_in(self.vault / "parts")
+        self.full_seconds.append(self.backup("full backup", "take", "--dir", self.up.folder))
+        self.full_bytes = bytes_in(self.vault / "parts") - before
+
+    def take_incremental(self, what: str, changed_bytes: float) -> None:
+        before = bytes_in(self.vault / "parts")
+        seconds = self.backup(f"incremental after {what}", "take", "--dir", self.up.folder,
+                              "--incremental")
+        print(f"    the changed pages were {changed_bytes / self.full_bytes:.1%}; it took "
+              f"{(bytes_in(self.vault / 'parts') - before) / self.full_bytes:.1%} of a full one's "
+              f"bytes and {seconds / statistics.median(self.full_seconds):.1%} of its time")
+
+    def ask(self, sql: str) -> int:
+        return int(self.cluster.ask(self.cluster.primary, sql))
+
+    def load(self) -> None:
+        """The accounts come last, so a backup on either side of them gives their share."""
+        def measure(step: str) -> None:
+            if "index done" in step or "accounts done" in step:
+                self.settle()
+                self.take_full()
+                self.account_bytes = self.full_bytes - self.account_bytes
+                self.account_pages = (data.stored_bytes(self.cluster) // PAGE_BYTES
+                                      - self.account_pages)
+
+        data.load(self.cluster, self.options.accounts, most_streams=8, progress=measure)
+        self.full_seconds.clear()
 
     def restore(self, what: str) -> float:
         restored = self.node(self.folder / "restored")
@@ -89,20 +121,20 @@ class Trial:
                        ["sh", "-c", 'cp -r --reflink=never "$0" "$1" && sync "$1"/*', pages,
                         self.folder / "copy"])
             shutil.rmtree(self.folder / "copy")
-            self.take("full backup")
+            self.take_full()
             self.restore("its restore")
 
     def time_incremental(self) -> None:
         accounts = self.options.accounts
-        for what, condition in [("no account", "false"),
-                                ("a run of 1% of accounts", f"id <= {accounts // 100}"),
-                                ("a run of 10%", f"id <= {accounts // 10}"),
-                                ("every 5,000th", "id % 5000 = 0"),
-                                ("every 500th", "id % 500 = 0"),
-                                ("every 10th", "id % 10 = 0")]:
+        for what, condition, share in [
+                ("no change", "false", 0),
+                *((f"a run of {percent}% of the accounts", f"id <= {accounts * percent // 100}",
+                   percent / 100) for percent in (1, 10)),
+                *((f"every {step:,}th", f"id % {step} = 0",
+                   min(1, accounts / step / self.account_pages)) for step in (5000, 500, 10))]:
             self.execute(f"UPDATE accounts SET balance = balance + 1 WHERE {condition}")
             self.settle()
-            self.take(f"incremental after {what}", "--incremental")
+            self.take_incremental(what, share * self.account_bytes)
         self.restore("restore of that chain")
 
     def time_replay(self) -> None:
@@ -113,18 +145,23 @@ class Trial:
         self.up.start()
         self.cluster = self.up.cluster(self.options.pg_bin)
         self.settle()
-        self.take("full backup")
+        self.take_full()
         without_log = self.restore("its restore")
-        first = self.cluster.ask(self.cluster.primary, "SELECT txid_current()")
+        first = self.ask("SELECT txid_current()")
+        payments, accounts = "SELECT max(id) FROM transfers", self.options.accounts
+        last_payment, writing = self.ask(payments) + accounts // ACCOUNTS_FOR_A_DAYS_PAYMENT, 0
         writes = writer_arguments(dataclasses.replace(self.options, skew="uniform"), 0)
-        with pgbench(self.cluster, self.cluster.primary, self.folder / "writers", writes) as load:
-            load.process.wait()
-        commits = self.cluster.ask(self.cluster.primary, "SELECT txid_current()") - first
+        while self.ask(payments) < last_payment:
+            with pgbench(self.cluster, self.cluster.primary, self.folder / "load", writes) as load:
+                load.process.wait()
+            writing += self.options.seconds
+        commits = self.ask("SELECT txid_current()") - first
         self.settle()
         seconds = self.restore("restore with the log") - without_log
-        print(f"{commits:,} transactions were written at {commits / self.options.seconds:,.0f} a "
-              f"second, and replayed at {commits / seconds:,.0f}")
-        self.take("incremental after those", "--incremental")
+        print(f"{commits:,} transactions were written at {commits / writing:,.0f} a second, and "
+              f"replayed at {commits / seconds:,.0f}")
+        self.backup("incremental after that day", "take", "--dir", self.up.folder, "--incremental")
+        self.take_full()
 
 
 def main() -> None:
@@ -132,8 +169,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="backups-") as scratch:
         trial = Trial(options, Path(scratch))
         try:
-            data.load(trial.cluster, options.accounts, most_streams=8)
-            trial.settle()
+            trial.load()
             trial.time_full()
             trial.time_incremental()
             trial.time_replay()

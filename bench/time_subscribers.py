@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Time Baton and PostgreSQL as subscribers to one PostgreSQL: the first copy of the night's tables,
-and then three backlogs of the night's writes, which each applies in turn.
+and then three backlogs of the night's writes, which each applies in turn. Last comes the manual's
+switch to Baton, straight after PostgreSQL has taken all the writes that it can.
 
     time_subscribers.py [options of run_night.py]
 
@@ -18,8 +19,9 @@ import psutil
 from driver import data
 from driver.cluster import Cluster, value_of
 from driver.main import local_baton
+from driver.manual import ManualPage
 from driver.options import Options, parse_options
-from driver.pgbench import pgbench, writer_arguments
+from driver.pgbench import pgbench, read_logs, writer_arguments
 from driver.postgres import local_postgres
 from driver.processes import NIGHT, RunError, run
 from psycopg.conninfo import make_conninfo
@@ -63,11 +65,30 @@ def write_backlog(publisher: Cluster, options: Options, prefix: Path) -> int:
     return int(publisher.ask(publisher.primary, "SELECT txid_current()") - before)
 
 
+def conninfo_of(cluster: Cluster) -> str:
+    return make_conninfo(cluster.primary.conninfo, user=cluster.login["PGUSER"],
+                         dbname=cluster.login["PGDATABASE"], password=cluster.login["PGPASSWORD"])
+
+
+def time_switch(old: Cluster, new: Cluster, options: Options, folder: Path) -> None:
+    manual = ManualPage("subscriptions.md", options.build, folder, OLD=conninfo_of(old),
+                        NEW=conninfo_of(new))
+    *_, prepare, switch, _ = manual.steps
+    execute(new, "-c", "ALTER SUBSCRIPTION baton RENAME TO move")
+    manual.run(prepare)
+    commits = write_backlog(old, options, folder / "last")
+    manual.run(switch)
+    execute(new, "-c", "INSERT INTO night_probe (beat) VALUES (0)")
+    pause = time.time() - read_logs(list(folder.glob("last.[0-9]*"))).end.max() / 1e6
+    print(f"after {commits / options.seconds:,.0f} commits a second, {pause:.2f} s passed between "
+          "the last on PostgreSQL and the first on Baton")
+    if new.ask(new.primary, TOTALS) != old.ask(old.primary, TOTALS):
+        raise RunError("WRONG: the two differ after the switch")
+
+
 def compare(publisher: Cluster, subscribers: dict[str, Cluster], options: Options,
             folder: Path) -> None:
-    login = publisher.login
-    conninfo = make_conninfo(publisher.primary.conninfo, user=login["PGUSER"],
-                             dbname=login["PGDATABASE"], password=login["PGPASSWORD"])
+    conninfo = conninfo_of(publisher)
     for name, each in subscribers.items():
         execute(each, "-f", "schema.sql", "-f", "indexes.sql", "-c", data.PROBE_TABLE,
                 *(["-f", "postgresql.sql"] if name == "postgres" else []))
@@ -103,6 +124,8 @@ def main() -> None:
             execute(postgres, "-c", "ALTER SYSTEM SET wal_retrieve_retry_interval = '20ms'",
                     "-c", "SELECT pg_reload_conf()")
             compare(publisher, {"postgres": postgres, "baton": baton}, options, folder)
+            execute(postgres, "-c", "DROP SUBSCRIPTION postgres")
+            time_switch(publisher, baton, options, folder)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from . import answers, data, figures, waits
 from .answers import Answer, HeldSnapshot
+from .backups import start_backups
 from .clients import Client, connected_client
 from .cluster import Cluster, Node
 from .options import Options
@@ -41,6 +42,7 @@ class Outcome:
     settled_lag: figures.Lag | None = None
     dump: figures.Dump | None = None
     purge: Purge | None = None
+    backup_seconds: list[float] | None = None
     cores_used: dict[str, float] = field(default_factory=dict)
     node_waits: dict[str, waits.NodeWaits] = field(default_factory=dict)
     answers: list[Answer] = field(default_factory=list)
@@ -179,6 +181,7 @@ class Night:
                 writer_arguments(self.options, self.rate), self.options.writer_cores))
         if self.purger:
             self.purger.start(self.options.seconds)
+        backups = self.options.back_up_to and start_backups(self.options, end)
         time.sleep(SETTLING_SECONDS)
         if self.lag:
             self.lag.tell()
@@ -201,6 +204,7 @@ class Night:
             client.tell()
         if self.writers and (complaint := self.writers.finish()):
             raise RunError(f"the writers failed:\n{complaint}")
+        self.outcome.backup_seconds = backups.result() if backups else None
         return start, end
 
     def start_dump(self, snapshot: str = "") -> None:

@@ -62,6 +62,7 @@ class Options:
     hold_margin: int
     purge: int | None
     purge_rows: int
+    back_up_to: Path | None
     spread: str | None
     part: int | None
     window: int
@@ -164,6 +165,8 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--purge", type=rate, metavar="R", help="in place of the dump, delete the oldest "
         "transfers, so many a second or max; later runs check this data's books more coarsely")
     add("--purge-rows", type=positive, default=500_000, help="in each of those transactions")
+    add("--back-up-to", type=Path, metavar="FOLDER", help="take one full backup after another "
+        "throughout, and keep none; give a folder on another disk")
     add = parser.add_argument_group("output").add_argument
     add("--window", type=positive, default=60, help="also show the writes in steps of this many "
         "seconds")
@@ -217,6 +220,8 @@ def parse_options(arguments: list[str] | None = None) -> Options:
         parser.error("only Baton has page servers")
     if options.checks_in_ranges and options.purge is not None:
         parser.error("--purge needs a size at which every node can check all the books")
+    if options.back_up_to and (not options.folder or options.engine != "baton"):
+        parser.error("--back-up-to needs a Baton cluster in --dir")
     writers_share = 0.8 if only else 0.4
     if not options.writer_cores:
         options.writer_cores, options.client_cores = split_client_cores(options)

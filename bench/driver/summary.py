@@ -150,6 +150,8 @@ def show_figures(outcome: Outcome) -> None:
         show("", f"stored MB: {purge.first_bytes / 1e6:,.0f} at first, at most "
              + ", ".join(f"{size / 1e6:,.0f}" for size in purge.most_bytes)
              + f" in each quarter, {purge.last_bytes / 1e6:,.0f} at last")
+    if backups := outcome.backup_seconds:
+        show("Backups", f"{len(backups)} full ones, of {min(backups):.1f} to {max(backups):.1f} s")
     show("Cores", ", ".join(f"{name} {cores:.1f}" for name, cores in outcome.cores_used.items()))
     for node, waits in outcome.node_waits.items():
         show_waits(node, waits)

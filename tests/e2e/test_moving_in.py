@@ -1,12 +1,7 @@
 """The manual's move from PostgreSQL and back, as it is written, while payments go on."""
 
-import os
-import re
-import subprocess
-import time
-
 import publishers
-from driver.processes import ROOT
+from driver.manual import ManualPage
 from harness import wait_until
 from publishers import conninfo_of
 from test_change_stream import printed_rows
@@ -35,22 +30,16 @@ def contents(server):
 
 
 def test_moving_in_and_back(standalone, start_postgres, build, tmp_path):
-    def run(step):
-        done = subprocess.run(["bash", "-ec", "\n".join([*functions, step])], cwd=tmp_path,
-                              env=env, capture_output=True, text=True, timeout=300)
-        assert done.returncode == 0, done.stderr
-        return done.stdout
-
     def await_payments(server):
         count = "SELECT count(*) FROM payments"
         wanted = server.rows(count)[0][0] + 200
         wait_until(lambda: server.rows(count)[0][0] >= wanted, "payments are made")
 
-    old, manual = start_postgres(), (ROOT / "docs/subscriptions.md").read_text()
-    define, follow, compare, prepare, switch, go_back = re.findall(r"```sh\n(.*?)```", manual, re.S)
-    functions = re.findall(r"^\w+\(\) \{$.*?^\}$", manual, re.S | re.M)
-    env = {**os.environ, "OLD": conninfo_of(old), "NEW": conninfo_of(standalone),
-           "PATH": f"{build}:{os.environ['PATH']}"}
+    old = start_postgres()
+    manual = ManualPage("subscriptions.md", build, tmp_path, OLD=conninfo_of(old),
+                        NEW=conninfo_of(standalone))
+    define, follow, compare, prepare, switch, go_back = manual.steps
+    run = manual.run
     old.psql(BANK + "; CREATE TABLE keyless (n int)")
     with writing(old, pay):
         assert run(define).startswith("keyless\ndumped")
@@ -58,9 +47,7 @@ def test_moving_in_and_back(standalone, start_postgres, build, tmp_path):
         assert run(compare) == ""
         run(prepare)
         await_payments(old)
-    began = time.monotonic()
     run(switch)
-    print(f"writes were paused for {time.monotonic() - began:.2f} s")
     assert contents(standalone) == contents(old)
     with writing(standalone, pay):
         await_payments(standalone)
