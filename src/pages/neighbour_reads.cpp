@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "io/batch.h"
 #include "io/memory.h"
 #include "pages/changes.h"
 
@@ -26,6 +27,52 @@ std::size_t count_in_first_run(std::span<const Neighbour> sorted) {
            b.place.extent.end_block() > first.extent.first_block() + kMostBlocksReadAsOne;
   });
   return std::min<std::size_t>(last - sorted.begin() + 1, sorted.size());
+}
+
+std::uint32_t blocks_spanned(std::span<const Neighbour> run) {
+  return run.back().place.extent.end_block() - run.front().place.extent.first_block();
+}
+
+bool is_worth_one_read(std::span<const Neighbour> run) {
+  std::size_t wanted = 0;
+  for (const Neighbour& each : run) {
+    wanted += each.place.extent.bytes();
+  }
+  return wanted / io::kBlockBytes >= std::max(kMostBlocksPassedOver, blocks_spanned(run) / 2);
+}
+
+// The bytes are empty if the read failed. Read one by one, a run's pages show which of them is bad.
+using TakeNeighbour = absl::FunctionRef<void(const Neighbour&, std::string_view)>;
+
+void read_as_one(std::span<const Neighbour> run, const io::Mapping& buffer, TakeNeighbour take) {
+  const std::uint64_t start = io::round_down_to_block(run.front().place.extent.offset());
+  bool is_read = true;
+  try {
+    run.front().place.slice->file().file().read(
+        start, buffer.first(blocks_spanned(run) * io::kBlockBytes));
+  } catch (const SqlError&) {
+    is_read = false;
+  }
+  for (const Neighbour& each : run) {
+    const Extent extent = each.place.extent;
+    take(each, {buffer.data() + (extent.offset() - start), is_read ? extent.bytes() : 0});
+  }
+}
+
+void read_side_by_side(std::span<const Neighbour> few, const io::Mapping& buffer,
+                       TakeNeighbour take) {
+  std::vector<io::Request> requests;
+  for (const auto& [page, place] : few) {
+    requests.push_back({&place.slice->file().file(), place.extent.offset(), place.extent.bytes()});
+  }
+  std::vector<std::string_view> read(few.size());
+  io::Reads(std::move(requests), io::Need::kNow, [&](std::size_t i, std::string_view bytes) {
+    char* const copy = buffer.data() + i * kPageBytes;
+    read[i] = {copy, bytes.copy(copy, kPageBytes)};
+  }).wait(runtime::Interruptible::kNo);
+  for (std::size_t i = 0; i < few.size(); ++i) {
+    take(few[i], read[i]);
+  }
 }
 
 }  // namespace
@@ -53,27 +100,29 @@ std::vector<PageId> read_neighbours(const LocalStore& store, std::span<const Pag
   });
   thread_local const io::Mapping buffer(kMostBlocksReadAsOne * io::kBlockBytes);
   std::string queue;
+  const auto take = [&](const Neighbour& each, std::string_view packed) {
+    const Extent extent = each.place.extent;
+    if (!packed.empty() && is_intact(each.page, extent, packed) &&
+        store.queue_for(each.page, extent, queue) == LocalStore::Queue::kCopied) {
+      visit({each.page, extent, packed, queue});
+    } else {
+      passed.push_back(each.page);
+    }
+  };
+  std::vector<Neighbour> scattered;
   for (std::span<const Neighbour> left = sorted; !left.empty();) {
     const auto run = left.first(count_in_first_run(left));
     left = left.subspan(run.size());
-    const std::uint64_t start = io::round_down_to_block(run.front().place.extent.offset());
-    const std::uint64_t end = std::uint64_t{run.back().place.extent.end_block()} * io::kBlockBytes;
-    bool is_read = true;
-    try {
-      run.front().place.slice->file().file().read(start, buffer.first(end - start));
-    } catch (const SqlError&) {
-      is_read = false;  // Read one by one, they show which of them is bad.
+    if (is_worth_one_read(run)) {
+      read_as_one(run, buffer, take);
+    } else {
+      scattered.insert(scattered.end(), run.begin(), run.end());
     }
-    for (const auto& [page, place] : run) {
-      const std::string_view packed(buffer.data() + (place.extent.offset() - start),
-                                    place.extent.bytes());
-      if (is_read && is_intact(page, place.extent, packed) &&
-          store.queue_for(page, place.extent, queue) == LocalStore::Queue::kCopied) {
-        visit({page, place.extent, packed, queue});
-      } else {
-        passed.push_back(page);
-      }
-    }
+  }
+  for (std::span<const Neighbour> left = scattered; !left.empty();) {
+    const auto few = left.first(std::min(left.size(), buffer.size() / kPageBytes));
+    left = left.subspan(few.size());
+    read_side_by_side(few, buffer, take);
   }
   return passed;
 }

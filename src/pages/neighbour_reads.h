@@ -1,5 +1,5 @@
 // Reads stored pages for a copy or a check, with one request for those that lie together in their
-// file. Blocks.
+// file, and many at once for the rest. Blocks.
 #pragma once
 
 #include <absl/functional/function_ref.h>
