@@ -7,10 +7,12 @@
 #include <mimalloc.h>
 #endif
 
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <new>
 
+#include "runtime/foreign_buffer.h"
 #include "runtime/heap.h"
 #include "runtime/residence.h"
 
@@ -121,6 +123,13 @@ void release(void* block) noexcept {
 }
 
 }  // namespace
+
+#ifdef BATON_MIMALLOC
+extern "C" void* realloc(void* ptr, std::size_t size) noexcept {
+  heap::largest_reallocation = std::max(heap::largest_reallocation, size);
+  return mi_realloc(ptr, size);
+}
+#endif
 
 // The allocator's own library defines every form, so every form must be replaced.
 #define REPLACE(new_form, delete_form)                                                            \

@@ -137,14 +137,14 @@ bool Publisher::take_input(Deadline deadline) {
   const bool is_in_time =
       Clock::now() < deadline &&
       runtime::await_foreign_socket(PQsocket(connection_.get()), unsent != 0, deadline);
-  if (PQconsumeInput(connection_.get()) == 0) {
+  if (input_.watch([&] { return PQconsumeInput(connection_.get()); }) == 0) {
     throw_lost();
   }
   return is_in_time;
 }
 
 Publisher::Result Publisher::next_result() {
-  while (PQisBusy(connection_.get()) != 0) {
+  while (input_.watch([&] { return PQisBusy(connection_.get()); }) != 0) {
     take_input(kNever);
   }
   Result result(PQgetResult(connection_.get()), PQclear);
@@ -203,11 +203,19 @@ Publisher::Row Publisher::query_row(const std::string& sql, std::size_t columns)
 
 std::optional<std::string_view> Publisher::receive(Deadline deadline) {
   for (bool may_wait = true;; may_wait = take_input(deadline)) {
-    char* bytes = nullptr;
-    const int size = PQgetCopyData(connection_.get(), &bytes, 1);
-    received_.reset(bytes);
+    received_.reset();
+    received_bytes_.reset();
+    const int size = input_.watch([&] {
+      char* bytes = nullptr;
+      const int result = PQgetCopyData(connection_.get(), &bytes, 1);
+      received_.reset(bytes);
+      return result;
+    });
     if (size > 0) {
-      return std::string_view(bytes, size);
+      if (std::cmp_greater_equal(size, runtime::heap::kLargeBytes)) [[unlikely]] {
+        received_bytes_.emplace(size);
+      }
+      return std::string_view(received_.get(), size);
     }
     if (size == -1) {
       while (next_result()) {

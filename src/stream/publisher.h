@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "runtime/foreign_buffer.h"
 
 struct pg_conn;
 struct pg_result;
@@ -53,7 +54,9 @@ class Publisher {
 
   Route route_;
   std::shared_ptr<pg_conn> connection_;
+  runtime::heap::ForeignBuffer input_;  // libpq grows it as soon as it has a message's length.
   std::unique_ptr<char, void (*)(void*)> received_;
+  std::optional<runtime::heap::Unmeasured> received_bytes_;
   bool is_baton_ = false;
   bool has_failed_ = false;
 };

@@ -12,6 +12,7 @@ import test_backup
 from harness import wait_until
 from publishers import PASSWORD, await_error, catch_up, conninfo_of, subscribe
 from test_change_stream import AWKWARD, FILL, printed_rows
+from test_memory import peak_resident_mb
 
 start_postgres, restore, vault = publishers.start_postgres, test_backup.restore, test_backup.vault
 
@@ -187,6 +188,32 @@ def test_a_copy_that_is_cut_short_starts_again(standalone, publisher):
     standalone.psql("INSERT INTO t VALUES (-1)")
 
 
+@pytest.mark.parametrize("in_first_copy", [False, True])
+def test_a_row_larger_than_memory_stops_it_within_that(start_cluster, postgres, in_first_copy):
+    node = start_cluster(replicas=0, memory="128MB")
+    large = "INSERT INTO t VALUES (1, repeat('x', 150 << 20));"
+    postgres.psql(TABLE + PUBLISH + large * in_first_copy)
+    node.psql(TABLE)
+    subscribe(node, postgres)
+    if not in_first_copy:
+        catch_up(node, postgres)
+        postgres.psql(large)
+    await_error(node, "53200")
+    assert peak_resident_mb(node.status()[0]["pid"]) < 128
+
+
+def test_a_large_row_arrives_once_the_node_has_the_memory(start_cluster, postgres):
+    node = start_cluster(replicas=0, memory="64MB")
+    follow(node, postgres)
+    postgres.psql("INSERT INTO t VALUES (1, repeat('x', 30 << 20)), (2, repeat('y', 30 << 20))")
+    await_error(node, "53200")
+    node.stop()
+    node.options = ["--memory=2GB"]
+    node.start()
+    assert_same(node, postgres, "t")
+
+
+@pytest.mark.sanitize
 def test_it_follows_with_more_data_than_memory(start_cluster, postgres):
     node = start_cluster(replicas=0, memory="64MB")
     follow(node, postgres, TABLE + "CREATE INDEX ON t (note);", MANY)
