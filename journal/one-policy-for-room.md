@@ -32,7 +32,14 @@ In the test it erased 18,757 pages, had room 0.6 s later, and caught up. A dropp
 A reader then found three faults, none of which was run. It erased before its own log had the drop, so `baton recover` from older voters could bring back a table with holes.
 An erased root that replay never rewrites could stay a hole, and block backups and trimming. And a backup could read a newly erased page as blank, which it now refuses.
 
-## Left
+## Giving a folder up
 
-While a folder is forfeit, a write that lacks room is still dropped and returns. To fail it instead, the log's writer and the checkpointer would have to end without
-stopping the node, with others waiting for them. `DiskUse::kVouching` names each place that must not trust such a write.
+A store cannot close while its writes wait for room. So once a folder was given up, such a write was dropped and returned as if it had written, and nine places had to know that.
+
+| Option | |
+|---|---|
+| Fail those writes | The log's writer and the checkpointer must end without stopping the node, while others wait for them. That is a second way to shut down, for the rarest path |
+| Cut the open files short, which makes room | Readers find damage, and report it |
+| **Mark the folder, and start the process afresh by `execv`** | Every start is a recovery already. It lost its sessions and its vote either way |
+
+In the test the node was following again 0.2 s later. A start now empties such a folder before it writes anything. Before, a node that was killed just then had to find room for a new mark first.

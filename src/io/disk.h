@@ -53,8 +53,6 @@ class Disk {
   virtual bool allows(DiskUse /*use*/) const { return true; }
   bool is_out_of_room() const { return !allows(DiskUse::kWaiting); }
 
-  virtual void set_forfeit(bool /*forfeit*/) {}
-
   static constexpr std::uint64_t kEndlessBytes = std::uint64_t{1} << 60;
   // Gives the bytes that are free now. From now on, so many of them count as taken.
   virtual std::uint64_t measure_free(std::uint64_t /*promised*/) { return kEndlessBytes; }

@@ -14,16 +14,12 @@ enum class Fullness : std::uint8_t {
   kTight,
   kFull,
   kOutOfRoom,  // A write is waiting for room, or has just given up on it.
-  // The folder is marked as unfinished, and must be closed before it can be emptied. A write that
-  // would wait for room is dropped instead.
-  kForfeit,
 };
 
 struct DiskFacts {
   std::uint64_t free = 0;
   std::uint64_t promised = 0;
   bool has_failed_write = false;
-  bool is_forfeit = false;
 };
 
 // It takes twice the margin to end kFull, so that recycling one file does not let writes in and
@@ -32,19 +28,17 @@ constexpr Fullness fullness_of(const DiskFacts& disk, Fullness before) {
   const auto lacks = [&](int margins) {
     return disk.free < disk.promised + margins * kMarginBytes;
   };
-  return disk.is_forfeit                            ? Fullness::kForfeit
-         : disk.has_failed_write                    ? Fullness::kOutOfRoom
+  return disk.has_failed_write                      ? Fullness::kOutOfRoom
          : lacks(before >= Fullness::kFull ? 2 : 1) ? Fullness::kFull
          : lacks(5)                                 ? Fullness::kTight
                                                     : Fullness::kAmple;
 }
 
 enum class DiskUse {
-  kSpares,    // What only saves time: spare segments, and log for members that are away.
-  kSlack,     // Files that grow ahead of need or keep gaps, log for stalled readers, a new mirror.
-  kNewData,   // Writes to tables, and so leading the cluster.
-  kWaiting,   // For a checkpoint or an eviction. Without it, changes stay in memory.
-  kVouching,  // For what was written: following the log, or marking the folder as whole.
+  kSpares,   // What only saves time: spare segments, and log for members that are away.
+  kSlack,    // Files that grow ahead of need or keep gaps, log for stalled readers, a new mirror.
+  kNewData,  // Writes to tables, and so leading the cluster.
+  kWaiting,  // For a checkpoint or an eviction. Without it, changes stay in memory.
 };
 
 constexpr Fullness refused_from(DiskUse use) {
@@ -55,11 +49,9 @@ constexpr Fullness refused_from(DiskUse use) {
     case DiskUse::kNewData:
       return Fullness::kFull;
     case DiskUse::kWaiting:
-      return Fullness::kOutOfRoom;
-    case DiskUse::kVouching:
       break;
   }
-  return Fullness::kForfeit;
+  return Fullness::kOutOfRoom;
 }
 
 }  // namespace baton::io

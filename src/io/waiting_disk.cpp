@@ -112,20 +112,6 @@ bool WaitingDisk::find_room_in_reserve(std::uint64_t lacking) {
   return !data_dir_.empty() && draw_on_reserve(data_dir_, lacking);
 }
 
-// Whoever does not wait is told of the failure, so no page that others read is ever dropped.
-template <typename Write>
-void WaitingDisk::write_when_room(const Write& write) {
-  when_room([&] {
-    try {
-      write();
-    } catch (const SqlError& error) {
-      if (error.state != sqlstate::kDiskFull || is_impatient || !forfeit_) {
-        throw;
-      }
-    }
-  });
-}
-
 class WaitingDisk::WaitingFile final : public File {
  public:
   WaitingFile(WaitingDisk& disk, std::unique_ptr<File> file)
@@ -135,15 +121,15 @@ class WaitingDisk::WaitingFile final : public File {
   bool can_write_sectors() const override { return file_->can_write_sectors(); }
   void read(std::uint64_t offset, std::span<char> blocks) override { file_->read(offset, blocks); }
   void write(std::uint64_t offset, std::span<const char> blocks) override {
-    disk_.write_when_room([&] { file_->write(offset, blocks); });
+    disk_.when_room([&] { file_->write(offset, blocks); });
   }
   void write_and_sync(std::uint64_t offset, std::span<const char> blocks) override {
-    disk_.write_when_room([&] { file_->write_and_sync(offset, blocks); });
+    disk_.when_room([&] { file_->write_and_sync(offset, blocks); });
   }
   void sync() override { file_->sync(); }
   std::uint64_t size() override { return file_->size(); }
   void resize(std::uint64_t bytes) override {
-    disk_.write_when_room([&] {
+    disk_.when_room([&] {
       disk_.require_free(bytes - std::min(bytes, file_->size()));
       file_->resize(bytes);
     });
@@ -170,12 +156,9 @@ void WaitingDisk::require_free(std::uint64_t bytes) {
   }
 }
 
-// A dropped write must show at once, and so should room that has come back.
+// Room that has come back should show at once.
 bool WaitingDisk::allows(DiskUse use) const {
   const Fullness limit = refused_from(use);
-  if (limit == Fullness::kForfeit) {
-    return !forfeit_;
-  }
   if (limit == Fullness::kFull && fullness_.load(std::memory_order_relaxed) >= limit) [[unlikely]] {
     measure();
   }
@@ -195,7 +178,7 @@ std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
 
 std::uint64_t WaitingDisk::measure() const {
   const DiskFacts facts{std::min(free_bytes_(), kEndlessBytes), promised_,
-                        waiting_ > 0 || Clock::now() < given_up_until_.load(), forfeit_};
+                        waiting_ > 0 || Clock::now() < given_up_until_.load()};
   const Fullness now = fullness_of(facts, fullness_);
   if (const bool full = now >= Fullness::kFull;
       (fullness_.exchange(now) >= Fullness::kFull) != full) {

@@ -35,7 +35,6 @@ class WaitingDisk final : public Disk {
   void stop_waiting() { may_wait_ = false; }
 
   bool allows(DiskUse use) const override;
-  void set_forfeit(bool forfeit) override { forfeit_ = forfeit; }
   std::uint64_t measure_free(std::uint64_t promised) override;
   std::uint64_t promised() const { return promised_; }
 
@@ -52,8 +51,6 @@ class WaitingDisk final : public Disk {
 
   template <typename Change>
   auto when_room(const Change& change);
-  template <typename Write>
-  void write_when_room(const Write& write);
   bool find_room_in_reserve(std::uint64_t lacking);
   void require_free(std::uint64_t bytes);
   std::uint64_t measure() const;
@@ -64,7 +61,6 @@ class WaitingDisk final : public Disk {
   std::mutex reserve_mutex_;
   std::atomic<bool> has_reserve_ = false;  // All of it.
   std::atomic<bool> may_wait_ = true;
-  std::atomic<bool> forfeit_ = false;
   std::atomic<int> waiting_ = 0;
   std::atomic<Deadline> given_up_until_{};  // A write that gave up counts as waiting until then.
   std::atomic<std::uint64_t> promised_ = 0;

@@ -21,6 +21,11 @@ std::size_t log_buffer_bytes(const StorageOptions& options) {
   return std::bit_floor(std::clamp<std::size_t>(options.memory_bytes / 16, 1 << 20, 32 << 20));
 }
 
+bool is_given_up(const StorageOptions& options) {
+  const std::filesystem::path mark = options.dir / kCopyingFile;
+  return options.disk->exists(mark) && options.disk->open(mark, io::Disk::Create::kNo)->size() == 0;
+}
+
 }  // namespace
 
 FolderState inspect_folder(const StorageOptions& options) {
@@ -33,10 +38,18 @@ FolderState inspect_folder(const StorageOptions& options) {
 }
 
 // The mark has no contents, since there may be no room for any.
-void forfeit_folder(const StorageOptions& options) {
-  io::system_disk().open(options.dir / kCopyingFile, io::Disk::Create::kIfMissing)->sync();
+void give_up_folder(const StorageOptions& options) {
+  const auto mark =
+      io::system_disk().open(options.dir / kCopyingFile, io::Disk::Create::kIfMissing);
+  mark->resize(0);
+  mark->sync();
   io::system_disk().sync_folder(options.dir);
-  options.disk->set_forfeit(true);
+}
+
+void empty_if_given_up(const StorageOptions& options) {
+  if (is_given_up(options)) {
+    Folder(options, Folder::Purpose::kReplace).mark_unfinished({});
+  }
 }
 
 // Files come and go meanwhile.
@@ -108,17 +121,15 @@ void Folder::remove_log() const {
 }
 
 void Folder::empty() const {
-  mark_unfinished({});
+  if (!is_given_up(options_)) {
+    mark_unfinished({});
+  }
   disk().remove(checkpoint_file());
   disk().remove(pages_dir());
   remove_log();
-  disk().set_forfeit(false);
 }
 
 void Folder::mark_whole() const {
-  if (!disk().allows(io::DiskUse::kVouching)) {
-    return;
-  }
   disk().remove(options_.dir / kCopyingFile);
   disk().sync_folder(options_.dir);
 }

@@ -41,9 +41,11 @@ struct StorageOptions {
 
 enum class FolderState { kEmpty, kPartialCopy, kWhole };
 FolderState inspect_folder(const StorageOptions& options);
-// Gives up all that the folder holds, though it may be open. It is a partial copy from now on, and
-// nothing waits for room in it until it has been emptied. Throws SqlError if it cannot be marked.
-void forfeit_folder(const StorageOptions& options);
+// Gives up all that the folder holds, though it may be open. It is a partial copy from now on.
+// Throws SqlError if it cannot be marked.
+void give_up_folder(const StorageOptions& options);
+// For a start, before anything that needs room.
+void empty_if_given_up(const StorageOptions& options);
 
 struct FolderBytes {
   std::uint64_t pages = 0;

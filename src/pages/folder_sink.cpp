@@ -69,7 +69,7 @@ void FolderSink::open(const StorageOptions& options) {
 bool FolderSink::try_to_keep_pages(const StorageOptions& options) {
   std::optional<CopyOffer::Unfinished> unfinished = copy_->describe();
   if (!copy_->has_usable_pages() || options.keeping != Keeping::kEverything ||
-      !options.disk->allows(io::DiskUse::kVouching) || !options.disk->allows(io::DiskUse::kSlack) ||
+      !options.disk->allows(io::DiskUse::kSlack) ||
       (!unfinished && options.disk->measure_free(0) < measure_folder(options.dir).pages / 4)) {
     return false;
   }

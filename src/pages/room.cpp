@@ -128,9 +128,7 @@ bool Room::must_wait() {
     doorbell.ring();
   }
   if (disk_.is_out_of_room()) [[unlikely]] {
-    // Replay must not come to log that was dropped.
-    return !disk_.allows(io::DiskUse::kVouching) ||
-           (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
+    return (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
            outruns_peers() || (keeps_pages_ && !evictor_.can_spare_frame());
   }
   if (owed <= allowed && !outruns_peers()) [[likely]] {

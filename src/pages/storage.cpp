@@ -119,8 +119,7 @@ std::vector<std::string> Storage::check_own_files() {
 void Storage::keep_pages() try {
   io::Disk& disk = folder_.disk();
   if (keep_in_ == nullptr || folder_.keeping() != Keeping::kEverything ||
-      !disk.allows(io::DiskUse::kSlack) || !disk.allows(io::DiskUse::kVouching) ||
-      !store_.lost_pages().empty()) {
+      !disk.allows(io::DiskUse::kSlack) || !store_.lost_pages().empty()) {
     return;
   }
   const Lsn saved = log_.saved();

@@ -69,7 +69,7 @@ void UnfinishedCopy::note(PageId next, Lsn redo) {
 
 void UnfinishedCopy::write_note(PageId next, Lsn redo, Lsn log_end) {
   std::string note;
-  if (folder_.keeping() == Keeping::kEverything && folder_.disk().allows(io::DiskUse::kVouching)) {
+  if (folder_.keeping() == Keeping::kEverything) {
     ByteWriter(note).varint(next_ = next).varint(redo_ = redo).varint(log_end);
   }
   folder_.mark_unfinished(note);

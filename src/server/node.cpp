@@ -16,6 +16,7 @@
 #include "pgwire/server.h"
 #include "runtime/heap.h"
 #include "runtime/residence.h"
+#include "runtime/restart.h"
 #include "runtime/thread.h"
 #include "server/backup/archiver.h"
 #include "server/machine.h"
@@ -269,6 +270,7 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
 }  // namespace
 
 void run_node(const Config& config) {
+  runtime::prepare_for_restart();
   runtime::make_room_for_priorities();
   Ending ending;
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.name));

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 
 from harness import wait_until
 from small_disks import move_to_small_disk
@@ -21,12 +22,13 @@ def filled_and_dropped(start_cluster, node, **options):
         others = re.sub(r"(?m)^retention.*", "", settings.read_text())
         settings.write_text(f'retention = "4MB"\n{others}')
     cluster.start()
-    move_to_small_disk(cluster, node, megabytes=320)
+    disk = move_to_small_disk(cluster, node, megabytes=320)
     log = cluster.folder / f"node{node}.log"
 
     def has_caught_up():
         for voter in {0, 1, 2} - {node}:
             cluster.psql("CHECKPOINT", voter)
+        shutil.copy(disk / "contact", cluster.folder / f"node{node}")  # A restart changes it.
         small = cluster.status()[node]
         return small["published"] >= saved and small["serving"] and "full" not in small["detail"]
 

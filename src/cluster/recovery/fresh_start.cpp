@@ -8,6 +8,7 @@
 #include "cluster/peers/call.h"
 #include "io/waiting_disk.h"
 #include "replication/leases.h"
+#include "runtime/restart.h"
 #include "runtime/thread.h"
 
 namespace baton::cluster {
@@ -100,7 +101,7 @@ void FreshStart::watch(const std::stop_token& stop) {
   std::unique_lock lock(mutex);
   for (Deadline had_room = Clock::now();
        !stopped.wait_for(lock, stop, kLookInterval, [&] { return stop.stop_requested(); });) {
-    if (!disk.is_out_of_room() || !disk.allows(io::DiskUse::kVouching)) {
+    if (!disk.is_out_of_room()) {
       had_room = Clock::now();
       continue;
     }
@@ -156,19 +157,20 @@ void FreshStart::consider() {
     spared = pages_.may_discard(&store, PageService::Holders::kLevel) ? &store : nullptr;
   });
   desk_.update([&]() REQUIRES_DESK {
-    const auto may_forfeit = [&]() REQUIRES_DESK {
+    const auto may_give_up = [&]() REQUIRES_DESK {
       return keeper_.store() == nullptr
                  ? pages::inspect_folder(folder) == pages::FolderState::kPartialCopy
                  : keeper_.store() == spared && is_log_on_two_voters(following_.testify(), peers);
     };
     if (desk_.stopping || desk_.duty.follow.empty() || desk_.orders->duty.follow.empty() ||
-        !folder.disk->is_out_of_room() || !may_forfeit()) {
+        !folder.disk->is_out_of_room() || !may_give_up()) {
       return;
     }
     following_.hang_up();
-    if (may_forfeit()) {  // Only now can it acknowledge no more.
-      spdlog::warn("this node has no room to catch up, and gives its data up for a smaller copy");
-      keeper_.forfeit();
+    if (may_give_up()) {  // Only now can it acknowledge no more.
+      spdlog::warn("this node has no room to catch up, so it restarts and takes a smaller copy");
+      pages::give_up_folder(folder);
+      runtime::restart_process();  // The store cannot close while its writes wait for room.
     }
   });
 }

@@ -38,7 +38,6 @@ void Following::follow(const Duty& duty) {
   std::string last_problem;
   for (Duration pause = turn(); !desk_.wait_for_change(duty, pause);) {
     pause = {};
-    keeper_.empty_if_forfeit();
     run_errand();
     const Deadline began = Clock::now();
     try {
@@ -201,7 +200,7 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
     // The primary refuses a false voter so that it gains no trust. One that has it needs its log.
     votes = contains(desk_.voters, peers_.self().name) && !desk_.trusted;
     upstream_ = &channel;
-    if (desk_.supersedes(duty) || !keeper_.storage_options().disk->allows(io::DiskUse::kVouching)) {
+    if (desk_.supersedes(duty)) {
       channel.shutdown();
     }
   });
@@ -254,9 +253,6 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
   spdlog::info("following {} in epoch {}", from, raw(desk_.duty.epoch));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
     desk_.update([&]() REQUIRES_DESK {
-      if (!keeper_.storage_options().disk->allows(io::DiskUse::kVouching)) {
-        return;
-      }
       desk_.trusted = true;
       desk_.rescued = false;
       keeper_.set_readable_at(place.appended);

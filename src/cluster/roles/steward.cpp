@@ -145,7 +145,6 @@ void Steward::run() {
       if (keeper_.has_led()) {
         keeper_.close();  // A store cannot go back to being a follower.
       }
-      keeper_.empty_if_forfeit();
       keeper_.open();
       if (record.revision != 0) {
         check_against_receipt();

@@ -25,6 +25,7 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder,
   pages_.configure(options_.storage);
   options_.storage.kept = &kept_pages_;
   options_.storage.on_damage = std::bind_front(&StoreKeeper::mend_log, this);
+  pages::empty_if_given_up(options_.storage);
 }
 
 void StoreKeeper::open() {
@@ -95,18 +96,6 @@ void StoreKeeper::close() {
   }  // Not held any longer, since closing can wait for the disk.
   store.reset();
   follower_.reset();
-}
-
-void StoreKeeper::forfeit() {
-  pages::forfeit_folder(options_.storage);
-  desk_.distrust();
-}
-
-void StoreKeeper::empty_if_forfeit() {
-  if (!options_.storage.disk->allows(io::DiskUse::kVouching)) {
-    close_for_new_data();
-    const pages::Folder emptied(options_.storage, pages::Folder::Purpose::kReplace);
-  }
 }
 
 void StoreKeeper::set_stranded(bool stranded) {

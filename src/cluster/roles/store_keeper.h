@@ -44,7 +44,6 @@ class StoreKeeper {
     close();
     kept_pages_ = {};
   }
-  void empty_if_forfeit();
   // As in Folder. Such a node still answers queries, but vouches for no position and lends nothing.
   void set_stranded(bool stranded);
   txn::Store* store() const { return store_.get(); }
@@ -57,7 +56,6 @@ class StoreKeeper {
   void set_feed(std::shared_ptr<replication::Feed> feed) REQUIRES_DESK { feed_ = std::move(feed); }
   void set_writable() REQUIRES_DESK { writable_ = true; }
   void set_readable_at(Lsn position) REQUIRES_DESK { readable_at_ = position; }
-  void forfeit() REQUIRES_DESK;
   bool is_damaged() const { return folder_.damaged(); }
   bool readable() const REQUIRES_DESK { return readable_; }
   void add_facts(Facts& facts) REQUIRES_DESK;
