@@ -29,3 +29,27 @@ Not run: ten minutes, and a probe of what these machines' network allows at all.
 
 How much of that p99 is the machines' own? `bench/probe` exchanges the same messages and syncs as many bytes, with no database. Four machines
 answer this: the primary, two voters and one for the writers. Baton then runs on the same four, with each voter's twelfth of the reports and dump.
+
+The probe's p99 in ms, from one run of 30 s each, with 1,024 writers and TLS:
+
+| Offered | 10,000 | 20,000 | 35,000 | 41,000 | 47,000 | Unthrottled |
+|---|---|---|---|---|---|---|
+| Writers on another machine | 19 | 16 | 9.9 | | 14.5 | 78,400 a second |
+| Writers on the primary's | | 7.8 | 7.0 | 19 | 25 and 27 | |
+
+So with no database at all, these machines hold 10 ms up to about 35,000 a second, and only with the writers beside the server.
+
+Baton at `4696efa8` took 140 us of CPU for a transaction there at 30,000 a second, and pgbench 67, which leaves no core spare. With the writers on
+another machine its p99 was 40 to 120 ms. With them beside it, at 15,000 a second, it was 8 to 12.
+
+- These guests' kernel packs threads onto few cores. A trace of the scheduler showed workers waiting behind each other while two cores were idle.
+  Pinned, they waited as often behind the tunnel's process, and p99 did not move.
+- Shorter slices for workers, background threads below them, and four workers on cores of their own: none gained anything that showed
+  above the host's noise.
+- A worker's long bursts held no one slow function. They were ordinary work, with more disk completions than usual.
+- Keeping every core busy at idle priority, so that none has to be woken, cut the probe to 17,000 a second. We infer that the host's work for a
+  guest's disk and network comes out of the same cores.
+
+## Third question
+
+Does a replica keep up at fifty times the memory, beside its twelfth of the reports and dump, and does the primary? Three of the same machines answer that.
