@@ -1,6 +1,7 @@
 #include "types/storage.h"
 
 #include "base/error.h"
+#include "types/json/directory.h"
 #include "types/numeric.h"
 #include "types/numeric/decimal.h"
 
@@ -40,6 +41,9 @@ Storage::Storage(Type type) {
     case kXid8:
       fixed(StorageKind::kWord, 8);
       break;
+    case kJsonb:
+      kind_ = StorageKind::kDocument;
+      break;
     case kNumeric: {
       const auto [precision, scale] = numeric_limits_of(type.typmod);
       kind_ = StorageKind::kNumeric;
@@ -72,6 +76,15 @@ void Storage::store_fixed(Value value, char* to) const {
 }
 
 Value Storage::not_a_number() { return numeric::nan(); }
+
+std::string_view Storage::encode_other(Value value, Arena& arena) const {
+  return kind_ == StorageKind::kDocument ? json::with_directory(value.as_bytes(), arena)
+                                         : encode_numeric(value, arena);
+}
+
+Value Storage::decode_other(std::string_view bytes) const {
+  return kind_ == StorageKind::kDocument ? json::value_of_stored(bytes) : decode_numeric(bytes);
+}
 
 std::string_view Storage::encode_numeric(Value value, Arena& arena) {
   return value.has_bytes() ? value.as_bytes()

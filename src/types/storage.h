@@ -22,7 +22,8 @@ enum class StorageKind : std::uint8_t {
   kFloat,
   kScaled,  // numeric(p,s) with p <= 18, as its mantissa.
   kBytes,
-  kNumeric,  // Any other numeric.
+  kNumeric,   // Any other numeric.
+  kDocument,  // jsonb, as in json/directory.h.
 };
 
 class Storage {
@@ -62,10 +63,10 @@ class Storage {
 
   // Variable width only. The result points into the input or the arena.
   std::string_view encode(Value value, Arena& arena) const {
-    return kind_ == StorageKind::kBytes ? value.as_bytes() : encode_numeric(value, arena);
+    return kind_ == StorageKind::kBytes ? value.as_bytes() : encode_other(value, arena);
   }
   Value decode(std::string_view bytes) const {
-    return kind_ == StorageKind::kBytes ? Value::of_bytes(bytes) : decode_numeric(bytes);
+    return kind_ == StorageKind::kBytes ? Value::of_bytes(bytes) : decode_other(bytes);
   }
 
  private:
@@ -75,6 +76,8 @@ class Storage {
     return mantissa != kScaledNaN ? Value::of_decimal(mantissa, scale_) : not_a_number();
   }
   static Value not_a_number();
+  std::string_view encode_other(Value value, Arena& arena) const;
+  Value decode_other(std::string_view bytes) const;
   static std::string_view encode_numeric(Value value, Arena& arena);
   static Value decode_numeric(std::string_view bytes);
 

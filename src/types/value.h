@@ -40,6 +40,15 @@ class Value {
     return {std::bit_cast<std::int64_t>(bytes.data()), kBytes | bytes.size()};
   }
 
+  // With a note of where more is kept about them, less than 1 GB after their start and for as long
+  // as they last. A copy of the bytes has no such note.
+  static Value of_annotated(std::string_view bytes, const char* annex) {
+    Value value = of_bytes(bytes);
+    value.meta_ |=
+        annex != nullptr ? static_cast<std::uint64_t>(annex - bytes.data()) << kAnnexShift : 0;
+    return value;
+  }
+
   constexpr bool is_null() const { return meta_ == 0; }
   constexpr bool has_bytes() const { return (meta_ & kBytes) != 0; }
   // Neither false nor NULL.
@@ -53,6 +62,10 @@ class Value {
     return {std::bit_cast<const char*>(word_), static_cast<std::uint32_t>(meta_)};
   }
 
+  const char* annex() const {
+    return meta_ >> kAnnexShift != 0 ? as_bytes().data() + (meta_ >> kAnnexShift) : nullptr;
+  }
+
   // The same value, with any bytes copied into `arena`.
   Value copy_to(Arena& arena) const {
     return has_bytes() ? of_bytes(arena.copy(as_bytes())) : *this;
@@ -60,13 +73,14 @@ class Value {
 
   // The same representation, which is stricter than SQL's =: 1.0 is not 1.00, NULL is NULL.
   bool identical(Value other) const {
-    return meta_ == other.meta_ &&
+    return (meta_ ^ other.meta_) << (64 - kAnnexShift) == 0 &&
            (word_ == other.word_ || (has_bytes() && as_bytes() == other.as_bytes()));
   }
 
  private:
   static constexpr std::uint64_t kInline = std::uint64_t{1} << 32;
   static constexpr std::uint64_t kBytes = std::uint64_t{1} << 33;
+  static constexpr int kAnnexShift = 34;
 
   constexpr Value(std::int64_t word, std::uint64_t meta) : word_(word), meta_(meta) {}
 

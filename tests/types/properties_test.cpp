@@ -3,6 +3,7 @@
 
 #include "base/ids.h"
 #include "support/sample_values.h"
+#include "types/datetime/calendar.h"
 #include "types/ordering.h"
 #include "types/scan.h"
 #include "types/storage.h"
@@ -124,6 +125,28 @@ TEST(Integers, PrintEveryGroupOfDigits) {
       ASSERT_EQ(to_text(Value::of_int(value), TypeId::kInt8, {}), std::to_string(value));
     }
   }
+}
+
+TEST(Calendar, GivesEachDayItsOwnDate) {
+  for (const std::int64_t first :
+       {kDateMinusInfinity, -6 * kDaysPerEra, -kDaysPerEra / 2, kDateInfinity}) {
+    for (std::int64_t day = first; day <= first + kDaysPerEra; ++day) {
+      const CivilDate date = civil_from_days(day);
+      ASSERT_TRUE(is_real_date(date) && days_from_civil(date) == day) << day;
+    }
+  }
+}
+
+TEST(StoredJsonb, IsReadWithItsDirectoryOrAsEarlierReleasesWroteIt) {
+  const std::string text = R"({"a": ")" + std::string(100, 'x') + R"(", "b": 2})";
+  const Storage storage(TypeId::kJsonb);
+  Arena arena;
+  const Value listed = storage.decode(storage.encode(Value::of_bytes(text), arena));
+  EXPECT_NE(listed.annex(), nullptr);
+  EXPECT_EQ(listed.copy_to(arena).annex(), nullptr);
+  EXPECT_EQ(storage.decode(text).annex(), nullptr);
+  EXPECT_TRUE(storage.decode(text).identical(listed));
+  EXPECT_EQ(listed.as_bytes(), text);
 }
 
 std::vector<TypeId> ordered_types() {

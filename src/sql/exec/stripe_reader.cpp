@@ -7,6 +7,7 @@
 #include "runtime/task.h"
 #include "sql/exec/table_access.h"
 #include "txn/scan.h"
+#include "types/json/directory.h"
 #include "types/numeric.h"
 
 namespace baton::sql::exec {
@@ -60,12 +61,20 @@ StripeReader::StripeReader(const plan::TableScan& scan, Layout output,
       state.view().estimate_entries(table.large_value_tree, {}) > 0;
 }
 
+void StripeReader::Column::gather(std::span<const StripeRow> rows, Value* out) const {
+  chunk.gather(rows, out);
+  for (Value& value : std::span(out, has_documents ? rows.size() : 0)) {
+    value = value.is_null() ? value : types::json::value_of_stored(value.as_bytes());
+  }
+}
+
 std::size_t StripeReader::add_column(ColumnId id) {
   const auto position = static_cast<catalog::ColumnPosition>(position_of(table_.columns, id));
   const std::size_t index =
       std::ranges::find(columns_, position, &Column::position) - columns_.begin();
   if (index == columns_.size()) {
-    columns_.push_back({position, tag_of_column(*table_.table, position)});
+    columns_.push_back({position, tag_of_column(*table_.table, position),
+                        table_.table->columns[position].type.id == types::TypeId::kJsonb});
   }
   return index;
 }
@@ -98,7 +107,7 @@ void StripeReader::add_test(const ExprPtr& condition) {
   if (test.columns.size() != 1 || !may_go_first) {
     return;
   }
-  test.suits_dictionary = plan::cannot_fail(*condition);
+  test.suits_dictionary = plan::cannot_fail(*condition) && !columns_[test.columns[0]].has_documents;
   if (condition->as<bound::InList>() != nullptr && test.suits_dictionary) {
     add_list(*condition, test.columns[0]);
   }
@@ -281,7 +290,14 @@ bool StripeReader::make(const txn::SteadyStripe& stripe, std::span<Column* const
     CHECK(count > 0 && done + count <= rows, "a steady stripe has other entries than it had");
     entries.empty() ? reader.read_run(run, count, {}, view, arena, ends)
                     : reader.read_batch(entries, view, arena, ends);
-    for (Value*& end : ends) {
+    for (auto column = missing.begin(); Value * &end : ends) {
+      if ((*column++)->has_documents) {
+        std::transform(end, end + count, end, [&](Value value) {
+          return value.is_null()
+                     ? value
+                     : Value::of_bytes(types::json::with_directory(value.as_bytes(), arena));
+        });
+      }
       end =
           std::transform(end, end + count, end, [&](Value value) { return value.copy_to(arena); });
     }
@@ -355,7 +371,7 @@ void StripeReader::try_on_dictionary(Test& test) {
 std::span<StripeRow> StripeReader::apply(Test& test, std::span<StripeRow> rows, Arena& arena) {
   tested_->reserve(rows.size());
   for (std::size_t i = 0; i < test.columns.size(); ++i) {
-    columns_[test.columns[i]].chunk.gather(rows, (*tested_)[i]);
+    columns_[test.columns[i]].gather(rows, (*tested_)[i]);
   }
   const std::span<const RowIndex> passed =
       test.condition->select(tested_->batch(rows.size()), arena);
@@ -373,7 +389,7 @@ Batch StripeReader::next(std::size_t wanted, Arena& arena) {
     if (!rows.empty()) {
       output_.reserve(rows.size());
       for (std::size_t i = 0; i < given_.size(); ++i) {
-        columns_[given_[i]].chunk.gather(rows, output_[i]);
+        columns_[given_[i]].gather(rows, output_[i]);
       }
       return output_.batch(rows.size());
     }

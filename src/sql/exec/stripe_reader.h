@@ -29,8 +29,11 @@ class StripeReader {
 
  private:
   struct Column {
+    void gather(std::span<const StripeRow> rows, Value* out) const;
+
     catalog::ColumnPosition position;
     std::uint64_t tag;
+    bool has_documents;  // Its chunk then holds them as rows do, with their directories.
     std::optional<txn::SteadyStripe::Note> note;
     ColumnChunk chunk;
     IntegerRange range;  // What this stripe's numbers must lie in, if `is_bounded`.

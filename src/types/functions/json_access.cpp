@@ -31,22 +31,24 @@ Value result_of(const std::optional<Stored>& part, Arena& arena) {
   if (!part || (kAsText && part->kind() == Kind::kNull)) {
     return Value::null();
   }
-  return Value::of_bytes(kAsText && part->kind() == Kind::kString ? part->text(arena)
-                                                                  : part->source());
+  if (!kAsText) {
+    return part->as_value();
+  }
+  return Value::of_bytes(part->kind() == Kind::kString ? part->text(arena) : part->source());
 }
 
 // Gives what `pick` finds, from the root, in the call's first argument.
 template <bool kAsText, typename Pick>
-Value extract(const Call& call, Text document, const Pick& pick) {
+Value extract(const Call& call, Value document, const Pick& pick) {
   if (call.args[0].type.id == kJsonb) {
     return result_of<kAsText>(pick(std::optional(Stored(document))), call.arena());
   }
-  Node root = json::parse(document);
+  Node root = json::parse(document.as_bytes());
   return result_of<kAsText>(pick(&root), call.arena());
 }
 
 template <bool kAsText>
-Value follow(const Call& call, Text document, std::span<const Value> path) {
+Value follow(const Call& call, Value document, std::span<const Value> path) {
   return extract<kAsText>(call, document, [&](auto node) {
     for (const Value step : path) {
       node = !node || step.is_null() ? decltype(node)() : node->step(step.as_bytes());
@@ -70,12 +72,13 @@ void add_extractors(Registry& registry, TypeId type) {
   const auto named = [&](Text name) {
     return fmt::format("{}_{}{}", type_info(type).name, name, kAsText ? "_text" : "");
   };
-  registry.op(
-      kAsText ? "->>" : "->", {type, kText}, result, [](const Call& call, Text document, Text key) {
-        return extract<kAsText>(call, document, [&](auto root) { return root->member(key); });
-      });
+  registry.op(kAsText ? "->>" : "->", {type, kText}, result,
+              [](const Call& call, Value document, Text key) {
+                return extract<kAsText>(call, document,
+                                        [&](auto root) { return root->member(key); });
+              });
   registry.op(kAsText ? "->>" : "->", {type, kInt4}, result,
-              [](const Call& call, Text document, Int index) {
+              [](const Call& call, Value document, Int index) {
                 return extract<kAsText>(call, document, [&](auto root) {
                   // To jsonb, a lone scalar is an array of one.
                   const bool itself = call.args[0].type.id == kJsonb && root->is_scalar() &&
@@ -84,7 +87,7 @@ void add_extractors(Registry& registry, TypeId type) {
                 });
               });
   registry.op(kAsText ? "#>>" : "#>", {type, kTextArray}, result,
-              [](const Call& call, Text document, const Array& path) {
+              [](const Call& call, Value document, const Array& path) {
                 return follow<kAsText>(call, document, path.elements);
               });
   registry
@@ -94,8 +97,7 @@ void add_extractors(Registry& registry, TypeId type) {
                   for (std::size_t i = 1; i < row.size(); ++i) {
                     path.push_back(row[i]);
                   }
-                  return row[0].is_null() ? row[0]
-                                          : follow<kAsText>(row.call, row[0].as_bytes(), path);
+                  return row[0].is_null() ? row[0] : follow<kAsText>(row.call, row[0], path);
                 })
       .repeat_last();
   registry
@@ -119,8 +121,10 @@ void add_extractors(Registry& registry, TypeId type) {
 
 void add_descriptions(Registry& registry, TypeId type) {
   const std::string prefix(type_info(type).name);
-  registry.function(prefix + "_typeof", {type}, kText,
-                    [](Text document) { return json::kind_name(json::parse(document).kind); });
+  registry.function(prefix + "_typeof", {type}, kText, [](const Call& call, Text document) {
+    return json::kind_name(call.args[0].type.id == kJsonb ? Stored(document).kind()
+                                                          : json::parse(document).kind);
+  });
   registry.function(prefix + "_array_length", {type}, kInt4,
                     [](Text document) { return parse_as(Kind::kArray, document).children.size(); });
   registry.set_function(
@@ -168,16 +172,16 @@ bool contains(Stored whole, Stored part, std::size_t depth, Arena& arena) {
 }
 
 // At the top only, an array also contains a lone scalar.
-bool document_contains(Text whole_text, Text part_text, Arena& arena) {
-  const Stored whole(whole_text);
+bool document_contains(Value document, Text part_text, Arena& arena) {
+  const Stored whole(document);
   const Stored part(part_text);
   return whole.kind() == Kind::kArray && part.is_scalar() ? has_child(whole, {}, part, 0, arena)
                                                           : contains(whole, part, 0, arena);
 }
 
-bool has_name(Text document, Value name, Arena& arena) {
+bool has_name(Value document, Value name, Arena& arena) {
   if (Stored(document).kind() == Kind::kObject) {
-    if (document.size() >= kLongDocumentBytes) {
+    if (document.as_bytes().size() >= kLongDocumentBytes) {
       runtime::yield_point();
     }
     return Stored(document).member(name.as_bytes()).has_value();
@@ -194,20 +198,20 @@ void add_tests(Registry& registry) {
     registry.function(name, {kJsonb, second}, kBool, body);
   };
   add("@>", "jsonb_contains", kJsonb,
-      [](const Call& call, Text a, Text b) { return document_contains(a, b, call.arena()); });
+      [](const Call& call, Value a, Text b) { return document_contains(a, b, call.arena()); });
   add("<@", "jsonb_contained", kJsonb,
-      [](const Call& call, Text a, Text b) { return document_contains(b, a, call.arena()); });
-  add("?", "jsonb_exists", kText, [](const Call& call, Text document, Value name) {
+      [](const Call& call, Text a, Value b) { return document_contains(b, a, call.arena()); });
+  add("?", "jsonb_exists", kText, [](const Call& call, Value document, Value name) {
     return has_name(document, name, call.arena());
   });
   add("?|", "jsonb_exists_any", kTextArray,
-      [](const Call& call, Text document, const Array& names) {
+      [](const Call& call, Value document, const Array& names) {
         return std::ranges::any_of(names.elements, [&](Value name) {
           return !name.is_null() && has_name(document, name, call.arena());
         });
       });
   add("?&", "jsonb_exists_all", kTextArray,
-      [](const Call& call, Text document, const Array& names) {
+      [](const Call& call, Value document, const Array& names) {
         return std::ranges::all_of(names.elements, [&](Value name) {
           return name.is_null() || has_name(document, name, call.arena());
         });

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <string>
 
+#include "types/json/directory.h"
 #include "types/json/key_search.h"
 #include "types/scan.h"
 
 namespace baton::types::json {
 namespace {
-
-constexpr std::size_t kSeparatorBytes = 2;  // ", " and ": ".
 
 // From just after a string's opening quote to just after its closing one.
 const char* skip_string(const char* at, const char* end) {
@@ -39,7 +38,7 @@ std::size_t value_bytes(std::string_view text) {
 
 std::string_view take_value(std::string_view& text) {
   const std::string_view value = text.substr(0, value_bytes(text));
-  text.remove_prefix(std::min(text.size(), value.size() + kSeparatorBytes));
+  text.remove_prefix(std::min(text.size(), value.size() + Stored::kSeparatorBytes));
   return value;
 }
 
@@ -85,6 +84,18 @@ std::optional<Stored> Stored::member(std::string_view name) const {
 }
 
 std::optional<Stored> Stored::member_spelled(std::string_view name) const {
+  if (directory_ != nullptr) {
+    const Directory directory(as_value());
+    const char tag = Directory::tag_of(name);
+    for (std::size_t at = 0; (at = directory.tags().find(tag, at)) != std::string_view::npos;
+         ++at) {
+      if (const std::string_view member = directory.child(at).substr(1);
+          member.size() > name.size() && member.starts_with(name) && member[name.size()] == '"') {
+        return Stored(member.substr(name.size() + 1 + kSeparatorBytes), directory.directory_of(at));
+      }
+    }
+    return std::nullopt;
+  }
   if (const std::optional<std::size_t> start = search_for_key(source_, name)) {
     std::string_view rest = source_.substr(0, source_.size() - 1);
     rest.remove_prefix(std::min(*start, rest.size()));
@@ -103,6 +114,13 @@ std::optional<Stored> Stored::element(std::int64_t index) const {
     return std::nullopt;
   }
   const bool counts_from_end = index < 0;
+  if (directory_ != nullptr) {
+    const Directory directory(as_value());
+    const std::size_t at = index + (counts_from_end ? directory.size() : 0);
+    return at < directory.size()
+               ? std::optional(Stored(directory.child(at), directory.directory_of(at)))
+               : std::nullopt;
+  }
   for (Children children(*this); counts_from_end && children.advance();) {
     ++index;
   }

@@ -12,8 +12,13 @@ namespace baton::types::json {
 
 class Stored {
  public:
-  explicit Stored(std::string_view canonical_text) : source_(canonical_text) {}
+  static constexpr std::size_t kSeparatorBytes = 2;  // ", " and ": ".
 
+  explicit Stored(std::string_view canonical_text, const char* directory = nullptr)
+      : source_(canonical_text), directory_(directory) {}
+  explicit Stored(Value value) : Stored(value.as_bytes(), value.annex()) {}
+
+  Value as_value() const { return Value::of_annotated(source_, directory_); }
   std::string_view source() const { return source_; }
   Kind kind() const;
   bool is_scalar() const { return kind() < Kind::kArray; }
@@ -45,6 +50,7 @@ class Stored {
 
  private:
   std::string_view source_;
+  const char* directory_;  // As in directory.h, or null.
 };
 
 }  // namespace baton::types::json
