@@ -1,5 +1,7 @@
 #include "pgwire/wire_client.h"
 
+#include "pgwire/data_rows.h"
+
 #include <algorithm>
 #include <array>
 
@@ -60,19 +62,11 @@ void WireClient::describe_rows(const sql::Columns& columns, std::span<const sql:
 
 void WireClient::send_rows(const sql::exec::Batch& batch, std::span<const types::Writer> writers,
                            const types::Context& context) {
-  constexpr std::uint32_t kNull = -1;
   const runtime::heap::Refusable refusable;
+  const DataRows rows(writers, context);
   for (std::size_t row = 0; row < batch.rows; ++row) {
     MessageWriter message = channel_.write('D');
-    message.int16(writers.size());
-    for (std::size_t column = 0; column < writers.size(); ++column) {
-      const types::Value value = batch.columns[column][row];
-      if (value.is_null()) {
-        message.int32(kNull);
-      } else {
-        message.sized([&](std::string& out) { writers[column](value, context, out); });
-      }
-    }
+    rows.write(batch, row, message);
     message.finish();
     channel_.flush_if_full();
   }

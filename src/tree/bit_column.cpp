@@ -1,6 +1,13 @@
 #include "tree/bit_column.h"
 
 #include <algorithm>
+#include <array>
+
+#include "base/wide_vectors.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 namespace baton::tree {
 namespace {
@@ -34,7 +41,71 @@ class BitWriter {
   int used_ = 0;
 };
 
+#ifdef __x86_64__
+// Eight numbers take a whole number of bytes, so each eight lie as the first do. One load of
+// sixteen bytes holds two of them.
+struct EightNumbers {
+  std::array<std::uint64_t, 8> bytes_of;  // Which bytes of its load each starts in.
+  std::array<std::uint64_t, 8> bits_before;
+};
+
+constexpr auto kEightNumbersByWidth = [] {
+  std::array<EightNumbers, 65> all{};
+  for (std::size_t width = 0; width < all.size(); ++width) {
+    for (std::size_t row = 0; row < 8; ++row) {
+      const std::size_t skipped = row * width / 8 - row / 2 * 2 * width / 8;
+      all[width].bytes_of[row] = 0x0706050403020100 + skipped * 0x0101010101010101;
+      all[width].bits_before[row] = row * width % 8;
+    }
+  }
+  return all;
+}();
+
+BATON_WIDE_VECTORS void add_eights(std::span<std::uint64_t> sums, const char* from,
+                                   const BitColumn column, unsigned shift) {
+  const std::size_t width = std::min<std::size_t>(column.bits, 64);
+  const EightNumbers eight = kEightNumbersByWidth[width];
+  const __m256i mask = _mm256_set1_epi64x(width == 64 ? ~0ULL : (1ULL << width) - 1);
+  const __m256i up = _mm256_set1_epi64x(shift);
+  for (std::size_t done = 0; done < sums.size(); done += 8, from += width) {
+#pragma GCC unroll 2
+    for (std::size_t row = 0; row < 8; row += 4) {
+      const auto four = [row](auto* numbers) {
+        return reinterpret_cast<const __m256i_u*>(numbers + row);
+      };
+      __m256i numbers =
+          _mm256_loadu2_m128i(reinterpret_cast<const __m128i_u*>(from + (row + 2) * width / 8),
+                              reinterpret_cast<const __m128i_u*>(from + row * width / 8));
+      numbers = _mm256_shuffle_epi8(numbers, _mm256_loadu_si256(four(eight.bytes_of.data())));
+      numbers = _mm256_srlv_epi64(numbers, _mm256_loadu_si256(four(eight.bits_before.data())));
+      numbers = _mm256_add_epi64(_mm256_sllv_epi64(numbers & mask, up),
+                                 _mm256_loadu_si256(four(&sums[done])));
+      _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(&sums[done + row]), numbers);
+    }
+  }
+}
+#endif
+
 }  // namespace
+
+void BitColumn::add_to(std::span<std::uint64_t> sums, const char* node, int rows, int first,
+                       unsigned shift) const {
+  const auto add_singly = [&](int from, int end) {
+    spread(node, rows, from, end,
+           [=, to = sums.data()](int row, Word number) { to[row - first] += number << shift; });
+  };
+  const int end = first + static_cast<int>(sums.size());
+#ifdef __x86_64__
+  if (const int start = (first + 7) / 8 * 8, stop = end / 8 * 8;
+      is_sparse == 0 && start < stop && has_wide_vectors()) {
+    add_singly(first, start);
+    add_eights(sums.subspan(start - first, stop - start),
+               node + offset + std::min<std::size_t>(bits, 64) * start / 8, *this, shift);
+    return add_singly(stop, end);
+  }
+#endif
+  add_singly(first, end);
+}
 
 BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& node) {
   Word greatest = 0;

@@ -2,7 +2,7 @@
 // without the others. If most are zero, the column is sparse: the least of the rest, a mark for
 // each row that is not zero, and only those rows' numbers, less that least.
 //
-// Reading takes up to eight bytes past the column's end. On bytes that are not a column it gives
+// Reading takes up to sixteen bytes past the column's end. On bytes that are not a column it gives
 // garbage, from within 96 KiB of the node's start.
 #pragma once
 
@@ -55,6 +55,10 @@ struct BitColumn {
       }
     }
   }
+
+  // Adds the numbers from row `first` on, each moved up by `shift` bits, to those in `sums`.
+  void add_to(std::span<std::uint64_t> sums, const char* node, int rows, int first,
+              unsigned shift) const;
 
   std::uint16_t offset = 0;  // From the node's start.
   std::uint8_t bits = 0;     // Up to 57, which one load can reach, or else 64.

@@ -80,8 +80,8 @@ class ColumnRun::Overlay : public PackedLeafView {
   }
 };
 
-bool ColumnRun::try_copy(const char* packed, const char* overlay, int first, int end,
-                         const Wanted& wanted, TxnId seen_below) {
+bool ColumnRun::try_take(const char* packed, Lasting lasting, const char* overlay, int first,
+                         int end, const Wanted& wanted, TxnId seen_below) {
   const PackedNode node(packed);
   const PackedNode::Layout& layout = node.layout();
   const std::size_t bytes =
@@ -94,12 +94,14 @@ bool ColumnRun::try_copy(const char* packed, const char* overlay, int first, int
   if (!memory_) {
     memory_ = std::make_unique_for_overwrite<char[]>(pages::kPageBytes + pages::kMostOverlayBytes);
   }
-  char* const own_overlay = memory_.get() + bytes;
+  const std::size_t copied = lasting == Lasting::kYes ? 0 : bytes;
+  char* const own_overlay = memory_.get() + copied;
   std::copy_n(overlay, PackedLeafView::overlay_bytes(overlay), own_overlay);
   if (!Overlay(packed, own_overlay).list_updates(first, end, wanted, seen_below, updates_)) {
     return false;
   }
-  std::copy_n(packed, bytes, memory_.get());
+  std::copy_n(packed, copied, memory_.get());
+  node_ = lasting == Lasting::kYes ? packed : memory_.get();
   wanted_ = &wanted;
   first_ = first;
   end_ = end;
@@ -109,7 +111,7 @@ bool ColumnRun::try_copy(const char* packed, const char* overlay, int first, int
 
 void ColumnRun::read_values(std::size_t offset, std::size_t bytes,
                             std::span<std::uint64_t> out) const {
-  PackedNode(memory_.get()).read_column({false, Stamp::kLongBytes + offset, bytes}, first_, out);
+  PackedNode(node_).read_column({false, Stamp::kLongBytes + offset, bytes}, first_, out);
   for (const Update& update : updates_) {
     if (const std::size_t row = update.slot - first_; row < out.size()) {
       out[row] =
@@ -119,11 +121,11 @@ void ColumnRun::read_values(std::size_t offset, std::size_t bytes,
 }
 
 void ColumnRun::read_keys(std::size_t offset, std::span<std::uint64_t> out) const {
-  PackedNode(memory_.get()).read_column({true, offset}, first_, out);
+  PackedNode(node_).read_column({true, offset}, first_, out);
 }
 
 bool ColumnRun::may_have_bits(std::size_t offset, std::uint8_t bits) const {
-  const auto shared = PackedNode(memory_.get()).shared_byte(Stamp::kLongBytes + offset);
+  const auto shared = PackedNode(node_).shared_byte(Stamp::kLongBytes + offset);
   return (shared.value_or(bits) & bits) != 0 ||
          std::ranges::any_of(updates_, [&](const Update& update) {
            return offset - update.offset < update.bytes.size() &&
@@ -138,12 +140,11 @@ const char* const* ColumnRun::read_variable(std::size_t entries,
   if (rows_with_texts_ >= entries) {
     return values_.data();
   }
-  const PackedNode node(memory_.get());
+  const PackedNode node(node_);
   const PackedNode::Layout& layout = node.layout();
   const std::size_t head = layout.payload_head - Stamp::kLongBytes;
   const std::size_t in_head = head - std::min(head, wanted_->variable_start);
-  const bool keys_have_tails = layout.keys.least > layout.key_head || layout.keys.above.bits > 0 ||
-                               layout.keys.above.is_sparse != 0;
+  const bool keys_have_tails = node.keys_have_tails();
   words_.resize(entries);
   values_.resize(entries);
   texts_.resize(Wanted::kNamedBytes + pages::kPageBytes);
@@ -173,7 +174,7 @@ const char* const* ColumnRun::read_variable(std::size_t entries,
     if (std::cmp_greater(in_head + bytes, limit - to) ||
         (bytes > 0 && !node.read_tail(slot, to + in_head, bytes, limit))) {
       throw SqlError(sqlstate::kDataCorrupted, "page {} is malformed",
-                     load<std::uint64_t>(memory_.get() + sizeof(Lsn)));
+                     load<std::uint64_t>(node_ + sizeof(Lsn)));
     }
     values_[row] = to + in_head + of_key - head;
     to += in_head + bytes;

@@ -19,11 +19,14 @@ namespace baton::tree {
 
 class ColumnRun {
  public:
-  // Takes a copy of the packed slots from `first` up to `end` if they can be read so, and every
-  // writer is below `seen_below`. The packed bytes may be changing, and then clear() must follow.
-  // The overlay may not. `wanted` must outlive the run.
-  bool try_copy(const char* packed, const char* overlay, int first, int end, const Wanted& wanted,
-                TxnId seen_below);
+  // Whether the packed bytes stay as they are, and where they are, until the run has been read.
+  // Otherwise it copies them. They may then be changing, in which case clear() must follow.
+  enum class Lasting : bool { kNo, kYes };
+
+  // Takes the packed slots from `first` up to `end` if they can be read so, and every writer is
+  // below `seen_below`. The overlay must not be changing. `wanted` must outlive the run.
+  bool try_take(const char* packed, Lasting lasting, const char* overlay, int first, int end,
+                const Wanted& wanted, TxnId seen_below);
   void clear() { first_ = end_ = 0; }
 
   std::size_t size() const { return end_ - first_; }
@@ -53,7 +56,8 @@ class ColumnRun {
   };
 
   const Wanted* wanted_ = nullptr;
-  std::unique_ptr<char[]> memory_;  // The packed node, and then the overlay.
+  const char* node_ = nullptr;
+  std::unique_ptr<char[]> memory_;  // Any copy of the packed node, and then the overlay.
   std::vector<Update> updates_;
   int first_ = 0;
   int end_ = 0;

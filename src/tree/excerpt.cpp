@@ -190,14 +190,22 @@ void append_no_excerpt(PageId page, std::string& lent) {
   });
 }
 
-// Trimming it would cost as much as copying it does.
-std::string excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree) {
+// Trimming it any further would cost as much as copying it does.
+std::string excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
+                              const Need& need) {
   char* const overlay = excerpt_buffers().overlay.data();
   std::string excerpt;
   if (const std::size_t bytes = page_format().make_overlay(packed, changes, overlay);
       bytes > 0 && NodeView(overlay).tree() == tree) {
-    excerpt.reserve(sizeof(ExcerptFrame) + bytes + packed.size());
-    write_packed_leaf(packed, overlay, {tree}, excerpt);
+    const PackedLeafView view(packed.data(), overlay);
+    const bool may_drop_tails = need.wanted != nullptr && need.wanted->end_at == 0 &&
+                                view.can_be_narrowed(*need.wanted, need.seen_below);
+    excerpt.reserve(sizeof(ExcerptFrame) + bytes + PackedNode::kPaddingBytes +
+                    (may_drop_tails ? view.node().layout().symbols_at : packed.size()));
+    ByteWriter(excerpt).fixed(ExcerptKind::kLeaf).sized({overlay, bytes});
+    if (!may_drop_tails || !view.node().append_without_tails(*need.wanted, excerpt)) {
+      excerpt += packed;
+    }
   }
   return excerpt;
 }

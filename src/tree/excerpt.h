@@ -37,7 +37,8 @@ std::optional<Lsn> append_excerpt(const pages::ReadGuard& page, const Wish& wish
 void append_no_excerpt(PageId page, std::string& lent);
 
 // Of a page as this node stores it, with its queued changes. Empty if it cannot be used packed.
-std::string excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree);
+std::string excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
+                              const Need& need);
 
 // Waits, as a page's read does, and gives an excerpt for each of the loan's pages.
 using Excerpts = absl::InlinedVector<std::string_view, 1>;

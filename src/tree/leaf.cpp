@@ -24,8 +24,8 @@ struct Unpacked {
 };
 
 // The packed bytes may be changing.
-Unpacked unpack_needed(const char* packed, const char* overlay, const Need& need,
-                       PageBuffer& copy) {
+Unpacked unpack_needed(const char* packed, ColumnRun::Lasting lasting, const char* overlay,
+                       const Need& need, PageBuffer& copy) {
   Unpacked made;
   const PackedLeafView view(packed, overlay);
   const PackedNode& node = view.node();
@@ -38,7 +38,8 @@ Unpacked unpack_needed(const char* packed, const char* overlay, const Need& need
     end = std::max(made.first, node.find(*(made.bounds.upper = need.upper)).slot);
   }
   if (need.columns != nullptr && need.wanted != nullptr &&
-      need.columns->try_copy(packed, overlay, made.first, end, *need.wanted, need.seen_below)) {
+      need.columns->try_take(packed, lasting, overlay, made.first, end, *need.wanted,
+                             need.seen_below)) {
     made.is_sound = node.unpack(copy.bytes, made.first, made.first);
     return made;
   }
@@ -60,7 +61,7 @@ bool copy_packed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& cop
     if (!leaf.valid()) {
       return false;
     }
-    made = unpack_needed(leaf.packed(), overlay->data(), need, copy);
+    made = unpack_needed(leaf.packed(), ColumnRun::Lasting::kNo, overlay->data(), need, copy);
     pages::BufferPool::note_uses(leaf, made.whole_entries / kEntriesInUse);
   }
   if (!leaf.valid()) {
@@ -120,7 +121,7 @@ bool copy_needed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& cop
 }
 
 bool copy_needed(const char* packed, const char* overlay, const Need& need, PageBuffer& copy) {
-  const Unpacked made = unpack_needed(packed, overlay, need, copy);
+  const Unpacked made = unpack_needed(packed, ColumnRun::Lasting::kYes, overlay, need, copy);
   if (made.is_sound) {
     PackedLeafView::apply_overlay(overlay, made.first, made.bounds, copy.bytes);
   }

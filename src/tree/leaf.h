@@ -37,7 +37,8 @@ struct Need {
 
 // Makes a node with the leaf's fences. Returns false if the leaf has changed.
 bool copy_needed(const pages::ReadGuard& leaf, const Need& need, PageBuffer& copy);
-// The same for a packed leaf outside the pool. Returns false if it is malformed.
+// The same for a packed leaf outside the pool, which must outlast any columns. Returns false if it
+// is malformed.
 bool copy_needed(const char* packed, const char* overlay, const Need& need, PageBuffer& copy);
 
 // Starts bringing what a lookup will read towards the CPU, if the leaf is packed.

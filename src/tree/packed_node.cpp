@@ -297,10 +297,9 @@ std::size_t PackedNode::read_column(Stretch stretch, int first, std::span<Number
     }
     // Most fields lie within the stretch, or at least start there, and can simply be added.
     if (!of_keys && next.first >= offset) {
-      next.column.spread(page_, rows_, first, first + out.size(),
-                         [first, to = out.data(),
-                          unit = Number{1} << next.shift % 64 << 8 * (next.first - offset)](
-                             int row, Number above) { to[row - first] += above * unit; });
+      if (const unsigned shift = next.shift % 64 + 8 * (next.first - offset); shift < 64) {
+        next.column.add_to(out, page_, rows_, first, shift);
+      }
       continue;
     }
     const Window window(next, head);
@@ -512,6 +511,20 @@ bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
   layout.fields = fields.size();
   layout.tail_form = TailForm::kPlain;
   out.append(kPaddingBytes, '\0');
+  store(&out[start + kHeaderBytes], layout);
+  return true;
+}
+
+bool PackedNode::append_without_tails(const Wanted& wanted, std::string& out) const {
+  if (wanted.end_at != 0 || keys_have_tails() || !fits(wanted) ||
+      layout_.payload_head < Stamp::kLongBytes + wanted.fixed_end) {
+    return false;
+  }
+  Layout layout = layout_;
+  layout.tails_at = layout.tails_end = layout.symbols_at;
+  layout.tail_form = TailForm::kPlain;
+  const std::size_t start = out.size();
+  out.append(page_, layout.symbols_at + kPaddingBytes);
   store(&out[start + kHeaderBytes], layout);
   return true;
 }

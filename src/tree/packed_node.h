@@ -123,6 +123,10 @@ class PackedNode : NodeView {
   std::size_t payload_bytes(int slot) const {
     return length(layout_.payloads, layout_.payload_head, slot);
   }
+  bool keys_have_tails() const {
+    return layout_.keys.least > layout_.key_head || layout_.keys.above.bits > 0 ||
+           layout_.keys.above.is_sparse != 0;
+  }
   // Fills `entry` with the key and then the payload. Those are as long as the calls above said.
   void read(int slot, std::size_t key_bytes, std::span<char> entry) const;
 
@@ -156,6 +160,8 @@ class PackedNode : NodeView {
   // Appends a node that is the same to a reader who wants only that. Returns false, having done
   // nothing, if too little would be saved. The bytes must not be changing.
   bool append_trimmed(const Wanted& wanted, std::string& out) const;
+  // The same, and far quicker, but it leaves out only the tails, and only if none is wanted.
+  bool append_without_tails(const Wanted& wanted, std::string& out) const;
 
  private:
   struct Cells;

@@ -112,7 +112,7 @@ void ScanLoans::plan(const Target& from, const Need& need) {
   for (auto leaf = leaves_.begin() + first; leaf != leaves_.end(); ++leaf) {
     leaf->mark = forest_.stripes.mark_of(leaf->page);
   }
-  is_from_disk_ ? read(first) : ask(first, need);
+  is_from_disk_ ? read(first, need) : ask(first, need);
 }
 
 // As far as their parent goes.
@@ -173,7 +173,7 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
   pool.fetch(for_pool);
 }
 
-void ScanLoans::read(std::size_t first) {
+void ScanLoans::read(std::size_t first, const Need& need) {
   pages::BufferPool& pool = forest_.pool;
   const auto run = std::make_shared<Run>(pool);
   std::vector<PageId> passing;
@@ -190,9 +190,10 @@ void ScanLoans::read(std::size_t first) {
   }
   run->stored.resize(passing.size());
   run->reads = pool.loader().start_passing(
-      passing, [tree = tree_, &stored = run->stored](std::size_t index, std::string_view packed,
-                                                     std::string_view changes) {
-        stored[index] = excerpt_of_stored(packed, changes, tree);
+      passing, [tree = tree_, parts = Need{.wanted = need.wanted, .seen_below = need.seen_below},
+                &stored = run->stored](std::size_t index, std::string_view packed,
+                                       std::string_view changes) {
+        stored[index] = excerpt_of_stored(packed, changes, tree, parts);
       });
   pool.fetch(for_pool);
 }

@@ -21,7 +21,8 @@ class ScanLoans {
   ScanLoans& operator=(const ScanLoans&) = delete;
   ~ScanLoans();
 
-  // As tree::copy_leaf(). Returns false if that should read this leaf, through the pool.
+  // As tree::copy_leaf(). Returns false if that should read this leaf, through the pool. Any
+  // columns that it gives last until the next call.
   bool copy_leaf(const Target& target, PageBuffer& copy, const Need& need);
   // Whether the leaf that it last copied may have changed since its excerpt was made.
   bool may_be_outdated() const;
@@ -43,7 +44,7 @@ class ScanLoans {
   void plan(const Target& from, const Need& need);
   void list_leaves(const Target& from, const Need& need, std::size_t most);
   void ask(std::size_t first, const Need& need);
-  void read(std::size_t first);
+  void read(std::size_t first, const Need& need);
 
   Forest& forest_;
   const TreeId tree_;

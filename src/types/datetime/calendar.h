@@ -56,15 +56,22 @@ constexpr std::int64_t days_from_civil(CivilDate date) {
          kEraStartToEpoch;
 }
 
+// Each step is one multiplication that gives a quotient and a remainder (Neri and Schneider, 2022).
 constexpr CivilDate civil_from_days(std::int64_t days) {
-  const std::int64_t era = floor_div(days + kEraStartToEpoch, kDaysPerEra);
-  const auto era_day = static_cast<unsigned>(days + kEraStartToEpoch - era * kDaysPerEra);
-  const unsigned era_year = (era_day - era_day / 1460 + era_day / 36524 - era_day / 146096) / 365;
-  const unsigned year_day = era_day - (365 * era_year + era_year / 4 - era_year / 100);
-  const unsigned from_march = (5 * year_day + 2) / 153;
-  return {era * 400 + era_year + (from_march >= 10 ? 1 : 0),
-          static_cast<int>(from_march < 10 ? from_march + 3 : from_march - 9),
-          static_cast<int>(year_day - (153 * from_march + 2) / 5 + 1)};
+  constexpr std::int64_t kErasAdded = std::int64_t{1} << 32;  // So that nothing is negative.
+  constexpr std::uint32_t kYearsInQuarterDay = 2'939'745;     // Times 2^32.
+  constexpr std::uint32_t kMonthsInDay = 2141;                // Times 2^16.
+  constexpr std::uint32_t kMarch = 197'913;
+  constexpr std::uint32_t kDaysBeforeJanuary = 306;
+  const std::uint64_t quarters = 4 * (days + kEraStartToEpoch + kErasAdded * kDaysPerEra) + 3;
+  const std::uint64_t years = (quarters % kDaysPerEra | 3) * kYearsInQuarterDay;
+  const std::uint32_t year_day = static_cast<std::uint32_t>(years) / kYearsInQuarterDay / 4;
+  const std::uint32_t months = year_day * kMonthsInDay + kMarch;
+  const int next_year = year_day >= kDaysBeforeJanuary ? 1 : 0;
+  return {static_cast<std::int64_t>(quarters / kDaysPerEra * 100 + (years >> 32)) -
+              400 * kErasAdded + next_year,
+          static_cast<int>(months >> 16) - 12 * next_year,
+          static_cast<int>((months & 0xFFFF) / kMonthsInDay + 1)};
 }
 
 constexpr int days_in_month(std::int64_t year, int month) {

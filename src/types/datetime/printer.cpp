@@ -102,11 +102,12 @@ char* write_clock(char* to, std::uint64_t micros) {
   return to;
 }
 
-char* write_timestamp(char* to, std::int64_t timestamp, const TimeZone* zone, DateStyle style) {
+[[gnu::flatten]] char* write_timestamp(char* to, std::int64_t timestamp, const TimeZone* zone,
+                                       DateStyle style) {
   if (!is_finite_timestamp(timestamp)) {
     return write_date(to, timestamp_to_date(timestamp), style);
   }
-  const int offset = zone != nullptr ? utc_offset(timestamp, *zone) : 0;
+  const int offset = zone != nullptr ? zone->offset_at(floor_div(timestamp, kMicrosPerSecond)) : 0;
   const std::int64_t local = timestamp + offset * kMicrosPerSecond;
   const CivilDate date = civil_from_days(day_of(local));
   if (style.form == DateForm::kPostgres) [[unlikely]] {
