@@ -16,7 +16,7 @@ namespace baton::catalog {
 namespace {
 
 constexpr std::size_t kBlockBytes = 64 << 10;
-constexpr std::size_t kChunkBytes = txn::kMaxValueBytes;
+constexpr std::size_t kChunkBytes = txn::kValuePieceBytes;
 using BlockLength = std::uint32_t;
 
 std::string chunk_key(LargePointer pointer, std::uint64_t chunk) {

@@ -300,7 +300,7 @@ void replace_pieces(Session& session, std::uint64_t oid, std::string_view bytes)
   std::string stored;
   for (std::uint64_t piece = 0;; ++piece) {
     const std::string key = piece_key(oid, piece);
-    const std::string_view value = bytes.substr(0, txn::kMaxValueBytes);
+    const std::string_view value = bytes.substr(0, txn::kValuePieceBytes);
     bytes.remove_prefix(value.size());
     const bool exists = view.read(txn::kCatalogTree, key, stored);
     if (!exists && value.empty()) {

@@ -3,6 +3,7 @@
 #include "tree/chain.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
+#include "tree/leaf_part.h"
 #include "tree/structure.h"
 #include "tree/write_record.h"
 
@@ -22,6 +23,10 @@ LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_v
 std::optional<LatchedEntry> LatchedEntry::find(Forest& forest, TreeId tree, std::string_view key,
                                                std::optional<std::size_t> value_bytes,
                                                Scope scope) {
+  if (NodeView::entry_bytes(key.size(), payload_bytes(value_bytes.value_or(0))) >
+      kLargestEntryInPart) {
+    scope = Scope::kLeaf;
+  }
   while (const std::optional<Path> path = descend_to_leaf(forest, tree, {key}, scope)) {
     std::size_t needed = 0;
     if (std::optional<pages::WriteGuard> leaf = path->node.try_upgrade()) {

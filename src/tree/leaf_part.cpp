@@ -11,9 +11,7 @@ namespace {
 
 // A part cannot be unpacked under its latch, so one that is used must have room for any change.
 constexpr std::size_t kMostPartBytes = 1536;
-static_assert(kMostPartBytes +
-                  NodeView::entry_bytes(kMaxKeyBytes, Stamp::kLongBytes + kMaxValueBytes) <=
-              pages::kMostOverlayBytes);
+static_assert(kMostPartBytes + kLargestEntryInPart <= pages::kMostOverlayBytes);
 
 bool is_in_range(std::string_view key, const KeyBounds& range) {
   return range.lower <= key && (!range.upper || key < *range.upper);

@@ -18,6 +18,9 @@
 
 namespace baton::tree {
 
+// A larger entry is written only to a leaf that is all there.
+inline constexpr std::size_t kLargestEntryInPart = 6 << 10;
+
 // As pages::copy_for_peer(), but given a key, it lends only that key's part where that will serve.
 std::optional<Lsn> lend_page(const pages::ReadGuard& page, const pages::OnlyKey& key,
                              std::string& lent);

@@ -20,9 +20,12 @@
 
 namespace baton::tree {
 
-// Two fences and two entries of these sizes fit in a page, so a split always makes progress.
-inline constexpr std::size_t kMaxKeyBytes = 2000;
-inline constexpr std::size_t kMaxValueBytes = 4000;
+// Two fences and an entry of these sizes fit in a page, so splits make room for any entry in the
+// end.
+inline constexpr std::size_t kMaxKeyBytes = 2704;
+inline constexpr std::size_t kMaxValueBytes = 8000;
+// For whatever is stored as a series of values. Four fit in a page. Stored data depends on it.
+inline constexpr std::size_t kValuePieceBytes = 4000;
 
 struct Entry {
   std::string_view key;

@@ -73,9 +73,12 @@ int choose_cut(const NodeView& node, std::string_view key) {
 }
 
 void copy_right_half(const NodeView& node, std::string_view key, Node& right) {
-  const int cut = choose_cut(node, key);
+  // A lone entry is parted from the key that has no room beside it.
+  const int cut = node.count() == 1 ? node.lower_bound(key) : choose_cut(node, key);
   const std::string_view separator =
-      node.is_leaf() ? separator_between(node.key(cut - 1), node.key(cut)) : node.key(cut);
+      node.is_leaf() ? separator_between(cut > 0 ? node.key(cut - 1) : key,
+                                         cut < node.count() ? node.key(cut) : key)
+                     : node.key(cut);
   right.reset(node.tree(), node.level(), {separator, node.fences().upper});
   for (int slot = cut; slot < node.count(); ++slot) {
     right.insert(slot - cut, node.key(slot), node.payload(slot));

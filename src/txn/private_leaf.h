@@ -46,10 +46,13 @@ class PrivateLeaf {
     return low;
   }
 
+  // Of a key and its value together.
+  static constexpr std::size_t kMaxEntryBytes = 8100;
+
  protected:
   using Offset = std::uint16_t;
   static constexpr std::size_t kEntryHeadBytes = sizeof(PrivateStamp) + 2 * sizeof(Offset);
-  static_assert(PrivateBuffer::kBytes > 2 * (kMaxKeyBytes + kMaxValueBytes + 2 * kEntryHeadBytes));
+  static_assert(PrivateBuffer::kBytes > 2 * (kMaxEntryBytes + 2 * kEntryHeadBytes));
 
   static std::size_t place_of(std::size_t slot) { return (slot + 2) * sizeof(Offset); }
 
@@ -60,6 +63,9 @@ class PrivateLeaf {
 
   const char* bytes_;
 };
+
+// Throws 54000 unless a private tree can hold it.
+void check_private_sizes(const Entry& entry);
 
 class PrivateLeafWriter : public PrivateLeaf {
  public:

@@ -2,9 +2,27 @@
 
 #include <atomic>
 
+#include "txn/private_leaf.h"
 #include "txn/row_access.h"
 
 namespace baton::txn {
+namespace {
+
+bool fits_private_leaf(const Entry& entry) {
+  return entry.key.size() <= kMaxKeyBytes && entry.value.size() <= kMaxValueBytes &&
+         entry.key.size() + entry.value.size() <= PrivateLeaf::kMaxEntryBytes;
+}
+
+}  // namespace
+
+void check_private_sizes(const Entry& entry) {
+  RowAccess::check_sizes(entry.key, entry.value.size());
+  if (!fits_private_leaf(entry)) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "row is too big for a temporary table: size {} with its key, maximum size {}",
+                   entry.key.size() + entry.value.size(), PrivateLeaf::kMaxEntryBytes);
+  }
+}
 
 void PrivateTrees::rollback_to(const PrivateStatePtr& mark) {
   newest_ = mark ? mark : committed_;
@@ -79,10 +97,8 @@ bool PrivateTrees::has_written(TreeId tree, std::string_view key) const {
 }
 
 std::size_t PrivateTrees::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
-  RowAccess::check_sizes(rising.front().key, rising.front().value.size());
-  const auto too_large = std::ranges::find_if(rising, [](const Entry& entry) {
-    return entry.key.size() > kMaxKeyBytes || entry.value.size() > kMaxValueBytes;
-  });
+  check_private_sizes(rising.front());
+  const auto too_large = std::ranges::find_if_not(rising, fits_private_leaf);
   return own_tree(tree).entries.insert_run(pages_, {rising.begin(), too_large}, stamp_of(view));
 }
 
@@ -97,7 +113,7 @@ Outcome PrivateTrees::lock(const View& view, TreeId tree, std::string_view key, 
 }
 
 Outcome PrivateTrees::update(const View& view, TreeId tree, const Entry& entry, Basis basis) {
-  RowAccess::check_sizes(entry.key, entry.value.size());
+  check_private_sizes(entry);
   const Outcome outcome = lock(view, tree, entry.key, basis, nullptr);
   if (outcome == Outcome::kDone) {
     own_tree(tree).entries.replace(pages_, entry, stamp_of(view));

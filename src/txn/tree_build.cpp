@@ -34,7 +34,7 @@ void TreeBuild::add_cut(std::string cut) {
 void TreeBuild::fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()> next) {
   if (is_private(tree_)) {
     while (const std::optional<Entry> entry = next()) {
-      RowAccess::check_sizes(entry->key, entry->value.size());
+      check_private_sizes(*entry);
       private_runs_[range].add(*entry);
     }
     return;

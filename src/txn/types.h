@@ -14,6 +14,7 @@ namespace baton::txn {
 // Keys are compared as unsigned bytes. Larger data is split over several entries by the caller.
 using tree::kMaxKeyBytes;
 using tree::kMaxValueBytes;
+using tree::kValuePieceBytes;
 
 // The trees that exist from the start.
 inline constexpr TreeId kCatalogTree{1};

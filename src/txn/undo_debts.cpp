@@ -11,7 +11,7 @@
 namespace baton::txn {
 namespace {
 
-using tree::kMaxValueBytes;
+using tree::kValuePieceBytes;
 
 // No counter's key starts so, nor one of outcomes.h. Then come the writer's ID and one of these.
 constexpr std::string_view kDebtPrefix = "\xff\xff\x01";
@@ -103,8 +103,8 @@ bool UndoDebts::add_version(tree::VersionAddress address, std::string_view bytes
   if (read(name_of(address, 0))) {
     return false;
   }
-  for (std::size_t piece = (bytes.size() + kMaxValueBytes - 1) / kMaxValueBytes; piece-- > 0;) {
-    put(name_of(address, piece), bytes.substr(piece * kMaxValueBytes, kMaxValueBytes));
+  for (std::size_t piece = (bytes.size() + kValuePieceBytes - 1) / kValuePieceBytes; piece-- > 0;) {
+    put(name_of(address, piece), bytes.substr(piece * kValuePieceBytes, kValuePieceBytes));
   }
   return true;
 }

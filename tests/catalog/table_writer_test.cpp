@@ -87,9 +87,9 @@ TEST_F(Writer, UpdatingAFixedColumnChangesOnlyItsOwnBytes) {
 }
 
 TEST_F(Writer, ARowOrKeyThatCannotFitIsRefused) {
-  table_ = new_table("wide", std::vector<Column>(600, {"n", TypeId::kInt8}));
+  table_ = new_table("wide", std::vector<Column>(1100, {"n", TypeId::kInt8}));
   client().save(table_);
-  EXPECT_EQ(state_of([&] { insert(Row(600, Value::of_int(1))); }), "54000");
+  EXPECT_EQ(state_of([&] { insert(Row(1100, Value::of_int(1))); }), "54000");
 
   table_ = new_table("long", {{"key", TypeId::kText}});
   add_index(table_, {{kId}}, false);

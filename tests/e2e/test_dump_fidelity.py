@@ -95,7 +95,7 @@ def test_large_values_come_back_on_small_nodes(standalone, move):
 
 def test_a_column_that_takes_rows_past_their_limit_is_refused(standalone):
     with standalone.connect() as session:
-        session.execute(f"CREATE TABLE t ({', '.join(f'c{n} bigint' for n in range(480))}); "
+        session.execute(f"CREATE TABLE t ({', '.join(f'c{n} bigint' for n in range(970))}); "
                         "INSERT INTO t DEFAULT VALUES")
         with pytest.raises(psycopg.errors.ProgramLimitExceeded):
             for number in range(30):

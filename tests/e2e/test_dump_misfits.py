@@ -58,7 +58,7 @@ def test_values_and_rows_past_their_limits_are_restored(standalone, baton):
         "SELECT column_name, column_default FROM information_schema.columns WHERE table_name = "
         "'wide' AND column_name IN ('c1', 'd28', 'd29', 'd30') ORDER BY 1") == [
             ("c1", None), ("d28", "28"), ("d29", None), ("d30", "0")]
-    assert refusal(standalone, "UPDATE wide SET d30 = 1") is errors.ProgramLimitExceeded
+    assert standalone.rows("UPDATE wide SET d30 = 1 RETURNING d29, d30") == [(29, 1)] * 3
 
 
 def test_all_that_comes_back_from_another_dump(standalone, start_cluster, baton, tmp_path):
@@ -157,7 +157,7 @@ def test_jsonb_taken_as_stored_is_bounded_and_harmless(standalone):
     ("numeric", "1e30 + 1"), ("int[]", "'{1,2,3,4}'"), ("uuid", "md5('')::uuid")])
 def test_the_widest_row_need_not_have_the_longest_text(standalone, start_cluster, baton, tmp_path,
                                                        kind, value):
-    numbers = ", ".join(f"n{i} bigint DEFAULT 0" for i in range(520))
+    numbers = ", ".join(f"n{i} bigint DEFAULT 0" for i in range(1010))
     standalone.psql(f"""
         CREATE TABLE t (id int PRIMARY KEY, a {kind} DEFAULT {value}, b {kind} DEFAULT {value},
                         {numbers});

@@ -85,7 +85,8 @@ TEST_F(PrivateTreesTest, FollowAMapThroughStatementsSavepointsAndTransactions) {
       const Rows before = rows;
       for (int change = 0; change < 200; ++change) {
         const std::string key = any_key();
-        rows[key].assign(random() % (change % 3 == 0 ? kMaxValueBytes + 1 : 30), 'a' + change % 26);
+        const std::size_t most = std::min(kMaxValueBytes, PrivateLeaf::kMaxEntryBytes - key.size());
+        rows[key].assign(random() % (change % 3 == 0 ? most + 1 : 30), 'a' + change % 26);
         put(view, key, rows[key]);
       }
       std::string unused;

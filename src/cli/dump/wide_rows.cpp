@@ -18,7 +18,7 @@ namespace {
 
 // A longer value can leave its row, and with fewer columns than this every row fits.
 constexpr std::size_t kMostFieldBytes = 12;
-constexpr std::size_t kAlwaysFittingColumns = 280;
+constexpr std::size_t kAlwaysFittingColumns = 560;
 constexpr std::size_t kMostDefaultBytes = 8192;
 constexpr absl::string_view kNull = "\\N";
 
