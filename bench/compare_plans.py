@@ -8,10 +8,11 @@ time of a few runs, so a busy machine matters little. The answers must agree.
 """
 
 import argparse
+import ctypes
 import statistics
 import sys
+import time
 from collections.abc import Callable
-from pathlib import Path
 from random import Random
 
 import psycopg
@@ -170,8 +171,11 @@ class Generator:
 
 
 def cpu_seconds(pid: int) -> float:
-    return sum(int(path.read_text().split()[0])
-               for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+    """By the process's own clock, which also counts threads that have ended."""
+    clock = ctypes.c_int()
+    if error := ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)):
+        raise OSError(error, f"process {pid} has no clock")
+    return time.clock_gettime(clock.value)
 
 
 def measure(session: Session, pid: int, sql: str,
