@@ -1,6 +1,9 @@
 """What a statement holds outside the executor's operators still comes out of the node's memory."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
+from harness import wait_until
 from psycopg import errors
 
 
@@ -17,6 +20,19 @@ def test_long_statements_are_paid_for_while_they_are_kept(standalone):
             session.execute(long_list(25_000))
         session.execute("DEALLOCATE kept")
         assert session.execute(long_list(25_000)).fetchall() == [(True,)]
+
+
+def test_long_statements_that_do_not_fit_together_take_turns(standalone):
+    locked = f"{long_list(25_000)} FROM pg_advisory_xact_lock(1)"
+    with ThreadPoolExecutor(4) as pool, standalone.connect() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        answers = [pool.submit(standalone.rows, locked)]
+        wait_until(lambda: standalone.rows("SELECT FROM pg_locks WHERE NOT granted"), "one runs")
+        with standalone.connect() as hasty, pytest.raises(errors.QueryCanceled):
+            hasty.execute("SET statement_timeout = 500")
+            hasty.execute(long_list(25_000))
+        answers += [pool.submit(standalone.rows, locked) for _ in range(3)]
+    assert [answer.result() for answer in answers] == [[(True,)]] * 4
 
 
 @pytest.mark.parametrize("prepare", [False, True])

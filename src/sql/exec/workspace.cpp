@@ -40,7 +40,7 @@ bool Reservation::grow(std::size_t bytes) {
 }
 
 void Reservation::require(std::size_t bytes) {
-  if (bytes > allowance_ + held_ && !take(bytes, false)) {
+  if (!try_require(bytes)) {
     throw SqlError(sqlstate::kOutOfMemory, "out of memory")
         .with_detail(fmt::format("A step that cannot spill to disk needs {} bytes, and all queries "
                                  "on this node share {}.",

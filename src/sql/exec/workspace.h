@@ -58,7 +58,11 @@ class Reservation {
 
   // For memory that cannot spill. Throws 53200 once the node's is used up.
   void require(std::size_t bytes);
+  [[nodiscard]] bool try_require(std::size_t bytes) {
+    return bytes <= allowance_ + held_ || take(bytes, false);
+  }
 
+  std::size_t held() const { return held_; }
   void release();
 
  private:

@@ -18,6 +18,7 @@
 #include "sql/session/monitoring/statement_log.h"
 #include "sql/session/queries/plan_cache.h"
 #include "sql/session/queries/query_memory.h"
+#include "sql/session/queries/text_memory.h"
 #include "stream/notification_hub.h"
 #include "txn/store.h"
 
@@ -70,6 +71,7 @@ class Engine {
   const std::int64_t started;  // A timestamptz.
   catalog::Manager catalogs;
   exec::Workspace workspace;
+  TextMemory texts{workspace};
   plan::Statistics statistics;
   Activities activities;
   exec::Usage usage;

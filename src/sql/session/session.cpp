@@ -168,7 +168,7 @@ void Session::run(std::string_view text) {
   Patterns::Uses uses = env_.plans.patterns.find(*shared_text);
   ParsedText parsed{Patterns::statements_of(*shared_text, uses)};
   if (parsed.statements.empty()) {
-    parsed = parse_within(env_.engine.workspace, *shared_text, env_.database_name());
+    parsed = parse_within(env_.engine.texts, *shared_text, env_.database_name());
   }
   auto& [statements, memory, refusal] = parsed;
   if (statements.empty() && !refusal) {
@@ -293,7 +293,7 @@ PreparedPtr Session::read_statement(std::string_view text, std::span<const types
   types::check_utf8(text);
   begin_step(keep_text(text));
   auto [statements, memory, refusal] =
-      parse_within(env_.engine.workspace, *text_, env_.database_name());
+      parse_within(env_.engine.texts, *text_, env_.database_name());
   if (refusal) {
     throw *std::move(refusal);
   }

@@ -63,7 +63,7 @@ bool is_read_as_parameter(types::Type type) {
 
 // The text has one statement, which is a query.
 ast::QueryPtr parse_lone_query(Environment& env, std::string_view text) {
-  ParsedText parsed = parse_within(env.engine.workspace, text, env.database_name());
+  ParsedText parsed = parse_within(env.engine.texts, text, env.database_name());
   if (parsed.refusal) {
     throw *std::move(parsed.refusal);
   }
@@ -87,7 +87,7 @@ absl::string_view key_of(std::string_view name) { return {name.data(), name.size
 }  // namespace
 
 Prepared::Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared,
-                   std::shared_ptr<exec::Reservation> memory)
+                   std::shared_ptr<TextMemory::Holder> memory)
     : memory_(std::move(memory)),
       text_(std::move(text)),
       statement_(std::move(statement)),

@@ -14,6 +14,7 @@
 #include "sql/ast/statement.h"
 #include "sql/session/monitoring/statement_log.h"
 #include "sql/session/queries/plan_cache.h"
+#include "sql/session/queries/text_memory.h"
 
 namespace baton::sql {
 
@@ -28,7 +29,7 @@ class Prepared {
  public:
   // With no statement it stands for an empty query. `memory` pays for a long one.
   Prepared(SqlText text, std::optional<ast::Statement> statement, DeclaredTypes declared,
-           std::shared_ptr<exec::Reservation> memory = nullptr);
+           std::shared_ptr<TextMemory::Holder> memory = nullptr);
   static PreparedPtr of_query(SqlText text, ast::QueryPtr query, DeclaredTypes declared = {});
 
   const SqlText& text() const { return text_; }
@@ -72,7 +73,7 @@ class Prepared {
   // The clock and time zone that its literals were first read by, if any depends on those.
   std::unique_ptr<const types::Context> first_reading_;
   std::uint64_t path_version_ = 0;
-  std::shared_ptr<exec::Reservation> memory_;
+  std::shared_ptr<TextMemory::Holder> memory_;
   SqlText text_;
   PreparedPtr inner_;
   std::unique_ptr<PatternUse> pattern_use_;  // Until it has a plan of its own.

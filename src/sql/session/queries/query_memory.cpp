@@ -14,20 +14,33 @@ constexpr std::size_t kBytesPerToken = 400;
 // The scanner and the grammar copy a long literal this often.
 constexpr std::size_t kCopiesOfText = 5;
 
-ParsedText parse_whole(exec::Workspace& workspace, std::string_view text,
-                       std::string_view database) {
+ParsedText parse_whole(TextMemory& texts, std::string_view text, std::string_view database) {
   if (text.size() <= kLongestShortText) {
     Script script = parse_script(text, [](std::size_t /*tokens*/) {}, database);
     return {std::move(script.statements), nullptr, std::move(script.refusal)};
   }
-  const runtime::heap::Unmeasured copies(kCopiesOfText * text.size());
-  const auto memory = std::make_shared<exec::Reservation>(workspace);
+  struct NoRoom : std::exception {};
+  const auto memory = std::make_shared<TextMemory::Holder>(texts);
+  const auto admit = [&](std::size_t tokens) {
+    if (!memory->try_take(text.size() + tokens * kBytesPerToken)) {
+      throw NoRoom();
+    }
+  };
   Script script;
-  runtime::run_stoppable([&] {
-    script = parse_script(
-        text, [&](std::size_t tokens) { memory->require(text.size() + tokens * kBytesPerToken); },
-        database);
-  });
+  const auto attempt = [&] {
+    const runtime::heap::Unmeasured copies(kCopiesOfText * text.size());
+    runtime::run_stoppable([&] { script = parse_script(text, admit, database); });
+  };
+  bool fits = true;
+  try {
+    attempt();
+  } catch (const NoRoom&) {
+    fits = false;
+  }
+  if (!fits) {
+    memory->await();
+    attempt();
+  }
   return {std::move(script.statements), memory, std::move(script.refusal)};
 }
 
@@ -48,10 +61,9 @@ std::vector<ast::Statement> leading_begin(std::string_view text) try {
 }  // namespace
 
 // A text beyond a limit may be valid SQL, and its client must not find itself in autocommit.
-ParsedText parse_within(exec::Workspace& workspace, std::string_view text,
-                        std::string_view database) {
+ParsedText parse_within(TextMemory& texts, std::string_view text, std::string_view database) {
   try {
-    return parse_whole(workspace, text, database);
+    return parse_whole(texts, text, database);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kSyntaxError || error.ends_session) {
       throw;

@@ -83,8 +83,7 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
                             around_.is_volatile};
   const bool may_commit = std::exchange(env_.frame().may_commit, false);
   const absl::Cleanup restore = [&] { env_.frame().may_commit = may_commit; };
-  auto [statements, memory, refusal] =
-      parse_within(env_.engine.workspace, *text, env_.database_name());
+  auto [statements, memory, refusal] = parse_within(env_.engine.texts, *text, env_.database_name());
   for (ast::Statement& parsed : statements) {
     const bool is_last = &parsed == &statements.back() && !refusal;
     const pl::Sql sql{text->substr(std::exchange(parsed.offset, 0), parsed.length),
