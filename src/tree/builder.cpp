@@ -15,6 +15,14 @@ std::size_t room_in_leaf(std::string_view lower) {
   return pages::kPageBytes - NodeView::empty_bytes({lower}) - kMaxKeyBytes;
 }
 
+char* put_short_varint(std::size_t number, char* to) {
+  for (; number >= 0x80; number >>= 7) {
+    *to++ = static_cast<char>(number | 0x80);
+  }
+  *to = static_cast<char>(number);
+  return to + 1;
+}
+
 }  // namespace
 
 void add_empty_leaf(Forest& forest, TreeId tree, const Fences& fences) {
@@ -42,17 +50,18 @@ void Builder::add(std::string_view key, std::string_view value) {
     free_bytes_ = room_in_leaf(separator);
     runtime::yield_point();
   }
-  add_to_run(count_++, {key, value}, run_);
+  char* const stored_key = put_short_varint(key.size(), put_short_varint(count_++, run_end_));
+  run_end_ = copy_bytes(value, put_short_varint(value.size(), copy_bytes(key, stored_key)));
   free_bytes_ -= bytes;
-  last_key_ = key;
+  last_key_ = {stored_key, key.size()};
 }
 
 void Builder::finish() {
   const PageId leaf = descend(forest_, tree_, {last_key_}).value().node.id();
   PageChange change(forest_);
-  change.insert_run(change.latch(leaf), {}, 0, run_);
+  change.insert_run(change.latch(leaf), {}, 0, {run_.bytes, run_end_});
   change.commit();
-  run_.clear();
+  run_end_ = run_.bytes;
   count_ = 0;
 }
 

@@ -18,6 +18,8 @@ class Builder {
  public:
   // `range` is the fences of an empty leaf, and must outlive it.
   Builder(Forest& forest, TreeId tree, Fences range);
+  Builder(const Builder&) = delete;
+  Builder& operator=(const Builder&) = delete;
 
   // Whether nothing has been added yet, or the last entry began a leaf.
   bool is_between_leaves() const { return count_ <= 1; }
@@ -30,10 +32,11 @@ class Builder {
   TreeId tree_;
   std::optional<std::string_view> upper_;
   // What the range's last leaf, which is empty, is yet to be given.
-  std::string run_;
+  PageBuffer run_;  // As add_to_run() would make it. An entry is shorter here than in a leaf.
+  char* run_end_ = run_.bytes;
   int count_ = 0;
   std::size_t free_bytes_;
-  std::string last_key_;
+  std::string_view last_key_;  // In the run, or else the lower fence.
 };
 
 }  // namespace baton::tree

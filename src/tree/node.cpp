@@ -199,7 +199,7 @@ void Node::place(int slot, std::string_view key, std::string_view payload) {
   char* cell = bytes_ + header().heap;
   store(cell, static_cast<std::uint16_t>(payload.size()));
   copy_bytes(payload, copy_bytes(key, cell + kLengthBytes));
-  std::memmove(slots() + slot + 1, slots() + slot, (count() - slot) * sizeof(Slot));
+  std::copy_backward(slots() + slot, slots() + count(), slots() + count() + 1);
   slots()[slot] = {head_of(key), header().heap, static_cast<std::uint16_t>(key.size())};
   ++header().count;
 }

@@ -43,6 +43,9 @@ class PrivateTrees {
   void replace(TreeId tree, PrivateTree entries) { own_tree(tree).entries = std::move(entries); }
   void drop(TreeId tree) { own_state().trees.erase(tree); }
 
+  // For a view that will read none of them. Its statement's changes then need no copies.
+  static void let_go(View& view) { view.private_state_.reset(); }
+
   // These are as View's and Transaction's.
   const PrivateTree& seen_by(const View& view, TreeId tree) const;
   bool has_changed(const View& view, TreeId tree, std::string_view key) const;

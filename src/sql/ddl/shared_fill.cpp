@@ -7,6 +7,7 @@
 #include "base/cpu.h"
 #include "runtime/idle_workers.h"
 #include "sql/exec/crew.h"
+#include "tree/node.h"
 #include "txn/tree_build.h"
 
 namespace baton::sql::ddl {
@@ -27,7 +28,7 @@ class alignas(kCacheLineBytes) HeldRange {
           "an entry is too large for a tree");
     for (const std::string_view part : {entry.key, entry.value}) {
       store<Length>(&bytes_[end_], part.size());
-      end_ += sizeof(Length) + part.copy(&bytes_[end_ + sizeof(Length)], part.size());
+      end_ = tree::copy_bytes(part, &bytes_[end_ + sizeof(Length)]) - bytes_.get();
     }
   }
   // It is empty again once this has given nothing.

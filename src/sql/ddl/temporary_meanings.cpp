@@ -54,6 +54,9 @@ void visit_meanings(const Table& table, const catalog::Catalog& catalog, Meaning
   }
   for (std::size_t position = 0; position < table.columns.size(); ++position) {
     const catalog::Column& column = table.columns[position];
+    if (!types::holds_rows(column.type.id)) {
+      continue;
+    }
     if (const std::size_t fields = hash_of_fields(column.type, catalog);
         !column.dropped && fields != absl::HashOf(column.type.id)) {
       visit(absl::HashOf(position, column.type.id), fields, kMakeAgain);

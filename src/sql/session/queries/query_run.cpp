@@ -7,6 +7,7 @@
 
 #include "sql/exec/readable.h"
 #include "sql/session/environment.h"
+#include "txn/private_trees.h"
 
 namespace baton::sql {
 namespace {
@@ -25,6 +26,16 @@ void refuse_tables_being_altered(Environment& env, const plan::Plan& plan) {
                      plan.catalog->table(held.table).name);
     }
   }
+}
+
+// An insert of values, with no expression, constraint or trigger that could read a table.
+bool only_adds_rows(const plan::Plan& plan) {
+  if (plan.statement.command != bound::Command::kInsert ||
+      plan.reveals != txn::Reveals::kExistence || plan.statement.calls_stable_routine) {
+    return false;
+  }
+  const catalog::Table& table = plan.catalog->table(plan.target_tables.front());
+  return table.triggers.empty() && !table.partitioning;
 }
 
 }  // namespace
@@ -68,6 +79,10 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
         (plan->written_tables.empty() ||
          (writes &&
           env.catalogs.lock_for_write(*plan->catalog, plan->written_tables, env.search_path())))) {
+      if (!plan->written_tables.empty() && catalog::is_temporary(plan->written_tables.front()) &&
+          only_adds_rows(*plan)) [[unlikely]] {
+        txn::PrivateTrees::let_go(view);
+      }
       return view;
     }
     runtime::yield_point();
