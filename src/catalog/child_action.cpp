@@ -13,6 +13,16 @@
 namespace baton::catalog {
 namespace {
 
+// The table whose key a partition's is a copy of.
+const Table& declarer_of(const Catalog& catalog, const Table& child, const ForeignKey& key) {
+  if (key.inherits == kNoOid) {
+    return child;
+  }
+  const Table& above = catalog.table(child.partition_of);
+  const auto original = std::ranges::find(above.foreign_keys, key.inherits, &ForeignKey::oid);
+  return original != above.foreign_keys.end() ? declarer_of(catalog, above, *original) : above;
+}
+
 using types::Value;
 
 // Whether two children could clash if they were given their new keys in another order.
@@ -163,7 +173,8 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
   }
   const Session::AsOwner as_owner(context.session, child_);  // Who wrote its defaults and checks.
   if (!writer_) {
-    writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns);
+    writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns,
+                                            &declarer_of(catalog_, child_, key_));
   }
   std::string unused;
   txn::Transaction& transaction = context.transaction();

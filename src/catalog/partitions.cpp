@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "catalog/keys.h"
 #include "catalog/partition_hash.h"
+#include "catalog/triggers.h"
 
 namespace baton::catalog {
 namespace {
@@ -117,8 +118,9 @@ const Index* part_of_index(const Catalog& catalog, const Table& table, Oid index
 bool can_move_rows(const Catalog& catalog, const Table& table, Columns assigned) {
   return !assigned.empty() && table.partitioning &&
          std::ranges::any_of(family_of(catalog, table), [&](const Table* each) {
-           return each->partitioning &&
-                  overlap(each->partitioning->key.uses, positions_in(*each, table, assigned));
+           return each->partitioning
+                      ? overlap(each->partitioning->key.uses, positions_in(*each, table, assigned))
+                      : has_trigger_before_update(*each);
          });
 }
 

@@ -24,8 +24,8 @@ RowRouter::RowRouter(const Catalog& catalog, const Table& table, ExpressionCompi
 
 RowRouter::Leaf& RowRouter::add_leaf(const Table& partition) {
   Leaf& leaf = leaves_.emplace_back(
-      partition,
-      TableWriter(catalog_, partition, compiler_, positions_in(partition, table_, assigned_)));
+      partition, TableWriter(catalog_, partition, compiler_,
+                             positions_in(partition, table_, assigned_), &table_));
   const std::vector<ColumnPosition> own = positions_in(partition, table_, live_);
   leaf.has_same_positions = own == live_ && partition.columns.size() == table_.columns.size();
   leaf.positions.resize(table_.columns.size());
@@ -34,6 +34,9 @@ RowRouter::Leaf& RowRouter::add_leaf(const Table& partition) {
   }
   leaf.first_tree = trees_.size();
   trees_.resize(trees_.size() + 1 + partition.indexes.size(), &leaf);
+  if (whole_rows_) {
+    leaf.writer.allow_moves();
+  }
   if (erases_) {
     leaf.writer.expect_erasures();
   }
@@ -71,6 +74,7 @@ void RowRouter::share_statement(TableWriter& other) {
 }
 
 void RowRouter::turn_to(const WriteContext& context, const Table& partition) {
+  has_moved_ = false;
   if (current_ == nullptr || &current_->table != &partition) {
     const auto found = by_oid_.find(partition.oid);
     current_ = found != by_oid_.end() ? found->second : &add_leaf(partition);
@@ -162,6 +166,17 @@ txn::Outcome RowRouter::update(const WriteContext& context, const txn::Entry& ol
       (basis == txn::Basis::kNewest && writer().is_overtaken(context.view, old.key))) {
     return writer().update(context, old, values, basis, newest);
   }
+  if (writer().has_triggers_before_update()) {
+    const txn::Outcome outcome = writer().update(context, old, values, basis, newest);
+    const Row row = writer().row_to_move();
+    if (row.empty()) {
+      return outcome;
+    }
+    for (const ColumnPosition column : live_) {
+      moved_[column] = row[position_of(column)].copy_to(context.arena);
+    }
+    return move_row(context, old, partition_for(context, moved_), basis, newest);
+  }
   whole_rows_->read_row(current_->table, old,
                         basis == txn::Basis::kView ? LargeValueSource(context.view)
                                                    : LargeValueSource(context.transaction()),
@@ -170,9 +185,18 @@ txn::Outcome RowRouter::update(const WriteContext& context, const txn::Entry& ol
     moved_[assigned_[i]] = values[i];
   }
   const Table& destination = partition_for(context, moved_);
-  if (&destination == &current_->table) {
-    return writer().update(context, old, values, basis, newest);
-  }
+  return &destination == &current_->table ? writer().update(context, old, values, basis, newest)
+                                          : move_row(context, old, destination, basis, newest);
+}
+
+const types::Value* RowRouter::written_value(ColumnPosition column) const {
+  const types::Value* written = writer().written_value(position_of(column));
+  return written == nullptr && has_moved_ ? &moved_[column] : written;
+}
+
+txn::Outcome RowRouter::move_row(WriteContext context, const txn::Entry& old,
+                                 const Table& destination, txn::Basis basis, std::string& newest) {
+  context.moves_row = true;
   if (upserts_) {
     throw SqlError(sqlstate::kFeatureNotSupported, "invalid ON UPDATE specification")
         .with_detail(
@@ -183,6 +207,7 @@ txn::Outcome RowRouter::update(const WriteContext& context, const txn::Entry& ol
   if (outcome == txn::Outcome::kDone && !writer().was_skipped()) {
     turn_to(context, destination);
     writer().insert(context, in_current_positions(moved_));
+    has_moved_ = true;
   }
   return outcome;
 }

@@ -39,6 +39,7 @@ class RowRouter {
     return tree < trees_.size() ? trees_[tree]->first_tree : 0;
   }
 
+  const types::Value* written_value(ColumnPosition column) const;
   void begin(const WriteContext& context, ChangeKind kind);
   void expect_functions();
   void expect_erasures() { erases_ = true; }
@@ -65,6 +66,8 @@ class RowRouter {
   };
 
   const Table& partition_for(const WriteContext& context, Row row);
+  txn::Outcome move_row(WriteContext context, const txn::Entry& old, const Table& destination,
+                        txn::Basis basis, std::string& newest);
   Leaf& add_leaf(const Table& partition);
   Row in_current_positions(Row row);
 
@@ -84,6 +87,7 @@ class RowRouter {
   bool erases_ = false;
   bool runs_functions_ = false;
   bool upserts_ = false;
+  bool has_moved_ = false;  // The last row.
   std::vector<types::Value> placed_;
   std::vector<types::Value> moved_;
   std::vector<const Index*> arbiters_;

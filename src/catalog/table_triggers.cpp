@@ -44,7 +44,7 @@ bool TableWriter::Impl::fire_before_insert(const WriteContext& context, Row& row
 txn::Outcome TableWriter::Impl::lock_for_triggers(const WriteContext& context, ChangeKind kind,
                                                   std::string_view key, txn::Basis basis,
                                                   std::string& newest) {
-  skipped_ = has_triggered_row_ = false;
+  skipped_ = must_move_ = has_triggered_row_ = false;
   if (context.session.acting_for() == table_.oid) {
     triggers_->begin(context, kind);  // A foreign key's action has no start of its own.
   }
@@ -76,6 +76,10 @@ txn::Outcome TableWriter::Impl::update_with_triggers(const WriteContext& context
     return txn::Outcome::kDone;
   }
   const std::span<types::Value> row = triggers_->new_row();
+  must_move_ = allows_moves_ && bounds_ && !bounds_->passes(row, context.arena);
+  if (must_move_) {
+    return txn::Outcome::kDone;
+  }
   absl::InlinedVector<types::Value, 16> given;
   for (const ColumnPosition column : assigned_) {
     given.push_back(row[column]);
@@ -109,11 +113,9 @@ std::string_view TableWriter::Impl::encode_differences(const WriteContext& conte
 txn::Outcome TableWriter::Impl::erase_with_triggers(const WriteContext& context,
                                                     const txn::Entry& old, txn::Basis basis,
                                                     std::string& newest, const Move* move) {
-  if (move != nullptr && triggers_->runs_before(kUpdateChange)) {
-    throw unsupported("moving a row out of a partition that has a BEFORE UPDATE trigger");
-  }
   txn::Outcome outcome = lock_for_triggers(context, kDeleteChange, old.key, basis, newest);
-  const bool fires = outcome == txn::Outcome::kDone && triggers_->needs_rows(kDeleteChange);
+  const bool fires = outcome == txn::Outcome::kDone &&
+                     triggers_->needs_rows(kDeleteChange | (move != nullptr ? kUpdateChange : 0));
   if (fires) {
     triggers_->start_erase(old, source_for(context, basis));
     skipped_ = !triggers_->fire_before(context);

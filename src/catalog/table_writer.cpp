@@ -31,7 +31,7 @@ bool can_hold_back(const Catalog& catalog, const Table& table) {
 }  // namespace
 
 TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-                        Columns assigned)
+                        Columns assigned, const Table& target)
     : catalog_(catalog),
       table_(table),
       compiler_(compiler),
@@ -42,7 +42,9 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
       generated_(table, compiler),
       recorder_(table.listings.empty() ? nullptr
                                        : std::make_unique<ChangeRecorder>(catalog, table)),
-      triggers_(table.triggers.empty() ? nullptr : std::make_unique<RowTriggers>(table, assigned)),
+      triggers_(table.triggers.empty() && target.triggers.empty()
+                    ? nullptr
+                    : std::make_unique<RowTriggers>(table, target, assigned)),
       before_(table.columns.size()),
       after_(table.columns.size()) {
   for (std::size_t position = 0; position < table.columns.size(); ++position) {
@@ -175,9 +177,10 @@ void TableWriter::Impl::abandon() {
 }
 
 TableWriter::TableWriter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-                         Columns assigned)
+                         Columns assigned, const Table* target)
     : impl_(table.partitioning ? nullptr
-                               : std::make_unique<Impl>(catalog, table, compiler, assigned)),
+                               : std::make_unique<Impl>(catalog, table, compiler, assigned,
+                                                        target != nullptr ? *target : table)),
       router_(impl_ ? nullptr : std::make_unique<RowRouter>(catalog, table, compiler, assigned)) {}
 TableWriter::TableWriter(TableWriter&&) noexcept = default;
 TableWriter::~TableWriter() = default;
@@ -250,6 +253,12 @@ Outcome TableWriter::erase(const WriteContext& context, const txn::Entry& old, B
                  : impl_->erase(context, old, basis, newest, later);
 }
 
+bool TableWriter::has_triggers_before_update() const { return impl_->has_triggers_before_update(); }
+
+void TableWriter::allow_moves() { impl_->allow_moves(); }
+
+std::span<const Value> TableWriter::row_to_move() const { return impl_->row_to_move(); }
+
 Outcome TableWriter::move_out(const WriteContext& context, const txn::Entry& old, const Move& move,
                               Basis basis, std::string& newest) {
   return impl_->erase(context, old, basis, newest, nullptr, &move);
@@ -266,8 +275,7 @@ void TableWriter::erase_entries(const WriteContext& context, std::size_t tree,
 }
 
 const Value* TableWriter::written_value(ColumnPosition column) const {
-  return router_ ? router_->writer().written_value(router_->position_of(column))
-                 : impl_->written_value(column);
+  return router_ ? router_->written_value(column) : impl_->written_value(column);
 }
 
 void TableWriter::begin(const WriteContext& context, ChangeKind kind) {

@@ -38,8 +38,9 @@ inline constexpr std::string_view kMovedToOtherPartition;
 class TableWriter {
  public:
   // `assigned` is the columns that update() sets. The catalog and compiler must outlive the writer.
+  // For a partition, `target` may be the table above it that the statement names.
   TableWriter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-              std::span<const ColumnPosition> assigned = {});
+              std::span<const ColumnPosition> assigned = {}, const Table* target = nullptr);
   TableWriter(TableWriter&&) noexcept;
   ~TableWriter();
 
@@ -86,6 +87,11 @@ class TableWriter {
   [[nodiscard]] txn::Outcome erase(const WriteContext& context, const txn::Entry& old,
                                    txn::Basis basis, std::string& newest,
                                    EntrySink* later = nullptr);
+  // Whether triggers decide a row's values. If so, after allow_moves(), update() writes nothing
+  // for a row that they leave out of the partition's bounds, and row_to_move() gives that row.
+  bool has_triggers_before_update() const;
+  void allow_moves();
+  std::span<const types::Value> row_to_move() const;
   // Erases a row that an update takes to another partition. The new row is in this one's positions.
   struct Move {
     const Table& destination;

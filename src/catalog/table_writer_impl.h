@@ -32,7 +32,8 @@ class TableWriter::Impl {
   };
   using Turns = absl::InlinedVector<Turn, 4>;
 
-  Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler, Columns assigned);
+  Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler, Columns assigned,
+       const Table& target);
 
   void insert(const WriteContext& context, Row row);
   void insert_later(const WriteContext& context, Row row, EntrySink& later);
@@ -64,6 +65,11 @@ class TableWriter::Impl {
   void begin(const WriteContext& context, ChangeKind kind);
   void expect_functions();
   bool has_triggers() const { return triggers_ != nullptr; }
+  bool has_triggers_before_update() const {
+    return triggers_ && triggers_->runs_before(kUpdateChange);
+  }
+  void allow_moves() { allows_moves_ = true; }
+  Row row_to_move() const { return must_move_ ? triggered_row() : Row(); }
   bool skipped() const { return skipped_; }
   const types::Value* written_value(ColumnPosition column) const;
   std::span<const types::Value> triggered_row() const { return triggers_->new_row(); }
@@ -171,6 +177,8 @@ class TableWriter::Impl {
   std::unique_ptr<RowTriggers> triggers_;     // Null unless it has any.
   bool runs_functions_ = false;               // That can change rows between two of this writer's.
   bool skipped_ = false;
+  bool allows_moves_ = false;
+  bool must_move_ = false;
   bool has_triggered_row_ = false;  // The triggers have the last row's new values.
   std::vector<ColumnPosition> required_;
   std::vector<const Index*> postponed_keys_;  // No row may be given a value for these.

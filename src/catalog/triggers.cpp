@@ -1,8 +1,11 @@
 #include "catalog/triggers.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "catalog/generated_columns.h"
+#include "catalog/partitions.h"
 
 namespace baton::catalog {
 namespace {
@@ -15,12 +18,16 @@ bool watches(const Table& table, const Trigger& trigger, ChangeKind kind, Column
 
 }  // namespace
 
-std::vector<ColumnPosition> changeable_columns(const Table& table, Columns assigned) {
-  const bool is_preceded = std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
+bool has_trigger_before_update(const Table& table) {
+  return std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
     return trigger.is_enabled() && trigger.before && trigger.for_each_row &&
            (trigger.events & kUpdateChange) != 0;
   });
-  return is_preceded && !assigned.empty() ? table.live_columns() : with_generated(table, assigned);
+}
+
+std::vector<ColumnPosition> changeable_columns(const Table& table, Columns assigned) {
+  return has_trigger_before_update(table) && !assigned.empty() ? table.live_columns()
+                                                               : with_generated(table, assigned);
 }
 
 void begin_statement_triggers(TriggerHost& host, const Table& table, ChangeKind kind,
@@ -35,18 +42,22 @@ void begin_statement_triggers(TriggerHost& host, const Table& table, ChangeKind 
   }
 }
 
-RowTriggers::RowTriggers(const Table& table, Columns assigned)
+RowTriggers::RowTriggers(const Table& table, const Table& target, Columns assigned)
     : table_(table),
+      target_(target),
+      own_columns_(positions_in(table, target, target_columns_)),
       width_(table.columns.size()),
       assigned_(assigned.begin(), assigned.end()),
       reader_(table, table.live_columns()),
       rows_(2 * width_) {
+  for (const Trigger& trigger : target.triggers) {
+    if (trigger.is_enabled() && (!trigger.old_table.empty() || !trigger.new_table.empty())) {
+      in_transition_tables_ |= trigger.events;
+      after_ |= trigger.events;
+    }
+  }
   for (const Trigger& trigger : table.triggers) {
     const ChangeKinds events = trigger.is_enabled() ? trigger.events : 0;
-    if (!trigger.old_table.empty() || !trigger.new_table.empty()) {
-      in_transition_tables_ |= events;
-      after_ |= events;
-    }
     if (trigger.for_each_row) {
       candidates_.push_back({&trigger, nullptr});
       (trigger.before ? before_ : after_) |= events;
@@ -55,7 +66,8 @@ RowTriggers::RowTriggers(const Table& table, Columns assigned)
 }
 
 void RowTriggers::begin(const WriteContext& context, ChangeKind kind) {
-  begin_statement_triggers(context.session.triggers(), table_, kind, assigned_, context.printing);
+  begin_statement_triggers(context.session.triggers(), target_, kind,
+                           positions_in(target_, table_, assigned_), context.printing);
 }
 
 void RowTriggers::start_insert(std::span<const types::Value> row) {
@@ -115,9 +127,22 @@ bool RowTriggers::fire_before(const WriteContext& context) {
   });
 }
 
+void RowTriggers::add_to_transition_tables(const WriteContext& context, ChangeKind kind) {
+  const auto in_target = [&](std::span<const types::Value> own) {
+    absl::InlinedVector<types::Value, 16> row(own.empty() ? 0 : target_.columns.size());
+    for (std::size_t i = 0; i < own_columns_.size() && !own.empty(); ++i) {
+      row[target_columns_[i]] = own[own_columns_[i]];
+    }
+    return row;
+  };
+  context.session.triggers().add_to_transition_tables(
+      {target_, kind, in_target(event().old_row), in_target(event().new_row)});
+}
+
 void RowTriggers::fire_after(const WriteContext& context) {
-  if ((in_transition_tables_ & kind_) != 0) {
-    context.session.triggers().add_to_transition_tables(event());
+  if (const ChangeKind kind = context.moves_row ? kUpdateChange : kind_;
+      (in_transition_tables_ & kind) != 0) {
+    add_to_transition_tables(context, kind);
   }
   for (Candidate& candidate : candidates_) {
     if (applies(candidate, false, context)) {

@@ -43,6 +43,8 @@ class TriggerHost {
   virtual bool awaits(Oid table) const = 0;
 };
 
+bool has_trigger_before_update(const Table& table);
+
 // Those that an update of these columns can change: with the generated ones that read them, or all
 // if a trigger comes before it.
 std::vector<ColumnPosition> changeable_columns(const Table& table, Columns assigned);
@@ -54,11 +56,12 @@ void begin_statement_triggers(TriggerHost& host, const Table& table, ChangeKind 
 // For one writer, a row at a time.
 class RowTriggers {
  public:
-  RowTriggers(const Table& table, Columns assigned);
+  // The statement's own triggers are those of its target: the table, or one that it is part of.
+  RowTriggers(const Table& table, const Table& target, Columns assigned);
 
   void begin(const WriteContext& context, ChangeKind kind);
   bool runs_before(ChangeKinds kinds) const { return (before_ & kinds) != 0; }
-  bool needs_rows(ChangeKind kind) const { return ((before_ | after_) & kind) != 0; }
+  bool needs_rows(ChangeKinds kinds) const { return ((before_ | after_) & kinds) != 0; }
 
   // Each change starts with one of these.
   void start_insert(std::span<const types::Value> row);
@@ -84,8 +87,12 @@ class RowTriggers {
 
   bool applies(Candidate& candidate, bool before, const WriteContext& context);
   TriggerEvent event();
+  void add_to_transition_tables(const WriteContext& context, ChangeKind kind);
 
   const Table& table_;
+  const Table& target_;
+  const std::vector<ColumnPosition> target_columns_ = target_.live_columns();
+  const std::vector<ColumnPosition> own_columns_;  // The same ones.
   const std::size_t width_;
   const std::vector<ColumnPosition> assigned_;
   std::vector<Candidate> candidates_;

@@ -26,6 +26,7 @@ struct WriteContext {
   bool keeps_generated = false;    // New rows bring the values of their generated columns.
   bool as_stored = false;          // A generated value that cannot be computed is NULL.
   RowAdmission* admission = nullptr;
+  bool moves_row = false;  // An erase or an insert is half of an update across partitions.
 };
 
 }  // namespace baton::catalog

@@ -9,6 +9,7 @@
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/row_cursor.h"
+#include "sql/ddl/triggers.h"
 #include "sql/exec/row_expression.h"
 
 namespace baton::sql::ddl {
@@ -310,6 +311,7 @@ void attach_partition(Edit& edit, const ast::QualifiedName& parent_name, Oid oid
                      partition.name, parent.name);
     }
     require_attachable(*newest, parent, partition);
+    std::ranges::for_each(partition.triggers, require_fit_for_partitions);
     partition.bound = define_bound(edit, parent, bound);
     list_partition(*edit.catalog(), *parent.partitioning, partition);
     return parent;

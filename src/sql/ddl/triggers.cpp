@@ -101,6 +101,12 @@ void save_in_order(Edit& edit, Table& table) {
 
 }  // namespace
 
+void require_fit_for_partitions(const Trigger& trigger) {
+  if (trigger.for_each_row && (!trigger.old_table.empty() || !trigger.new_table.empty())) {
+    throw unsupported("a row trigger with a transition table, on a partition or its table");
+  }
+}
+
 void create_trigger(Edit& edit, const ast::CreateTrigger& statement) {
   Table table = edit.lock_table(statement.table, Demand::kTrigger);
   Trigger trigger{.name = statement.name,
@@ -123,8 +129,8 @@ void create_trigger(Edit& edit, const ast::CreateTrigger& statement) {
   if (statement.on_truncate && statement.for_each_row) {
     throw unsupported("a TRUNCATE FOR EACH ROW trigger");
   }
-  if (table.partitioning && !(statement.old_table + statement.new_table).empty()) {
-    throw unsupported("a transition table of a partitioned table");
+  if (table.partitioning || table.partition_of != catalog::kNoOid) {
+    require_fit_for_partitions(trigger);
   }
   for (const std::string& name : statement.columns) {
     if (catalog::contains(trigger.columns, require_column(table, name))) {

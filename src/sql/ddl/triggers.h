@@ -16,5 +16,6 @@ void inherit_triggers(Edit& edit, const Table& parent, Table& partition);
 
 // Call before the column has its new name.
 void rename_in_triggers(Edit& edit, Table& table, const Renaming& renaming);
+void require_fit_for_partitions(const catalog::Trigger& trigger);
 
 }  // namespace baton::sql::ddl

@@ -230,7 +230,10 @@ void Triggers::read_transition_table(bool is_new, catalog::RowSink& sink) {
   catalog::KeyQueue& rows = transition_->rows;
   for (rows.go_back({0, rows.place().end}); rows.has_due(); runtime::yield_point()) {
     const PackedEvent event(rows.take());
-    sink.add(is_new ? event.new_row : event.old_row);
+    // A move between partitions comes as two halves.
+    if (const std::vector<Value>& row = is_new ? event.new_row : event.old_row; !row.empty()) {
+      sink.add(row);
+    }
   }
 }
 
