@@ -77,6 +77,7 @@ struct SetOperation {
 struct ColumnName {
   std::string name;
   int offset = -1;
+  ExprPtr part;  // All of `a[1].b`, if only that is assigned.
 };
 
 // `SET a = x`. `SET (a, b) = (x, y)` arrives as two of these. `SET (a, b) = (SELECT ...)` has

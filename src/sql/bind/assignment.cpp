@@ -14,6 +14,9 @@
 namespace baton::sql::binding {
 namespace {
 
+// Each nests its column's expression deeper.
+constexpr int kMostAssignedParts = 100;
+
 // What one column is set to.
 struct Source {
   const ast::Expr* written;
@@ -104,26 +107,51 @@ ExprPtr bind_column_value(Scope& scope, const ast::Expr& value, const catalog::C
 }
 
 std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table& table,
+                                             std::string_view name,
                                              const std::vector<ast::Assignment>& list,
                                              RelPtr* input) {
   const Override in_update(scope.clause, Clause{.name = "UPDATE"});
   std::vector<bound::Assignment> result;
   result.reserve(list.size());
+  std::vector<catalog::ColumnPosition> parts;
   const std::size_t need = scope.binder.need(table, catalog::kUpdate);
   for (const ast::Assignment& assignment : list) {
     const std::vector<Source> sources = sources_of(scope, assignment, input);
     for (std::size_t i = 0; i < assignment.columns.size(); ++i) {
       const catalog::ColumnPosition position = find_assigned_column(table, assignment.columns[i]);
       const catalog::Column& column = table.columns[position];
-      if (std::ranges::count(result, position, &bound::Assignment::column) > 0) {
+      const ast::ExprPtr& part = assignment.columns[i].part;
+      auto earlier = std::ranges::find(result, position, &bound::Assignment::column);
+      if (earlier != result.end() && (!part || std::ranges::count(parts, position) == 0)) {
         throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"",
                        column.name);
       }
       scope.binder.need_column(need, position);
       const auto& [written, bound] = sources[i];
       check_updatable(column, *written);
-      result.push_back({position, bound ? coerce_to_column(scope.binder, bound, column)
-                                        : bind_column_value(scope, *written, column)});
+      if (!part) {
+        result.push_back({position, bound ? coerce_to_column(scope.binder, bound, column)
+                                          : bind_column_value(scope, *written, column)});
+        continue;
+      }
+      if (written->as<ast::Default>()) {
+        throw unsupported("setting an element or field to DEFAULT");
+      }
+      parts.push_back(position);
+      if (std::ranges::count(parts, position) > kMostAssignedParts) {
+        throw SqlError(sqlstate::kStatementTooComplex,
+                       "more than {} assignments to parts of column \"{}\"", kMostAssignedParts,
+                       column.name);
+      }
+      if (earlier == result.end()) {
+        const ast::ExprPtr old =
+            ast::make_expr(ast::ColumnRef{{std::string(name), column.name}}, part->offset);
+        std::vector<catalog::Need>& needs = scope.binder.statement.needs;
+        const Override not_read(needs, needs);  // Keeping the rest takes no SELECT.
+        earlier = result.insert(earlier, {position, bind_expr(scope, *old)});
+      }
+      earlier->value =
+          assign_part(scope, earlier->value, *part, bound ? bound : bind_expr(scope, *written));
     }
   }
   // PostgreSQL computes them in this order, which volatile calls can tell.

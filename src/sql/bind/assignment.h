@@ -15,6 +15,7 @@ ExprPtr bind_column_value(Scope& scope, const ast::Expr& value, const catalog::C
 
 // `SET (a, b) = (SELECT ...)` adds its row to `input`, and is refused if that is null.
 std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table& table,
+                                             std::string_view name,
                                              const std::vector<ast::Assignment>& list,
                                              RelPtr* input);
 

@@ -47,27 +47,126 @@ ExprPtr bind_slice(Scope& scope, const ExprPtr& array, const Subscripts& steps) 
                    std::move(args));
 }
 
+ExprPtr bind_json_key(Scope& scope, const ast::Subscript* step) {
+  if (step->slice) {
+    throw SqlError(sqlstate::kDatatypeMismatch, "jsonb subscript does not support slices");
+  }
+  // As in a path, a key of either kind serves for both objects and arrays.
+  ExprPtr key = bind_expr(scope, *step->upper);
+  if (!types::can_cast(key->type.id, TypeId::kInt4, CastContext::kImplicit) &&
+      !types::can_cast(key->type.id, TypeId::kText, CastContext::kImplicit)) {
+    throw SqlError(sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
+                   type_name(key->type))
+        .with_hint("jsonb subscript must be coercible to either integer or text.");
+  }
+  return key;
+}
+
 ExprPtr bind_json_path(Scope& scope, ExprPtr value, const Subscripts& steps) {
   for (const ast::Subscript* step : steps) {
-    if (step->slice) {
-      throw SqlError(sqlstate::kDatatypeMismatch, "jsonb subscript does not support slices");
-    }
-    // As in a path, a key of either kind serves for both objects and arrays.
-    ExprPtr key = bind_expr(scope, *step->upper);
-    if (!types::can_cast(key->type.id, TypeId::kInt4, CastContext::kImplicit) &&
-        !types::can_cast(key->type.id, TypeId::kText, CastContext::kImplicit)) {
-      throw SqlError(sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
-                     type_name(key->type))
-          .with_hint("jsonb subscript must be coercible to either integer or text.");
-    }
-    key = coerce(scope.binder, key, TypeId::kText, CastContext::kExplicit);
+    const ExprPtr key =
+        coerce(scope.binder, bind_json_key(scope, step), TypeId::kText, CastContext::kExplicit);
     value =
         call_operator(scope.binder, "#>", {value, make_array(TypeId::kTextArray, {key}, false)});
   }
   return value;
 }
 
+void require_array(const ExprPtr& array, const Subscripts& steps) {
+  if (!holds_array(array)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot subscript type {} because it does not support subscripting",
+                   type_name(array->type));
+  }
+  if (steps.size() > types::kMaxArrayDimensions) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "number of array dimensions ({}) exceeds the maximum allowed ({})", steps.size(),
+                   types::kMaxArrayDimensions);
+  }
+}
+
+using Steps = std::span<const ast::Expr* const>;
+
+ExprPtr with_part(Scope& scope, const ExprPtr& whole, Steps steps, const ExprPtr& value);
+
+ExprPtr with_field(Scope& scope, const ExprPtr& record, Steps steps, const ExprPtr& value) {
+  Binder& binder = scope.binder;
+  const std::string& name = steps.front()->as<ast::FieldSelection>()->name;
+  if (!types::is_record(record->type.id)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot assign to field \"{}\" because type {} is not a composite type", name,
+                   type_name(record->type));
+  }
+  const ExprPtr part =
+      with_part(scope, select_field(binder, record, name), steps.subspan(1), value);
+  std::vector<NamedValue> fields = record_fields(binder, record);
+  for (NamedValue& field : fields) {
+    field.expr = null_constant(field.expr->type);
+  }
+  const auto index = std::ranges::find(fields, name, &NamedValue::name) - fields.begin();
+  return make_expr(bound::Call{&syntax_functions().with_field}, record->type,
+                   {record, part, int_constant(index), make_record(binder, fields)});
+}
+
+ExprPtr with_subscripted(Scope& scope, const ExprPtr& whole, Steps steps, const ExprPtr& value) {
+  Subscripts subscripts;
+  for (; !steps.empty() && steps.front()->as<ast::Subscript>(); steps = steps.subspan(1)) {
+    subscripts.push_back(steps.front()->as<ast::Subscript>());
+  }
+  ExprList args{whole};
+  if (whole->type.id == TypeId::kJsonb) {
+    args.push_back(with_part(scope, null_constant(TypeId::kJsonb), steps, value));
+    for (const ast::Subscript* step : subscripts) {
+      const ExprPtr key = bind_json_key(scope, step);
+      if (step == subscripts.front()) {
+        args.push_back(
+            bool_constant(key->type.id == TypeId::kInt4 || key->type.id == TypeId::kInt2));
+      }
+      args.push_back(coerce(scope.binder, key, TypeId::kText, CastContext::kExplicit));
+    }
+    return make_expr(bound::Call{&syntax_functions().with_member}, whole->type, std::move(args));
+  }
+  require_array(whole, subscripts);
+  for (const ast::Subscript* step : subscripts) {
+    args.push_back(step->slice ? throw unsupported("assignment to a slice")
+                               : bind_position(scope, *step->upper));
+  }
+  const ExprPtr element = make_expr(bound::Call{&syntax_functions().element},
+                                    {types::element_of(whole->type.id), whole->type.typmod}, args);
+  args.insert(args.begin() + 1, with_part(scope, element, steps, value));
+  return make_expr(bound::Call{&syntax_functions().with_element}, whole->type, std::move(args));
+}
+
+// The whole is read twice, and may itself be the result of an assignment, so it gets a name.
+ExprPtr with_part(Scope& scope, const ExprPtr& whole, Steps steps, const ExprPtr& value) {
+  Binder& binder = scope.binder;
+  if (steps.empty()) {
+    const ExprPtr cast = try_coerce(binder, value, whole->type, CastContext::kAssignment);
+    return cast ? into_domain(binder, cast, whole->type)
+                : throw SqlError(sqlstate::kDatatypeMismatch,
+                                 "the assigned part is of type {} but expression is of type {}",
+                                 type_name(whole->type), type_name(value->type));
+  }
+  const ColumnId name = binder.new_column(whole->type);
+  const auto change = steps.front()->as<ast::Subscript>() ? with_subscripted : with_field;
+  return make_expr(bound::Let{name}, whole->type,
+                   {whole, change(scope, binder.reference(name), steps, value)});
+}
+
 }  // namespace
+
+ExprPtr assign_part(Scope& scope, const ExprPtr& whole, const ast::Expr& part,
+                    const ExprPtr& value) {
+  std::vector<const ast::Expr*> steps;
+  for (const ast::Expr* step = &part; !step->as<ast::ColumnRef>();) {
+    steps.push_back(step);
+    const auto* subscript = step->as<ast::Subscript>();
+    step = (subscript != nullptr ? subscript->argument : step->as<ast::FieldSelection>()->argument)
+               .get();
+  }
+  std::ranges::reverse(steps);
+  return with_part(scope, whole, steps, value);
+}
 
 Type array_type_of(Type element) {
   return {types::array_of(element.id), element.id == TypeId::kRecord ? -1 : element.typmod};
@@ -121,16 +220,7 @@ ExprPtr bind_node(Scope& scope, const ast::Subscript& subscript) {
     return make_expr(bound::Call{&syntax_functions().name_byte}, TypeId::kChar,
                      {array, bind_position(scope, *subscript.upper)});
   }
-  if (!holds_array(array)) {
-    throw SqlError(sqlstate::kDatatypeMismatch,
-                   "cannot subscript type {} because it does not support subscripting",
-                   type_name(array->type));
-  }
-  if (steps.size() > types::kMaxArrayDimensions) {
-    throw SqlError(sqlstate::kProgramLimitExceeded,
-                   "number of array dimensions ({}) exceeds the maximum allowed ({})", steps.size(),
-                   types::kMaxArrayDimensions);
-  }
+  require_array(array, steps);
   if (std::ranges::any_of(steps, &ast::Subscript::slice)) {
     return bind_slice(scope, array, steps);
   }

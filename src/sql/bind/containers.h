@@ -23,6 +23,10 @@ ExprPtr select_field(Binder& binder, const ExprPtr& record, std::string_view nam
 // Each field repeats `record`.
 std::vector<NamedValue> record_fields(Binder& binder, const ExprPtr& record);
 
+// The whole, with a new value for the part that ast::ColumnName gives.
+ExprPtr assign_part(Scope& scope, const ExprPtr& whole, const ast::Expr& part,
+                    const ExprPtr& value);
+
 ExprList exprs_of(const std::vector<NamedValue>& values);
 
 }  // namespace baton::sql::binding

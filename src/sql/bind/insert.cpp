@@ -250,7 +250,8 @@ bound::OnConflict bind_on_conflict(Scope& scope, const ast::Insert& insert,
   result.arbiters = find_arbiters(rows, clause, table, result.existing);
   if (!clause.assignments.empty()) {
     rows.add_table(table, "excluded", modify.result);
-    result.assignments = bind_set_list(rows, table, clause.assignments, nullptr);
+    result.assignments =
+        bind_set_list(rows, table, rows.entries.front().name, clause.assignments, nullptr);
     result.condition = bind_condition(rows, clause.where, {.name = "WHERE"}, "WHERE");
     if (const ExprPtr allows = allows_old_row(scope.binder, table, result.existing, "rw")) {
       result.condition = only_if(require_allowed(scope.binder, table, allows), result.condition);

@@ -40,7 +40,8 @@ bound::MergeAction bind_action(Scope& scope, const ast::MergeAction& syntax,
     }
   } else if (const auto* update = std::get_if<ast::Update>(&syntax.change)) {
     action.kind = ModifyKind::kUpdate;
-    action.assignments = bind_set_list(scope, table, update->assignments, nullptr);
+    action.assignments =
+        bind_set_list(scope, table, scope.entries.back().name, update->assignments, nullptr);
   } else if (std::holds_alternative<ast::Delete>(syntax.change)) {
     action.kind = ModifyKind::kDelete;
     scope.binder.need(table, catalog::kDelete);

@@ -138,7 +138,8 @@ BoundQuery bind_modify(Scope& scope, const ast::Query& query) {
   if (const auto* update = query.as<ast::Update>()) {
     bound::Modify modify =
         bind_affected_rows(scope, *update, bound::ModifyKind::kUpdate, "update", target);
-    modify.assignments = bind_set_list(scope, *modify.table, update->assignments, &modify.input);
+    modify.assignments = bind_set_list(scope, *modify.table, scope.entries.front().name,
+                                       update->assignments, &modify.input);
     return bind_returning(scope, std::move(modify), update->alias, update->returning, target.get());
   }
   if (const auto* merge = query.as<ast::Merge>()) {

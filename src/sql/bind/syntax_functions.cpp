@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "catalog/shape.h"
 #include "types/array.h"
+#include "types/json/assignment.h"
 #include "types/kernel.h"
 #include "types/ordering.h"
 
@@ -78,20 +79,51 @@ Value build_record(Row row) {
   return types::make_record(fields, row.call.arena());
 }
 
-Value take_field(Row row) {
-  if (row[0].is_null()) {
-    return Value::null();
-  }
-  // A function can make a record of a row type after changing that type.
-  const std::vector<types::Field> fields = types::record_fields(row[0]);
-  const std::size_t index = row[1].as_int();
-  const types::TypeId wanted = row.call.result_type.id;
+// A function can make a record of a row type after changing that type.
+types::Field& field_of_type(std::span<types::Field> fields, std::size_t index,
+                            types::TypeId wanted) {
   if (index >= fields.size() ||
       (fields[index].type != wanted &&
        !(types::is_record(fields[index].type) && types::is_record(wanted)))) {
     throw SqlError(sqlstate::kDatatypeMismatch, "a record does not have the fields of its type");
   }
-  return fields[index].value;
+  return fields[index];
+}
+
+Value take_field(Row row) {
+  if (row[0].is_null()) {
+    return Value::null();
+  }
+  std::vector<types::Field> fields = types::record_fields(row[0]);
+  return field_of_type(fields, row[1].as_int(), row.call.result_type.id).value;
+}
+
+std::vector<Value> assigned_subscripts(Row row, std::size_t first) {
+  std::vector<Value> subscripts = values_of(row);
+  subscripts.erase(subscripts.begin(), subscripts.begin() + first);
+  if (std::ranges::any_of(subscripts, &Value::is_null)) {
+    throw SqlError(sqlstate::kNullValueNotAllowed, "subscript in assignment must not be null");
+  }
+  return subscripts;
+}
+
+Value put_element(Row row) {
+  std::vector<std::int64_t> subscripts;
+  std::ranges::transform(assigned_subscripts(row, 2), std::back_inserter(subscripts),
+                         &Value::as_int);
+  return types::with_element(row[0], types::element_of(row.call.result_type.id), subscripts, row[1],
+                             row.call.arena());
+}
+
+Value put_member(Row row) {
+  return Value::of_bytes(row.call.arena().copy(
+      types::json::with_member(row[0], row[2].as_bool(), assigned_subscripts(row, 3), row[1])));
+}
+
+Value put_field(Row row) {
+  std::vector<types::Field> fields = types::record_fields(row[0].is_null() ? row[3] : row[0]);
+  field_of_type(fields, row[2].as_int(), row.type(1).id).value = row[1];
+  return types::make_record(fields, row.call.arena());
 }
 
 template <bool kNull>
@@ -212,6 +244,9 @@ const SyntaxFunctions& syntax_functions() {
       .name_byte = of_row<take_name_byte>("element", true),
       .row = of_row<build_record>("row", false),
       .field = of_row<take_field>("field", true),
+      .with_element = of_row<put_element>("with_element", false),
+      .with_member = of_row<put_member>("with_member", false),
+      .with_field = of_row<put_field>("with_field", false),
       .all_null = of_row<test_fields<true>>("all_null", false),
       .none_null = of_row<test_fields<false>>("none_null", false),
       .greatest = {.name = "greatest", .strict = false, .kernel = extreme<1>},

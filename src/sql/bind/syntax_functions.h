@@ -14,6 +14,9 @@ struct SyntaxFunctions {
   types::Function name_byte;     // (name, subscript from zero)
   types::Function row;           // (name, value, ...)
   types::Function field;         // (record, index)
+  types::Function with_element;  // (array, value, subscript, ...)
+  types::Function with_member;   // (jsonb, value, whether the first key is a number, key, ...)
+  types::Function with_field;    // (record, value, index, what stands for a NULL record)
   types::Function all_null;      // (record): whether it is NULL, or each of its fields is.
   types::Function none_null;     // (record): whether neither it nor any of its fields is NULL.
   types::Function greatest;

@@ -45,6 +45,8 @@ void require_own_database(std::string_view database, int offset);
 
 // convert_expr.cpp. A null node gives a null expression.
 ast::ExprPtr convert_expr(const void* node, Depth depth);
+// Adds subscripts and fields, which the depth must count already.
+ast::ExprPtr convert_steps(ast::ExprPtr result, const List* steps, Depth depth);
 ast::ExprList convert_exprs(const List* list, Depth depth);
 std::vector<ast::SortKey> convert_sort_keys(const List* list, Depth depth);
 ast::Window convert_window(const WindowDef& window, Depth depth);

@@ -202,21 +202,7 @@ ast::ExprPtr convert_subquery(const SubLink& link, Depth depth) {
 
 ast::ExprPtr convert_indirection(const A_Indirection& expr, Depth depth) {
   for_each(expr.indirection, [&](const Node&) { depth = depth.below_expression(); });
-  ast::ExprPtr result = convert_expr(expr.arg, depth);
-  const int offset = result->offset;
-  for_each(expr.indirection, [&](const Node& step) {
-    if (step.type == T_A_Indices) {
-      const auto& indices = as<A_Indices>(&step);
-      result = make_expr(
-          ast::Subscript{result, indices.is_slice, convert_expr(indices.lidx, depth),
-                         convert_expr(indices.uidx, depth), &step == nth(expr.indirection, 0)},
-          offset);
-    } else {
-      const char* field = step.type == T_A_Star ? "" : as<String>(&step).sval;
-      result = make_expr(ast::FieldSelection{result, field}, offset);
-    }
-  });
-  return result;
+  return convert_steps(convert_expr(expr.arg, depth), expr.indirection, depth);
 }
 
 ast::ExprPtr convert_grouping_set(const GroupingSet& set, Depth depth) {
@@ -292,6 +278,22 @@ ast::Frame convert_frame(const WindowDef& window, Depth depth) {
 }
 
 }  // namespace
+
+ast::ExprPtr convert_steps(ast::ExprPtr result, const List* steps, Depth depth) {
+  const int offset = result->offset;
+  for_each(steps, [&](const Node& step) {
+    if (step.type == T_A_Indices) {
+      const auto& indices = as<A_Indices>(&step);
+      result = make_expr(ast::Subscript{result, indices.is_slice, convert_expr(indices.lidx, depth),
+                                        convert_expr(indices.uidx, depth), &step == nth(steps, 0)},
+                         offset);
+    } else {
+      const char* field = step.type == T_A_Star ? "" : as<String>(&step).sval;
+      result = make_expr(ast::FieldSelection{result, field}, offset);
+    }
+  });
+  return result;
+}
 
 ast::ExprPtr convert_expr(const void* node, Depth depth) {
   using Special = ast::SpecialCall::Kind;

@@ -115,8 +115,18 @@ std::vector<ast::Target> convert_targets(const List* list, Depth depth) {
   });
 }
 
-ast::ColumnName convert_assigned_column(const ResTarget& target) {
-  refuse_if(target.indirection, "assignment to an element or field of a column", target.location);
+ast::ColumnName convert_assigned_column(const ResTarget& target, Depth depth) {
+  ast::ColumnName column{target.name, target.location};
+  if (target.indirection != nullptr) {
+    for_each(target.indirection, [&](const Node&) { depth = depth.below_expression(); });
+    column.part = convert_steps(ast::make_expr(ast::ColumnRef{{column.name}}, column.offset),
+                                target.indirection, depth);
+  }
+  return column;
+}
+
+ast::ColumnName convert_inserted_column(const ResTarget& target) {
+  refuse_if(target.indirection, "inserting into an element or field of a column", target.location);
   return {target.name, target.location};
 }
 
@@ -134,7 +144,7 @@ std::vector<ast::Assignment> convert_assignments(const List* list, Depth depth) 
   result.reserve(list_length(list));
   ast::ExprPtr source;
   for_each<ResTarget>(list, [&](const ResTarget& target) {
-    ast::ColumnName column = convert_assigned_column(target);
+    ast::ColumnName column = convert_assigned_column(target, depth);
     if (target.val->type != T_MultiAssignRef) {
       result.push_back({{std::move(column)}, convert_expr(target.val, depth)});
       return;
@@ -252,7 +262,7 @@ ast::QueryPtr convert_insert(const InsertStmt& insert, Depth depth) {
   auto& result = query.body.emplace<ast::Insert>();
   result.table = convert_name(*insert.relation);
   result.alias = convert_alias(insert.relation->alias).name;
-  result.columns = map<ResTarget>(insert.cols, convert_assigned_column);
+  result.columns = map<ResTarget>(insert.cols, convert_inserted_column);
   result.overriding = convert_overriding(insert.override);
   if (insert.selectStmt != nullptr) {
     result.source = convert_query(insert.selectStmt, depth);
@@ -289,7 +299,7 @@ ast::MergeAction convert_merge_action(const MergeWhenClause& clause, Depth depth
   ast::MergeAction action{clause.matched, convert_expr(clause.condition, depth)};
   if (clause.commandType == CMD_INSERT) {
     auto& insert = action.change.emplace<ast::Insert>();
-    insert.columns = map<ResTarget>(clause.targetList, convert_assigned_column);
+    insert.columns = map<ResTarget>(clause.targetList, convert_inserted_column);
     insert.overriding = convert_overriding(clause.override);
     if (clause.values != nullptr) {
       insert.source = std::make_shared<ast::Query>(

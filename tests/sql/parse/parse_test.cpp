@@ -60,7 +60,7 @@ TEST(Parse, NamesWhatItCannotCarry) {
       {"LOAD 'a'", "LOAD"},
       {"CREATE INDEX ON t USING brin (a)", "brin"},
       {"ALTER TABLE t SET TABLESPACE fast", "TABLESPACE"},
-      {"UPDATE t SET a[1] = 1", "element"},
+      {"INSERT INTO t (a[1]) VALUES (1)", "element"},
       {"COPY t FROM '/a/file'", "file"},
       {"PREPARE TRANSACTION 'a'", "two-phase"},
   };

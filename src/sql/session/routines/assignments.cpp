@@ -1,6 +1,7 @@
 // How the interpreter evaluates expressions and sets variables.
 #include "sql/session/routines/interpreter.h"
 #include "types/io.h"
+#include "types/json/assignment.h"
 
 namespace baton::sql::routines {
 
@@ -62,10 +63,30 @@ void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape
 
 [[gnu::noinline]] Value Interpreter::with_element(const pl::Assign& step, Type type) {
   const pl::Target& target = step.target;
+  const auto whole = [&] {
+    const Variable& variable = variables_[target.variable];
+    return target.fields.empty() ? variable.get(call_.scratch) : variable.field(field_of(target));
+  };
+  if (type.id == TypeId::kJsonb) {
+    std::vector<Value> path;
+    bool starts_with_index = false;
+    for (const pl::SqlId subscript : target.subscripts) {
+      const auto [key, key_type] = evaluate(subscript);
+      if (key.is_null()) {
+        throw SqlError(sqlstate::kNullValueNotAllowed,
+                       "jsonb subscript in assignment must not be null");
+      }
+      starts_with_index |=
+          path.empty() && (key_type.id == TypeId::kInt4 || key_type.id == TypeId::kInt2);
+      path.push_back(
+          Value::of_bytes(call_.scratch.copy(types::to_text(key, key_type.id, env_.functions))));
+    }
+    const Value member = evaluate_as(step.value, TypeId::kJsonb);
+    return Value::of_bytes(
+        call_.scratch.copy(types::json::with_member(whole(), starts_with_index, path, member)));
+  }
   if (!types::is_array(type.id)) {
-    throw type.id == TypeId::kJsonb
-        ? unsupported("assignment to a jsonb subscript").with_hint("Use jsonb_set().")
-        : SqlError(sqlstate::kDatatypeMismatch,
+    throw SqlError(sqlstate::kDatatypeMismatch,
                    "cannot subscript type {} because it does not support subscripting",
                    types::format_type(type, env_.functions));
   }
@@ -76,10 +97,7 @@ void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape
   }
   const Type element(types::element_of(type.id), type.typmod);
   const Value value = evaluate_as(step.value, element);
-  const Variable& variable = variables_[target.variable];
-  return types::with_element(
-      target.fields.empty() ? variable.get(call_.scratch) : variable.field(field_of(target)),
-      element.id, subscripts, value, call_.scratch);
+  return types::with_element(whole(), element.id, subscripts, value, call_.scratch);
 }
 
 Interpreter::Flow Interpreter::run(const pl::Assign& step) {
