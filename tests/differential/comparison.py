@@ -54,6 +54,8 @@ def compare(workload: Workload, seed: int, postgres: Session, baton: Session) ->
     for _ in range(workload.rounds):
         for statement in workload.make_round(queries):
             expected = run(postgres, statement)
+            if statement.only_for_postgres:
+                continue
             try:
                 actual = run(baton, statement)
             except ConnectionError as error:

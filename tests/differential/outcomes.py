@@ -29,6 +29,7 @@ class Statement:
     # Otherwise either of two equal values will do, since a group may show 1.0 or 1.00.
     exact: bool = False
     check_rows: bool = True  # Off for a query that may have several right answers.
+    only_for_postgres: bool = False  # Baton must be right without it.
 
     @staticmethod
     def of(text: str, ordered: bool = False, exact: bool = False) -> "Statement":

@@ -5,7 +5,10 @@ from collections.abc import Callable, Iterator
 from expressions import Value
 from outcomes import Statement
 from queries import Queries, table_source
-from schemas import Table
+from schemas import Table, random_cell
+from sqltypes import quote
+
+Round = Callable[[Queries], Iterator[Statement]]
 
 
 def start_definition(queries: Queries) -> Table:
@@ -34,8 +37,7 @@ def functions(queries: Queries) -> Iterator[Statement]:
     yield Statement.of("DROP FUNCTION f")
 
 
-def guarded(changes: Callable[[Queries], Iterator[Statement]],
-            queries: Queries) -> Iterator[Statement]:
+def guarded(changes: Round, queries: Queries) -> Iterator[Statement]:
     """Changes, while a trigger skips some rows and a policy hides and refuses others."""
     table, maker = start_definition(queries), queries.expressions
     skipped = maker.condition(table_source(table, "new").values, 0)
@@ -48,11 +50,117 @@ def guarded(changes: Callable[[Queries], Iterator[Statement]],
         "FOR EACH ROW EXECUTE FUNCTION skip()",
         f"CREATE POLICY seen ON {table.name} USING (({seen}) OR id % 3 > 0)",
         f"ALTER TABLE {table.name} ENABLE ROW LEVEL SECURITY", "CREATE ROLE tenant",
-        "GRANT USAGE ON SCHEMA public TO tenant",
-        "GRANT ALL ON ALL TABLES IN SCHEMA public TO tenant", "SET ROLE tenant"))
+        "GRANT USAGE ON SCHEMA generated TO tenant",
+        "GRANT ALL ON ALL TABLES IN SCHEMA generated TO tenant", "SET ROLE tenant"))
     for _ in range(8):
         yield from changes(queries)
     yield from map(Statement.of, (
         "RESET ROLE", "DROP OWNED BY tenant", "DROP ROLE tenant", "DROP FUNCTION skip CASCADE",
         f"DROP POLICY seen ON {table.name}", f"ALTER TABLE {table.name} DISABLE ROW LEVEL SECURITY",
         f"SELECT * FROM {table.name}"))
+
+
+def calls(queries: Queries) -> Iterator[Statement]:
+    """A set of rows by way of each kind of body and argument, for a role with few rights."""
+    table, pick = start_definition(queries), queries.random.choice
+    column = pick(table.columns)
+    scope = [*table_source(table, "r").values, Value("given", column.type.kind)]
+    rows = (f"SELECT * FROM {table.name} r WHERE {queries.expressions.condition(scope, 1)} "
+            "OR id = ANY (more)")
+    dynamic = quote(rows.replace("given", "$1").replace("more", "$2"))
+    body = pick([f"sql AS $f$ {rows} $f$", *(
+        f"plpgsql AS $f$ DECLARE one record; BEGIN {steps}; END $f$" for steps in (
+            f"RETURN QUERY {rows}", f"RETURN QUERY EXECUTE {dynamic} USING given, more",
+            f"FOR one IN {rows} LOOP RETURN NEXT one; END LOOP"))])
+    yield Statement.of(
+        f"CREATE FUNCTION f(given {column.type.name} = {random_cell(queries.random, column)}, "
+        f"VARIADIC more int[] = '{{1}}') RETURNS SETOF {table.name} {pick(['', 'STABLE'])} "
+        f"{pick(['', 'STRICT'])} {pick(['', 'SECURITY DEFINER'])} LANGUAGE {body}")
+    cell = random_cell(queries.random, column)
+    for arguments in ("", f"{cell}, 2, 3", f"given => {cell}, VARIADIC more => ARRAY[4]"):
+        yield Statement.of(pick([f"SELECT * FROM f({arguments})", f"SELECT (f({arguments})).id"]))
+    yield from map(Statement.of, (
+        "CREATE ROLE caller", "GRANT USAGE ON SCHEMA generated TO caller",
+        f"REVOKE ALL ON FUNCTION f FROM {pick(['PUBLIC', 'caller', 'caller'])}", "SET ROLE caller",
+        "SELECT id FROM f()", "RESET ROLE", "DROP OWNED BY caller", "DROP ROLE caller",
+        "DROP FUNCTION f"))
+
+
+def procedures(change: Callable[[Queries, Table], str], queries: Queries) -> Iterator[Statement]:
+    """Changes on either side of a commit, a rollback or a handler."""
+    table, pick = start_definition(queries), queries.random.choice
+    body = (f"$f$ DECLARE n int; BEGIN {change(queries, table)}; "
+            f"{pick(['COMMIT', 'ROLLBACK', 'NULL'])}; BEGIN {change(queries, table)}; "
+            "GET DIAGNOSTICS n = ROW_COUNT; IF n % 2 = 1 THEN RAISE 'odd'; END IF; "
+            f"EXCEPTION WHEN {pick(['OTHERS', 'raise_exception', 'unique_violation'])} THEN "
+            f"EXECUTE {quote(change(queries, table))}; END; END $f$")
+    yield from map(Statement.of, pick([
+        [f"DO {body}"],
+        [f"CREATE PROCEDURE p() LANGUAGE plpgsql AS {body}", "CALL p()", "DROP PROCEDURE p"]]))
+    yield Statement.of(f"TABLE {table.name}")
+
+
+def stored_calls(changes: Round, queries: Queries) -> Iterator[Statement]:
+    """Changes to a table whose default, check, index and view call a function that is replaced."""
+    table, pick = start_definition(queries), queries.random.choice
+    name, number = table.name, table.columns[1].name
+
+    def define() -> str:
+        value = f"n % {queries.random.randint(2, 5)}"
+        return ("CREATE OR REPLACE FUNCTION f(n bigint) RETURNS bigint IMMUTABLE LANGUAGE "
+                + pick([f"sql AS 'SELECT {value}'", f"plpgsql AS 'BEGIN RETURN {value}; END'"]))
+
+    yield from map(Statement.of, (
+        define(), f"ALTER TABLE {name} ALTER {number} SET DEFAULT f(7)",
+        f"ALTER TABLE {name} ADD CHECK (f(id) + {number} <> 8) NOT VALID",
+        f"CREATE INDEX by_f ON {name} (f({number})) WHERE f(id) > 0",
+        f"CREATE VIEW v AS SELECT id FROM {name} WHERE f({number}) = 1 AND f(id) > 0"))
+    yield Statement("DROP INDEX by_f", only_for_postgres=True)  # Its own would go wrong.
+    for _ in range(2):
+        yield from changes(queries)
+        yield Statement.of(define())
+        yield Statement.of("TABLE v")
+    yield Statement.of("DROP FUNCTION f CASCADE")
+
+
+NOTE = """CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $f$
+    DECLARE seen text := concat(OLD, '>', NEW);
+    BEGIN
+        IF TG_NARGS > 0 THEN
+            SELECT string_agg(c::text, ' ' ORDER BY id) INTO seen FROM changed c;
+        END IF;
+        INSERT INTO notes VALUES (TG_NAME, TG_WHEN, TG_LEVEL, TG_OP, TG_TABLE_NAME, seen);
+        RETURN CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END;
+    END $f$"""
+
+
+def trigger(queries: Queries, table: Table, name: str) -> str:
+    pick = queries.random.choice
+    event, row = pick([("INSERT", "new"), ("UPDATE", "new"), ("UPDATE", "old"), ("DELETE", "old")])
+    some = event + f" OF {pick(table.columns).name}" * (event == "UPDATE" and queries.chance(0.4))
+    when = pick(["", f"WHEN ({queries.expressions.condition(table_source(table, row).values, 0)})"])
+    start, on = f"TRIGGER {name} {pick(['BEFORE', 'AFTER'])}", f"ON {table.name}"
+    return "CREATE " + pick([
+        *[f"{start} {some} {on} FOR EACH ROW {when} EXECUTE FUNCTION note()"] * 2,
+        f"{start} {some} OR TRUNCATE {on} EXECUTE FUNCTION note()",
+        f"TRIGGER {name} AFTER {event} {on} REFERENCING {row} TABLE AS changed "
+        "EXECUTE FUNCTION note(1)",
+        f"CONSTRAINT TRIGGER {name} AFTER {some} {on} INITIALLY DEFERRED FOR EACH ROW {when} "
+        "EXECUTE FUNCTION note()"])
+
+
+def triggered(changes: Round, queries: Queries) -> Iterator[Statement]:
+    """Changes under triggers of every kind, which write down what they see."""
+    take_notes = "DELETE FROM notes RETURNING *"
+    yield from map(Statement.of, (
+        "CREATE TABLE notes (name text, time text, level text, op text, of text, seen text)", NOTE))
+    for table in queries.tables:
+        for number in range(5):
+            start_definition(queries)
+            yield Statement.of(trigger(queries, table, f"g{number}"))
+    for _ in range(8):
+        yield Statement.of("BEGIN")
+        yield from changes(queries)
+        yield from map(Statement.of, (take_notes, "COMMIT", take_notes))
+    yield from map(Statement.of, ("BEGIN", "TRUNCATE t0, t1", take_notes, "ROLLBACK",
+                                  "DROP FUNCTION note CASCADE", "DROP TABLE notes"))

@@ -10,11 +10,13 @@ from order_of_rows import set_returning, upserts, volatile_calls
 from outcomes import Statement
 from pushed_conditions import limits_over_nothing, tests_over_branches
 from queries import Queries, column_names, table_source
+from relations import cursors, materialized_views, partitioned, temporary
 from rewrites import (correlated_aggregates, implied_predicates, join_orders, keys_and_pages,
                       window_pages)
-from routines import functions, guarded
+from routines import calls, functions, guarded, procedures, stored_calls, triggered
 from schemas import Column, Table, random_cell
 from sqltypes import Kind
+from structured_values import structured_values
 
 COLUMN = re.compile(r"\br\d+\.(\w+)")
 MISPLACED = (
@@ -200,11 +202,15 @@ def merges(queries: Queries) -> Iterator[Statement]:
     yield Statement.of(f"SELECT * FROM {table.name}", exact=True)
 
 
+def change(queries: Queries, table: Table) -> str:
+    return insert(queries, table) if queries.chance(0.4) else update_or_delete(queries, table)
+
+
 def changes(queries: Queries) -> Iterator[Statement]:
     """A change, then the whole table, then a part of it that an index may give."""
     queries.start_statement()
     table = queries.random.choice(queries.tables)
-    sql = insert(queries, table) if queries.chance(0.4) else update_or_delete(queries, table)
+    sql = change(queries, table)
     yield Statement.of(queries.random.choice((
         sql, f"{sql} RETURNING r.*",
         f"WITH done AS ({sql} RETURNING r.id) SELECT id, (SELECT count(*) FROM {table.name}) "
@@ -213,6 +219,11 @@ def changes(queries: Queries) -> Iterator[Statement]:
     yield Statement.of(f"SELECT * FROM {source.sql}", exact=True)
     yield Statement.of(f"SELECT id FROM {source.sql} "
                        f"WHERE {queries.expressions.condition(source.values, 0)}")
+
+
+def mixed(queries: Queries) -> Iterator[Statement]:
+    for work in queries.random.choices((changes, selects, selects, first_rows, merges), k=30):
+        yield from work(queries)
 
 
 def reports(queries: Queries) -> Iterator[Statement]:
@@ -250,8 +261,8 @@ def reports(queries: Queries) -> Iterator[Statement]:
     column = random.choice(table.columns[1:])
     few = f"id % 400 = {random.randrange(400)}"
     update = f"UPDATE {table.name} SET {column.name} = {random_cell(random, column)}"
-    change = update if queries.chance(0.75) else f"DELETE FROM {table.name}"
-    yield Statement.of(f"{change} WHERE {few}")
+    start = update if queries.chance(0.75) else f"DELETE FROM {table.name}"
+    yield Statement.of(f"{start} WHERE {few}")
 
 
 LARGE = (20, 300, 1300)
@@ -273,6 +284,20 @@ WORKLOADS = {
     "changes": Workload(changes, rounds=60),
     "functions": Workload(functions, rounds=40),
     "guarded_changes": Workload(partial(guarded, changes), rounds=6),
+    "guarded_merges": Workload(partial(guarded, merges), rounds=3),
+    "calls": Workload(calls, rounds=12),
+    "procedures": Workload(partial(procedures, change), rounds=20),
+    "stored_calls": Workload(partial(stored_calls, changes), rounds=8),
+    "triggers": Workload(partial(triggered, changes), rounds=2),
+    "triggered_merges": Workload(partial(triggered, merges), rounds=1),
+    "structured_values": Workload(structured_values, rounds=1, row_counts=(0,)),
+    "partitions": Workload(partial(partitioned, mixed), rounds=2),
+    "partitions_triggers": Workload(partial(partitioned, partial(triggered, changes)), rounds=1),
+    "partitions_policies": Workload(partial(partitioned, partial(guarded, changes)), rounds=2),
+    "temporary_tables": Workload(partial(temporary, mixed), rounds=2),
+    "temporary_triggers": Workload(partial(temporary, partial(triggered, changes)), rounds=1),
+    "materialized_views": Workload(partial(materialized_views, changes), rounds=12),
+    "cursors": Workload(partial(cursors, changes), rounds=8),
     "merges": Workload(merges, rounds=30, row_counts=(5, 12, 30, 300)),
     "upserts": Workload(upserts, rounds=10, row_counts=(0,)),
     "volatile_calls": Workload(volatile_calls, rounds=8, row_counts=(0,)),
