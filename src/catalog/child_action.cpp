@@ -14,13 +14,13 @@ namespace baton::catalog {
 namespace {
 
 // The table whose key a partition's is a copy of.
-const Table& declarer_of(const Catalog& catalog, const Table& child, const ForeignKey& key) {
+const Table* declarer_of(const Catalog& catalog, const Table& child, const ForeignKey& key) {
   if (key.inherits == kNoOid) {
-    return child;
+    return &child;
   }
   const Table& above = catalog.table(child.partition_of);
   const auto original = std::ranges::find(above.foreign_keys, key.inherits, &ForeignKey::oid);
-  return original != above.foreign_keys.end() ? declarer_of(catalog, above, *original) : above;
+  return original != above.foreign_keys.end() ? declarer_of(catalog, above, *original) : &above;
 }
 
 using types::Value;
@@ -174,7 +174,7 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
   const Session::AsOwner as_owner(context.session, child_);  // Who wrote its defaults and checks.
   if (!writer_) {
     writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns,
-                                            &declarer_of(catalog_, child_, key_));
+                                            declarer_of(catalog_, child_, key_));
   }
   std::string unused;
   txn::Transaction& transaction = context.transaction();

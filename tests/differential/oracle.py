@@ -27,7 +27,8 @@ def postgres_session() -> Iterator[Session]:
         as_owner("initdb", "--username=oracle", "--auth=trust", "--locale=C", "--encoding=UTF8",
                  "--lc-ctype=C.UTF-8", "--no-sync")
         as_owner("pg_ctl", "start", "-l", f"{folder}/log", "-o",
-                 f"-k {folder} -p 5432 -c listen_addresses= -c fsync=off -c jit=off")
+                 f"-k {folder} -p 5432 -c listen_addresses= -c fsync=off -c jit=off "
+                 "-c autovacuum=off")  # Or its plans, and so its first error, depend on time.
         try:
             with psycopg.connect(host=folder, port=5432, user="oracle", dbname="postgres",
                                  autocommit=True, prepare_threshold=None) as session:

@@ -9,6 +9,7 @@
 #include "types/json/assignment.h"
 #include "types/kernel.h"
 #include "types/ordering.h"
+#include "types/record.h"
 
 namespace baton::sql::binding {
 namespace {

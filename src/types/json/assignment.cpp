@@ -1,13 +1,15 @@
 #include "types/json/assignment.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "types/json/json.h"
 
 namespace baton::types::json {
 namespace {
 
-// A new one starts as `blank`.
-Node& child_to_assign(Node& parent, std::string_view step, Node blank) {
+// A new one starts as `blank`. In a parent that is itself new, any negative index means the first.
+Node& child_to_assign(Node& parent, std::string_view step, bool is_new, Node blank) {
   if (parent.is_scalar()) {
     throw SqlError(sqlstate::kInvalidParameterValue, "cannot replace existing key")
         .with_detail("The path assumes key is a composite object, but it is a scalar value.");
@@ -20,10 +22,11 @@ Node& child_to_assign(Node& parent, std::string_view step, Node blank) {
   if (Node* existing = parent.step(step)) {
     return *existing;
   }
-  if (index < 0) {
+  if (index < 0 && !is_new) {
     throw SqlError(sqlstate::kInvalidParameterValue, "path element is out of range: {}", index);
   }
   if (parent.kind == Kind::kArray) {
+    index = std::max<std::int64_t>(index, 0);
     check_limits(0, index);
     parent.children.resize(index, parse("null"));
   } else {
@@ -45,7 +48,7 @@ std::string with_member(Value document, bool starts_with_index, std::span<const 
   for (std::size_t i = 0; i < path.size(); ++i) {
     std::int64_t index = 0;
     node = &child_to_assign(
-        *node, path[i].as_bytes(),
+        *node, path[i].as_bytes(), i > 0 && node->source.empty(),
         container(i + 1 < path.size() && parse_index(path[i + 1].as_bytes(), &index)));
   }
   Node value = parse(member.is_null() ? "null" : member.as_bytes());
