@@ -6,6 +6,7 @@ The testers were models. Those that are still open are in [the README](../../REA
 An earlier attempt at some of these never reached the main branch, and its commits are lost. So the fixes here were written afresh.
 
 - [`(SELECT ... LIMIT n) OFFSET m` was a syntax error](split-limit-and-offset.md)
+- [A backup that was taken after a shard copy could not be restored](backup-after-a-shard-copy.md)
 - [A bulk insert streamed in an order that broke a unique key](bulk-insert-stream-order.md)
 - [A busy primary's hung disk took 20 s to fail over](hung-primary-was-replaced-late.md)
 - [A cancel turned a saved commit's reply into an error](cancel-after-commit.md)

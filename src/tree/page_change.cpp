@@ -11,6 +11,7 @@
 #include "pages/redo.h"
 #include "tree/delta.h"
 #include "tree/leaf_change.h"
+#include "tree/missing_free_pages.h"
 #include "tree/packed_node.h"
 #include "tree/stamp.h"
 
@@ -337,8 +338,8 @@ void PageChange::replay(Forest& forest, const log::Record& record) {
     const auto describe = [&](std::string& part) {
       describe_part(edits, index, part, Parts::kAny);
     };
-    latched[index] =
-        named[index].fresh ? redo.create(named[index].id) : redo.latch(named[index].id, describe);
+    latched[index] = named[index].fresh ? redo.create(named[index].id)
+                                        : unless_missing(redo.latch(named[index].id, describe));
     schedule_point("replay.after_page_latch");
   };
   for (std::size_t index = 0; index < named.size(); ++index) {

@@ -146,6 +146,8 @@ bool is_allocated(Forest& forest, PageId page) {
   }
 }
 
+bool is_reserved(PageId page) { return raw(page) % kGroupPages < kReservedPages; }
+
 bool is_map(PageId page) { return map_of(raw(page)) == page; }
 
 PageId next_map(PageId map) { return PageId{raw(map) + kGroupPages}; }

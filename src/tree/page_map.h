@@ -24,6 +24,8 @@ bool in_same_group(PageId a, PageId b);
 bool is_allocated(Forest& forest, PageId page);
 
 bool is_map(PageId page);
+// Maps and fixed roots are never allocated or freed.
+bool is_reserved(PageId page);
 // The first map is page zero. One that has never been changed ends the maps that are in use.
 PageId next_map(PageId map);
 // Those of the map's group, with the map itself and the fixed roots.

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "pages/redo.h"
 #include "tree/leaf.h"
+#include "tree/missing_free_pages.h"
 #include "tree/place.h"
 #include "tree/short_write.h"
 
@@ -119,8 +120,9 @@ void WriteRecord::replay(Forest& forest, const log::Record& record) const {
   }
   forest.versions.deletions().add(version.deleted_bytes);
   const auto describe = [this](std::string& out) { leaf_change().encode(out); };
-  if (auto page = redo.defer(leaf, describe) ? std::nullopt
-                                             : redo.latch(leaf, describe, pages::Form::kBest)) {
+  if (auto page = redo.defer(leaf, describe)
+                      ? std::nullopt
+                      : unless_missing(redo.latch(leaf, describe, pages::Form::kBest))) {
     replay_on(forest, record.end, *page);
   } else {
     // Ranges and rows outlive their leaves' stay in the pool. Whoever notes one from now on has

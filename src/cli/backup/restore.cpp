@@ -20,6 +20,7 @@
 #include "pages/folder_sink.h"
 #include "pages/folder_source.h"
 #include "server/machine.h"
+#include "tree/missing_free_pages.h"
 #include "txn/core.h"
 #include "txn/token.h"
 
@@ -188,6 +189,19 @@ void checkpoint_restored(txn::Store& store) {
   CHECK(store.storage().checkpoint_now(kNever), "a restored folder could not be checkpointed");
 }
 
+// So the pages that the backup lacked were indeed free.
+void require_pages_in_use(txn::Store& store, const Vault& vault) {
+  const pages::Holdings& holdings = store.storage().holdings();
+  pages::BufferPool& pool = store.storage().pool();
+  for (PageId map{}; pool.write(map).lsn() != Lsn{}; map = tree::next_map(map)) {
+    for (const PageId page : tree::pages_in_use(pool.write(map))) {
+      if (!tree::is_reserved(page) && !holdings.has(page) && pool.write(page).lsn() == Lsn{}) {
+        throw server::missing_page(vault, page);
+      }
+    }
+  }
+}
+
 // A voter keeps its log from its checkpoint on, which must be where the page servers' logs end.
 void make_voters_folder(txn::Store& draft, const server::Fork& fork,
                         const std::filesystem::path& dir) {
@@ -206,6 +220,7 @@ void make_voters_folder(txn::Store& draft, const server::Fork& fork,
 
 void restore_backup(const PointInTime& options) {
   io::exit_on_failure();
+  tree::may_lack_freed_pages = true;
   Workplace place = workplace_of(options);
   const Vault vault(options.vault);
   const Archive archive(vault);
@@ -217,6 +232,9 @@ void restore_backup(const PointInTime& options) {
     archive.read(backup.facts.cluster, backup.facts.end, target,
                  [&](const Archive::Stretch& each) { return !append_up_to(target, each, store); });
     store.wait_published(store.log().appended(), kNever);
+    if (place.shards == pages::ShardSet::kAll) {
+      require_pages_in_use(store, vault);
+    }
     const txn::Snapshot last = *store.core().order.published();
     const Lsn end = store.log().numbering().number_of(store.log().appended());
     if (options.without_pages) {

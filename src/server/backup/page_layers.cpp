@@ -51,12 +51,15 @@ void for_each_part(const Vault& vault, const PageLayer& layer, ShardSet shards, 
 
 void require_none_missing(const Vault& vault, const PageSet& missing, ShardSet shards) {
   if (const std::optional<PageId> page = missing.first_in(shards)) {
-    throw SqlError(sqlstate::kDataCorrupted, "a backup in {} lacks page {}", vault.name(),
-                   raw(*page));
+    throw missing_page(vault, *page);
   }
 }
 
 }  // namespace
+
+SqlError missing_page(const Vault& vault, PageId page) {
+  return {sqlstate::kDataCorrupted, "a backup in {} lacks page {}", vault.name(), raw(page)};
+}
 
 bool PageSet::add(PageId page) {
   std::string& bits = slices_[pages::slice_start(page)];
@@ -95,6 +98,12 @@ void PageSet::remove_all(const PageSet& other) {
   }
 }
 
+void PageSet::keep_only(const PageSet& other) {
+  PageSet others_lack = *this;
+  others_lack.remove_all(other);
+  remove_all(others_lack);
+}
+
 // The pages of one byte are of one shard.
 std::optional<PageId> PageSet::first_in(ShardSet shards) const {
   static_assert(pages::kPagesInRun % 8 == 0);
@@ -115,10 +124,11 @@ void read_page_layers(const Vault& vault, const BackupManifest& manifest, ShardS
   PageSet missing;
   for (const PageLayer& layer : manifest.layers) {
     const bool is_own = &layer == &manifest.layers.front();
+    PageSet listed;
     for_each_part(vault, layer, shards, jobs, [&](PartContents part) {
       std::unique_lock lock(mutex);
-      for (const ByteReader listing : is_own ? part.listings : std::vector<ByteReader>()) {
-        missing.add_slice(listing);
+      for (const ByteReader listing : part.listings) {
+        listed.add_slice(listing);
       }
       std::erase_if(part.pages, [&](const StoredPage& page) {
         return !(is_own ? taken.add(page.id) : missing.remove(page.id));
@@ -126,7 +136,12 @@ void read_page_layers(const Vault& vault, const BackupManifest& manifest, ShardS
       lock.unlock();
       take(part.pages);
     });
-    missing.remove_all(std::exchange(taken, {}));
+    if (is_own) {
+      missing = std::move(listed);
+      missing.remove_all(std::exchange(taken, {}));
+    } else {
+      missing.keep_only(listed);
+    }
     if (!missing.first_in(shards)) {
       break;
     }
@@ -163,6 +178,7 @@ void BackupChecker::check(const BackupManifest& manifest) {
   PageSet missing = contents_of(manifest.layers.front()).listed;
   for (const PageLayer& layer : manifest.layers) {
     missing.remove_all(contents_of(layer).stored);
+    missing.keep_only(contents_of(layer).listed);
   }
   require_none_missing(vault_, missing, ShardSet::kAll);
 }

@@ -1,5 +1,6 @@
 // Puts a backup's pages together from its layers. Its own layer says which pages exist, and each is
-// taken from the newest layer that has it. A page that none has is damage, and never a blank.
+// taken from the newest layer that has it. One that an older layer does not list was free then, and
+// is unchanged since, so it is left out. Any other that none has is damage.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -18,11 +19,14 @@ class PageSet {
   bool remove(PageId page);
   void add_slice(ByteReader listing);
   void remove_all(const PageSet& other);
+  void keep_only(const PageSet& other);
   std::optional<PageId> first_in(pages::ShardSet shards) const;
 
  private:
   std::map<PageId, std::string> slices_;  // A bit for each page.
 };
+
+SqlError missing_page(const Vault& vault, PageId page);
 
 // Gives each page of those shards once, from several threads at once.
 void read_page_layers(const Vault& vault, const BackupManifest& manifest, pages::ShardSet shards,
