@@ -2,8 +2,12 @@
 include(GNUInstallDirs)
 
 install(TARGETS baton)
-install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md TYPE DOC)
-install(DIRECTORY ../docs TYPE DOC)
+install(DIRECTORY ../docs TYPE DOC PATTERN *.md EXCLUDE)
+install(DIRECTORY ../bench/night DESTINATION ${CMAKE_INSTALL_DOCDIR}/bench
+        PATTERN __pycache__ EXCLUDE)
+install(CODE "set(source \"${PROJECT_SOURCE_DIR}\")
+  set(manual \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")")
+install(SCRIPT install_manual.cmake)
 # The unit names the program by its full path, which is known only once the prefix is.
 install(CODE "
   set(program \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}/baton\")

@@ -5,6 +5,7 @@ import subprocess
 
 from driver.processes import run
 from harness import LocalCluster
+from manual_checks import check_examples, dead_links
 
 
 def from_cmake(build, folder):
@@ -41,11 +42,13 @@ def test_etcd_comes_back_after_a_boot_and_the_node_does_not_wait_for_it(build, t
     assert "After: network-online.target" in node and "After: etcd.service" not in node
 
 
-def test_an_installed_baton_runs_psql_pgbench_and_a_dump(build, tmp_path, monkeypatch):
+def test_an_installed_baton_runs_pgbench_a_dump_and_the_night(build, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     for install in (from_cmake, from_package):
         folder = tmp_path / install.__name__
         program = install(build, folder) / "bin/baton"
+        manual = program.parents[1] / "share/doc/baton"
+        assert dead_links(manual.rglob("*.md")) == []
         cluster = LocalCluster(program, folder / "cluster", 2, ["--memory=64MB"])
         cluster.start()
         try:
@@ -54,5 +57,6 @@ def test_an_installed_baton_runs_psql_pgbench_and_a_dump(build, tmp_path, monkey
             assert cluster.psql("SELECT count(*) FROM pgbench_history") == "20\n"
             cluster.run(program, "dump", "-f", folder / "dump")
             cluster.run(program, "restore", "--check", "-f", folder / "dump")
+            check_examples(manual / "docs/deployment.md", manual, cluster, folder)
         finally:
             cluster.stop()
