@@ -10,7 +10,7 @@ rewritten alone frees less than a block, and needs two. The night at 100 GB has 
 | Option | Files against live pages | Verdict |
 |---|---|---|
 | Pad every page to whole blocks | 1.22 with the slack, by arithmetic, and far more for index leaves | Not built |
-| Move the pages that lie between gaps | Any, at about five pages moved for each written at 1.1 | Not built |
+| Move the pages that lie between gaps | Any, at about five pages moved for each written at 1.1 | [Built later](#compacting), for the other disks |
 | Read a shared block, and write it again with the new page in it | As the last | Not built. It adds a read to each write, and a wrong read would become a neighbour's lasting damage |
 | **Write single sectors, where the kernel allows it** | Below | Kept |
 
@@ -33,6 +33,29 @@ The search takes the best fit within 512 blocks of the first. With 2,048 the fil
 
 At first the kernel's alignment for direct writes decided. But a disk like the one above takes such a write by rewriting 4 KiB, with sectors that the last
 checkpoint needs, and a power cut could destroy those. That was found by reading, and not seen. Now the disk must report 512 physical bytes, so that one has the whole blocks' figures.
+
+## Compacting
+
+Most disks have 4 KiB sectors, so that left the usual case at 1.35 to 1.5.
+
+| Option | Verdict |
+|---|---|
+| Copy a gap's neighbouring sectors elsewhere and sync, and then write into the gap | Not built. About two pages written for one, but two reads and a sync on the way of each write, and a new step in recovery |
+| Keep a page's whole blocks in one place and its last sectors in another | Not built. Two reads for a miss |
+| **Empty the regions of 256 KiB that have the least in them** | It uses the moves and checkpoints by which files already shrink, and nobody waits for it |
+
+30,000 pages, of which 0.5% are rewritten between checkpoints. Each was rewritten about once without compacting, and then twice with it:
+
+| | Before | Largest in the last hundred rounds | Pages moved for each written |
+|---|---|---|---|
+| Pages of 6.4 to 7.5 kB, written one by one | 1.33 | 1.129 | 5.4 |
+| The same, sixteen at a time | 1.39 | 1.124 | 4.9 |
+| A third of them small, one by one | 1.44 | 1.141 | 5.9 |
+| The same, sixteen at a time | 1.46 | 1.141 | 5.3 |
+
+That is dear, so it runs only once the waste matters beside the disk's free space, and only while the checkpointer is ahead. Each written page earns six moves,
+so pages whose sizes fit badly cannot keep it going for ever. A file used to grow whenever less than a sixteenth of it was free, which would have undone
+the work. Now a few empty regions are enough.
 
 ## Memory
 

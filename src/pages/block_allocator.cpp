@@ -52,10 +52,17 @@ void BlockAllocator::raise_limit(std::uint32_t blocks) {
   sectors_.resize(live_.size() * kWordBits);
 }
 
-void BlockAllocator::lower_limit(Slack slack) {
+std::uint32_t BlockAllocator::limit_with(Slack slack) const {
   const std::uint32_t usual = live_count_ / kSlackDivisor;
-  const std::uint32_t wanted = live_count_ + (slack == Slack::kAmple ? 2 * usual : usual / 4);
-  limit_ = std::min(limit_, (wanted / kWordBits + 1) * kWordBits);
+  const std::uint32_t used = slack == Slack::kFewRegions
+                                 ? (live_sectors_ + count_scattered_sectors()) / kSectorsInBlock
+                                 : live_count_;
+  const std::uint32_t wanted = used + (slack == Slack::kAmple ? 2 * usual : usual / 4);
+  return (wanted / kWordBits + 1) * kWordBits;
+}
+
+void BlockAllocator::lower_limit(Slack slack) {
+  limit_ = std::min(limit_, limit_with(slack));
   cursor_ = 0;
 }
 
@@ -79,22 +86,44 @@ bool BlockAllocator::seek_free_run(std::uint32_t blocks) {
   return false;
 }
 
-std::uint32_t BlockAllocator::count_free() const {
+// Many scattered blocks are of no use, but every one in an empty region is.
+bool BlockAllocator::has_enough_free() const {
   std::uint32_t count = 0;
+  std::uint32_t in_empty_regions = 0;
   for (std::size_t word = 0; word < limit_ / kWordBits; ++word) {
     count += std::popcount(~taken(word));
+    in_empty_regions += taken(word) == 0 ? kWordBits : 0;
   }
-  return count;
+  return count > limit_ / kSlackDivisor ||
+         in_empty_regions > limit_ / kSlackDivisor / kSlackDivisor;
+}
+
+std::uint32_t BlockAllocator::count_scattered_sectors() const {
+  return (live_.size() - std::ranges::count(live_, 0)) * kRegionSectors - live_sectors_;
+}
+
+std::vector<std::uint32_t> BlockAllocator::count_live_sectors() const {
+  std::vector<std::uint32_t> counts(live_.size());
+  for (std::size_t block = 0; block < sectors_.size(); block += sizeof(std::uint64_t)) {
+    counts[block / kWordBits] +=
+        std::popcount(load<std::uint64_t>(reinterpret_cast<const char*>(&sectors_[block])));
+  }
+  for (const std::size_t region : {cursor_ / kWordBits, cursor_ / kWordBits + 1}) {
+    if (region < counts.size()) {
+      counts[region] = kRegionSectors;
+    }
+  }
+  return counts;
 }
 
 BlockAllocator::Run BlockAllocator::find_run(std::uint32_t least, std::uint32_t most) {
   bool found = seek_free_run(least);
-  if (!found && count_free() > limit_ / kSlackDivisor) {
+  if (!found && has_enough_free()) {
     cursor_ = 0;
     found = seek_free_run(least);
   }
   for (; !found; found = seek_free_run(least)) {
-    raise_limit(limit_ + std::clamp(limit_ / kSlackDivisor / 2, kWordBits, kMostGrowthBlocks));
+    raise_limit(limit_ + std::clamp(limit_ / kSlackDivisor / 4, kWordBits, kMostGrowthBlocks));
   }
   std::uint32_t end = cursor_ + least;
   while (end < std::min(cursor_ + most, limit_) && !is_taken(end)) {

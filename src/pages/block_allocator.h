@@ -5,7 +5,8 @@
 // blocks, and a block is free only once all of its pages are gone.
 //
 // A page that is rewritten alone frees less than it needs again in whole blocks. So the *gaps* that
-// such pages leave, to the sector, can be handed out too.
+// such pages leave, to the sector, can be handed out too. Where they cannot, the slice empties
+// whole *regions* of blocks instead.
 #pragma once
 
 #include <cstdint>
@@ -28,7 +29,8 @@ class BlockAllocator {
   // New blocks come from below the limit, which rises when there are too few. Lowering it to fit
   // the live blocks lets size() fall, once those above it have been freed and no longer are pinned.
   std::uint32_t limit() const { return limit_; }
-  enum class Slack : bool { kAmple, kLittle };
+  enum class Slack { kAmple, kLittle, kFewRegions };
+  std::uint32_t limit_with(Slack slack) const;
   void lower_limit(Slack slack);
   // After the file could not grow: the next runs come from any gaps in the part that is in use.
   void retreat();
@@ -45,6 +47,14 @@ class BlockAllocator {
   void mark_live(Extent extent);
   void free(Extent extent);
 
+  static constexpr std::uint32_t kRegionSectors = 64 * kSectorsInBlock;
+  // Unused ones in regions that have a page.
+  std::uint32_t count_scattered_sectors() const;
+  // For each region. One that is being filled counts as full.
+  std::vector<std::uint32_t> count_live_sectors() const;
+  // Nothing more is put there until the next checkpoint.
+  void close_region(std::size_t region) { pinned_[region] = ~std::uint64_t{0}; }
+
   // The new checkpoint names every live block, and whatever is pinned next.
   void begin_checkpoint();
   void pin(Extent extent);
@@ -54,6 +64,7 @@ class BlockAllocator {
  private:
   using Bits = std::vector<std::uint64_t>;
   static constexpr std::uint32_t kWordBits = 64;
+  static_assert(kRegionSectors == kWordBits * kSectorsInBlock);
 
   static void assign(Bits& bits, std::uint32_t block, bool value);
   std::uint64_t taken(std::size_t word) const { return live_[word] | pinned_[word]; }
@@ -66,7 +77,7 @@ class BlockAllocator {
   bool seek_free_run(std::uint32_t blocks);
   std::uint8_t free_sectors_in(std::uint32_t block) const;
   std::optional<Run> find_gap_from(std::uint32_t first_block, std::uint32_t sectors) const;
-  std::uint32_t count_free() const;
+  bool has_enough_free() const;
   void set_live(std::uint32_t block, std::uint8_t sectors);
   void raise_limit(std::uint32_t blocks);
 

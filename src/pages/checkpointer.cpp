@@ -259,7 +259,7 @@ bool Checkpointer::give_back_space(WriteBatch& batch) {
   }
   if (is_shrinking_) {
     const std::scoped_lock lock(commit_mutex_);
-    is_shrinking_ = store_.give_back_space();
+    is_shrinking_ = store_.give_back_space() || store_.compact(room_.available());
   }
   return is_shrinking_;
 }

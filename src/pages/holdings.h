@@ -89,6 +89,7 @@ class Holdings final : public PageStore {
   void drop_versions_before(PageId end) override { local_.drop_versions_before(end); }
   bool has_dropped_files() const override { return local_.has_dropped_files(); }
   bool give_back_space() override { return local_.give_back_space(); }
+  bool compact(std::uint64_t free_bytes) override { return local_.compact(free_bytes); }
   void read(PageId page, char* out) override { local_.read(page, out); }
   void write(std::span<const PageImage> pages) override;
   bool queue(PageId page, std::string_view list) override;

@@ -306,6 +306,23 @@ bool LocalStore::give_back_space() {
   return std::ranges::any_of(tree_slices(), &Slice::shrink_a_little);
 }
 
+// Compacting writes several pages for each that changes, which a disk with ample room is spared.
+bool LocalStore::compact(std::uint64_t free_bytes) {
+  constexpr std::uint64_t kShareOfFreeDivisor = 32;
+  std::vector slices = tree_slices();
+  std::uint64_t wasted = 0;
+  for (const auto& slice : slices) {
+    wasted += slice->file().with_blocks([](const BlockAllocator& blocks) {
+      return std::uint64_t{blocks.limit()} * io::kBlockBytes - blocks.live_bytes();
+    });
+  }
+  if (wasted <= free_bytes / kShareOfFreeDivisor || !disk_.allows(io::DiskUse::kSpares)) {
+    return false;
+  }
+  std::ranges::rotate(slices, slices.begin() + ++compacting_turns_ % slices.size());
+  return std::ranges::any_of(slices, &Slice::compact_a_little);
+}
+
 bool LocalStore::has_dropped_files() const {
   if (needs_mending_ || std::ranges::any_of(tree_slices(), &Slice::awaits_checkpoint)) {
     return true;

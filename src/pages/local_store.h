@@ -82,6 +82,7 @@ class LocalStore : public PageStore {
   void drop_versions_before(PageId end) override;
   bool has_dropped_files() const override;
   bool give_back_space() override;
+  bool compact(std::uint64_t free_bytes) override;
   void read(PageId page, char* out) override;
   void write(std::span<const PageImage> pages) override;
   bool queue(PageId page, std::string_view list) override;
@@ -107,6 +108,7 @@ class LocalStore : public PageStore {
   const PageFormat* const format_;
   ChunkPool& chunks_;
   Tally& tally_;
+  std::size_t compacting_turns_ = 0;  // Used by compact() alone.
   io::Remover remover_;
   const QueueFiles queue_files_;
   std::mutex chains_mutex_;  // Held from making a chain's file until its queue names it.

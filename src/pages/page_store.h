@@ -41,6 +41,8 @@ class PageStore {
   // Does a few milliseconds' work towards giving disk space back, and returns whether there was
   // any. For the thread that commits, or under the same lock.
   virtual bool give_back_space() = 0;
+  // A step of moving pages closer together, if the room is worth that beside so many free bytes.
+  virtual bool compact(std::uint64_t free_bytes) = 0;
 
   // An absent page reads as zeros, and any other with its queued changes. Throws SqlError (XX001)
   // if the page is damaged.

@@ -61,6 +61,7 @@ class Room {
   void withdraw_inherited(std::uint64_t bytes) { inherited_ -= bytes; }
   // Whether this node lacks the room for new data.
   bool is_short() const;
+  std::uint64_t available() const { return available_; }
   // On a follower. The log beyond this has made no debt yet.
   void note_replayed(Lsn position) { replayed_.store(position, std::memory_order_relaxed); }
   void note_leading() { note_replayed(kAnyPosition); }

@@ -1,33 +1,16 @@
 #include "pages/slice.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <array>
 #include <utility>
 
-#include "base/schedule_point.h"
-#include "log/file_format.h"
+#include "base/check.h"
 #include "pages/changes.h"
 
 namespace baton::pages {
 namespace {
 
-// A file shrinks once it has lost this share of its pages, and at least so many blocks.
-constexpr std::uint32_t kLostShareDivisor = 8;
-constexpr std::uint32_t kLeastLostBlocks = 256;
-// On a full disk, once this share of it is gaps.
-constexpr std::uint32_t kGapShareDivisor = 32;
-constexpr std::size_t kPagesMovedInOneStep = 128;
 constexpr std::size_t kMostUnsavedChanges = 256;
-
-std::uint32_t count_live(const SliceFile& file) {
-  return file.with_blocks([](const BlockAllocator& blocks) { return blocks.count_live(); });
-}
-
-std::uint32_t limit_of(const SliceFile& file) {
-  return file.with_blocks([](const BlockAllocator& blocks) { return blocks.limit(); });
-}
 
 }  // namespace
 
@@ -103,7 +86,7 @@ std::vector<Slice::Stored> Slice::list_stored() const {
 }
 
 std::uint64_t Slice::live_bytes() const {
-  return std::uint64_t{count_live(file_)} * io::kBlockBytes;
+  return std::uint64_t{file_.count_live()} * io::kBlockBytes;
 }
 
 bool Slice::copy_queue(PageId page, Extent extent, std::string& list) const {
@@ -251,10 +234,11 @@ void Slice::write(std::span<const PageId> pages, std::span<Extent> extents, cons
   file_.write(extents, packed);
   const std::scoped_lock lock(mutex_);
   for (std::size_t each = 0; each < pages.size(); ++each) {
+    sectors_to_move_ += kMostMovedForOneWritten * extents[each].sectors;
     remap(index_of(pages[each]), extents[each]);
     queues_.clear(index_of(pages[each]));
   }
-  most_live_blocks_ = std::max(most_live_blocks_, count_live(file_));
+  most_live_blocks_ = std::max(most_live_blocks_, file_.count_live());
 }
 
 void Slice::erase(PageId page) {
@@ -271,99 +255,6 @@ void Slice::spoil(PageId page) {
   ++map_[index_of(page)].checksum;
   note_remapped(index_of(page));
   queues_.clear(index_of(page));
-}
-
-void Slice::end_checkpoint() {
-  const bool is_full = file_.is_disk_full();
-  const std::scoped_lock lock(mutex_);
-  file_.with_blocks([](BlockAllocator& blocks) { blocks.end_checkpoint(); });
-  if (shrinking_ == Shrinking::kMoved) {
-    shrinking_ = Shrinking::kNo;
-    const std::uint32_t expected = std::max(wanted_limit_, count_live(file_));
-    lasting_gaps_ = std::max(limit_of(file_), expected) - expected;
-  }
-  if (has_lost_many_pages() || (is_full && has_gaps())) {
-    using Slack = BlockAllocator::Slack;
-    file_.with_blocks([&](BlockAllocator& blocks) {
-      blocks.lower_limit(is_full ? Slack::kLittle : Slack::kAmple);
-    });
-    wanted_limit_ = limit_of(file_);
-    most_live_blocks_ = count_live(file_);
-    shrinking_ = Shrinking::kMoving;
-    unmovable_.clear();
-  }
-}
-
-bool Slice::has_lost_many_pages() const {
-  return most_live_blocks_ >=
-         count_live(file_) + std::max(kLeastLostBlocks, most_live_blocks_ / kLostShareDivisor);
-}
-
-bool Slice::has_gaps() const {
-  const std::uint32_t live = count_live(file_);
-  return shrinking_ == Shrinking::kNo && !is_version_page(first_) &&
-         limit_of(file_) >=
-             live + lasting_gaps_ + std::max(kLeastLostBlocks, live / kGapShareDivisor);
-}
-
-bool Slice::awaits_checkpoint() const {
-  const bool is_full = file_.is_disk_full();
-  const std::scoped_lock lock(mutex_);
-  return shrinking_ == Shrinking::kMoved || has_lost_many_pages() || (is_full && has_gaps());
-}
-
-bool Slice::shrink_a_little() { return file_.cut() || move_pages_down(); }
-
-bool Slice::move_pages_down() {
-  std::unique_lock lock(mutex_);
-  if (shrinking_ != Shrinking::kMoving) {
-    return false;
-  }
-  const std::uint32_t limit = limit_of(file_);
-  std::vector<std::pair<std::size_t, Extent>> movers;
-  for (std::size_t index = 0; index < map_.size() && movers.size() < kPagesMovedInOneStep;
-       ++index) {
-    if (const Extent extent = map_[index];
-        extent.end_block() > limit && !unmovable_.contains(index)) {
-      movers.emplace_back(index, extent);
-    }
-  }
-  if (movers.empty()) {
-    renew_own_pages();  // They move too.
-    shrinking_ = Shrinking::kMoved;
-    return true;
-  }
-  lock.unlock();
-  schedule_point("pages.move.chosen");
-
-  std::string packed;
-  std::vector<Extent> moved;
-  for (const auto& [index, extent] : std::exchange(movers, {})) {
-    // A wrong read may pass, but a copy of it would not.
-    const PageId page{raw(first_) + index};
-    if (std::string stored; log::is_undamaged([&] { stored = file_.read(extent); }) &&
-                            is_intact(page, extent, stored)) {
-      packed += stored;
-      moved.push_back(extent);
-      movers.emplace_back(index, extent);
-    } else if (find(page) == extent) {  // Otherwise its old place has been given to another.
-      spdlog::error("page {} does not read well, so it stays where it is", raw(page));
-      unmovable_.insert(index);
-    }
-  }
-  schedule_point("pages.move.copied");
-  file_.write(moved, packed.data());
-
-  lock.lock();
-  for (std::size_t each = 0; each < movers.size(); ++each) {
-    const auto& [index, extent] = movers[each];
-    if (map_[index] == extent) {
-      remap(index, moved[each]);
-    } else {  // A page that was written meanwhile has no use for the copy.
-      file_.with_blocks([&](BlockAllocator& blocks) { blocks.free(moved[each]); });
-    }
-  }
-  return true;
 }
 
 }  // namespace baton::pages

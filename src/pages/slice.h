@@ -10,7 +10,8 @@
 //
 // A file that has lost many pages shrinks: a checkpoint frees their blocks, the pages at the file's
 // end move into those, another checkpoint frees the end, and that is cut off. On a full disk so
-// does any file with gaps, whatever made them.
+// does any file with gaps, whatever made them. A wasteful file is *compacted*: the pages of its
+// emptiest regions move together, and it shrinks if many regions are then empty (slice_space.cpp).
 #pragma once
 
 #include <array>
@@ -123,10 +124,13 @@ class Slice {
   // Moves or cuts off a few megabytes. Returns false if there was nothing to do. One thread at a
   // time, and never between the two calls above.
   bool shrink_a_little();
+  // The same. Call while the room is worth the writes.
+  bool compact_a_little();
 
  private:
   using Index = std::uint16_t;
   static_assert(pages_in_slice(PageId{}) - 1 <= UINT16_MAX);
+  static constexpr int kMostMovedForOneWritten = 6;
   static constexpr std::size_t kEntriesPerMapPage = kPageBytes / sizeof(Extent);
 
   struct Unsaved {
@@ -150,6 +154,7 @@ class Slice {
   void fold_journal();
   void pin_map(BlockAllocator& blocks) const;
   bool move_pages_down();
+  void move_pages(std::vector<Stored> movers);
   // These need mutex_.
   template <typename Choose>
   void queue_unsaved_if(const Choose& choose);
@@ -163,6 +168,8 @@ class Slice {
   void unsettle(std::size_t index);
   bool has_lost_many_pages() const;
   bool has_gaps() const;
+  bool has_moved_enough() const;
+  std::vector<Stored> close_emptiest_regions();
 
   const PageId first_;
   SliceFile file_;
@@ -189,6 +196,11 @@ class Slice {
   std::uint32_t most_live_blocks_ = 0;  // Guarded by mutex_. Since it last began to shrink.
   std::uint32_t wanted_limit_ = 0;      // Guarded by mutex_. Of the last shrinking.
   std::uint32_t lasting_gaps_ = 0;      // Guarded by mutex_. The blocks by which it missed that.
+  // These three are guarded by mutex_ too.
+  std::int64_t sectors_to_move_ =
+      INT32_MAX;                     // What compacting may yet write. Each write earns some.
+  std::uint32_t sectors_moved_ = 0;  // Since the last checkpoint.
+  bool wants_fewer_regions_ = false;
   enum class Shrinking { kNo, kMoving, kMoved } shrinking_ = Shrinking::kNo;  // Guarded by mutex_.
 };
 

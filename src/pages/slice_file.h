@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -27,6 +28,7 @@ class SliceFile {
   io::File& file() const { return *file_; }
   std::uint64_t bytes() const;
   bool is_disk_full() const { return !disk_.allows(io::DiskUse::kSlack); }
+  bool can_fill_gaps() const { return can_fill_gaps_; }
 
   std::string read(Extent extent) const;
   // Chooses each extent's first sector and marks it live. They lie one after another in `packed`.
@@ -42,6 +44,8 @@ class SliceFile {
     const std::scoped_lock lock(blocks_mutex_);
     return use(blocks_);
   }
+  std::uint32_t count_live() const { return with_blocks(std::mem_fn(&BlockAllocator::count_live)); }
+  std::uint32_t limit() const { return with_blocks(std::mem_fn(&BlockAllocator::limit)); }
 
  private:
   void free(std::span<const Extent> extents);

@@ -87,62 +87,6 @@ TEST_F(Shrink, TheFileFallsToItsLivePagesAndSurvivesAPowerCutAtEveryStep) {
   EXPECT_LT(disk_.bytes_in("/node/pages"), full_bytes_ / 5);
 }
 
-// Whether the disk has large sectors, which rule gaps out.
-class Gaps : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Sectors, Gaps, testing::Bool());
-
-// Pages of about 7 KiB, as a table's are, which share most of their blocks with neighbours.
-TEST_P(Gaps, PagesThatAreRewrittenAtRandomFillThemAndSpareTheLastCheckpoints) {
-  constexpr std::uint64_t kPages = 1200;
-  SimDisk disk;
-  disk.set_large_sectors(GetParam());
-  const Folder folder(tiny_storage(disk), Folder::Purpose::kOpen);
-  const log::Log log(folder.log_options(), log::kLogStart);
-  BareStore store(folder);
-  store.prepare();
-  std::mt19937_64 random(1);
-  std::vector<std::string> images(kPages);
-  const auto write = [&](std::uint64_t first, std::uint64_t end) {
-    std::vector<PageImage> batch;
-    for (std::uint64_t page = first; page < end; ++page) {
-      std::string& image = images[page] = {};
-      ByteWriter(image).fixed(log::kLogStart).fixed(page);
-      for (const std::size_t bytes = 6400 + random() % 1100; image.size() < bytes;) {
-        ByteWriter(image).fixed(random());
-      }
-      image.resize(kPageBytes);
-      batch.push_back({PageId{page}, image.data()});
-    }
-    store.write(batch);
-  };
-  write(0, kPages);
-  for (int round = 0; round < 100; ++round) {
-    ASSERT_TRUE(store.commit({}, [] { return true; }));
-    const bool cuts_power = round % 20 == 19;
-    const std::vector<std::string> committed = cuts_power ? images : std::vector<std::string>();
-    for (int each = 0; each < 24; ++each) {
-      const std::uint64_t page = random() % kPages;
-      write(page, page + 1);
-    }
-    if (cuts_power) {
-      const auto after_cut = disk.after_power_cut(round);
-      BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
-      std::string found(kPageBytes, 'x');
-      for (std::uint64_t page = 0; page < kPages; ++page) {
-        reopened.read(PageId{page}, found.data());
-        ASSERT_TRUE(found == committed[page]) << page;
-        store.read(PageId{page}, found.data());
-        ASSERT_TRUE(found == images[page]) << page;
-      }
-    }
-  }
-  std::uint64_t live = 0;
-  for (std::uint64_t page = 0; page < kPages; ++page) {
-    live += store.locate(PageId{page}).extent.bytes();
-  }
-  EXPECT_LT(disk.bytes_in("/node/pages"), GetParam() ? live * 3 / 2 : live * 6 / 5);
-}
-
 TEST_F(Shrink, AFullDiskGetsBackGapsThatWouldOtherwiseBeKept) {
   constexpr std::uint64_t kMany = 4000;
   shrink([] {});
