@@ -1,8 +1,8 @@
 #include "pages/folder_source.h"
 
-#include <lz4.h>
 #include <spdlog/spdlog.h>
 
+#include "base/compression.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
@@ -255,8 +255,8 @@ PackedPages FolderSource::read_page(Storage& storage, PageId page) {
 void FolderSource::add_log(Lsn limit) {
   std::string bytes;
   storage_.log().read_bytes(next_position_, limit, kUsualCopyChunkBytes, bytes);
-  std::string packed(LZ4_compressBound(bytes.size()), '\0');
-  packed.resize(LZ4_compress_default(bytes.data(), packed.data(), bytes.size(), packed.size()));
+  std::string packed;
+  compress_block(bytes, packed);
   add_chunk(CopyChunk::kLog).varint(next_position_).bytes(packed);
   next_position_ = next_position_ + bytes.size();
   hold_->advance(next_position_);

@@ -1,6 +1,7 @@
 #include "tree/node.h"
 
 #include <cstring>
+#include <memory>
 
 #include "base/check.h"
 
@@ -167,8 +168,8 @@ void Node::reset(TreeId tree, int level, const Fences& fences) {
 }
 
 void Node::refence(const Fences& fences) {
-  PageBuffer buffer;
-  Node rebuilt(buffer.bytes);
+  const auto buffer = std::make_unique_for_overwrite<PageBuffer>();
+  Node rebuilt(buffer->bytes);
   rebuilt.reset(tree(), level(), fences);
   int first = 0;
   int end = count();

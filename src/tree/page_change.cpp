@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/compression.h"
 #include "base/schedule_point.h"
 #include "pages/redo.h"
 #include "tree/delta.h"
@@ -24,8 +25,8 @@ namespace {
 using pages::kPageBytes;
 
 std::string compress(std::string_view bytes) {
-  std::string out(LZ4_compressBound(bytes.size()), '\0');
-  out.resize(LZ4_compress_default(bytes.data(), out.data(), bytes.size(), out.size()));
+  std::string out;
+  compress_block(bytes, out);
   return out;
 }
 

@@ -1,6 +1,7 @@
 #include "tree/structure.h"
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -39,8 +40,8 @@ void free_node(Forest& forest, PageChange& change, Page page) {
 void grow_root(Forest& forest, PageChange& change, Page root) {
   const Page child = allocate_page(forest, change);
   change.set_node(child, change.node(root));
-  PageBuffer buffer;
-  Node top(buffer.bytes);
+  const auto buffer = std::make_unique_for_overwrite<PageBuffer>();
+  Node top(buffer->bytes);
   top.reset(change.node(root).tree(), change.node(root).level() + 1, {});
   top.insert(0, {}, as_payload(change.id(child)));
   change.set_node(root, top);
@@ -284,12 +285,12 @@ void free_children(Forest& forest, PageId id) {
 }  // namespace
 
 void make_room(Forest& forest, TreeId tree, std::string_view key, std::size_t bytes, int level) {
-  PageBuffer buffer;
+  const auto buffer = std::make_unique_for_overwrite<PageBuffer>();
   add_neighbour(forest, tree, key, level, [&](const NodeView& node) -> std::optional<NodeView> {
     if (node.free_bytes() >= bytes) {
       return std::nullopt;
     }
-    Node right(buffer.bytes);
+    Node right(buffer->bytes);
     copy_right_half(node, key, right);
     return right;
   });
@@ -320,8 +321,8 @@ void merge_if_thin(Forest& forest, TreeId tree, std::string_view key) {
 
 TreeId plant(PageChange& change, Page root) {
   const TreeId tree{raw(change.id(root))};
-  PageBuffer buffer;
-  Node empty(buffer.bytes);
+  const auto buffer = std::make_unique_for_overwrite<PageBuffer>();
+  Node empty(buffer->bytes);
   empty.reset(tree, 0, {});
   change.set_node(root, empty);
   return tree;

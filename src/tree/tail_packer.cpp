@@ -1,7 +1,5 @@
 #include "tree/tail_packer.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 #include <array>
 #include <memory>
@@ -9,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/compression.h"
 #include "tree/symbols.h"
 
 namespace baton::tree {
@@ -23,11 +22,6 @@ constexpr std::size_t kNodesBetweenSamples = 4096;
 // LZ4 must save a fifth more than symbols do, and either a sixteenth, to be worth its slower reads.
 bool beats_symbols(double by_lz4, double by_symbols) { return by_lz4 < 0.8 * by_symbols; }
 bool beats_plain(std::size_t packed, std::size_t plain) { return packed < plain - plain / 16; }
-
-void compress_together(std::string_view tails, std::string& out) {
-  out.resize(LZ4_compressBound(tails.size()));
-  out.resize(LZ4_compress_default(tails.data(), out.data(), tails.size(), out.size()));
-}
 
 struct TailSample {
   std::string text;
@@ -74,7 +68,7 @@ class Lessons {
     }
     sample.text += tails;
     std::string compressed;
-    compress_together(tails, compressed);
+    compress_block(tails, compressed);
     sample.bytes_by_lz4 += compressed.size();
     if (++sample.nodes < kMostSampledNodes && sample.text.size() < kSampleBytes) {
       return known.lesson;
@@ -126,7 +120,7 @@ PackedTails pack_tails(TreeId tree, std::string_view tails, std::span<std::uint6
     lesson.symbols->encode(tails, ends, out.assign(table), code_ends);
     const bool is_unlike_sample = beats_symbols(lesson.ratio * tails.size(), out.size());
     if (is_unlike_sample) {
-      compress_together(tails, together);
+      compress_block(tails, together);
     }
     if (beats_plain(out.size(), tails.size()) &&
         !(is_unlike_sample && beats_symbols(together.size(), out.size()))) {
@@ -135,7 +129,7 @@ PackedTails pack_tails(TreeId tree, std::string_view tails, std::span<std::uint6
     }
   }
   if (!tails.empty()) {
-    compress_together(tails, out);
+    compress_block(tails, out);
     if (beats_plain(out.size(), tails.size())) {
       return {TailForm::kLz4};
     }
