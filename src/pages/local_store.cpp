@@ -19,11 +19,14 @@ namespace {
 constexpr log::FileFormat kCheckpointFormat{.magic = "BATONCKP", .version = 4, .oldest_version = 1};
 
 // A large folder's slices are read and committed side by side, since each mostly waits for the
-// disk.
-void for_slices(std::size_t count, absl::FunctionRef<void(std::size_t)> work) {
-  constexpr std::size_t kSlicesForAThread = 8;
+// disk. But new threads that take slices' locks slow every request, so a commit starts few.
+constexpr std::size_t kSlicesReadByAThread = 8;
+constexpr std::size_t kSlicesCommittedByAThread = 128;
+
+void for_slices(std::size_t count, std::size_t for_a_thread,
+                absl::FunctionRef<void(std::size_t)> work) {
   constexpr std::size_t kMostThreads = 16;
-  if (const std::size_t threads = std::min(count / kSlicesForAThread, kMostThreads); threads > 1) {
+  if (const std::size_t threads = std::min(count / for_a_thread, kMostThreads); threads > 1) {
     return run_tasks(threads, count, [&](std::size_t, std::size_t index) { work(index); });
   }
   for (std::size_t index = 0; index < count; ++index) {
@@ -65,7 +68,7 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally, Da
     const auto first = in.varint<PageId>();
     roots.emplace_back(first, SliceRoot::read(in, version));
   }
-  for_slices(roots.size(), [&](std::size_t index) {
+  for_slices(roots.size(), kSlicesReadByAThread, [&](std::size_t index) {
     auto& [first, root] = roots[index];
     std::shared_ptr<Slice> slice;
     try {
@@ -459,13 +462,14 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
     }
   }
   std::mutex written_mutex;
-  for_slices(changed.size(), [&](std::size_t index) {
+  for_slices(changed.size(), kSlicesCommittedByAThread, [&](std::size_t index) {
     if (changed[index]->begin_checkpoint()) {
       const std::scoped_lock lock(written_mutex);
       written.push_back(changed[index]);
     }
   });
-  for_slices(written.size(), [&](std::size_t index) { written[index]->file().file().sync(); });
+  for_slices(written.size(), kSlicesCommittedByAThread,
+             [&](std::size_t index) { written[index]->file().file().sync(); });
   for (const auto& [first, slice] : kept) {
     if (!slice->root().map.empty()) {
       slice->root().write(out.varint(first));

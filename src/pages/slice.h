@@ -143,10 +143,10 @@ class Slice {
   PageId own_page_id(std::uint64_t kind, std::size_t index) const;
   bool read_copy(PageId id, Extent extent, char* out) const;
   void read_own_page(PageId id, const Twins& twins, char* out);
-  std::vector<Twins> write_own_pages(PackedPages pages);
+  std::vector<Twins> write_own_pages(PackedPages& pages);
   void read_own_pages(std::uint64_t kind, std::span<const Twins> pages, char* out);
   std::string read_own_pages(std::uint64_t kind, std::span<const Twins> pages);
-  void append_own_pages(std::uint64_t kind, std::string bytes, std::vector<Twins>& to);
+  void append_own_pages(std::uint64_t kind, std::string_view bytes, std::vector<Twins>& to);
   void load();
   void load_map();
   void load_journal();

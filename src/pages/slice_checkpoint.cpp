@@ -24,8 +24,8 @@ namespace baton::pages {
 namespace {
 
 // So many pages are looked at before the lock is let go.
-constexpr std::size_t kPagesInOneLook = 512;
-constexpr std::size_t kJournalBytesInOneWrite = 32 * kPageBytes;
+constexpr std::size_t kPagesInOneLook = 128;
+constexpr std::size_t kJournalBytesInOneWrite = 16 * kPageBytes;
 constexpr std::size_t kSmallJournalBytes = 16 * io::kBlockBytes;
 // These fill one block.
 constexpr std::size_t kAmendmentsInPage = 390;
@@ -108,7 +108,7 @@ std::string Slice::read_own_pages(std::uint64_t kind, std::span<const Twins> pag
   return bytes;
 }
 
-std::vector<Twins> Slice::write_own_pages(PackedPages pages) {
+std::vector<Twins> Slice::write_own_pages(PackedPages& pages) {
   std::vector<Twins> written(pages.extents.size());
   for (std::size_t copy = 0; copy < Twins().size(); ++copy) {
     file_.write(pages.extents, pages.bytes.data(), SliceFile::Placing::kOwnBlocks);
@@ -119,13 +119,14 @@ std::vector<Twins> Slice::write_own_pages(PackedPages pages) {
   return written;
 }
 
-void Slice::append_own_pages(std::uint64_t kind, std::string bytes, std::vector<Twins>& to) {
-  bytes = padded_to_pages(std::move(bytes));
-  PackedPages pages;
+void Slice::append_own_pages(std::uint64_t kind, std::string_view bytes, std::vector<Twins>& to) {
+  thread_local PackedPages pages;
+  pages.clear();
   for (std::size_t at = 0; at < bytes.size(); at += kPageBytes) {
-    pages.add(nullptr, own_page_id(kind, to.size() + at / kPageBytes), &bytes[at]);
+    pages.add(nullptr, own_page_id(kind, to.size() + at / kPageBytes),
+              padded_to_pages(std::string(bytes.substr(at, kPageBytes))).data());
   }
-  std::ranges::copy(write_own_pages(std::move(pages)), std::back_inserter(to));
+  std::ranges::copy(write_own_pages(pages), std::back_inserter(to));
 }
 
 void Slice::renew_own_pages() {
@@ -259,7 +260,9 @@ bool Slice::write_journal() {
     });
   }
   using Part = ChangeQueues::Part;
-  std::string stream;
+  // Fresh memory would take page faults under the lock, and giving it back interrupts every core.
+  thread_local std::string stream;
+  stream.clear();
   const auto add_item = [&](std::size_t index, std::size_t before, std::string_view list) {
     ByteWriter(stream).varint(index + 1).fixed(map_[index].checksum).varint(before).sized(list);
   };
@@ -271,7 +274,8 @@ bool Slice::write_journal() {
     const bool is_last = index >= queues_.end();
     lock.unlock();
     if (is_last || stream.size() >= kJournalBytesInOneWrite) {
-      append_own_pages(kJournalPage, std::exchange(stream, {}), root_.journal);
+      append_own_pages(kJournalPage, stream, root_.journal);
+      stream.clear();
     }
   }
   lock.unlock();
@@ -287,7 +291,7 @@ void Slice::fold_journal() {
                  SliceRoot::kPagesInFold * sizeof(Twins));
     folds = padded_to_pages(std::move(folds));
   }
-  append_own_pages(kFoldPage, std::move(folds), root_.folds);
+  append_own_pages(kFoldPage, folds, root_.folds);
 }
 
 void Slice::note_remapped(std::size_t index) {
@@ -375,12 +379,12 @@ bool Slice::begin_checkpoint() {
     pages.add(nullptr, own_page_id(kMapPage, changed[each]),
               reinterpret_cast<const char*>(&contents[each * kEntriesPerMapPage]));
   }
-  std::vector<Twins> written = write_own_pages(std::move(pages));
+  std::vector<Twins> written = write_own_pages(pages);
   for (std::size_t each = 0; each < changed.size(); ++each) {
     root_.map[changed[each]] = written[each];
   }
   const std::size_t earlier = root_.amendments.size();
-  append_own_pages(kAmendmentPage, std::move(amendments), root_.amendments);
+  append_own_pages(kAmendmentPage, amendments, root_.amendments);
   written.insert(written.end(), root_.amendments.begin() + earlier, root_.amendments.end());
   file_.with_blocks([&](BlockAllocator& blocks) {
     std::ranges::for_each(written | std::views::join, [&](Extent extent) { blocks.free(extent); });
