@@ -63,11 +63,6 @@ std::int64_t float_rank(Value value) {
 
 std::string_view own_bytes(Value value) { return value.as_bytes(); }
 
-std::string_view without_padding(Value value) {
-  const std::string_view text = value.as_bytes();
-  return text.substr(0, text.find_last_not_of(' ') + 1);
-}
-
 std::string array_bytes(Value value) {
   const Array array = Array::unpack(value);
   const KeyColumn column(array.element_type, {});

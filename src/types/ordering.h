@@ -46,6 +46,20 @@ constexpr std::uint64_t hash_int(std::int64_t value) {
       0x9E3779B97F4A7C15U;
   return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
 }
+// Of a char(n), which may be mostly spaces.
+inline std::string_view without_padding(Value value) {
+  std::string_view text = value.as_bytes();
+  for (; text.size() >= 8; text.remove_suffix(8)) {
+    if (const auto others = load<std::uint64_t>(text.end() - 8) ^ 0x2020'2020'2020'2020U) {
+      return {text.data(), text.size() - std::countl_zero(others) / 8};
+    }
+  }
+  while (text.ends_with(' ')) {
+    text.remove_suffix(1);
+  }
+  return text;
+}
+
 std::uint64_t hash_bytes(std::string_view bytes);
 constexpr std::uint64_t combine_hashes(std::uint64_t first, std::uint64_t second) {
   return hash_int(static_cast<std::int64_t>(std::rotl(first, 23) ^ second));

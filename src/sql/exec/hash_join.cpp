@@ -44,13 +44,15 @@ class Pairs {
   bool full() const { return count == kBatchRows; }
 
   std::size_t count = 0;
+  bool are_probe_rows = false;  // Each of the batch's, once and in order.
   RowIndex probe_rows[kBatchRows];
   BuildRow* build_rows[kBatchRows];  // Null for a probe row alone.
 };
 
 class PairColumns {
  public:
-  PairColumns(Layout probe, Layout build, Layout wanted) : columns_(wanted.size()) {
+  PairColumns(Layout probe, Layout build, Layout wanted)
+      : columns_(wanted.size()), starts_(wanted.size()) {
     for (const ColumnId id : wanted) {
       const bool is_probe = std::ranges::count(probe, id) != 0;
       sources_.push_back({is_probe, position_of(is_probe ? probe : build, id)});
@@ -63,16 +65,22 @@ class PairColumns {
     for (std::size_t column = 0; column < sources_.size(); ++column) {
       const auto [is_probe, position] = sources_[column];
       Value* out = columns_[column];
-      for (std::size_t i = 0; i < pairs.count; ++i) {
-        if (is_probe) {
-          out[i] = probe ? probe.columns[position][pairs.probe_rows[i]] : Value();
-        } else {
-          out[i] =
-              pairs.build_rows[i] != nullptr ? pairs.build_rows[i]->values()[position] : Value();
-        }
+      starts_[column] = out;
+      if (!is_probe) {
+        std::transform(pairs.build_rows, pairs.build_rows + pairs.count, out,
+                       [at = position](BuildRow* row) {
+                         return row != nullptr ? row->values()[at] : Value();
+                       });
+      } else if (!probe) {
+        std::fill_n(out, pairs.count, Value());
+      } else if (pairs.are_probe_rows) {
+        starts_[column] = probe.columns[position];
+      } else {
+        std::transform(pairs.probe_rows, pairs.probe_rows + pairs.count, out,
+                       [values = probe.columns[position]](RowIndex row) { return values[row]; });
       }
     }
-    return columns_.batch(pairs.count);
+    return {pairs.count, starts_.data()};
   }
 
  private:
@@ -82,6 +90,48 @@ class PairColumns {
   };
   std::vector<Source> sources_;
   Columns columns_;
+  std::vector<const Value*> starts_;
+};
+
+// Each key's first row, for integer keys that lie close together, as a dimension's mostly do.
+class RowsByNumber {
+ public:
+  bool is_made() const { return !rows_.empty(); }
+  void clear() { rows_ = std::vector<BuildRow*>(); }
+
+  void try_to_make(const KeyTable& table, Reservation& memory) {
+    constexpr std::size_t kMostNumbersForEachKey = 8;
+    constexpr std::size_t kNumbersInCache = 1 << 15;
+    runtime::Pace pace;
+    range_ = IntegerRange::none();
+    const auto for_each_key = [&](const auto& visit) {
+      for (std::size_t index = 0; index < table.size(); ++index, pace.step(4)) {
+        if (const Value key = *table.key_of(table.group(index)); !key.is_null()) {
+          visit(key.as_int(), table.group(index));
+        }
+      }
+    };
+    for_each_key([&](std::int64_t key, char* /*group*/) { range_.widen(key); });
+    if (!range_.is_empty() &&
+        range_.span() < kMostNumbersForEachKey * table.size() + kNumbersInCache &&
+        memory.allows(table.bytes() + range_.span() * sizeof(void*))) {
+      rows_.resize(range_.span() + 2);
+      for_each_key([&](std::int64_t key, char* group) {
+        rows_[range_.above_least(key)] = chain_of(group).first;
+      });
+    }
+  }
+
+  void find(std::span<const Value> keys, BuildRow** out) const {
+    std::ranges::transform(
+        keys, out, [rows = rows_.data(), none = rows_.size() - 1, range = range_](Value key) {
+          return rows[key.is_null() ? none : std::min(range.above_least(key.as_int()), none)];
+        });
+  }
+
+ private:
+  IntegerRange range_;
+  std::vector<BuildRow*> rows_;
 };
 
 bool has_null(const Batch& keys, std::size_t width, std::size_t row) {
@@ -150,13 +200,14 @@ class HashJoin final : public Operator {
   }
 
   Batch produce(std::size_t wanted) override {
+    pairs_.are_probe_rows = false;
     for (pairs_.count = 0; pairs_.count == 0; runtime::yield_point()) {
       switch (phase_) {
         case Phase::kBuild:
           phase_ = build() ? Phase::kNextProbe : Phase::kNextPart;
           break;
         case Phase::kNextProbe:
-          phase_ = next_probe(wanted) ? Phase::kMatch : Phase::kLoneBuildRows;
+          phase_ = next_probe(wanted);
           break;
         case Phase::kMatch:
           phase_ = match() ? Phase::kMatch : Phase::kNextProbe;
@@ -186,6 +237,7 @@ class HashJoin final : public Operator {
   void free_table() {
     if (!step_.keeps_table || !holds_whole_input_) {
       table_.clear();
+      by_number_.clear();
       memory_.release();
     }
   }
@@ -193,7 +245,9 @@ class HashJoin final : public Operator {
   // Returns false if it split the rows instead.
   bool build() {
     table_.clear();
-    holds_whole_input_ = has_more_slices_ = false;
+    by_number_.clear();
+    rows_hashed_ = 0;
+    holds_whole_input_ = has_more_slices_ = has_repeated_key_ = false;
     probe_ = {};
     probe_rows_read_ = 0;
     JoinFilters* const filters = filters_ && !part_.build ? &*filters_ : nullptr;
@@ -231,13 +285,17 @@ class HashJoin final : public Operator {
       if (step_.build_rows != Lone::kUnmatched && has_null(keys, step_.build_keys.size(), i)) {
         continue;
       }
+      Chain& chain = chain_of(groups[i]);
+      if (chain.first != nullptr && !step_.pairs && is_decided_by_keys()) {
+        continue;
+      }
+      has_repeated_key_ |= chain.first != nullptr;
       Arena& arena = table_.arena();
       auto* row =
           new (arena.allocate(sizeof(BuildRow) + build_layout_.size() * sizeof(Value))) BuildRow;
       for (std::size_t column = 0; column < build_layout_.size(); ++column) {
         row->values()[column] = batch.columns[column][i].copy_to(arena);
       }
-      Chain& chain = chain_of(groups[i]);
       (chain.first == nullptr ? chain.first : chain.last->next) = row;
       chain.last = row;
     }
@@ -279,7 +337,48 @@ class HashJoin final : public Operator {
     }
   }
 
-  bool next_probe(std::size_t wanted) {
+  bool is_decided_by_keys() const { return !condition_ && step_.build_rows == Lone::kNone; }
+
+  void find_candidates() {
+    const Batch keys = probe_keys_.all(probe_);
+    if (by_number_.is_made()) {
+      return by_number_.find({keys.columns[0], keys.rows}, candidates_);
+    }
+    char* const* groups = table_.find(keys);
+    const bool keeps_nulls = step_.build_rows == Lone::kUnmatched;
+    for (std::size_t row = 0; row < keys.rows; ++row) {
+      const bool found =
+          groups[row] != nullptr && !(keeps_nulls && has_null(keys, step_.probe_keys.size(), row));
+      candidates_[row] = found ? chain_of(groups[row]).first : nullptr;
+    }
+    // By then, hashing has cost more than the other table will.
+    const std::size_t enough = table_.size() + 8 * kBatchRows;
+    if (std::exchange(rows_hashed_, rows_hashed_ + keys.rows) < enough && rows_hashed_ >= enough &&
+        step_.build_keys.size() == 1 &&
+        types::ordering_of(state_.type_of(step_.build_keys[0]).id).kind ==
+            types::OrderKind::kInteger) {
+      by_number_.try_to_make(table_, memory_);
+    }
+  }
+
+  // When no probe row can give more than one row, and nothing is left to test.
+  void pair_at_once() {
+    const bool gives_matched = step_.pairs || step_.probe_rows == Lone::kMatched;
+    const bool gives_unmatched = step_.probe_rows == Lone::kUnmatched;
+    std::size_t count = 0;
+    for (std::size_t row = 0, rows = probe_.rows; row < rows; ++row) {
+      BuildRow* const partner = candidates_[row];
+      prefetch(partner);
+      pairs_.probe_rows[count] = row;
+      pairs_.build_rows[count] = partner;
+      count += static_cast<std::size_t>(partner != nullptr ? gives_matched : gives_unmatched);
+    }
+    pairs_.count = count;
+    pairs_.are_probe_rows = count == probe_.rows;
+    gave_rows_ = count != 0;
+  }
+
+  Phase next_probe(std::size_t wanted) {
     const bool can_give_rows =
         table_.size() != 0 || step_.probe_rows == Lone::kUnmatched || !matched_earlier_.empty();
     probe_rows_read_ += probe_.rows;
@@ -288,15 +387,15 @@ class HashJoin final : public Operator {
     gave_rows_ = false;
     if (!probe_) {
       rewind();
-      return false;
+      return Phase::kLoneBuildRows;
     }
-    const Batch keys = probe_keys_.all(probe_);
-    char* const* groups = table_.find(keys);
-    const bool keeps_nulls = step_.build_rows == Lone::kUnmatched;
+    find_candidates();
+    if (is_decided_by_keys() && !has_repeated_key_ && !has_more_slices_ &&
+        matched_earlier_.empty()) {
+      pair_at_once();
+      return Phase::kNextProbe;
+    }
     for (std::size_t row = 0; row < probe_.rows; ++row) {
-      const bool found =
-          groups[row] != nullptr && !(keeps_nulls && has_null(keys, step_.probe_keys.size(), row));
-      candidates_[row] = found ? chain_of(groups[row]).first : nullptr;
       matched_[row] = probe_rows_read_ + row < matched_earlier_.size() &&
                       matched_earlier_[probe_rows_read_ + row];
       if (!step_.pairs && !condition_ && candidates_[row] != nullptr) {
@@ -305,7 +404,7 @@ class HashJoin final : public Operator {
       prefetch(candidates_[row]);
     }
     probe_row_ = 0;
-    return true;
+    return Phase::kMatch;
   }
 
   void settle_without_pairs(std::size_t row) {
@@ -333,7 +432,10 @@ class HashJoin final : public Operator {
       }
     }
     for (std::size_t i = 0; i < pairs_.count; ++i) {
-      matched_[pairs_.probe_rows[i]] = pairs_.build_rows[i]->matched = true;
+      matched_[pairs_.probe_rows[i]] = true;
+    }
+    for (std::size_t i = 0; step_.build_rows != Lone::kNone && i < pairs_.count; ++i) {
+      pairs_.build_rows[i]->matched = true;
     }
     pairs_.count = step_.pairs ? pairs_.count : 0;
     gave_rows_ |= pairs_.count != 0;
@@ -408,6 +510,9 @@ class HashJoin final : public Operator {
   Picker build_keys_;
   KeyTable table_;
   Reservation memory_;
+  RowsByNumber by_number_;
+  std::size_t rows_hashed_ = 0;
+  bool has_repeated_key_ = false;
   bool holds_whole_input_ = false;
   const std::vector<ColumnId> tested_layout_;
   PairColumns tested_;

@@ -18,17 +18,15 @@ constexpr std::size_t kShortBytes = 8;
 constexpr std::uint64_t kInexact = std::uint64_t{1} << 63;
 
 // Each `code` function gives a number that identifies a value, or else a hash with kInexact set.
-template <bool kIgnorePadding>
-[[gnu::always_inline]] inline std::uint64_t string_code(Value value,
-                                                        const types::Ordering& ordering) {
-  std::string_view bytes = value.as_bytes();
-  while (kIgnorePadding && bytes.ends_with(' ')) {
-    bytes.remove_suffix(1);
+[[gnu::always_inline]] inline std::uint64_t string_code(std::string_view bytes) {
+  if (bytes.size() < kShortBytes) {
+    return short_word(bytes) << 3 | bytes.size();
   }
-  return bytes.size() < kShortBytes ? short_word(bytes) << 3 | bytes.size()
-         : bytes.size() == kShortBytes
-             ? types::hash_int(load<std::int64_t>(bytes.data())) | kInexact
-             : ordering.hash(value) | kInexact;
+  return kInexact | (bytes.size() <= 2 * kShortBytes
+                         ? types::combine_hashes(
+                               types::hash_int(load<std::int64_t>(bytes.data())) + bytes.size(),
+                               load<std::uint64_t>(bytes.end() - kShortBytes))
+                         : types::hash_bytes(bytes));
 }
 
 inline bool is_same(Value left, Value right) {
@@ -39,26 +37,28 @@ inline bool is_same(Value left, Value right) {
   return left.identical(right);
 }
 
+// Every step can be undone, and kInexact ends up as the lowest bit.
+std::uint64_t scramble(std::uint64_t code) {
+  const auto fold = [](std::uint64_t word) { return word ^ (word >> 33 << 1); };
+  return fold(fold(std::rotl(code, 1)) * 0x9E3779B97F4A7C15U);
+}
+
 // Gives the column its own bits in each row's code, for as long as every column fits in its share.
-template <typename Code>
+template <bool kIsFirst, bool kIsLast, typename Code>
 void add_column(const Value* values, std::span<std::uint64_t> codes, int bits,
                 const Code& code_of) {
   const std::uint64_t null = (std::uint64_t{1} << bits) - 1;
-  for (std::uint64_t& code : codes) {
+  for (std::uint64_t& kept : codes) {
     const Value value = *values++;
     const std::uint64_t own = value.is_null() ? null : code_of(value);
+    std::uint64_t code = kIsFirst ? 0 : kept;
     if (code < kInexact && (own < null || value.is_null())) [[likely]] {
       code = code * (null + 1) + own;
     } else {
       code = types::combine_hashes(code, own) | kInexact;
     }
+    kept = kIsLast ? scramble(code) : code;
   }
-}
-
-// Every step can be undone, and kInexact ends up as the lowest bit.
-std::uint64_t scramble(std::uint64_t code) {
-  const auto fold = [](std::uint64_t word) { return word ^ (word >> 33 << 1); };
-  return fold(fold(std::rotl(code, 1)) * 0x9E3779B97F4A7C15U);
 }
 
 }  // namespace
@@ -72,23 +72,30 @@ KeyHasher::KeyHasher(std::span<const types::Type> key_types) {
 [[gnu::flatten]] const std::uint64_t* KeyHasher::hash(const Batch& keys) {
   static const types::Ordering& padded = types::ordering_of(types::TypeId::kBpchar);
   const std::span hashes(hashes_.reserve(keys.rows), keys.rows);
-  std::ranges::fill(hashes, 0);
+  std::ranges::fill(hashes.first(orderings_.empty() ? keys.rows : 0), 0);
   for (std::size_t column = 0; column < orderings_.size(); ++column) {
     const types::Ordering& ordering = *orderings_[column];
     const auto add = [&](const auto& code_of) {
-      add_column(keys.columns[column], hashes, static_cast<int>(63 / orderings_.size()), code_of);
+      const Value* values = keys.columns[column];
+      const auto bits = static_cast<int>(63 / orderings_.size());
+      if (column + 1 == orderings_.size()) {
+        column == 0 ? add_column<true, true>(values, hashes, bits, code_of)
+                    : add_column<false, true>(values, hashes, bits, code_of);
+      } else {
+        column == 0 ? add_column<true, false>(values, hashes, bits, code_of)
+                    : add_column<false, false>(values, hashes, bits, code_of);
+      }
     };
     if (ordering.kind == types::OrderKind::kInteger) {
       add([](Value key) { return key.as_int(); });
     } else if (ordering.kind == types::OrderKind::kBytes) {
-      add([&](Value key) { return string_code<false>(key, ordering); });
+      add([](Value key) { return string_code(key.as_bytes()); });
     } else if (&ordering == &padded) {
-      add([&](Value key) { return string_code<true>(key, ordering); });
+      add([](Value key) { return string_code(types::without_padding(key)); });
     } else {
       add([&](Value key) { return ordering.hash(key) | kInexact; });
     }
   }
-  std::ranges::transform(hashes, hashes.begin(), scramble);
   return hashes.data();
 }
 

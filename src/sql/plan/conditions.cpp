@@ -153,6 +153,17 @@ void add_conditions(const ExprPtr& condition, Conditions& out) {
   }
 }
 
+Conditions branches_of(const ExprPtr& condition) {
+  if (condition->as<bound::Or>() == nullptr) {
+    return {condition};
+  }
+  Conditions branches;
+  for (const ExprPtr& arg : condition->args) {
+    std::ranges::move(branches_of(arg), std::back_inserter(branches));
+  }
+  return branches;
+}
+
 ExprPtr conjunction(Conditions conditions) {
   if (conditions.size() <= 1) {
     return conditions.empty() ? nullptr : conditions.front();

@@ -22,6 +22,8 @@ using Conditions = std::vector<ExprPtr>;
 
 // Splits at AND, also taking out what every branch of an OR has. A null `condition` adds nothing.
 void add_conditions(const ExprPtr& condition, Conditions& out);
+// Splits at OR.
+Conditions branches_of(const ExprPtr& condition);
 // Their AND, in the same order. Null for none.
 ExprPtr conjunction(Conditions conditions);
 

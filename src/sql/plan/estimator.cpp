@@ -96,7 +96,20 @@ double Estimator::range_count(const TableScan& scan) {
   return ranges;
 }
 
+void Estimator::note(ColumnId column, Facts facts) {
+  facts_.insert_or_assign(column, std::move(facts));
+  fractions_.clear();
+}
+
+void Estimator::note_filtered(const bound::Scan& scan, double rows) {
+  filtered_rows_[scan.row] = rows;
+  fractions_.clear();
+}
+
 void Estimator::note_table(const bound::Scan& scan) {
+  if (!scan.columns.empty() && !facts_.contains(scan.columns.front())) {
+    fractions_.clear();
+  }
   for (std::size_t position = 0; position < scan.columns.size(); ++position) {
     facts_.try_emplace(scan.columns[position],
                        Facts{.table = scan.table,
@@ -110,12 +123,21 @@ void Estimator::note_applied(const ExprPtr& condition, ExprPtr implied) {
   if (std::ranges::none_of(
           known, [&](const ExprPtr& other) { return same_expression(*other, *implied); })) {
     known.push_back(std::move(implied));
+    fractions_.clear();
   }
 }
 
 void Estimator::note_copy(ColumnId column, const Expr& source) {
   if (const Facts* facts = facts_of(source)) {
-    facts_.insert_or_assign(column, Facts(*facts));
+    note(column, *facts);
+  }
+}
+
+void Estimator::note_stored(ColumnId column, ColumnId source, double rows) {
+  if (const auto found = facts_.find(source); found != facts_.end()) {
+    Facts facts = found->second;
+    facts.most_values = std::min(facts.most_values, rows);
+    note(column, std::move(facts));
   }
 }
 
@@ -193,10 +215,11 @@ std::optional<double> Estimator::distinct_values(const Expr& expr) {
     return facts != nullptr ? facts->distinct : std::nullopt;
   }
   if (is_unique(*facts->table, facts->position)) {
-    return table_rows(*facts->table) * share_present(*facts->table);
+    return std::min(facts->most_values, table_rows(*facts->table) * share_present(*facts->table));
   }
   const ColumnSample* sample = sample_of(expr);
-  return sample != nullptr ? std::optional(sample->distinct_values()) : std::nullopt;
+  return sample != nullptr ? std::optional(std::min(facts->most_values, sample->distinct_values()))
+                           : std::nullopt;
 }
 
 std::optional<types::Value> Estimator::preview(const Expr& expr) {
@@ -237,6 +260,37 @@ std::optional<double> Estimator::sampled_fraction(const Comparison& comparison) 
   return std::nullopt;
 }
 
+double Estimator::fraction_before(const SortKey& key, ColumnId other) {
+  const ExprPtr own = plan_.statement.reference(key.column);
+  const ExprPtr others = plan_.statement.reference(other);
+  const ColumnSample* sample = same_ordering(own->type, others->type) ? sample_of(*own) : nullptr;
+  const ColumnSample* partners = sample != nullptr ? sample_of(*others) : nullptr;
+  if (partners == nullptr || partners->values().empty()) {
+    return 0;
+  }
+  return key.descending ? sample->fraction(Op::kGt, partners->values().back())
+                        : sample->fraction(Op::kLt, partners->values().front());
+}
+
+// A calendar is far longer than the facts that refer to it, and people ask about days that have
+// facts. So the rows that a filter leaves are taken to lie within the other side's range.
+std::optional<double> Estimator::values_joined_with(const Expr& key, const Expr& other) {
+  const std::optional<double> all = distinct_values(key);
+  const Facts* facts = facts_of(key);
+  if (!all || facts->table == nullptr || facts_of(other) == nullptr ||
+      !is_unique(*facts->table, facts->position)) {
+    return all;
+  }
+  const auto left = filtered_rows_.find(facts->scan);
+  if (left == filtered_rows_.end()) {
+    return all;
+  }
+  const ColumnId own = key.as<bound::ColumnRef>()->id;
+  const ColumnId others = other.as<bound::ColumnRef>()->id;
+  const double within = 1 - fraction_before({own}, others) - fraction_before({own, true}, others);
+  return std::min(*all, std::max(*all * std::max(within, 2 * kRareFraction), left->second));
+}
+
 double Estimator::comparison_fraction(const Comparison& comparison) {
   if (const std::optional<double> sampled = sampled_fraction(comparison)) {
     return comparison.op == Op::kEq ? *sampled : std::max(*sampled, kRareFraction);
@@ -244,8 +298,8 @@ double Estimator::comparison_fraction(const Comparison& comparison) {
   if (comparison.op != Op::kEq && comparison.op != Op::kNe) {
     return kOpenRangeFraction;
   }
-  const std::optional<double> left = distinct_values(*comparison.left);
-  const std::optional<double> right = distinct_values(*comparison.right);
+  const std::optional<double> left = values_joined_with(*comparison.left, *comparison.right);
+  const std::optional<double> right = values_joined_with(*comparison.right, *comparison.left);
   const double values =
       left || right ? std::max(left.value_or(1), right.value_or(1)) : kDefaultDistinctValues;
   return comparison.op == Op::kEq ? 1 / values : 1 - 0.5 / values;
@@ -416,6 +470,18 @@ double Estimator::composite_correction(const Conditions& conditions) {
   return correction;
 }
 
+// A search among joins asks about each condition many times.
+double Estimator::remembered_selectivity(const ExprPtr& condition) {
+  if (const auto known = fractions_.find(condition); known != fractions_.end()) {
+    return known->second;
+  }
+  const auto applied = applied_.find(condition);
+  const double fraction =
+      std::min(1.0, selectivity(*condition) /
+                        (applied != applied_.end() ? selectivity(applied->second) : 1));
+  return fractions_[condition] = fraction;
+}
+
 // Conditions are taken as independent, except the two ends of a range and the parts of a key.
 double Estimator::selectivity(const Conditions& conditions) {
   double fraction = conditions.size() > 1 ? composite_correction(conditions) : 1;
@@ -435,9 +501,7 @@ double Estimator::selectivity(const Conditions& conditions) {
       fraction *= range_fraction(*low, *high);
       lows.erase(low);
     } else if (!as_bound(*condition, true)) {
-      const auto applied = applied_.find(condition);
-      fraction *= std::min(1.0, selectivity(*condition) /
-                                    (applied != applied_.end() ? selectivity(applied->second) : 1));
+      fraction *= remembered_selectivity(condition);
     }
   }
   for (const Comparison& low : lows) {

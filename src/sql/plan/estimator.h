@@ -28,7 +28,12 @@ class Estimator {
   // What columns are, as the planner finds out.
   void note_table(const bound::Scan& scan);
   void note_copy(ColumnId column, const Expr& source);
-  void note_distinct(ColumnId column, double values) { facts_[column] = {.distinct = values}; }
+  void note_distinct(ColumnId column, double values) { note(column, {.distinct = values}); }
+
+  // For a copy of `source` among so many kept rows.
+  void note_stored(ColumnId column, ColumnId source, double rows);
+  // How many rows the scan's own filters leave.
+  void note_filtered(const bound::Scan& scan, double rows);
 
   // The rows that meet `condition` have all passed `implied` already.
   void note_applied(const ExprPtr& condition, ExprPtr implied);
@@ -53,6 +58,9 @@ class Estimator {
   double selectivity(const Expr& condition);
   double selectivity(const Conditions& conditions);
 
+  // Of the rows in that order, those that come before every value of `other`.
+  double fraction_before(const SortKey& key, ColumnId other);
+
   double group_count(std::span<const ColumnId> keys, double input_rows);
 
   // About what the expression's value will be, if it reads no column or parameter and is not NULL.
@@ -64,14 +72,18 @@ class Estimator {
     catalog::ColumnPosition position = 0;
     std::optional<double> distinct;
     std::shared_ptr<const ColumnSample> sample;
+    double most_values = std::numeric_limits<double>::infinity();
     ColumnId scan{};  // The same for the columns of one scan.
   };
 
+  void note(ColumnId column, Facts facts);
+  double remembered_selectivity(const ExprPtr& condition);
   double measured_rows(const catalog::Table& table);
   Facts* facts_of(const Expr& expr);
   const ColumnSample* sample_of(const Expr& expr);
   std::optional<double> distinct_values(const Expr& expr);
   std::optional<double> sampled_fraction(const Comparison& comparison);
+  std::optional<double> values_joined_with(const Expr& key, const Expr& other);
   double comparison_fraction(const Comparison& comparison);
   double membership_fraction(const Expr& condition);
   std::optional<double> tried_fraction(const Expr& condition);
@@ -85,7 +97,9 @@ class Estimator {
   const txn::View& view_;
   Statistics* statistics_;
   absl::flat_hash_map<ColumnId, Facts> facts_;
+  absl::flat_hash_map<ColumnId, double> filtered_rows_;  // By Facts::scan.
   absl::flat_hash_map<ExprPtr, Conditions> applied_;
+  absl::flat_hash_map<ExprPtr, double> fractions_;  // Since anything was last noted.
   absl::flat_hash_map<std::pair<const types::Function*, std::vector<ExprPtr>>,
                       std::optional<double>>
       tried_;

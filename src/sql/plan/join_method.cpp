@@ -24,8 +24,8 @@ class MethodFinder {
       return {nested_loop(inner)};
     }
     const NodePtr right = step_.right.alone();
-    const double matches =
-        right->estimate.rows * planner_.estimator().selectivity(step_.conditions);
+    fraction_ = planner_.estimator().selectivity(step_.conditions);
+    const double matches = right->estimate.rows * fraction_;
     rows_ = joined_rows(step_.kind, left_.estimate.rows, matches, right->estimate.rows);
     std::vector<NodePtr> methods{hash_join(right, false), hash_join(right, true)};
     if (step_.kind != JoinKind::kFull && !step_.conditions.empty() && step_.right.is_table()) {
@@ -110,11 +110,17 @@ class MethodFinder {
         })) {
       return rows * cost::kHashProbe;
     }
-    const double partners =
-        build.estimate.rows * planner_.estimator().selectivity(step_.conditions);
+    const double partners = build.estimate.rows * fraction_;
     const double dropped = rows * scan->chunk_share * std::max(0.0, 1 - partners);
+    // It tries the keys before it decodes anything, also for its own dearer tests.
+    const double entries =
+        scan->has_key_range() ? rows : planner_.estimator().table_rows(*scan->table->table);
+    const double avoidable = scan->has_key_range() || scan->chunk_share < 1
+                                 ? rows * cost::kChunkValue * probe.columns.size()
+                                 : std::max(0.0, probe.estimate.total - cost::kWorthASecondLook -
+                                                     0.7 * entries * cost::kChunkValue);
     return rows * cost::kChunkValue + (rows - dropped) * cost::kHashProbe -
-           dropped * cost::kChunkValue * probe.columns.size();
+           dropped / rows * std::min(avoidable, 0.8 * probe.estimate.total);
   }
 
   NodePtr hash_join(const NodePtr& right, bool build_left) const {
@@ -162,6 +168,7 @@ class MethodFinder {
   const Node& left_;
   const ColumnSet left_columns_;
   double rows_ = 0;
+  double fraction_ = 1;  // Of all pairs of rows, those that meet the conditions.
 };
 
 }  // namespace

@@ -44,11 +44,70 @@ class KeyBranch {
   Conditions rest_;
 };
 
+constexpr std::size_t kLeastBranches = 9;
+
+// `operand IN (values)`, if the condition says that, with values that read no column.
+ExprPtr as_list_of_values(const ExprPtr& condition, const ColumnSet& own) {
+  const auto* call = condition->as<bound::Call>();
+  const auto* list = condition->as<bound::InList>();
+  const types::Function* equals = call != nullptr   ? call->function
+                                  : list != nullptr ? list->equals
+                                                    : nullptr;
+  if (equals == nullptr || equals->comparison != types::Comparison::kEq) {
+    return nullptr;
+  }
+  const auto* column = condition->args[0]->as<bound::ColumnRef>();
+  const bool is_list =
+      column != nullptr && own.contains(column->id) &&
+      std::all_of(condition->args.begin() + 1, condition->args.end(), [](const ExprPtr& value) {
+        return value->as<bound::Constant>() != nullptr || value->as<bound::Parameter>() != nullptr;
+      });
+  return is_list ? make_expr(bound::InList{equals}, condition->type, condition->args) : nullptr;
+}
+
 }  // namespace
+
+// If every branch of a long OR names values for one column, a row has one of all those.
+bool Planner::add_implied_lists(const bound::Scan& scan, Conditions& filters) {
+  const ColumnSet own(scan.columns);
+  const std::size_t written = filters.size();
+  for (std::size_t filter = 0; filter < written; ++filter) {
+    const Conditions branches = branches_of(filters[filter]);
+    std::vector<Expr> lists;
+    for (std::size_t i = 0;
+         branches.size() >= kLeastBranches && i < branches.size() && (i == 0 || !lists.empty());
+         ++i) {
+      runtime::yield_point();
+      Conditions parts;
+      add_conditions(branches[i], parts);
+      std::vector<Expr> longer;
+      for (const ExprPtr& part : parts) {
+        const ExprPtr list = as_list_of_values(part, own);
+        const auto same = std::ranges::find_if(lists, [&](const Expr& other) {
+          return list && other.as<bound::InList>()->equals == list->as<bound::InList>()->equals &&
+                 other.args[1]->type.id == list->args[1]->type.id &&
+                 same_expression(*other.args[0], *list->args[0]);
+        });
+        if (same != lists.end()) {
+          same->args.insert(same->args.end(), list->args.begin() + 1, list->args.end());
+          longer.push_back(std::move(*same));
+          lists.erase(same);
+        } else if (list && i == 0) {
+          longer.push_back(*list);
+        }
+      }
+      lists = std::move(longer);
+    }
+    for (Expr& list : lists) {
+      filters.push_back(std::make_shared<const Expr>(std::move(list)));
+      estimator_.note_applied(filters[filter], filters.back());
+    }
+  }
+  return filters.size() > written;
+}
 
 // Null if the request has no such list.
 NodePtr Planner::plan_key_list(const bound::Scan& scan, const Request& request) {
-  constexpr std::size_t kLeastBranches = 9;
   const auto list = std::ranges::find_if(request.filters, [](const ExprPtr& filter) {
     return filter->as<bound::Or>() != nullptr && filter->args.size() >= kLeastBranches;
   });

@@ -151,6 +151,9 @@ NodePtr Planner::plan_op(const bound::CteScan& scan, Request request) {
   if (use.inlined) {
     return plan(renamed(use.definition->query, scan.columns, statement()), std::move(request));
   }
+  for (std::size_t i = 0; use.definition != nullptr && i < scan.columns.size(); ++i) {
+    estimator_.note_stored(scan.columns[i], use.definition->query.columns[i], use.rows);
+  }
   NodePtr node =
       make_node({CteScan{scan.cte, use.definition != nullptr ? use.definition->name : ""},
                  {},

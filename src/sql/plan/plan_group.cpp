@@ -80,16 +80,19 @@ AggregateCall lower_call(const bound::AggregateCall& call, Operands& operands) {
   return lowered;
 }
 
+bool is_extreme(const AggregateCall& call) {
+  return (call.function->name == "min" || call.function->name == "max") && !call.filter;
+}
+
 // If every call is a min or max that an index can find, the rows that hold those extremes.
 NodePtr extreme_rows(Planner& planner, const RelPtr& input, const Aggregate& aggregate,
                      const ColumnSet& needed) {
   Node append{Append{}, {}, needed.list(), {0, 0, 0}};
   for (const AggregateCall& call : aggregate.calls) {
-    const std::string& name = call.function->name;
-    if ((name != "min" && name != "max") || call.filter) {
+    if (!is_extreme(call)) {
       return nullptr;
     }
-    const std::vector<SortKey> order{{call.args[0], name == "max"}};
+    const std::vector<SortKey> order{{call.args[0], call.function->name == "max"}};
     const NodePtr rows = planner.plan(
         input, {needed, {is_not_null(planner.statement().reference(call.args[0]))}, order, 1});
     if (!is_sorted_by(*rows, order)) {
@@ -354,8 +357,20 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
     groups += aggregate.grouping_sets.size();
   } else if (step.keys.empty() && reads_indexed_tables(*aggregate.input) &&
              !usage_of(*aggregate.input).is_volatile) {
-    const NodePtr extremes = extreme_rows(*this, operands.input(), step, operands.columns());
-    input = extremes && extremes->estimate.total < input->estimate.total ? extremes : input;
+    for (const AggregateCall& call : step.calls) {
+      columns.push_back(call.id);
+    }
+    const auto make = [&](bool is_wary) {
+      const NodePtr rows = cheaper(
+          input,
+          is_wary ? nullptr : extreme_rows(*this, operands.input(), step, operands.columns()), {});
+      return make_node({step, {rows}, columns, blocking(rows->estimate, cost::kHashProbe, 1)});
+    };
+    const NodePtr plain = make(false);
+    return filter(std::ranges::all_of(step.calls, is_extreme)
+                      ? with_attempt({aggregate}, plain, make)
+                      : plain,
+                  std::move(request.filters), request.needed);
   } else {
     for (const bound::GroupingCall& grouping : aggregate.groupings) {
       groupings.push_back({grouping.id, constant(Value::of_int(0), TypeId::kInt4)});
@@ -478,7 +493,8 @@ NodePtr Planner::plan_op(const bound::Distinct& distinct, Request request) {
   Node node = passing(Distinct{distinct.keys, adjacent}, input, cost::kHashProbe);
   const double groups = estimator_.group_count(distinct.keys, node.estimate.rows);
   node.estimate.rows = groups;
-  if (distinct.keys.size() == 1) {
+  // What a filter leaves says nothing of the column, which other plans of this input will read too.
+  if (distinct.keys.size() == 1 && below.filters.empty()) {
     estimator_.note_distinct(distinct.keys[0], node.estimate.rows);
   }
   if (!adjacent) {
@@ -490,10 +506,15 @@ NodePtr Planner::plan_op(const bound::Distinct& distinct, Request request) {
   if (wanted.goal < groups && (adjacent || !wanted.order.empty()) &&
       !usage_of(*distinct.input).is_volatile) {
     below.order = adjacent ? order : grouping_order(wanted.order, distinct.keys, distinct.keys);
-    below.goal = wanted.goal * input->estimate.rows / groups;
+    below.goal = 1 + std::max(0.0, wanted.goal - 1) * input->estimate.rows / groups;
+    const Request read{.goal = below.goal};
     if (const NodePtr rows = plan_if_sorted(distinct.input, std::move(below))) {
       Node unique = passing(Distinct{distinct.keys, true}, rows);
       unique.estimate = group_by_group(rows->estimate, groups);
+      // A group is given as soon as it begins, so the last that is wanted costs nearly nothing.
+      unique.estimate.startup = cost_of(*rows, read);
+      unique.estimate.total =
+          std::min(unique.estimate.total, unique.estimate.startup * (1 + groups / wanted.goal / 8));
       result = cheaper(result, make_node(std::move(unique)), wanted);
     }
   }

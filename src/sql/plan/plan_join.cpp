@@ -288,14 +288,8 @@ class JoinSearch {
   void complete_equalities(absl::FunctionRef<Members(const ColumnSet&)> members_of,
                            Members padded) {
     const auto is_plain = [&](const Link& link) {
-      const std::optional<Comparison> test = as_comparison(*link.condition);
       return link.owner == 0 && (link.members & padded) == 0 && std::popcount(link.members) == 2 &&
-             test && test->op == types::Comparison::kEq &&
-             std::ranges::all_of(link.condition->args, [&](const ExprPtr& arg) {
-               const auto* column = arg->as<bound::ColumnRef>();
-               return column != nullptr &&
-                      same_ordering(arg->type, planner_.statement().type_of(column->id));
-             });
+             is_column_equality(*link.condition);
     };
     const std::size_t written = rels_.size() <= kMaxWithOuterJoins ? links_.size() : 0;
     ColumnSet done;
@@ -403,14 +397,76 @@ class JoinSearch {
       }
       const NodePtr& plain = inputs_[i].alone();
       offer(Members{1} << i, plain, round);
-      if (!request_.order.empty() && inputs_[i].columns().contains(columns_of(request_.order))) {
-        const double goal = std::max(1.0, plain->estimate.rows * fraction_);
-        const NodePtr ordered = inputs_[i].in_order(request_.order, goal);
-        offer(Members{1} << i, sort(ordered, request_.order, inputs_[i].columns(), kAllRows),
-              round);
+      if (NodePtr ordered = start_in_order(i)) {
+        offer(Members{1} << i, std::move(ordered), round);
       }
     }
     return round;
+  }
+
+  // The columns of other relations that every joined row has equal to this one.
+  std::vector<ColumnId> partners_of(ColumnId column) const {
+    std::vector<ColumnId> partners;
+    for (const Link& link : links_) {
+      if (link.columns.contains(column) && std::popcount(link.members) == 2 &&
+          is_column_equality(*link.condition) &&
+          (link.owner == 0 || outer_[std::countr_zero(link.owner)].kind == JoinKind::kSemi)) {
+        const std::vector<ColumnId> both = link.columns.list();
+        partners.push_back(both[both[0] == column ? 1 : 0]);
+      }
+    }
+    return partners;
+  }
+
+  bool is_column_equality(const Expr& condition) const {
+    const std::optional<Comparison> test = as_comparison(condition);
+    return test && test->op == types::Comparison::kEq &&
+           std::ranges::all_of(condition.args, [&](const ExprPtr& arg) {
+             const auto* column = arg->as<bound::ColumnRef>();
+             return column != nullptr &&
+                    same_ordering(arg->type, planner_.statement().type_of(column->id));
+           });
+  }
+
+  // Null unless the relation has the wanted order's columns, or ones that will equal them.
+  NodePtr start_in_order(std::size_t input) {
+    const ColumnSet& own = inputs_[input].columns();
+    std::vector<SortKey> order = request_.order;
+    for (SortKey& key : order) {
+      for (const ColumnId partner :
+           own.contains(key.column) ? std::vector<ColumnId>() : partners_of(key.column)) {
+        if (own.contains(partner) && same_ordering(planner_.statement().type_of(partner),
+                                                   planner_.statement().type_of(key.column))) {
+          key.column = partner;
+        }
+      }
+    }
+    if (order.empty() || !own.contains(columns_of(order))) {
+      return nullptr;
+    }
+    const double goal = std::max(1.0, inputs_[input].alone()->estimate.rows * fraction_);
+    Node node = *sort(inputs_[input].in_order(order, goal), order, own, kAllRows);
+    if (order != request_.order) {
+      if (node.as<MergeAppend>() != nullptr || request_.goal == kAllRows) {
+        return nullptr;
+      }
+      node.order = request_.order;
+    }
+    // The rows before a partner's range are all read, and looked up, before the first is joined.
+    constexpr double kSamplingError = 0.02;
+    for (const ColumnId partner : partners_of(order[0].column)) {
+      const double wasted = fraction_ < 1 && node.estimate.total > cost::kWorthASecondLook
+                                ? planner_.estimator().fraction_before(order[0], partner)
+                                : 0;
+      if (wasted > kSamplingError) {
+        const double work = wasted *
+                            (node.estimate.total + node.estimate.rows * cost::kBatchedLookup) *
+                            (1 - fraction_);
+        node.estimate.startup += work;
+        node.estimate.total += work;
+      }
+    }
+    return make_node(std::move(node));
   }
 
   Members bit_of_test(std::size_t test) const { return Members{1} << (inputs_.size() + test); }

@@ -211,14 +211,14 @@ class ScanPlanner {
 
   // For an OR, one scan for each branch. Each leaves out the rows of the branches before it.
   void consider_alternatives(std::size_t filter) {
-    const Expr& either = *request_.filters[filter];
-    if (either.as<bound::Or>() == nullptr || either.args.size() > kMostAlternatives) {
+    const Conditions branches = branches_of(request_.filters[filter]);
+    if (branches.size() < 2 || branches.size() > kMostAlternatives) {
       return;
     }
     Request others{.needed = request_.needed, .filters = request_.filters};
     others.filters.erase(others.filters.begin() + filter);
     Node all{Append{}, {}, columns_, {0, cost::kSeek, 0}};
-    for (const ExprPtr& branch : either.args) {
+    for (const ExprPtr& branch : branches) {
       Request one = others;
       add_conditions(branch, one.filters);
       NodePtr rows = ScanPlanner(planner_, scan_, one).choose(false);
@@ -251,7 +251,11 @@ class ScanPlanner {
   }
 
   static double cost_of_test(const Expr& test) {
-    return cost::kExpression * (test.as<bound::Or>() != nullptr ? test.args.size() : 1.0);
+    double total = test.as<bound::Or>() != nullptr ? 0 : cost::kExpression;
+    for (std::size_t i = 0; test.as<bound::Or>() != nullptr && i < test.args.size(); ++i) {
+      total += cost_of_test(*test.args[i]);
+    }
+    return total;
   }
 
   // As exec::StripeReader decides it.
@@ -308,8 +312,9 @@ class ScanPlanner {
       row_cost +=
           scan.chunk_share * std::min(0.0, cost_in_chunks(rest, entries, fraction) - row_cost);
     }
-    const double passed_over =
-        gives_order && !planner_.is_hopeful() ? entries * (1 - fraction) * kClusteringRisk : 0;
+    const double passed_over = gives_order && fraction < 1 && planner_.must_allow_for_risk()
+                                   ? entries * (1 - fraction) * kClusteringRisk
+                                   : 0;
     const Estimate estimate{entries * fraction, start + passed_over * row_cost,
                             start * planner_.estimator().range_count(scan) + entries * row_cost};
     scan.filter = all_of(std::move(rest));
@@ -346,7 +351,15 @@ NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
     NodePtr rows =
         ScanPlanner(*this, scan, request).choose(request.filters.size() <= kMostAlternatives);
     if (cost_of(*rows, request) > cost::kWorthASecondLook) {
-      rows = cheaper(rows, plan_key_list(scan, request), request);
+      const NodePtr listed = plan_key_list(scan, request);
+      rows = cheaper(rows, listed, request);
+      if (Request more = request; !listed && add_implied_lists(scan, more.filters)) {
+        rows = cheaper(rows, ScanPlanner(*this, scan, more).choose(false), request);
+      }
+    }
+    if (!in_partitions_ && !request.filters.empty() &&
+        ColumnSet(scan.columns).contains(columns_of(request.filters))) {
+      estimator_.note_filtered(scan, rows->estimate.rows);
     }
     // Binding the checks takes time, and pays only where each table holds a range of the rows.
     const ExprPtr allowed =

@@ -35,14 +35,6 @@ RelPtr rank_only_first(const RelPtr& rel, std::span<const SortKey> keys, const E
   });
 }
 
-// A subquery or CTE that was left half run would stay so.
-bool can_be_given_up(const Node& node) {
-  return !has_subquery(node) && node.as<With>() == nullptr && node.as<CteScan>() == nullptr &&
-         node.as<ExternalRows>() == nullptr &&
-         std::ranges::all_of(node.inputs,
-                             [](const NodePtr& input) { return can_be_given_up(*input); });
-}
-
 ExprPtr true_once_evaluated(const ExprPtr& value) {
   constexpr types::TypeId kBool = types::TypeId::kBool;
   return is_not_null(make_expr(bound::IsNull{}, kBool, {value}));
@@ -482,7 +474,7 @@ NodePtr Planner::plan_op(const bound::Sort& sort, Request request) {
   return plan_sorted(sort.input, std::move(request), sort.keys);
 }
 
-NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& request) {
+NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& request, bool is_wary) {
   const auto estimate = [&](const ExprPtr& clause) {
     const std::optional<types::Value> value = estimator_.preview(*clause);
     return value ? std::max<double>(0, value->as_int()) : kDefaultLimitRows;
@@ -490,7 +482,7 @@ NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& reque
   const double offset = limit.offset ? estimate(limit.offset) : 0;
   const double count = limit.count ? estimate(limit.count) : kAllRows;
   Request below{.needed = request.needed | columns_of(request.filters),
-                .goal = std::max(1.0, offset + count)};
+                .goal = is_wary ? kAllRows : std::max(1.0, offset + count)};
   below.needed.add(limit.ties);
   const double goal = below.goal;
   RelPtr rows = limit.input;
@@ -501,7 +493,7 @@ NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& reque
     });
   }
   NodePtr input = plan(rows, below);
-  if (input->estimate.startup > cost::kWorthASecondLook) {
+  if (input->estimate.startup > cost::kWorthASecondLook && input->estimate.rows > goal) {
     input = cheaper(input, plan_partly_sorted(limit, below), below);
   }
   Node node = passing(Limit{limit.count, limit.offset, limit.ties}, std::move(input));
@@ -511,26 +503,8 @@ NodePtr Planner::plan_first_rows(const bound::Limit& limit, const Request& reque
 }
 
 NodePtr Planner::plan_op(const bound::Limit& limit, Request request) {
-  constexpr double kLeastGain = 4;
-  constexpr double kMostRowsHeldBack = 1000;
-  NodePtr node = plan_first_rows(limit, request);
-  const double safe_cost = node->estimate.total;
-  if (limit.count && node->estimate.rows <= kMostRowsHeldBack && !is_hopeful_ &&
-      safe_cost > kLeastGain * cost::kWorthASecondLook && can_be_given_up(*node) &&
-      usage_of(bound::Rel{limit}).free().empty() && !usage_of(*statement().root).is_volatile) {
-    is_hopeful_ = true;
-    const NodePtr hopeful = on_trial([&] { return plan_first_rows(limit, request); });
-    is_hopeful_ = false;
-    if (hopeful && kLeastGain * hopeful->estimate.total < safe_cost && can_be_given_up(*hopeful) &&
-        !have_same_steps(*hopeful, *node)) {
-      node =
-          make_node({Attempt{safe_cost / 2},
-                     {hopeful, node},
-                     keep_needed(node->columns, ColumnSet(hopeful->columns)),
-                     node->estimate,
-                     is_sorted_by(*hopeful, node->order) ? node->order : std::vector<SortKey>()});
-    }
-  }
+  const auto make = [&](bool is_wary) { return plan_first_rows(limit, request, is_wary); };
+  NodePtr node = limit.count ? with_attempt({limit}, make(false), make) : make(false);
   return filter(std::move(node), std::move(request.filters), request.needed);
 }
 

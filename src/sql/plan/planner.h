@@ -46,9 +46,13 @@ class Planner {
   const catalog::Catalog& catalog() const { return *plan_.catalog; }
   Estimator& estimator() { return estimator_; }
   // How often the part that is being planned will run: more than once in a recursive step.
-  // Whether the plan will be given up if it goes badly, and so need not allow for that.
-  bool is_hopeful() const { return is_hopeful_; }
   double expected_runs() const { return expected_runs_; }
+
+  // Whether a plan must allow for bad luck. It need not if it will be given up when that comes.
+  bool must_allow_for_risk() {
+    has_met_risk_ = true;
+    return !is_hopeful_;
+  }
 
   // The column that holds `expr`: its own if it is one, or else a new one, added to `computed`.
   ColumnId column_for(const ExprPtr& expr, std::vector<NamedExpr>& computed) const;
@@ -86,8 +90,14 @@ class Planner {
   NodePtr plan_tree(const RelPtr& rel, ColumnSet needed, double goal);
   std::vector<SortKey> order_below(std::vector<SortKey> order, std::span<const NamedExpr> computed);
   NodePtr plan_if_sorted(const RelPtr& rel, Request request);
-  NodePtr plan_first_rows(const bound::Limit& limit, const Request& request);
+  NodePtr plan_first_rows(const bound::Limit& limit, const Request& request, bool is_wary);
   NodePtr plan_partly_sorted(const bound::Limit& limit, const Request& request);
+
+  // attempts.cpp. `node` gives a few rows, and is what `make` gives for `rel`. This adds an Attempt
+  // if another plan might be far quicker, or far safer. `make` is told if no early stop may be
+  // expected.
+  NodePtr with_attempt(const bound::Rel& rel, NodePtr node,
+                       absl::FunctionRef<NodePtr(bool is_wary)> make);
 
   // plan_subquery.cpp
   void plan_subqueries(const Node& node, double share = 1);
@@ -112,6 +122,7 @@ class Planner {
 
   // key_lists.cpp
   NodePtr plan_key_list(const bound::Scan& scan, const Request& request);
+  bool add_implied_lists(const bound::Scan& scan, Conditions& filters);
 
   // plan_partitions.cpp
   NodePtr plan_partitions(const bound::Scan& scan, Request request);
@@ -145,6 +156,7 @@ class Planner {
   int orders_on_trial_ = 0;
   std::size_t operators_on_trial_ = 0;
   bool is_hopeful_ = false;
+  bool has_met_risk_ = false;
   bool in_cte_ = false;
   bool in_union_ = false;
   bool in_partitions_ = false;

@@ -29,9 +29,10 @@ constexpr std::chrono::seconds kClaim{5};
 constexpr int kRestFactor = 50;
 
 // Visits rows spread through the table, one from each place, since neighbours tend to be alike.
-// Stopping early still leaves them spread. A small table is visited whole.
+// Stopping early still leaves them spread. A small table is visited whole. `visit` may also get the
+// row after.
 void visit_sample(const catalog::Table& table, double table_rows, const txn::View& view,
-                  absl::FunctionRef<bool(const txn::Entry&)> visit) {
+                  absl::FunctionRef<bool(std::span<const txn::Entry>)> visit) {
   txn::Scan scan(view, table.tree, {}, txn::Direction::kForward);
   const bool whole = table_rows <= 2 * kSampleRows;
   const double golden_step = (std::sqrt(5.0) - 1) / 2;
@@ -48,8 +49,8 @@ void visit_sample(const catalog::Table& table, double table_rows, const txn::Vie
     }
     bool is_done = whole;  // A damaged page ends a walk, and only costs a probe.
     log::is_undamaged([&] {
-      const std::span<const txn::Entry> found = scan.next(1);
-      is_done = found.empty() ? whole : !visit(found.front());
+      const std::span<const txn::Entry> found = scan.next(whole ? 1 : 2);
+      is_done = found.empty() ? whole : !visit(found);
     });
     if (is_done) {
       return;
@@ -65,14 +66,22 @@ ColumnSample::ColumnSample(const catalog::Table& table, catalog::ColumnPosition 
       table_rows_(table_rows),
       expires_(after(kLifetime)) {
   catalog::RowReader reader(table, {&column, 1});
-  visit_sample(table, table_rows, view, [&](const txn::Entry& entry) {
+  double neighbours = 0;
+  double unlike_neighbours = 0;
+  visit_sample(table, table_rows, view, [&](std::span<const txn::Entry> entries) {
     Arena scratch;
     Value value;
-    reader.read(entry, view, scratch, &value);
+    reader.read(entries.front(), view, scratch, &value);
     if (value.has_bytes() && arena_.reserved_bytes() + value.as_bytes().size() > kMaxSampleBytes) {
       return false;
     }
     ++rows_;
+    if (entries.size() > 1 && !value.is_null()) {
+      Value next;
+      reader.read(entries[1], view, scratch, &next);
+      ++neighbours;
+      unlike_neighbours += next.identical(value) ? 0 : 1;
+    }
     if (!value.is_null()) {
       values_.push_back(value.copy_to(arena_));
     }
@@ -81,6 +90,9 @@ ColumnSample::ColumnSample(const catalog::Table& table, catalog::ColumnPosition 
   std::ranges::sort(values_,
                     [&](Value one, Value other) { return ordering_.compare(one, other) < 0; });
   estimate_distinct();
+  // Evenly spread rows never repeat a value that comes in one run, but runs can be counted.
+  distinct_values_ =
+      std::clamp(table_rows * (unlike_neighbours + 1) / (neighbours + 1), 1.0, distinct_values_);
   const auto index = std::ranges::find_if(table.indexes, [&](const catalog::Index& candidate) {
     return candidate.readable && !candidate.is_partial() && !candidate.is_inverted() &&
            candidate.parts.front().column == column;

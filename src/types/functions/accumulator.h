@@ -52,6 +52,18 @@ constexpr Aggregate accumulate() {
         }
       }
     };
+    if constexpr (requires(State state) { state.add_run({}); }) {
+      if (places.mask == 0 && !first.is_constant()) {
+        State& state = *reinterpret_cast<State*>(places[0]);
+        for (std::size_t row = 0; row < call.rows; ++row) {
+          row += state.add_run({first.values + row, call.rows - row});
+          if (row < call.rows && !first[row].is_null()) {
+            state.add(first[row], step);
+          }
+        }
+        return;
+      }
+    }
     if (places.mask == 0) {
       add_each([only = places[0]](std::size_t /*row*/) { return only; });
     } else {
@@ -132,6 +144,21 @@ class NumericSum {
     } else {
       add_slowly(value, step);
     }
+  }
+  // Adds the first of them, for as long as that is simple, and returns how many.
+  std::size_t add_run(std::span<const Value> values) {
+    const std::uint32_t scale = recent_.scale();
+    std::int64_t total = recent_.as_int();
+    std::size_t done = 0;
+    for (std::int64_t sum = 0;
+         done < values.size() && !values[done].is_null() && !values[done].has_bytes() &&
+         values[done].scale() == scale &&
+         !__builtin_add_overflow(total, values[done].as_int(), &sum) && sum != INT64_MIN;
+         ++done) {
+      total = sum;
+    }
+    recent_ = done > 0 ? Value::of_decimal(total, scale) : recent_;
+    return done;
   }
   void save(std::string& out, const Call& call) const { pack_value(total(call.arena()), out); }
   void merge(ByteReader& in, const Step& step) { add(unpack_value(in), step); }

@@ -30,6 +30,15 @@ struct IntegerTotal {
   void add(Value value, const Step& /*step*/) {
     store(bytes.data(), load<__int128_t>(bytes.data()) + value.as_int());
   }
+  std::size_t add_run(std::span<const Value> values) {
+    auto total = load<__int128_t>(bytes.data());
+    std::size_t done = 0;
+    for (; done < values.size() && !values[done].is_null(); ++done) {
+      total += values[done].as_int();
+    }
+    store(bytes.data(), total);
+    return done;
+  }
   void save(std::string& out, const Call& /*call*/) const { ByteWriter(out).fixed(bytes); }
   void merge(ByteReader& in, const Step& /*step*/) {
     store(bytes.data(), load<__int128_t>(bytes.data()) + in.fixed<__int128_t>());
@@ -87,6 +96,13 @@ struct Summary {
   void add(Value value, const Step& step) {
     total.add(value, step);
     ++count;
+  }
+  std::size_t add_run(std::span<const Value> values)
+    requires requires { &Total::add_run; }
+  {
+    const std::size_t done = total.add_run(values);
+    count += static_cast<Int>(done);
+    return done;
   }
   void save(std::string& out, const Call& call) const {
     ByteWriter(out).varint(count);

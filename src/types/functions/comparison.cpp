@@ -47,6 +47,9 @@ struct PaddedOrder : AnyOrder {
   using AnyOrder::AnyOrder;
   template <typename Test>
   bool holds(Value left, Value right) const {
+    if constexpr (Test{}(0, 1) == Test{}(1, 0)) {  // It asks only whether they are equal.
+      return Test{}(without_padding(left), without_padding(right));
+    }
     const auto first = [](Value text) {
       return text.as_bytes().empty() ? 0 : static_cast<unsigned char>(text.as_bytes()[0]);
     };
