@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/status.h"
@@ -27,6 +29,11 @@ class Door {
 
   // Fills in what its clients are doing.
   virtual void describe(NodeStatus& status) = 0;
+
+  // From a fiber. Runs a share of another node's query, for as long as `is_wanted` says so. Gives
+  // no answer if it cannot.
+  virtual std::optional<std::string> run_share(std::string_view request,
+                                               const std::function<bool()>& is_wanted) = 0;
 
   virtual void attach(txn::Store& store) = 0;
   // Turns new clients away and ends every session, without waiting.

@@ -271,6 +271,7 @@ RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry)
   if (!state.went_back) {
     door_.set_password(password_.verifier());
     pages_.set_voters(state.record.voters);
+    share_calls_.set_roles(state.record.primary, state.record.voters);
     door_.list_nodes(nodes_in(peers_.members(), state.record));
   }
   return state;
@@ -306,6 +307,10 @@ void Node::converse(const Call& call, replication::Channel& channel) {
       return request_threads_.converse(channel, [&] { steward_.answer_about_log(channel); });
     case Purpose::kRescue:
       return request_threads_.converse(channel, [&] { steward_.donate(channel); });
+    case Purpose::kShares:
+      return ShareCalls::serve(channel, door_);
+    case Purpose::kReaders:
+      return answer_call(channel, [&] { return json(share_calls_.readers_near(call.from)); });
     case Purpose::kTestify:
       return answer_call(channel, [&] { return json(testify()); });
     case Purpose::kFetch:

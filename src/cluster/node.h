@@ -17,6 +17,7 @@
 #include "cluster/folder.h"
 #include "cluster/peers/link.h"
 #include "cluster/peers/peers.h"
+#include "cluster/peers/share_calls.h"
 #include "cluster/protocol/protocol.h"
 #include "cluster/recovery/memory.h"
 #include "cluster/roles/page_service.h"
@@ -48,6 +49,7 @@ class Node {
   ~Node();
 
   NodeStatus status();
+  ShareCalls& share_calls() { return share_calls_; }
 
  private:
   Node(const NodeOptions& options, Door& door, std::function<void(const std::string&)> failed,
@@ -79,6 +81,7 @@ class Node {
   Folder folder_;
   Memory memory_;
   Peers peers_;
+  ShareCalls share_calls_{peers_};
   ReceiptBook receipts_;
 
   ThreadMutex mutex_;  // Taken before the steward's.

@@ -19,6 +19,7 @@
 #include "runtime/descriptor_budget.h"
 #include "runtime/scheduler.h"
 #include "runtime/sync.h"
+#include "sql/session/queries/lent_work.h"
 #include "sql/session/subscriptions/subscribers.h"
 #include "txn/slots.h"
 
@@ -35,6 +36,9 @@ constexpr Duration kDescriptorWatchInterval = std::chrono::seconds(1);
 constexpr Duration kAcceptPause = std::chrono::milliseconds(5);
 
 constexpr std::size_t kLongestLoggedName = 63;
+
+constexpr std::size_t kSharesForEachWorker = 2;
+constexpr Duration kShareCheckInterval = std::chrono::milliseconds(100);
 
 SqlError authentication_timed_out() {
   return SqlError(sqlstate::kQueryCanceled, "canceling authentication due to timeout").fatal();
@@ -132,6 +136,38 @@ class Server::Service {
     cause_ = Cause::kStopsServing;
   }
 
+  std::optional<std::string> run_share(std::string_view request,
+                                       const std::function<bool()>& is_wanted) {
+    std::unique_lock lock(mutex_);
+    if (refusal_ || shares_ >= kSharesForEachWorker * options_.workers) {
+      return std::nullopt;
+    }
+    const std::int32_t pid = unused_pid();
+    std::optional<std::string> answer;
+    const auto task = scheduler_.spawn([&, pid] {
+      answer = answer_share(pid, request);
+      const std::scoped_lock leaving(mutex_);
+      connections_.erase(pid);
+      share_ended_.notify_all();
+    });
+    connections_.emplace(pid, Connection{task, new_secret(), ++arrivals_});
+    for (++shares_; connections_.contains(pid);) {
+      const Deadline next_check = after(kShareCheckInterval);
+      while (connections_.contains(pid) && Clock::now() < next_check) {
+        share_ended_.wait_until(lock, next_check);
+      }
+      if (connections_.contains(pid)) {
+        lock.unlock();
+        if (!is_wanted()) {
+          task->interrupt(client_lost());
+        }
+        lock.lock();
+      }
+    }
+    --shares_;
+    return answer;
+  }
+
   void refuse(const std::string& reason, Cause cause) {
     const std::scoped_lock lock(mutex_);
     cause_ = refusal_ ? cause_ : cause;
@@ -220,14 +256,22 @@ class Server::Service {
     }
   }
 
-  void start_connection(runtime::Socket socket) {
-    const auto secret = load<std::int32_t>(random_bytes(sizeof(std::int32_t)).data());
-    const std::scoped_lock lock(mutex_);
-    make_room();
+  static std::int32_t new_secret() {
+    return load<std::int32_t>(random_bytes(sizeof(std::int32_t)).data());
+  }
+
+  std::int32_t unused_pid() {
     do {
       last_pid_ = last_pid_ % std::numeric_limits<std::int32_t>::max() + 1;
     } while (connections_.contains(last_pid_));
-    const CancelKey key{last_pid_, secret};
+    return last_pid_;
+  }
+
+  void start_connection(runtime::Socket socket) {
+    const std::int32_t secret = new_secret();
+    const std::scoped_lock lock(mutex_);
+    make_room();
+    const CancelKey key{unused_pid(), secret};
     try {
       auto body = [this, key, client = std::move(socket),
                    counted = runtime::ClientDescriptor()]() mutable {
@@ -340,21 +384,31 @@ class Server::Service {
   }
 
   void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
-    const sql::Login login{key.pid,
-                           channel.socket().peer(),
-                           request.settings,
-                           request.user == options_.user ? "" : request.user,
-                           request.replication,
-                           channel.socket().local()};
+    sql::Login login{key.pid,
+                     channel.socket().peer(),
+                     request.settings,
+                     request.user == options_.user ? "" : request.user,
+                     request.replication,
+                     channel.socket().local()};
     {
       const std::scoped_lock lock(mutex_);
       strangers_.erase(connections_.at(key.pid).arrival);
     }
     const auto admission = admit(key.pid);
     upgrade_.pass();
+    login.replicas = options_.other_replicas.list ? &options_.other_replicas : nullptr;
     Conversation conversation(channel, *engine_, login, options_, traffic_);
     channel.write('K').int32(key.pid).int32(key.secret).finish();
     conversation.run();
+  }
+
+  std::optional<std::string> answer_share(std::int32_t pid, std::string_view request) try {
+    const auto admission = admit(pid);
+    upgrade_.pass();
+    return sql::run_share(*engine_, pid, request);
+  } catch (const std::exception& error) {
+    spdlog::debug("a share of another node's query failed: {}", error.what());
+    return std::nullopt;
   }
 
   void cancel(CancelKey key) {
@@ -383,6 +437,8 @@ class Server::Service {
   std::int32_t last_pid_ = 0;
   std::size_t sessions_ = 0;
   runtime::ConditionVariable no_sessions_;
+  std::size_t shares_ = 0;
+  runtime::ConditionVariable share_ended_;
 
   runtime::Listener listener_;
   runtime::Scheduler scheduler_;  // Destroyed before what its fibers use, and waits for them.
@@ -399,6 +455,11 @@ std::vector<txn::Slot> Server::slots() const { return service_->slots(); }
 std::size_t Server::stopped_subscriptions() const { return service_->stopped_subscriptions(); }
 void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
 void Server::set_password(const std::string& verifier) { service_->set_password(verifier); }
+std::optional<std::string> Server::run_share(std::string_view request,
+                                             const std::function<bool()>& is_wanted) {
+  return service_->run_share(request, is_wanted);
+}
+
 void Server::attach(txn::Store& store) { service_->attach(store); }
 void Server::refuse(const std::string& reason, Cause cause) { service_->refuse(reason, cause); }
 void Server::detach() { service_->detach(); }

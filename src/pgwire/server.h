@@ -14,6 +14,7 @@
 #include "pgwire/traffic.h"
 #include "runtime/socket.h"
 #include "runtime/tls.h"
+#include "sql/exec/other_replicas.h"
 #include "sql/exec/workspace.h"
 #include "sql/session/monitoring/node_row.h"
 #include "sql/session/settings/settings.h"
@@ -43,6 +44,7 @@ struct ServerOptions {
   };
   std::function<sql::Upstream()> find_upstream = [] { return sql::Upstream(); };
   std::function<sql::ArchiverRow()> describe_archiver = [] { return sql::ArchiverRow(); };
+  sql::exec::OtherReplicas other_replicas;
 };
 
 class Server {
@@ -64,6 +66,11 @@ class Server {
 
   // Replaces ServerOptions::password_verifier, for later logins.
   void set_password(const std::string& verifier);
+
+  // Runs a share of another node's query on a worker, and gives the answer, or none if it cannot.
+  // Meanwhile it calls `is_wanted` a few times a second.
+  std::optional<std::string> run_share(std::string_view request,
+                                       const std::function<bool()>& is_wanted);
 
   // Starts serving. To change to another store, detach() first.
   void attach(txn::Store& store);

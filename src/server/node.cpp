@@ -94,21 +94,23 @@ class SqlDoor : public cluster::Door {
   SqlDoor(const Config& config, const runtime::TlsIdentity* tls)
       : archive_(config.archive),
         keeper_(config),
-        server_({.address = {config.host, config.port},
-                 .user = config.user,
-                 .database = config.database,
-                 .password_verifier = config.password_verifier,
-                 .workers = worker_count(config),
-                 .max_connections = config.max_connections,
-                 .workspace = {.memory_bytes = query_memory(config),
-                               .file_bytes = config.temp_file_bytes,
-                               .directory = config.data_dir},
-                 .settings = sql::Settings::defaults()->with("log_min_duration_statement",
-                                                             config.log_min_duration_statement),
-                 .tls = tls,
-                 .list_replicas = [this] { return replica_rows(list_replicas_()); },
-                 .find_upstream = [this] { return find_upstream(); },
-                 .describe_archiver = [this] { return describe_archiver(); }}) {}
+        server_(
+            {.address = {config.host, config.port},
+             .user = config.user,
+             .database = config.database,
+             .password_verifier = config.password_verifier,
+             .workers = worker_count(config),
+             .max_connections = config.max_connections,
+             .workspace = {.memory_bytes = query_memory(config),
+                           .file_bytes = config.temp_file_bytes,
+                           .directory = config.data_dir},
+             .settings = sql::Settings::defaults()->with("log_min_duration_statement",
+                                                         config.log_min_duration_statement),
+             .tls = tls,
+             .list_replicas = [this] { return replica_rows(list_replicas_()); },
+             .find_upstream = [this] { return find_upstream(); },
+             .describe_archiver = [this] { return describe_archiver(); },
+             .other_replicas = config.cluster ? other_replicas() : sql::exec::OtherReplicas()}) {}
 
   void list_nodes(const std::vector<cluster::NodeStatus>& nodes) override {
     std::vector<sql::NodeRow> rows;
@@ -133,6 +135,10 @@ class SqlDoor : public cluster::Door {
   std::size_t stopped_subscriptions() const { return server_.stopped_subscriptions(); }
   // The node ends every session before it is gone.
   void belong_to(cluster::Node& node) { node_ = &node; }
+  std::optional<std::string> run_share(std::string_view request,
+                                       const std::function<bool()>& is_wanted) override {
+    return server_.run_share(request, is_wanted);
+  }
   void attach(txn::Store& store) override {
     server_.attach(store);
     const std::scoped_lock lock(mutex_);
@@ -162,6 +168,14 @@ class SqlDoor : public cluster::Door {
       runtime::run_blocking([&] { name = node->status().upstream; });
     }
     return name.empty() ? std::nullopt : sql::Upstream(name);
+  }
+  sql::exec::OtherReplicas other_replicas() {
+    return {[this](std::size_t most) {
+              cluster::Node* node = node_;
+              return node != nullptr ? node->share_calls().list(most)
+                                     : std::vector<std::string>{""};
+            },
+            [this](const std::string& name) { return node_.load()->share_calls().call(name); }};
   }
   sql::ArchiverRow describe_archiver() {
     sql::ArchiverRow row;

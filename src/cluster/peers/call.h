@@ -30,6 +30,8 @@ enum class Purpose : std::uint8_t {
   kFetch,      // Starts a rescue.
   kBackup,     // The answer is that of replication/backup.h.
   kInventory,  // Of fresh_start.h. Only nodes ask this.
+  kReaders,    // Of share_calls.h. The same.
+  kShares,     // The same, with any number of requests.
 };
 
 struct Call {

@@ -122,6 +122,7 @@ class Accumulator::SeenValues {
 Accumulator::Accumulator(const plan::Aggregate& step, const plan::AggregateCall& call, State& state,
                          Layout input, std::size_t offset)
     : stage_(step.stage),
+      gives_states_(step.gives_states || stage_ == AggregateStage::kPartial),
       call_(as_run(call, stage_)),
       function_(state, *call.function, call.args, call.id),
       offset_(offset),

@@ -71,11 +71,12 @@ class Accumulator {
   Batch next_put_off();
   Value result_with_rest(char* group, Arena& arena);
   Value plain_result(const char* group, Arena& arena) const {
-    return stage_ == plan::Aggregate::Stage::kPartial ? function_.save(group + offset_, arena)
-                                                      : function_.finish(group + offset_, arena);
+    return gives_states_ ? function_.save(group + offset_, arena)
+                         : function_.finish(group + offset_, arena);
   }
 
   const plan::Aggregate::Stage stage_;
+  const bool gives_states_;
   const plan::AggregateCall call_;
   AggregateFunction function_;
   const std::size_t offset_;

@@ -28,6 +28,9 @@
 
 namespace baton::sql::exec {
 
+struct OtherReplicas;
+struct Share;
+
 // What this refers to must last until finish(). The workspace must outlive the Execution.
 struct Context {
   // Each helper holds some megabytes of buffers that no Reservation counts, so a node with little
@@ -52,6 +55,8 @@ struct Context {
   Usage* usage = nullptr;
   bool keeps_generated = false;  // These two are as in catalog::WriteContext.
   bool as_stored = false;
+  const OtherReplicas* replicas = nullptr;
+  const Share* share = nullptr;  // What the scans with a spread_number read. Null for all.
 };
 
 class Run;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/exec/shares.h"
 #include "txn/scan.h"
 #include "types/array.h"
 #include "types/ordering.h"
@@ -141,6 +142,11 @@ void KeyRanges::narrow(const std::optional<catalog::Bound>& edge,
 }
 
 txn::KeyRange KeyRanges::range() {
+  const Share* share = scan_.spread_number ? state_.context->share : nullptr;
+  return share != nullptr ? share->narrow(*scan_.spread_number, whole_range()) : whole_range();
+}
+
+txn::KeyRange KeyRanges::whole_range() {
   if (prefix_.empty() && !low_ && !high_) {
     return {};
   }

@@ -21,7 +21,7 @@ class KeyRanges {
   bool advance();
 
   std::span<const Value> prefix() const { return prefix_; }
-  // The prefix with the bounds. Valid until the next call.
+  // The prefix with the bounds, within any share. Valid until the next call.
   txn::KeyRange range();
 
   // Frees the values. Returns the most that a part has had.
@@ -38,6 +38,7 @@ class KeyRanges {
   void evaluate(Part& part, const catalog::IndexPart& shape);
   std::optional<catalog::Bound> evaluate(const EvaluatorPtr& edge, bool inclusive);
 
+  txn::KeyRange whole_range();
   bool find_first_part(bool from_start);
   void narrow(const std::optional<catalog::Bound>& edge, std::span<const EvaluatorPtr> further,
               bool is_at_start);

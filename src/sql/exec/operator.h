@@ -110,6 +110,7 @@ OperatorPtr make_step(const plan::Recursive& step, const plan::Node& node, State
 OperatorPtr make_step(const plan::Lock& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Modify& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Exchange& step, const plan::Node& node, State& state);
+OperatorPtr make_step(const plan::Spread& step, const plan::Node& node, State& state);
 
 // Ends the run of every subquery. Returns whether they are all small enough to keep.
 bool rest_subqueries(State& state);

@@ -6,8 +6,24 @@
 #include "runtime/idle_workers.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/partition_scan.h"
+#include "sql/plan/spreading.h"
 
 namespace baton::sql::exec {
+namespace {
+
+bool may_use_cores(const plan::Plan& plan, const Context& context) {
+  return context.parallelism.forced || (plan.is_large && context.most_helpers() != 0 &&
+                                        runtime::worker_count() > 1 && !runtime::heap::is_tight());
+}
+
+bool may_use_replicas(const plan::Plan& plan, const Context& context) {
+  return (context.parallelism.forced ||
+          (plan.is_large && plan.root->estimate.total >= plan::kLeastSpreadWork)) &&
+         context.replicas != nullptr && context.parallelism.replicas != 0 &&
+         context.session.transaction().id() == TxnId{};
+}
+
+}  // namespace
 
 Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
   constexpr double kCostOfShortStatement = 200'000;
@@ -27,8 +43,7 @@ Run::Run(const plan::Plan& plan, const Context& context, Activity* activity) {
 }
 
 bool Run::may_split(const plan::Plan& plan, const Context& context) {
-  return context.parallelism.forced || (plan.is_large && context.most_helpers() != 0 &&
-                                        runtime::worker_count() > 1 && !runtime::heap::is_tight());
+  return may_use_cores(plan, context) || may_use_replicas(plan, context);
 }
 
 void Run::split() {
@@ -55,9 +70,14 @@ void Run::split() {
       return std::vector<std::size_t>();
     }
   };
-  state_.parallel = split_plan(
-      *state_.plan, {std::min(runtime::worker_count(), 1 + state_.context->most_helpers()),
-                     state_.context->parallelism.forced, count_entries, select_inputs});
+  const plan::Plan& plan = *state_.plan;
+  const Context& context = *state_.context;
+  const plan::SplitOptions options{std::min(runtime::worker_count(), 1 + context.most_helpers()),
+                                   context.parallelism.forced, count_entries, select_inputs};
+  const plan::NodePtr root =
+      may_use_replicas(plan, context) ? spread_plan(plan, options) : plan.root;
+  state_.parallel =
+      may_use_cores(plan, context) ? split_plan(plan, root, options) : plan::ParallelPlan{root};
 }
 
 void Run::set_context(const Context& context) {

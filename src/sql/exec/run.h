@@ -13,7 +13,8 @@ class Run {
   // With `activity`, the operators record there what they do.
   Run(const plan::Plan& plan, const Context& context, Activity* activity = nullptr);
 
-  // Whether a run would look for work to split among cores. Such a one is never restarted.
+  // Whether a run would look for work to split among cores or replicas. Such a one is never
+  // restarted.
   static bool may_split(const plan::Plan& plan, const Context& context);
   const plan::ParallelPlan& parallel() const { return state_.parallel; }
 

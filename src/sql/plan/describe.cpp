@@ -182,6 +182,7 @@ class StepDescriber {
     out_.title = kKinds[raw(exchange.kind)];
     detail("Partition Key", exchange.keys);
   }
+  void operator()(const Spread& /*spread*/) { out_.title = "Spread Over Replicas"; }
   void operator()(const Lock& /*lock*/) { out_.title = "LockRows"; }
   void operator()(const Modify& modify) {
     constexpr std::string_view kVerbs[] = {"Insert", "Update", "Delete", "Merge"};

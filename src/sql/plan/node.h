@@ -76,6 +76,8 @@ struct TableScan {
   // For some of the filter's conditions, in a forward scan of the table's own tree. They only spare
   // it rows, so it is right without them.
   std::vector<TokenSearch> searches;
+  // Its place among the scans that a Spread above shares out. It then reads only the current share.
+  std::optional<std::uint32_t> spread_number;
 };
 
 struct VirtualScan {
@@ -183,7 +185,8 @@ struct Aggregate {
   std::vector<AggregateCall> calls;
   std::vector<std::vector<types::Value>> certain_groups;  // Those of the empty grouping sets.
   Stage stage = Stage::kWhole;
-  bool sorted = false;  // Equal keys arrive together, and the order is kept.
+  bool sorted = false;        // Equal keys arrive together, and the order is kept.
+  bool gives_states = false;  // In any stage, since another step will merge them.
 };
 
 // Keeps the first row for each key.
@@ -302,10 +305,17 @@ struct Exchange {
   std::size_t pieces = 1;  // How many its input is worth cutting into.
 };
 
+// Cuts some scans below into shares, runs its input once for each, here or on another replica, and
+// gives the rows in the order of the shares. Only spreading.h makes these.
+struct Spread {
+  NodePtr portable;  // What the input was before it was split among this node's cores.
+  std::size_t most_shares;
+};
+
 using Step = std::variant<TableScan, VirtualScan, Values, ExternalRows, ExpandSets, Filter, Gate,
                           Project, Append, MergeAppend, Either, Attempt, NestedLoop, LookupJoin,
                           HashJoin, Aggregate, Distinct, SetCompare, Window, Sort, Limit,
-                          Materialize, With, CteScan, Recursive, Lock, Modify, Exchange>;
+                          Materialize, With, CteScan, Recursive, Lock, Modify, Exchange, Spread>;
 
 // Costs are in rough nanoseconds, inputs included.
 struct Estimate {

@@ -24,6 +24,8 @@ constexpr std::size_t kForcedPieces = 5;
 constexpr double kLeastRangeEntries = 100'000;
 constexpr double kMostBroadcastRows = 200'000;
 constexpr double kFewGroups = 100;
+constexpr double kFewBroadcastRows = 2000;
+constexpr double kRowsForEachState = 16;
 constexpr double kEntriesInLeaf = 500;  // A key range is cut between leaves.
 
 struct Need {
@@ -106,10 +108,20 @@ class Splitter {
                                                      kPiecesForEachCore * options_.cores));
   }
 
+  // Each piece may give every group, so with many groups there are fewer.
+  std::size_t pieces_for_groups(const Node& node) const {
+    const double affordable = node.input().estimate.rows / kRowsForEachState / node.estimate.rows;
+    return static_cast<std::size_t>(std::min<double>(
+        pieces_for(node), std::max({affordable, 2.0 * options_.cores, 1.0 * kForcedPieces})));
+  }
+
   PieceSource new_source() { return PieceSource{++sources_}; }
 
   NodePtr exchange(Exchange step, const NodePtr& input) const {
-    step.pieces = pieces_for(*input);
+    const auto* aggregate = input->as<Aggregate>();
+    step.pieces = aggregate != nullptr && aggregate->stage == Stage::kPartial
+                      ? pieces_for_groups(*input)
+                      : pieces_for(*input);
     return make_node(passing(std::move(step), input));
   }
   NodePtr gather(const NodePtr& input) const { return exchange({Exchange::Kind::kGather}, input); }
@@ -220,14 +232,8 @@ class Splitter {
   }
 
   Forms split(const Append& append, const NodePtr& node, const Need& need) {
-    if (append.pruning && append.pruning->keys.has_key_range() && !has_subquery(*node)) {
-      Node rest{Append{std::make_shared<Pruning>()}, {}, node->columns, {0, 0, 0}, node->order};
-      for (const std::size_t input : options_.select_inputs(*append.pruning)) {
-        rest.inputs.push_back(node->inputs[input]);
-        rest.estimate.rows += node->input(input).estimate.rows;
-        rest.estimate.total += node->input(input).estimate.total;
-      }
-      return rest.inputs.empty() ? Forms{node} : visit(make_node(std::move(rest)), need);
+    if (const NodePtr rest = with_partitions_pruned(*node, options_)) {
+      return rest->inputs.empty() ? Forms{node} : visit(rest, need);
     }
     std::vector<NodePtr> wholes;
     std::vector<NodePtr> fragments;
@@ -261,6 +267,10 @@ class Splitter {
     return visit(node->inputs[is_narrow ? 0 : 1], need);
   }
 
+  Forms split(const Spread& /*step*/, const NodePtr& node, const Need& /*need*/) {
+    return {over(*node, {visit(node->inputs[0], {}).whole})};
+  }
+
   Forms split(const Attempt& /*step*/, const NodePtr& node, const Need& need) {
     return {over(*node, {node->inputs[0], visit(node->inputs[1], need).whole})};
   }
@@ -275,10 +285,10 @@ class Splitter {
     // Each core builds the whole table from a broadcast, which spares moving the probe rows.
     const double built = node->input(1).estimate.rows;
     const double probed = node->input(0).estimate.rows;
-    const bool is_small =
-        options_.forced
-            ? built < probed
-            : built < kMostBroadcastRows && (built * options_.cores < probed || !is_large(*node));
+    const bool is_small = options_.forced ? built < probed
+                                          : built < kMostBroadcastRows &&
+                                                (built * options_.cores < probed ||
+                                                 built < kFewBroadcastRows || !is_large(*node));
     if (join.build_rows == Lone::kNone && (is_small || join.probe_keys.empty())) {
       join.keeps_table = true;
       const NodePtr all = exchange({Exchange::Kind::kBroadcast}, build.best());
@@ -382,7 +392,8 @@ class Splitter {
       return finalize(aggregate, *node, input.fragment.node);
     }
     if (can_partition && (!distinct || input.fragment.keeps_together(aggregate.keys) ||
-                          !shrinks_each_piece(node->estimate.rows, node->input()))) {
+                          (!options_.forced && 2 * node->estimate.rows * pieces_for_groups(*node) >=
+                                                   node->input().estimate.rows))) {
       forms.fragment = {over(*node, {together(input, aggregate.keys).node})};
     } else if (distinct) {
       Keys keys = aggregate.keys;
@@ -433,10 +444,24 @@ bool is_worth_splitting(const Plan& plan) {
          });
 }
 
-ParallelPlan split_plan(const Plan& plan, const SplitOptions& options) {
+NodePtr with_partitions_pruned(const Node& append, const SplitOptions& options) {
+  const auto& pruning = append.as<Append>()->pruning;
+  if (!pruning || !pruning->keys.has_key_range() || has_subquery(append)) {
+    return nullptr;
+  }
+  Node rest{Append{std::make_shared<Pruning>()}, {}, append.columns, {0, 0, 0}, append.order};
+  for (const std::size_t input : options.select_inputs(*pruning)) {
+    rest.inputs.push_back(append.inputs[input]);
+    rest.estimate.rows += append.input(input).estimate.rows;
+    rest.estimate.total += append.input(input).estimate.total;
+  }
+  return make_node(std::move(rest));
+}
+
+ParallelPlan split_plan(const Plan& plan, const NodePtr& root, const SplitOptions& options) {
   Splitter splitter(plan, options);
   const Need need{.is_ordered = has_sort(*plan.statement.root)};
-  ParallelPlan parallel{splitter.visit(plan.root, need).whole};
+  ParallelPlan parallel{splitter.visit(root, need).whole};
   for (const auto& [query, subquery] : plan.subqueries) {
     if (runs_once(subquery)) {
       const bool reads_all = subquery.root->as<Materialize>() != nullptr;

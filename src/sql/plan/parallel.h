@@ -34,6 +34,11 @@ struct SplitOptions {
 };
 
 bool is_worth_splitting(const Plan& plan);
-ParallelPlan split_plan(const Plan& plan, const SplitOptions& options);
+// `root` is the plan's, or stands for it.
+ParallelPlan split_plan(const Plan& plan, const NodePtr& root, const SplitOptions& options);
+
+// An Append of only those partitions that this run reads. Null if that cannot be known yet, or if
+// the node has nothing to prune by.
+NodePtr with_partitions_pruned(const Node& append, const SplitOptions& options);
 
 }  // namespace baton::sql::plan

@@ -92,7 +92,8 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
       block(*this),
       statement_timeout(statement_timed_out),
       takes_replication_commands(login.replication),
-      slots(engine.store, login.pid) {
+      slots(engine.store, login.pid),
+      replicas_(login.replicas) {
   if (login.replication) {
     require_replication("start WAL sender");
   }
@@ -257,15 +258,17 @@ BindContext Environment::bind_context(const catalog::CatalogPtr& catalog) {
 
 exec::Context Environment::execution_context(const txn::View& view,
                                              std::span<const types::Value> parameters) {
-  return {catalogs,
-          view,
-          *this,
-          functions,
-          engine.workspace,
-          parameters,
-          settings.values().parallelism,
-          nullptr,
-          &engine.usage};
+  exec::Context context{catalogs,
+                        view,
+                        *this,
+                        functions,
+                        engine.workspace,
+                        parameters,
+                        settings.values().parallelism,
+                        nullptr,
+                        &engine.usage};
+  context.replicas = replicas_;
+  return context;
 }
 
 std::optional<std::string> Environment::show(std::string_view name) const {

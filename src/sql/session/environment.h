@@ -42,6 +42,7 @@ struct Login {
   std::string user;          // Already authenticated. Empty for the bootstrap superuser.
   bool replication = false;  // Whether it takes replication commands too.
   runtime::Address server;   // Where the client reached it.
+  const exec::OtherReplicas* replicas = nullptr;  // That its queries may use.
 };
 
 class Environment final : public system::Host,
@@ -185,6 +186,7 @@ class Environment final : public system::Host,
   const char* const stack_start_ = static_cast<const char*>(__builtin_frame_address(0));
   runtime::Pace call_pace_;
   DomainChecks domain_checks_;
+  const exec::OtherReplicas* replicas_ = nullptr;
   bool is_in_upkeep_ = false;
   routines::CompiledCache* compiled_routines_ = nullptr;
 };

@@ -96,14 +96,14 @@ std::string timeout(Name name, Text text, SettingValues& values) {
   return fmt::format("{:.0f}{}", count / unit.milliseconds, unit.name);
 }
 
-std::string parallel_helpers(Name name, Text text, SettingValues& values) {
-  unsigned helpers = 0;
-  if (!absl::SimpleAtoi({text.data(), text.size()}, &helpers) ||
-      helpers > plan::Parallelism::kMostHelpers) {
+template <unsigned plan::Parallelism::* kCount, unsigned kMost>
+std::string parallel_count(Name name, Text text, SettingValues& values) {
+  unsigned count = 0;
+  if (!absl::SimpleAtoi({text.data(), text.size()}, &count) || count > kMost) {
     throw invalid(name, text);
   }
-  values.parallelism.helpers = helpers;
-  return std::to_string(helpers);
+  values.parallelism.*kCount = count;
+  return std::to_string(count);
 }
 
 std::string forced_parallelism(Name name, Text text, SettingValues& values) {
@@ -237,6 +237,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"application_name", "", application_name, kReported},
     // For dumps and restores, which must move data that this release would not have let in.
     {"baton.as_stored", "off", any_boolean},
+    {"baton.max_replicas_per_query", "8",
+     parallel_count<&plan::Parallelism::replicas, plan::Parallelism::kMostReplicas>},
     // Lets a superuser's restore take the definitions past their part of the memory.
     {"baton.restoring", "off", any_boolean},
     // Saves the round trip of SHOW baton.commit_lsn. It is off because it adds a message to every
@@ -259,7 +261,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
      timeout<&SettingValues::idle_in_transaction_timeout>},
     {"idle_session_timeout", "0", timeout<&SettingValues::idle_session_timeout>},
     {"lock_timeout", "0", timeout<&SettingValues::lock_timeout>},
-    {"max_parallel_workers_per_gather", "1024", parallel_helpers},
+    {"max_parallel_workers_per_gather", "1024",
+     parallel_count<&plan::Parallelism::helpers, plan::Parallelism::kMostHelpers>},
     // Names slow statements. It is off because it puts their text, literals included, in the node's
     // messages. Set it while looking for one (journal/off-by-default.md).
     {"log_min_duration_statement", "-1", slow_statement, !kReported, kForSuperusers},
