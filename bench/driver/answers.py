@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .books import broken_books, snapshot_of
-from .cluster import Cluster, Node, Session
+from .cluster import USE_NO_OTHER_NODE, Cluster, Node, Session
 from .data import RowCounts, count_rows
 from .pgbench import HOLD, PAY, SETTLE, Log
 from .processes import NIGHT, RunError, run
@@ -26,7 +26,8 @@ def broken_invariants(cluster: Cluster, node: Node, snapshot: str | None = None,
     before = ["-c", "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
               "-c", f"SET TRANSACTION SNAPSHOT '{snapshot}'"] if snapshot else []
     try:
-        lines = run(cluster.psql(node, *before, "-f", script), env=cluster.environment).splitlines()
+        lines = run(cluster.psql(node, "-c", USE_NO_OTHER_NODE, *before, "-f", script),
+                    env=cluster.environment).splitlines()
     except RunError as error:
         return [str(error)]
     if len(lines) != INVARIANTS:

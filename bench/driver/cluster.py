@@ -11,6 +11,10 @@ from psycopg.conninfo import make_conninfo
 
 Session = psycopg.Connection[tuple[Any, ...]]
 
+# Keeps a session's queries to its own node's copy of the data, on any server. It gives no rows.
+USE_NO_OTHER_NODE = ("SELECT FROM pg_settings WHERE CASE name WHEN 'baton.max_replicas_per_query' "
+                     "THEN set_config(name, '0', false) IS NULL END")
+
 
 @dataclass(frozen=True)
 class Node:

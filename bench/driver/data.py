@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from .cluster import Cluster, Node, value_of
+from .cluster import USE_NO_OTHER_NODE, Cluster, Node, value_of
 from .processes import NIGHT, RunError, run, started
 from .usage import CpuMeter
 
@@ -130,5 +130,6 @@ def count_rows(cluster: Cluster, node: Node, above: int | None = None) -> RowCou
     """With `above`, only the transfers with higher ids."""
     chosen = "" if above is None else f" WHERE id > {above}"
     with cluster.connect(node) as session:
+        session.execute(USE_NO_OTHER_NODE)
         return RowCounts(value_of(session, f"SELECT count(*) FROM transfers{chosen}"),
                          value_of(session, "SELECT count(*) FROM holds"))
