@@ -7,6 +7,7 @@ log beside the writers that made it. Those write a day's worth, in runs of --sec
 
 import contextlib
 import dataclasses
+import os
 import resource
 import shutil
 import statistics
@@ -30,6 +31,12 @@ PAGE_BYTES = 16 << 10
 
 def bytes_in(folder: Path) -> int:
     return sum(file.stat().st_blocks * 512 for file in folder.rglob("*") if file.is_file())
+
+
+def uncache(folder: Path) -> None:
+    for file in filter(Path.is_file, folder.rglob("[0-9a-f]*[0-9a-f]")):
+        with file.open("rb") as opened:
+            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class Trial:
@@ -100,6 +107,7 @@ class Trial:
 
     def restore(self, what: str) -> float:
         restored = self.node(self.folder / "restored")
+        uncache(self.vault)
         seconds = self.backup(what, "restore", "--data-dir", restored.folder / "node0",
                               f"--memory={self.options.memory}")
         with contextlib.ExitStack() as stack:
@@ -115,8 +123,7 @@ class Trial:
         pages = self.up.folder / "node0/pages"
         for _ in range(3):
             shutil.rmtree(self.vault, ignore_errors=True)
-            for file in pages.iterdir():  # The node reads past the kernel's cache.
-                run(["dd", f"if={file}", "iflag=nocache", "count=0"])
+            uncache(pages)  # The node reads past the kernel's cache.
             self.timed(f"cp and sync of {bytes_in(pages) / 1e6:.0f} MB",
                        ["sh", "-c", 'cp -r --reflink=never "$0" "$1" && sync "$1"/*', pages,
                         self.folder / "copy"])

@@ -6,6 +6,7 @@
 #include "sql/session/session.h"
 #include "sql/session/subscriptions/applier.h"
 #include "stream/pgoutput.h"
+#include "support/fuzzing.h"
 #include "support/temp_dir.h"
 
 namespace baton::sql::subscriptions {
@@ -125,7 +126,7 @@ TEST_P(ApplierFuzz, EachTransactionIsAppliedWholeOrRefused) {
     starts[table->oid] = stream::kWithoutCopy;
   }
 
-  std::mt19937 random(GetParam());
+  std::mt19937 random(test::fuzz_seed(GetParam()));
   std::size_t applied = 0;
   constexpr std::uint64_t kRounds = 300;
   for (std::uint64_t round = 1; round <= kRounds; ++round) {

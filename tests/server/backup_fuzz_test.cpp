@@ -5,26 +5,13 @@
 
 #include "pages/copy_chunks.h"
 #include "server/backup/page_layers.h"
+#include "support/fuzzing.h"
 #include "support/temp_dir.h"
 
 namespace baton::server {
 namespace {
 
-std::string mutated(std::string bytes, std::mt19937& random) {
-  const std::size_t at =
-      random() % (random() % 2 == 0 ? bytes.size() : std::min(bytes.size(), 40UL));
-  switch (random() % 4) {
-    case 0:
-      return bytes.substr(0, at);
-    case 1:
-      return bytes.insert(at, 1 + random() % 10, '\xff');
-    case 2:
-      return bytes.erase(at, 1 + random() % 4);
-    default:
-      bytes[at] = static_cast<char>(bytes[at] ^ (1 + random() % 255));
-      return bytes;
-  }
-}
+using test::mutated;
 
 // It has these pages, and says that the first four exist.
 std::string part_with(std::initializer_list<std::uint64_t> numbers) {
@@ -69,7 +56,7 @@ class BackupFuzz : public testing::TestWithParam<int> {
   test::TempDir dir;
   Vault vault{Place{.location = dir.path()}};
   BackupManifest manifest;
-  std::mt19937 random{static_cast<unsigned>(GetParam())};
+  std::mt19937 random{test::fuzz_seed(GetParam())};
 };
 
 TEST_P(BackupFuzz, EachListedPageComesOnceOrTheBackupIsRefused) {

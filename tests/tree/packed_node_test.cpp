@@ -10,6 +10,10 @@
 #include "pages/changes.h"
 #include "tree/packed_leaf.h"
 #include "tree/page_format.h"
+#include "support/fuzzing.h"
+#include "log/file_format.h"
+#include "tree/excerpt.h"
+#include "tree/column_run.h"
 #include "tree/stamp.h"
 
 namespace baton::tree {
@@ -439,7 +443,7 @@ TEST(PackedLeaf, MergingItAgainAndAgainKeepsItRightAndSmall) {
 TEST(PackedNode, DamagedBytesStayWithinBounds) {
   std::size_t refused = 0;
   for (std::uint64_t seed = 0; seed < 120; ++seed) {
-    RandomNode made(seed);
+    RandomNode made(test::fuzz_seed(seed));
     const std::string intact = pack(made.page);
     const auto copy = std::make_unique<PageBuffer>();
     for (int round = 0; round < 60 && !intact.empty(); ++round) {
@@ -467,6 +471,34 @@ TEST(PackedNode, DamagedBytesStayWithinBounds) {
     }
   }
   EXPECT_GT(refused, 1000U);
+}
+
+// A wish has no checksum, and its offsets say what the lender reads.
+TEST(PackedNode, AFuzzedWishIsRefusedOrGetsASoundNode) {
+  std::size_t trimmed = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(test::fuzz_seed(seed));
+    PageBuffer page{};
+    Node node(page.bytes);
+    fill_with_rows(node, seed, random);
+    const std::string packed = pack(page);
+    Wanted wanted{.lead = "\1"};
+    wanted.add_up_to(17 + seed % 2 * 2, kTextAt);
+    wanted.start_at = seed % 2 * 17;
+    const std::string intact = Wish{.tree = TreeId{20}, .wanted = wanted}.encode();
+    for (int round = 0; round < 100; ++round) {
+      log::is_undamaged([&] {
+        const std::string damaged = test::mutated(intact, random);
+        const Wish wish = Wish::decode(damaged);
+        if (std::string lent;
+            wish.wanted && PackedNode(packed.data()).append_trimmed(*wish.wanted, lent)) {
+          EXPECT_TRUE(PackedNode::is_sound(lent));
+          ++trimmed;
+        }
+      });
+    }
+  }
+  EXPECT_GT(trimmed, 100U);
 }
 
 }  // namespace

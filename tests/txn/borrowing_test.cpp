@@ -133,6 +133,9 @@ class Excerpts : public Borrowing {
   void SetUp() override {
     options_.storage.memory_bytes = 8 << 20;
     Borrowing::SetUp();
+    fill_pool();
+  }
+  void fill_pool() {
     pages::BufferPool& pool = replica().storage().pool();
     for (std::size_t page = pool.capacity(); !pool.borrower().takes_excerpts(); ++page) {
       pool.try_write_scratch(PageId{raw(pages::kFirstScratchPage) + page});
@@ -232,6 +235,25 @@ TEST_F(Excerpts, AScanThatPausedThroughAnOutageGoesOn) {
   }
   EXPECT_GE(batches, 2);
   EXPECT_EQ(rows, kRows);
+}
+
+TEST_F(Excerpts, FuzzedOnesGiveTheRightRowsOrAnError) {
+  const Rows expected = primary_rows();
+  int refused = 0;
+  std::mt19937 random(test::fuzz_seed(1));
+  for (int round = 0; round < 8; ++round) {
+    restart_replica();
+    fill_pool();
+    const auto stop_damage = lender_.damage_answers(random());
+    for (std::uint64_t row = 0; row < kRows; row += 20) {
+      refused += state_of([&] { EXPECT_EQ(read(row), std::to_string(row)); }) == "58030" ? 1 : 0;
+    }
+    state_of([&] { EXPECT_EQ(Client(replica(), tree_).rows(), expected); });
+    stop_damage();
+    EXPECT_EQ(Client(replica(), tree_).rows(), expected);
+    EXPECT_GT(excerpts(), 0U);
+  }
+  EXPECT_GT(refused, 10);
 }
 
 class PageServer : protected HasLender, public StoreTest {};

@@ -120,6 +120,18 @@ TEST_P(LeafParts, ADroppedTreeIsFreedThoughItHasParts) {
   EXPECT_EQ(completed(), 0U);
 }
 
+TEST_P(LeafParts, FuzzedOnesGiveTheRightRowsOrAnError) {
+  const auto stop_damage = lender_.damage_answers(test::fuzz_seed(1));
+  int refused = 0;
+  for (std::uint64_t row = 0; row < kLoadedRows; row += 20) {
+    refused += state_of([&] { EXPECT_EQ(get(key(row)), std::to_string(row)); }) == "58030" ? 1 : 0;
+  }
+  stop_damage();
+  EXPECT_GT(refused, 0);
+  EXPECT_GT(parts(), 0U);
+  EXPECT_EQ(Client(primary(), tree_).rows(), Client(replica(), tree_).rows());
+}
+
 TEST_P(LeafParts, WritersAgreeWithAModelAndWithTheReplica) {
   constexpr std::uint64_t kWriters = 3;
   std::array<Rows, kWriters> models;

@@ -1,9 +1,12 @@
 // Stands in for the page servers, in a test of a store that keeps no pages.
 #pragma once
 
+#include <random>
+
 #include "pages/lent_page.h"
 #include "tree/excerpt.h"
 #include "tree/leaf_part.h"
+#include "support/fuzzing.h"
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -27,6 +30,7 @@ class Lender final : public pages::PageSource {
       if (Store* store = store_) {
         before_lending(*loan);
         fill(*store, *loan);
+        after_lending_(*loan);
       } else {
         loan->error = SqlError(sqlstate::kIoError, "away");
       }
@@ -36,6 +40,16 @@ class Lender final : public pages::PageSource {
   }
   Lsn oldest_needed_log() const override { return needed_log; }
   Lsn pace_limit() const override { return Lsn{UINT64_MAX}; }
+
+  // Every third answer, on average, until the result is called.
+  auto damage_answers(std::uint64_t seed) {
+    between_loans([&] {
+      after_lending_ = [random = std::mt19937(seed)](Loan& loan) mutable {
+        loan.packed = random() % 3 == 0 ? test::mutated(loan.packed, random) : loan.packed;
+      };
+    });
+    return [this] { between_loans([this] { after_lending_ = [](Loan&) {}; }); };
+  }
 
   // Starts `action`, and returns once it has asked for a page whose answer is held back.
   template <typename Action>
@@ -81,6 +95,7 @@ class Lender final : public pages::PageSource {
   std::atomic<bool> holding_ = false;
   runtime::Watermark asked_;
   std::mutex mutex_;
+  std::function<void(Loan&)> after_lending_ = [](Loan&) {};
   std::vector<std::shared_ptr<Loan>> held_;
 };
 
