@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/work_line.h"
 #include "log/frame.h"
 #include "txn/records.h"
 
@@ -91,12 +92,19 @@ void Archive::require(Lsn from, Lsn to) const {
   }
 }
 
+// One request to a bucket brings only a few times what the night logs meanwhile.
 void Archive::read(std::uint64_t cluster, Lsn from, Lsn to,
                    absl::FunctionRef<bool(const Stretch&)> take) const {
   std::vector<log::Record> records;
+  constexpr std::size_t kPiecesAtOnce = 8;
+  WorkLine<server::Piece> reading(kPiecesAtOnce, [] {});
+  auto unread = std::ranges::upper_bound(pieces_, from, {}, &PieceName::to);
   while (from < to) {
     const PieceName name = piece_with(from);
-    const server::Piece piece = vault_.read_piece(cluster, name);
+    for (; unread != pieces_.end() && unread->from < to && reading.size() < kPiecesAtOnce; ++unread) {
+      reading.add([this, cluster, unread] { return vault_.read_piece(cluster, *unread); });
+    }
+    const server::Piece piece = reading.take();
     const Lsn position = piece.position + (from - name.from);
     const std::string_view bytes = std::string_view(piece.records).substr(from - name.from);
     if (const std::size_t sound = log::parse_records(bytes, position, records).bytes;
