@@ -7,7 +7,7 @@
 
 #include "base/schedule_point.h"
 #include "sql/session/subscriptions/subscribers.h"
-#include "sql/session/upgrade.h"
+#include "sql/session/old_releases/upgrade.h"
 
 namespace baton::pgwire {
 namespace {

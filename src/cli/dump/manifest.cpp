@@ -6,7 +6,7 @@
 #include <stdexcept>
 
 #include "cli/dump/json.h"
-#include "cli/dump/old_dumps.h"
+#include "cli/old_releases/old_dumps.h"
 #include "server/depot/envelope.h"
 
 namespace baton::cli {

@@ -6,7 +6,7 @@
 namespace baton::sql::ddl {
 namespace {
 
-ast::ExprPtr expression_of(const std::string& sql) {
+ast::ExprPtr parsed_for_like(const std::string& sql) {
   return sql.empty() ? nullptr : parse_expression(sql);
 }
 
@@ -31,7 +31,7 @@ void expand(const catalog::Catalog& catalog, const Table& source, const ast::Lik
   }
   for (const catalog::Check& check : source.checks) {
     if (like.checks) {
-      into.table.constraints.push_back({.name = check.name, .check = expression_of(check.sql)});
+      into.table.constraints.push_back({.name = check.name, .check = parsed_for_like(check.sql)});
     }
   }
   for (const Index& index : source.indexes) {
@@ -52,10 +52,10 @@ ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column&
     copy.type.modifiers.clear();  // A bare "character" reads back as character(1).
   }
   if (like.defaults) {
-    copy.default_value = expression_of(column.default_sql);
+    copy.default_value = parsed_for_like(column.default_sql);
   }
   if (like.generated) {
-    copy.generated = expression_of(column.generated_sql);
+    copy.generated = parsed_for_like(column.generated_sql);
   }
   if (like.identity && column.identity != catalog::Identity::kNone) {
     const catalog::Sequence& sequence = catalog.table(column.identity_sequence).sequence;
@@ -90,12 +90,12 @@ void copy_index(const Table& source, const Index& index, ExpandedTable& into) {
   ast::CreateIndex copy{.unique = index.unique,
                         .included = names_of(source, index.included),
                         .nulls_distinct = index.nulls_distinct,
-                        .where = expression_of(index.predicate_sql),
+                        .where = parsed_for_like(index.predicate_sql),
                         .storage = storage,
                         .inverted = index.is_inverted()};
   for (const catalog::IndexPart& part : index.parts) {
     copy.keys.push_back({part.column ? source.columns[*part.column].name : "",
-                         expression_of(part.expression_sql), part.descending, part.nulls_first,
+                         parsed_for_like(part.expression_sql), part.descending, part.nulls_first,
                          std::string(operator_class_for(part.tokens))});
   }
   if (index.is_exclusion()) {

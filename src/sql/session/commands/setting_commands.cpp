@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/ddl/upgrade.h"
+#include "sql/session/old_releases/table_upgrade.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/stored_rows.h"
 

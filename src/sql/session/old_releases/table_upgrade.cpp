@@ -1,4 +1,4 @@
-#include "sql/ddl/upgrade.h"
+#include "sql/session/old_releases/table_upgrade.h"
 
 #include <xxhash.h>
 
@@ -11,7 +11,7 @@
 #include "catalog/parent_check.h"
 #include "catalog/postponed.h"
 #include "sql/ddl/constraints.h"
-#include "sql/ddl/corrections.h"
+#include "sql/session/old_releases/corrections.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"

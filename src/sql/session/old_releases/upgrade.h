@@ -1,4 +1,4 @@
-// Runs the upgrade of stored indexes (ddl/upgrade.h), in a session that has no client.
+// Runs the upgrade of stored indexes (table_upgrade.h), in a session that has no client.
 #pragma once
 
 #include "sql/session/engine.h"

@@ -1,11 +1,11 @@
-#include "sql/session/upgrade.h"
+#include "sql/session/old_releases/upgrade.h"
 
 #include <spdlog/spdlog.h>
 
 #include "catalog/postponed.h"
 #include "io/waiting_disk.h"
 #include "sql/ddl/edit.h"
-#include "sql/ddl/upgrade.h"
+#include "sql/session/old_releases/table_upgrade.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
 #include "sql/session/no_client.h"

@@ -1,4 +1,4 @@
-#include "cli/dump/misfits.h"
+#include "cli/old_releases/misfits.h"
 
 #include <fmt/format.h>
 

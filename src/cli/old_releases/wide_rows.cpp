@@ -1,4 +1,4 @@
-#include "cli/dump/wide_rows.h"
+#include "cli/old_releases/wide_rows.h"
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>

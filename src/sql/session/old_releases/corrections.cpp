@@ -1,4 +1,4 @@
-#include "sql/ddl/corrections.h"
+#include "sql/session/old_releases/corrections.h"
 
 #include <algorithm>
 #include <initializer_list>

@@ -1,4 +1,4 @@
-#include "cli/dump/old_dumps.h"
+#include "cli/old_releases/old_dumps.h"
 
 #include <fmt/format.h>
 
