@@ -1,4 +1,5 @@
-// Parts of a table whose upgrade (sql/session/old_releases/table_upgrade.h) has been put off, as for lack of room.
+// Parts of a table whose upgrade (sql/session/old_releases/table_upgrade.h) has been put off, as
+// for lack of room.
 //
 // Invariant: they give no answer and enforce no key. What would need them fails with 55000, and the
 // rest of the table works.

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/schedule_point.h"
-#include "sql/session/subscriptions/subscribers.h"
 #include "sql/session/old_releases/upgrade.h"
+#include "sql/session/subscriptions/subscribers.h"
 
 namespace baton::pgwire {
 namespace {

@@ -1,6 +1,6 @@
-// Runs an engine's upgrade (sql/session/old_releases/upgrade.h) in the background, and holds logins back until
-// it is done or postponed. So it needs no client to start it, and none that hangs up can undo it.
-// Thread-safe.
+// Runs an engine's upgrade (sql/session/old_releases/upgrade.h) in the background, and holds logins
+// back until it is done or postponed. So it needs no client to start it, and none that hangs up can
+// undo it. Thread-safe.
 #pragma once
 
 #include <memory>

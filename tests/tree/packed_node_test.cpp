@@ -7,13 +7,13 @@
 #include <set>
 
 #include "base/error.h"
+#include "log/file_format.h"
 #include "pages/changes.h"
+#include "support/fuzzing.h"
+#include "tree/column_run.h"
+#include "tree/excerpt.h"
 #include "tree/packed_leaf.h"
 #include "tree/page_format.h"
-#include "support/fuzzing.h"
-#include "log/file_format.h"
-#include "tree/excerpt.h"
-#include "tree/column_run.h"
 #include "tree/stamp.h"
 
 namespace baton::tree {

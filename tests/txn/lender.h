@@ -4,9 +4,9 @@
 #include <random>
 
 #include "pages/lent_page.h"
+#include "support/fuzzing.h"
 #include "tree/excerpt.h"
 #include "tree/leaf_part.h"
-#include "support/fuzzing.h"
 #include "txn/harness.h"
 
 namespace baton::txn {

@@ -101,7 +101,8 @@ void Archive::read(std::uint64_t cluster, Lsn from, Lsn to,
   auto unread = std::ranges::upper_bound(pieces_, from, {}, &PieceName::to);
   while (from < to) {
     const PieceName name = piece_with(from);
-    for (; unread != pieces_.end() && unread->from < to && reading.size() < kPiecesAtOnce; ++unread) {
+    for (; unread != pieces_.end() && unread->from < to && reading.size() < kPiecesAtOnce;
+         ++unread) {
       reading.add([this, cluster, unread] { return vault_.read_piece(cluster, *unread); });
     }
     const server::Piece piece = reading.take();

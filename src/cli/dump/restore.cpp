@@ -10,7 +10,6 @@
 #include "cli/client/parallel.h"
 #include "cli/dump/definer.h"
 #include "cli/dump/manifest.h"
-#include "cli/old_releases/misfits.h"
 #include "cli/dump/part_file.h"
 #include "cli/dump/part_loader.h"
 #include "cli/dump/progress.h"
@@ -18,6 +17,7 @@
 #include "cli/dump/restore_record.h"
 #include "cli/dump/session.h"
 #include "cli/dump/transaction_ids.h"
+#include "cli/old_releases/misfits.h"
 #include "cli/old_releases/wide_rows.h"
 
 namespace baton::cli {

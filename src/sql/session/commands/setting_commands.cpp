@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "sql/session/old_releases/table_upgrade.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/old_releases/table_upgrade.h"
 #include "sql/session/queries/stored_rows.h"
 
 namespace baton::sql {

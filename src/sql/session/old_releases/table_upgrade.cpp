@@ -11,10 +11,10 @@
 #include "catalog/parent_check.h"
 #include "catalog/postponed.h"
 #include "sql/ddl/constraints.h"
-#include "sql/session/old_releases/corrections.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
+#include "sql/session/old_releases/corrections.h"
 
 namespace baton::sql::ddl {
 namespace {

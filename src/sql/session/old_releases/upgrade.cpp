@@ -5,10 +5,10 @@
 #include "catalog/postponed.h"
 #include "io/waiting_disk.h"
 #include "sql/ddl/edit.h"
-#include "sql/session/old_releases/table_upgrade.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
 #include "sql/session/no_client.h"
+#include "sql/session/old_releases/table_upgrade.h"
 
 namespace baton::sql {
 namespace {
