@@ -25,6 +25,7 @@
 #include <string>
 #include <vector>
 
+#include "base/spinning_mutex.h"
 #include "pages/change_queues.h"
 #include "pages/extent.h"
 #include "pages/slice_file.h"
@@ -180,7 +181,7 @@ class Slice {
   std::set<std::size_t> unmovable_;  // The pages that could not be read since it began to shrink.
 
   // Never held across I/O, so a fiber may take it.
-  mutable std::mutex mutex_;
+  mutable SpinningMutex mutex_;
   std::vector<Unsaved> unsaved_;  // Guarded by mutex_. Each page's are in order.
   std::atomic<bool> has_unsaved_ = false;
   PageArray<Extent> map_;               // Guarded by mutex_. Whole map pages.
