@@ -80,6 +80,7 @@ Queue::~Queue() {
 
 void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
   Lines& lines = lines_[raw(batch->rank)];
+  must_start_soon_ = must_start_soon_ || batch->is_hurried;
   lines.waiting[raw(need)].push_back(std::move(batch));
   if (doorbell_ < 0) {
     start_what_fits(Clock::now());
@@ -87,14 +88,18 @@ void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
   }
 }
 
-bool Queue::poll(Deadline now, bool idle) {
-  if ((in_flight() == 0 && !has_waiting()) || (!idle && now - last_exchange_ < kGathering)) {
+bool Queue::poll(Deadline now, Next next) {
+  const auto is_hurried = [this] { return must_start_soon_ || hurried_in_flight_ > 0; };
+  const bool idle = next == Next::kNap || next == Next::kSleep;
+  if ((next == Next::kRestOfRound && !is_hurried()) || (in_flight() == 0 && !has_waiting()) ||
+      (!idle && now - last_exchange_ < kGathering)) {
     return false;
   }
-  if (device_) {
-    device_->set_ringing(idle);
-  }
   start_what_fits(now);
+  must_start_soon_ = has_waiting();
+  if (device_) {
+    device_->set_ringing(next == Next::kSleep || (idle && is_hurried()));
+  }
   exchange(false);
   // Results have made room. They do not get a second round, or fibers might never run.
   if (idle && (!without_device_.empty() || may_start(now))) {
@@ -163,6 +168,7 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
   };
   const unsigned index = take_slot(joins_next(first + 1, kLargeBytes));
   ++lines_[raw(batch->rank)].in_flight;
+  hurried_in_flight_ += batch->is_hurried ? 1 : 0;
   Slot& slot = slots_[index];
   std::uint64_t end = request.offset + request.bytes;
   for (++batch->started; joins_next(batch->started, slot.buffer.size()); ++batch->started) {
@@ -226,6 +232,7 @@ void Queue::finish(unsigned index, bool succeeded) {
     }
   }
   --lines_[raw(batch->rank)].in_flight;
+  hurried_in_flight_ -= batch->is_hurried ? 1 : 0;
   batch->finished += slot.end - slot.first;
   if (batch->is_done() && batch->waiter != nullptr) {
     batch->waiter->unpark();

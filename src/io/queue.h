@@ -21,6 +21,7 @@ class Queue;
 struct BatchState {
   const Queue* queue;
   Rank rank;
+  bool is_hurried;
   std::vector<Request> requests;
   Reads::OnRead on_done;  // For a write too.
   std::size_t started = 0;
@@ -47,7 +48,7 @@ class Queue final : public runtime::Poller {
   ~Queue() override;
 
   void add(std::shared_ptr<BatchState> batch, Need need);
-  bool poll(Deadline now, bool idle) override;
+  bool poll(Deadline now, Next next) override;
   // For a plain thread. Returns once something may have finished.
   void block();
 
@@ -100,6 +101,8 @@ class Queue final : public runtime::Poller {
 
   std::array<Lines, 2> lines_;  // By Rank.
   unsigned turns_ = 0;
+  unsigned hurried_in_flight_ = 0;
+  bool must_start_soon_ = false;  // A batch that waits is hurried, or has found no room.
   Deadline last_exchange_;
 };
 

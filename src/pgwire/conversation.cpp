@@ -320,6 +320,7 @@ void Conversation::look_ahead() {
       }
     }
   });
+  const runtime::Unhurried unhurried(session_.status() == sql::TransactionStatus::kIdle);
   ignoring_errors([this] { session_.fetch_foreseen(); });
 }
 

@@ -67,6 +67,7 @@ class Fiber final : public Task,
   Duration worked{};              // On its present request.
   Duration keeps_place_until{};   // A value of `worked`.
   bool waited_for_batch = false;  // In its present request.
+  bool is_unhurried = false;
   Deadline timer = kNever;
   Deadline admitted_at{};      // Its last request.
   std::uint64_t tried_in = 0;  // The shortage in which it was let in on trial (waiting_room.h).

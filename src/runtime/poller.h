@@ -7,11 +7,13 @@ namespace baton::runtime {
 
 class Poller {
  public:
+  // What the worker does next, unless this wakes a fiber. Rounds and naps are in rhythm.h.
+  enum class Next { kRestOfRound, kFiber, kNap, kSleep };
+
   virtual ~Poller() = default;
 
-  // Must not wait. If `idle`, the worker sleeps next unless this wakes a fiber. Returns whether it
-  // did anything.
-  virtual bool poll(Deadline now, bool idle) = 0;
+  // Must not wait. Returns whether it did anything.
+  virtual bool poll(Deadline now, Next next) = 0;
 };
 
 // Has the calling fiber's worker poll it until that worker ends. A worker takes only one. Returns

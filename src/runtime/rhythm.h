@@ -1,8 +1,12 @@
 // Whether a worker's requests keep time with batches of log. Not thread-safe.
 //
 // If they do, the next batch is about to wake the worker, and a new request's commit could hardly
-// leave before then. So sockets need not wake it too. One request that commits nothing, such as a
-// read or a step of an interactive transaction, ends that: it would only be delayed.
+// leave before then. So the worker naps: sockets do not wake it, nor do unhurried reads. And it
+// works in rounds: it runs the cheap requests that are ready before it looks for more. They then
+// share their system calls, and take each step one after another while its code is in the cache.
+//
+// One request that commits nothing, such as a read or a step of an interactive transaction, ends
+// all that: it would only be delayed.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +15,8 @@ namespace baton::runtime {
 
 class Rhythm {
  public:
-  bool is_kept() const { return streak_ == kLeastStreak && waiting_ >= kLeastWaiting; }
+  bool all_commit() const { return streak_ == kLeastStreak; }
+  bool is_kept() const { return all_commit() && waiting_ >= kLeastWaiting; }
 
   void note_request(bool waited_for_batch) {
     streak_ = waited_for_batch ? std::min(streak_ + 1, kLeastStreak) : 0;

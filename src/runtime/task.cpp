@@ -174,6 +174,18 @@ BatchWait::~BatchWait() {
   }
 }
 
+Unhurried::Unhurried(bool applies) {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->is_unhurried = applies;
+  }
+}
+
+Unhurried::~Unhurried() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->is_unhurried = false;
+  }
+}
+
 void sleep_for(Duration duration, Interruptible interruptible) {
   Task& task = Task::current();
   const Deadline deadline = after(duration);

@@ -164,6 +164,16 @@ class BatchWait {
   ~BatchWait();
 };
 
+// Marks reads that nobody waits for but the caller, which holds no lock. A worker may leave their
+// results until the next batch of log wakes it.
+class Unhurried {
+ public:
+  explicit Unhurried(bool applies);
+  Unhurried(const Unhurried&) = delete;
+  Unhurried& operator=(const Unhurried&) = delete;
+  ~Unhurried();
+};
+
 void sleep_for(Duration duration, Interruptible interruptible = Interruptible::kNo);
 
 // Paces a retry loop: spins at first, then lets other fibers and threads run, then sleeps.

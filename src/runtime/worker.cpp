@@ -18,6 +18,7 @@ namespace {
 
 // How long a busy worker goes without looking at its sockets.
 constexpr Duration kPollInterval = std::chrono::microseconds(150);
+constexpr Duration kLongestRound = std::chrono::microseconds(600);
 // More time than this between yield points mostly means that the system gave the core to another
 // thread, which must not make a request look costly, or yield while it holds a hot lock.
 constexpr Duration kLongestStep = std::chrono::microseconds(100);
@@ -82,16 +83,15 @@ void Worker::run() {
   while (!stopping_.load() || fiber_count_.load() != 0) {
     take_inbox();
     fire_timers();
-    if (poller_ != nullptr && !ready_.has_urgent() && poller_->poll(now_, ready_.empty())) {
-      now_ = Clock::now();
+    if (!ready_.has_urgent()) {
+      gather();
     }
     if (!waiting_room_.is_empty()) [[unlikely]] {
       waiting_room_.let_in(now_);
     }
     if (ready_.empty()) {
       sleep();
-    } else if (!ready_.has_urgent() && now_ - last_poll_ >= kPollInterval) {
-      poll(0);
+      begin_round();
     } else {
       run_one();
     }
@@ -99,9 +99,34 @@ void Worker::run() {
   current_ = nullptr;
 }
 
+// Looks at the disk and the sockets, if it is time to.
+void Worker::gather() {
+  using enum Poller::Next;
+  const bool is_in_round = left_in_round_ > 0 && now_ < round_ends_at_;
+  const Poller::Next next = !ready_.empty()     ? (is_in_round ? kRestOfRound : kFiber)
+                            : rhythm_.is_kept() ? kNap
+                                                : kSleep;
+  if (poller_ != nullptr && poller_->poll(now_, next)) {
+    now_ = Clock::now();
+  }
+  if (next == kRestOfRound || ready_.empty()) {
+    return;
+  }
+  if (now_ - last_poll_ >= (rhythm_.all_commit() ? kLongestRound : kPollInterval)) {
+    poll(0);
+  }
+  begin_round();
+}
+
+void Worker::begin_round() {
+  left_in_round_ = rhythm_.all_commit() ? ready_.count(Work::kFresh) : 0;
+  round_ends_at_ = now_ + kLongestRound;
+}
+
 void Worker::run_one() {
   Fiber& fiber = ready_.pop();
   const Work kind = fiber.kind();
+  left_in_round_ -= kind == Work::kFresh && left_in_round_ > 0 ? 1 : 0;
   if (fiber.woken_at != kNever) {
     note_wait(kind == Work::kFresh ? kWorkerQueue : kCostlyWorkerQueue,
               now_ - std::exchange(fiber.woken_at, kNever));
@@ -244,6 +269,7 @@ void Worker::nap() {
   std::array<epoll_event, 2> events;
   epoll_wait(nap_epoll_.get(), events.data(), events.size(), kLongestNapMilliseconds);
   asleep_.store(false, std::memory_order_relaxed);
+  take_inbox();  // Replies go first, so that their clients work meanwhile.
   poll(0);
 }
 

@@ -78,6 +78,8 @@ class Worker {
     bool operator()(const Fiber& a, const Fiber& b) const { return a.timer < b.timer; }
   };
 
+  void gather();
+  void begin_round();
   void run_one();
   void take_inbox();
   void cancel_timer(Fiber& fiber);
@@ -102,6 +104,8 @@ class Worker {
   Deadline counted_until_;    // Its last yield point.
   Duration slice_ends_at_{};  // A value of its `worked`.
   Deadline last_poll_;
+  Deadline round_ends_at_;
+  std::size_t left_in_round_ = 0;  // Of the fresh fibers that were ready as it began.
   Duration busy_time_{};
   bool yielded_ = false;  // The fiber that last ran is still ready.
   Deadline alarm_at_ = kNever;

@@ -10,6 +10,7 @@
 #include "io/queue.h"
 #include "runtime/descriptor.h"
 #include "runtime/scheduler.h"
+#include "runtime/sync.h"
 #include "support/sql_state.h"
 #include "support/temp_dir.h"
 
@@ -128,7 +129,7 @@ TEST_P(Batch, SlowSyncsHoldALongRequestsReadsBackMoreThanAShortOnes) {
     }
     is_long ? runtime::begin_long_work() : runtime::begin_short_work();
     Reads reads(requests, Need::kNow, [](std::size_t, std::string_view) {});
-    Queue::of_this_thread().poll(Clock::now(), true);
+    Queue::of_this_thread().poll(Clock::now(), Queue::Next::kSleep);
     const unsigned depth = file.looks;
     file.is_open = true;
     reads.wait(Interruptible::kNo);
@@ -148,6 +149,49 @@ TEST_P(Batch, SlowSyncsHoldALongRequestsReadsBackMoreThanAShortOnes) {
     finished.count_down();
   });
   finished.wait();
+}
+
+TEST_P(Batch, OnlyAHurriedReadIsStartedInTheMiddleOfARound) {
+  const auto is_started = [](bool is_unhurried) {
+    const runtime::Unhurried unhurried(is_unhurried);
+    CountingFile file;
+    Reads reads({{&file, 0, 100}}, Need::kNow, [](std::size_t, std::string_view) {});
+    Queue::of_this_thread().poll(after(std::chrono::seconds(1)), Queue::Next::kRestOfRound);
+    const unsigned looks = file.looks;
+    file.is_open = true;
+    reads.wait(Interruptible::kNo);
+    return looks > 0;
+  };
+  std::latch finished(1);
+  runtime::Scheduler scheduler(1);
+  scheduler.spawn([&] {
+    EXPECT_FALSE(is_started(true));
+    EXPECT_TRUE(is_started(false));
+    EXPECT_FALSE(is_started(true));
+    finished.count_down();
+  });
+  finished.wait();
+}
+
+TEST_P(Batch, UnhurriedReadsEndThoughNoBatchOfLogComes) {
+  runtime::Watermark batch;
+  runtime::Scheduler scheduler(1);
+  for (int waiter = 0; waiter < 10; ++waiter) {
+    scheduler.spawn([&] {
+      const runtime::BatchWait batch_wait;
+      batch.wait(1, kNever, Interruptible::kNo);
+    });
+  }
+  scheduler.spawn([&] {
+    for (int request = 0; request < 100; ++request) {
+      static_cast<void>(runtime::BatchWait());
+      runtime::begin_short_work();
+    }
+    const runtime::Unhurried unhurried(true);
+    expect_right_bytes(1);
+    batch.advance(1);
+  });
+  batch.wait(1, kNever, Interruptible::kNo);
 }
 
 TEST_P(Batch, AReadPastTheEndFailsAlone) {
