@@ -53,3 +53,21 @@ another machine its p99 was 40 to 120 ms. With them beside it, at 15,000 a secon
 ## Third question
 
 Does a replica keep up at fifty times the memory, beside its twelfth of the reports and dump, and does the primary? Three of the same machines answer that.
+
+Both did, at 20,000 a second with 400 MB: each replica made 4,500 to 5,300 reports a second, where its share is 1,700. The dump was left out.
+But p99 was 40 to 50 ms, and this time it was our own. Sorting slow requests by when they began showed 80 ms in which all were slow, every 1.75 s.
+A profile of only those moments showed the checkpoint's commit. It started a thread for each eight slices, and each took fresh memory under a slice's
+lock and gave it back, which interrupts every core. Splits did likewise with sessions' stacks.
+
+| At 20,000 a second, five workers, pgbench on the other three cores | Requests over 10 ms in the server | Clients' p99 in 5 s windows, ms |
+|---|---|---|
+| Before, workers pinned | 5% | 19 to 43 |
+| One thread and kept buffers for the commit, and splits' buffers on the heap (not measured apart) | 13% | 31 to 44 |
+| That, pinned | 0.2% | 9 to 17 |
+| That, with 1,536 clients in place of 768 | 0.3% | 8 to 11 |
+
+So pinning did nothing until the larger cause had gone, and we had twice concluded that it was useless. It is now `pin_workers`.
+
+## Fourth question
+
+With that, does the whole night hold for ten minutes at fifty times and at ten times, and at what rate? That takes all thirteen machines.

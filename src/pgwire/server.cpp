@@ -72,7 +72,7 @@ class Server::Service {
       : options_(options),
         verifier_(Verifier::parse(options.password_verifier)),
         listener_(options.address),
-        scheduler_(options.workers),
+        scheduler_(options.workers, options.pinned),
         acceptor_([this](const std::stop_token& stop) { accept_clients(stop); }) {}
 
   ~Service() {

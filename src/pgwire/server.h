@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "pgwire/traffic.h"
+#include "runtime/scheduler.h"
 #include "runtime/socket.h"
 #include "runtime/tls.h"
 #include "sql/exec/other_replicas.h"
@@ -29,6 +30,7 @@ struct ServerOptions {
   std::string database = "baton";
   std::string password_verifier;  // From make_verifier() in scram.h.
   unsigned workers = runtime::allowed_cores();
+  runtime::Pinned pinned = runtime::Pinned::kNo;
   std::size_t max_connections = 10'000;
   // Beyond those, connections are let in far enough to be told so, or to cancel a statement.
   std::size_t spare_connections = 1000;

@@ -14,6 +14,7 @@
 #include "base/schedule_point.h"
 #include "runtime/socket.h"
 #include "runtime/sync.h"
+#include "runtime/thread.h"
 
 namespace baton::runtime {
 namespace {
@@ -80,7 +81,10 @@ class Names {
 
   void start_asking(const std::string& host, Name& name) {
     try {
-      std::thread([this, host, &name] { ask(host, name); }).detach();
+      std::thread([this, host, &name] {
+        describe_thread("resolver");
+        ask(host, name);
+      }).detach();
       name.is_being_asked = true;
     } catch (const std::system_error&) {
       name.code = EAI_AGAIN;

@@ -11,14 +11,17 @@
 namespace baton::runtime {
 namespace {
 
-void run_worker(Worker& worker) {
+void run_worker(Worker& worker, Pinned pinned) {
   describe_thread(fmt::format("worker-{}", worker.index()).c_str(), Priority::kQueries);
+  if (pinned == Pinned::kYes) {
+    pin_thread(worker.index());
+  }
   worker.run();
 }
 
 }  // namespace
 
-Scheduler::Scheduler(unsigned workers) {
+Scheduler::Scheduler(unsigned workers, Pinned pinned) {
   CHECK(workers > 0, "a scheduler needs a worker");
   // This also sets up spdlog, where ThreadSanitizer cannot see its locking, before workers log.
   spdlog::debug("starting {} workers", workers);
@@ -27,7 +30,7 @@ Scheduler::Scheduler(unsigned workers) {
   }
   for (const auto& worker : workers_) {
     worker->siblings = workers_;
-    threads_.emplace_back(run_worker, std::ref(*worker));
+    threads_.emplace_back(run_worker, std::ref(*worker), pinned);
   }
 }
 

@@ -13,10 +13,15 @@ namespace baton::runtime {
 
 class Worker;
 
+// Whether each worker stays on one core. Where a kernel packs threads onto few cores, that cuts p99
+// to a third (journal/the-night-at-ten-times.md). It is not the default, since a pinned worker
+// cannot leave a core that another program keeps busy. Turn it on where the cores are the node's.
+enum class Pinned : bool { kNo, kYes };
+
 class Scheduler {
  public:
   // Workers get a lower priority than the calling thread, so the log and replay go before queries.
-  explicit Scheduler(unsigned workers = allowed_cores());
+  explicit Scheduler(unsigned workers = allowed_cores(), Pinned pinned = Pinned::kNo);
   Scheduler(const Scheduler&) = delete;
   Scheduler& operator=(const Scheduler&) = delete;
   // Waits for every fiber to end.

@@ -2,6 +2,7 @@
 
 #include <linux/sched.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -10,6 +11,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/check.h"
 #include "base/ids.h"
 
 namespace baton::runtime {
@@ -36,6 +38,12 @@ struct Scheduling {
   std::uint64_t period = 0;
 };
 
+cpu_set_t cores_of_process() {
+  cpu_set_t cores;
+  CHECK(sched_getaffinity(getpid(), sizeof cores, &cores) == 0, "cannot read the CPU affinity");
+  return cores;
+}
+
 }  // namespace
 
 void make_room_for_priorities() {
@@ -51,6 +59,19 @@ void describe_thread(const char* name, Priority priority) {
                               .slice_nanoseconds = kSliceNanoseconds.at(raw(priority))};
   syscall(SYS_sched_setattr, 0, &scheduling, 0);
   prctl(PR_SET_TIMERSLACK, priority == Priority::kCommits ? kCommitSlackNanoseconds : 0);
+  const cpu_set_t cores = cores_of_process();
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+void pin_thread(unsigned number) {
+  cpu_set_t cores = cores_of_process();
+  number %= CPU_COUNT(&cores);
+  for (unsigned core = 0, passed = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && passed++ != number) {
+      CPU_CLR(core, &cores);
+    }
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
 }
 
 }  // namespace baton::runtime

@@ -15,7 +15,10 @@ enum class Priority {
 // Call it on the main thread before starting others.
 void make_room_for_priorities();
 
-// The name has at most 15 characters.
+// The name has at most 15 characters. A thread that a pinned one started is set free.
 void describe_thread(const char* name, Priority priority = Priority::kOrdinary);
+
+// Keeps the calling thread on the process's core of that number, counting round from its lowest.
+void pin_thread(unsigned number);
 
 }  // namespace baton::runtime

@@ -294,6 +294,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.size("retention", config.retention_bytes);
   top.size("slot_retention", config.slot_retention_bytes);
   top.number("workers", config.workers, 256U);
+  top.flag("pin_workers", config.pin_workers);
   top.number("max_connections", config.max_connections, 1'000'000U);
   top.size("temp_file_limit", config.temp_file_bytes);
   top.text("log_min_duration_statement", config.log_min_duration_statement);
@@ -479,6 +480,9 @@ void write_config(const Config& config, const fs::path& file) {
   }
   if (!config.zone.empty()) {
     table.insert("zone", config.zone);
+  }
+  if (config.pin_workers) {
+    table.insert("pin_workers", true);
   }
   if (config.never_votes) {
     table.insert("never_votes", true);

@@ -43,7 +43,8 @@ struct Config {
   // disk (journal/retention-limit.md).
   std::uint64_t retention_bytes = kAsTheDiskAllows;
   std::uint64_t slot_retention_bytes = kAsTheDiskAllows;
-  unsigned workers = 0;  // Zero is one for each core that the process may run on.
+  unsigned workers = 0;      // Zero is one for each core that the process may run on.
+  bool pin_workers = false;  // See runtime::Pinned.
   unsigned max_connections = 10'000;
   std::optional<std::uint64_t> temp_file_bytes;   // By default it follows the disk.
   std::string log_min_duration_statement = "-1";  // Off: see sql/session/settings.

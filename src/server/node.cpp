@@ -100,6 +100,7 @@ class SqlDoor : public cluster::Door {
              .database = config.database,
              .password_verifier = config.password_verifier,
              .workers = worker_count(config),
+             .pinned = runtime::Pinned{config.pin_workers},
              .max_connections = config.max_connections,
              .workspace = {.memory_bytes = query_memory(config),
                            .file_bytes = config.temp_file_bytes,

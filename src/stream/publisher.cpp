@@ -8,6 +8,7 @@
 
 #include "runtime/foreign_socket.h"
 #include "runtime/sync.h"
+#include "runtime/thread.h"
 #include "runtime/wait_event.h"
 #include "stream/pginput.h"
 #include "types/io.h"
@@ -61,6 +62,7 @@ std::shared_ptr<PGconn> connect_by(const Publisher::Route& route) {
   };
   const auto attempt = std::make_shared<Attempt>();
   std::thread([attempt, route] {
+    runtime::describe_thread("connector");
     std::vector<const char*> keywords(route.size() + 1);
     std::vector<const char*> values(route.size() + 1);
     for (std::size_t i = 0; i < route.size(); ++i) {

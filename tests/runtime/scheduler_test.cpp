@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <atomic>
 #include <stdexcept>
@@ -35,6 +36,25 @@ TEST(Scheduler, SpreadsFibersEvenly) {
     release.advance(1);
   }
   EXPECT_THAT(counts, ElementsAre(4, 4, 4));
+}
+
+TEST(Scheduler, PinsWorkersApartAndNotTheThreadsThatTheyStart) {
+  const unsigned all = allowed_cores();
+  std::array<int, 2> cores{};
+  Watermark release;
+  {
+    Scheduler scheduler(cores.size(), Pinned::kYes);
+    for (int& core : cores) {
+      scheduler.spawn([&] {
+        await(release, 1);
+        core = sched_getcpu();
+        EXPECT_EQ(allowed_cores(), 1);
+        run_blocking([&] { EXPECT_EQ(allowed_cores(), all); });
+      });
+    }
+    release.advance(1);
+  }
+  EXPECT_EQ(cores[0] == cores[1], all == 1);
 }
 
 TEST(Scheduler, MutexExcludesFibersAndThreadsAcrossWaits) {
