@@ -21,6 +21,10 @@ after some merging is scattered over the file.
 
 So pages are checked at 0.7 of the disk's speed, and everything at 0.26. The rest is decoding every value, and by arithmetic takes eight cores for a half.
 
+But every leaf was still read twice, once for its checksum and once for its rows, so a half was also the most that it could reach. The tables now go first, each
+batch is read while the one before is checked, and a bit for each page spares the second read. A check of 1.3 GB then read 1.5. On a quiet machine of 32 cores, 16 million accounts (1.8 GB)
+took 2.5 s, or 740 MB/s. `cat` read them at 3.6 GB/s there, so that is 0.21, in one run.
+
 Whole slices as the sessions' shares put all of a small folder's findings in one list of 100, which a test caught. The first slice is shared by runs of pages.
 
 ## VALIDATE CONSTRAINT

@@ -137,4 +137,7 @@ At first the leaf could be loaded between the logging and the queueing, and the 
 while the frame was written and evicted, since a write empties the queue. It was found on the way to `models/unread_insert.pml`, which has it as a broken variant,
 and a test then showed it. The page is now reserved, and a load waits.
 
+The history checker's tables are too small to meet these inserts. So it was run once with a build that evicts each leaf first, and stalls the writer now and then. Over 65,000 such
+inserts and 39 faults in four minutes broke no promise.
+
 As built, one run read 1.54 and 1.61 pages and took 89 and 88 µs in its last two steps. It was not run in turn with the others.

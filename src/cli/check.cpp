@@ -24,15 +24,22 @@ struct CheckStep {
 };
 
 // A step looks its table up again, so one that has been dropped meanwhile is skipped.
-std::vector<CheckStep> plan_steps(Connection& node, std::size_t jobs) {
-  std::vector<CheckStep> steps = {{"catalog", "SELECT unnest(baton_check())"}};
-  for (std::size_t part = 0; part < jobs; ++part) {
-    steps.push_back({"disk", fmt::format("SELECT unnest(baton_check_pages({}, {}))", part, jobs)});
-  }
+std::vector<CheckStep> steps_for_tables(Connection& node) {
+  std::vector<CheckStep> steps;
   for (const Row& table :
        node.query("SELECT oid, oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= 16384")) {
     steps.push_back({"table " + table[1],
                      "SELECT unnest(baton_check(oid)) FROM pg_class WHERE oid = " + table[0]});
+  }
+  return steps;
+}
+
+// They come last, and leave out the leaves that the tables' checks have read from the disk.
+std::vector<CheckStep> steps_for_disk(std::size_t jobs) {
+  std::vector<CheckStep> steps(jobs);
+  for (std::size_t part = 0; part < jobs; ++part) {
+    steps[part] = {"disk",
+                   fmt::format("SELECT unnest(baton_check_pages({}, {}, true))", part, jobs)};
   }
   return steps;
 }
@@ -64,28 +71,33 @@ bool check_node(const CheckOptions& options, const Address& address) {
     ++findings;
   };
   try {
-    const std::vector<CheckStep> steps = plan_steps(session(0), options.jobs);
-    const auto take_step = [&](std::size_t worker, std::size_t index) {
+    const std::vector<CheckStep> catalog = {{"catalog", "SELECT unnest(baton_check())"}};
+    const std::vector<CheckStep> tables = steps_for_tables(session(0));
+    const auto take_step = [&](std::size_t worker, const CheckStep& step) {
       try {
-        for (const Row& finding : session(worker).query(steps[index].sql)) {
-          report(steps[index].subject, finding[0]);
+        for (const Row& finding : session(worker).query(step.sql)) {
+          report(step.subject, finding[0]);
         }
       } catch (const ClientError& error) {
         if (!error.sqlstate.starts_with("XX")) {  // Anything but damage ends this node's check.
           throw;
         }
-        report(steps[index].subject, error.what());
+        report(step.subject, error.what());
       }
     };
-    auto work =
-        std::async(std::launch::async, [&] { run_tasks(options.jobs, steps.size(), take_step); });
+    auto work = std::async(std::launch::async, [&] {
+      for (const auto& steps : {catalog, tables, steps_for_disk(options.jobs)}) {
+        run_tasks(options.jobs, steps.size(),
+                  [&](std::size_t worker, std::size_t each) { take_step(worker, steps[each]); });
+      }
+    });
     while (work.wait_for(kProgressInterval) != std::future_status::ready) {
       show_progress(options, address);
     }
     work.get();
     if (findings == 0) {
       fmt::print("{}: no damage in its pages, its catalog or its {} tables\n", address.text(),
-                 steps.size() - options.jobs - 1);
+                 tables.size());
     }
   } catch (const ClientError& error) {
     report("could not be checked", error.what());

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "log/file_format.h"
 #include "runtime/task.h"
 #include "tree/descent.h"
 #include "tree/leaf.h"
@@ -47,7 +48,7 @@ class SuspectNode : public NodeView {
       return "has no child for its first keys";
     }
     for (int slot = 0; slot < count(); ++slot) {
-      if (const char* flaw = find_flaw(slot)) {
+      if (const char* flaw = find_flaw(slot, expected.fences)) {
         return fmt::format("has an entry, in slot {}, that {}", slot, flaw);
       }
     }
@@ -74,8 +75,8 @@ class SuspectNode : public NodeView {
     return live == head.live;
   }
 
-  const char* find_flaw(int slot) const {
-    if (key(slot) < fences().lower || (fences().upper && key(slot) >= *fences().upper)) {
+  const char* find_flaw(int slot, const Fences& keys) const {
+    if (key(slot) < keys.lower || (keys.upper && key(slot) >= *keys.upper)) {
       return "lies outside the page's keys";
     }
     if (slot > 0 && key(slot) <= key(slot - 1)) {
@@ -91,7 +92,7 @@ class SuspectNode : public NodeView {
 };
 
 int leaves_at_once(const Forest& forest) {
-  return static_cast<int>(std::clamp<std::size_t>(forest.pool.capacity() / 64, 8, 256));
+  return static_cast<int>(std::clamp<std::size_t>(forest.pool.capacity() / 256, 8, 64));
 }
 
 class Walk {
@@ -101,8 +102,11 @@ class Walk {
   Walk(Forest& forest, TreeId tree, int lowest_level, ReportDamage report, Visit visit)
       : forest_(forest), tree_(tree), lowest_level_(lowest_level), report_(report), visit_(visit) {}
 
+  void tell_of_reads(OnLeafRead on_read) { on_read_.emplace(on_read); }
+
   // Returns where it was stopped, if that is within the range.
   std::optional<std::string> run(const Fences& range) {
+    is_stopped_ = false;
     for (next_key_ = range.lower; next_key_ && (!range.upper || *next_key_ < *range.upper);) {
       if (is_stopped_) {
         return next_key_;
@@ -122,20 +126,55 @@ class Walk {
     PageBuffer page;
   };
 
+  struct Batch {
+    std::vector<PageId> pages;
+    io::Reads reads;
+  };
+
   bool leads_on(const Copy& copy) const {
     const auto upper = NodeView(copy.page.bytes).fences().upper;
     return copy.source->valid() && (!upper || *next_key_ < *upper);
   }
 
-  Expected child_of(const Copy& parent) const {
+  Batch ask_for_children(const NodeView& node, int first) const {
+    Batch batch;
+    for (int slot = first; slot < std::min(first + leaves_at_once(forest_), node.count()); ++slot) {
+      if (!forest_.pool.is_cached(node.child(slot))) {
+        batch.pages.push_back(node.child(slot));
+      }
+    }
+    batch.reads = forest_.pool.start_fetching(batch.pages);
+    return batch;
+  }
+
+  // A damaged page does not come in this way.
+  void await(Batch& batch) const {
+    forest_.pool.wait(batch.reads);
+    pages::Holdings& store = forest_.pool.borrower().holdings();
+    for (const PageId page : std::exchange(batch.pages, {})) {
+      if (!on_read_ || store.lacks(page)) {
+        continue;
+      }
+      bool is_sound = forest_.pool.is_cached(page);
+      if (!is_sound) {
+        runtime::run_blocking([&] {
+          PageBuffer stored;
+          is_sound = log::is_undamaged([&] { store.read(page, stored.bytes); });
+        });
+      }
+      (*on_read_)(page, is_sound);
+    }
+  }
+
+  Expected child_of(const Copy& parent) {
     const NodeView node(parent.page.bytes);
     const int slot = Target{*next_key_}.slot_in(node);
-    if (node.level() == lowest_level_ + 1 && !forest_.pool.is_cached(node.child(slot))) {
-      std::vector<PageId> leaves;
-      for (int next = slot; next < std::min(slot + leaves_at_once(forest_), node.count()); ++next) {
-        leaves.push_back(node.child(next));
-      }
-      forest_.pool.fetch(leaves);
+    if (node.level() == lowest_level_ + 1 &&
+        (slot % leaves_at_once(forest_) == 0 || !forest_.pool.is_cached(node.child(slot)))) {
+      await(ahead_);
+      Batch needed = ask_for_children(node, slot);
+      ahead_ = ask_for_children(node, slot + leaves_at_once(forest_));
+      await(needed);
     }
     return {node.child(slot),
             node.level() - 1,
@@ -201,6 +240,8 @@ class Walk {
   const ReportDamage report_;
   const Visit visit_;
   bool is_stopped_ = false;
+  std::optional<OnLeafRead> on_read_;
+  Batch ahead_;
   std::optional<std::string> next_key_;  // Every node before it has been checked.
   std::deque<Copy> path_;                // Sound inner nodes, from the root down.
 };
@@ -211,13 +252,17 @@ void check_tree(Forest& forest, TreeId tree, ReportDamage report) {
   Walk(forest, tree, 0, report, [](const NodeView&) { return true; }).run({});
 }
 
-CheckedLeaves check_some_leaves(Forest& forest, TreeId tree, const Fences& range,
-                                ReportDamage report) {
-  CheckedLeaves checked;
-  checked.end = Walk(forest, tree, 0, report, [&](const NodeView&) {
-                  return std::cmp_less(++checked.count, leaves_at_once(forest));
-                }).run(range);
-  return checked;
+void check_leaves(Forest& forest, TreeId tree, const Fences& range, ReportDamage report,
+                  OnLeafRead on_read, AfterLeaves after) {
+  int count = 0;
+  const auto visit = [&](const NodeView&) { return ++count < leaves_at_once(forest); };
+  Walk walk(forest, tree, 0, report, visit);
+  walk.tell_of_reads(on_read);
+  for (std::optional<std::string> lower(range.lower); lower; count = 0) {
+    std::optional<std::string> end = walk.run({*lower, range.upper});
+    after({*lower, end ? std::optional<std::string_view>(end) : range.upper}, count);
+    lower = std::move(end);
+  }
 }
 
 Outline outline_tree(Forest& forest, TreeId tree) {

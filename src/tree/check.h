@@ -22,13 +22,13 @@ using ReportDamage = absl::FunctionRef<void(std::string)>;
 // skips what lies under it. The caller keeps the tree from being freed. Includes yield points.
 void check_tree(Forest& forest, TreeId tree, ReportDamage report);
 
-// The same for the first few leaves of a range, so that they are still cached afterwards.
-struct CheckedLeaves {
-  std::size_t count = 0;
-  std::optional<std::string> end;  // Of their keys, unless that is the range's.
-};
-CheckedLeaves check_some_leaves(Forest& forest, TreeId tree, const Fences& range,
-                                ReportDamage report);
+// The same for a range. `after` follows each few leaves, while they are still cached, with their
+// keys and their number. The next few are read meanwhile.
+using AfterLeaves = absl::FunctionRef<void(const Fences&, std::size_t)>;
+// Is told of each leaf that had to be read from this node's disk.
+using OnLeafRead = absl::FunctionRef<void(PageId, bool is_sound)>;
+void check_leaves(Forest& forest, TreeId tree, const Fences& range, ReportDamage report,
+                  OnLeafRead on_read, AfterLeaves after);
 
 // From the inner nodes that are sound. It reads no leaf, unless the root is one.
 struct Outline {

@@ -3,6 +3,7 @@
 import os
 import re
 
+import psutil
 import psycopg
 import pytest
 from harness import wait_until
@@ -64,6 +65,21 @@ def test_the_primary_and_a_replica_repair_pages_under_readers_writers_and_replay
     cluster.psql("CHECKPOINT", 1)
     cluster.kill(0, 2)
     assert sessions[1].execute(DIGEST).fetchall() == right, "the repairs are on its own disk"
+
+
+def test_a_check_reads_leaves_once_and_still_tells_of_those_that_it_repaired(cluster, baton):
+    def check():
+        def bytes_read():
+            return psutil.Process(cluster.status()[0]["pid"]).io_counters().read_bytes
+        before = bytes_read()
+        return baton("check", "--no-discover", env=cluster.environment()), bytes_read() - before
+
+    checked, read = check()
+    assert checked.returncode == 0 and read < 1.75 * 100_000 * 320
+    spoil_pages(cluster, 0, every=200)
+    told = re.findall(r"disk: page (\d+) is damaged on disk", check()[0].stdout)
+    met = re.findall(r"page (\d+) is repaired", (cluster.folder / "node0.log").read_text())
+    assert len(met) > 10 and set(met) <= set(told)
 
 
 def test_a_page_that_no_peer_can_give_is_an_error_until_one_can(cluster):

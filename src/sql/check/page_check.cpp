@@ -26,9 +26,17 @@ std::uint64_t share_of(PageId page) {
 
 // Those that fail their checksum when they are read together are read again, each by itself.
 std::vector<PageId> find_damaged(pages::Storage& storage,
-                                 std::span<const pages::Slice::Stored> stored) {
-  std::vector<PageId> pages(stored.size());
-  std::ranges::transform(stored, pages.begin(), &pages::Slice::Stored::page);
+                                 std::span<const pages::Slice::Stored> stored,
+                                 const LeavesRead& known) {
+  std::vector<PageId> pages;
+  std::vector<PageId> damaged;
+  for (const auto& [page, extent] : stored) {
+    if (known.was_damaged(page)) {
+      damaged.push_back(page);
+    } else if (!known.was_sound(page)) {
+      pages.push_back(page);
+    }
+  }
   std::mutex mutex;
   std::vector<PageId> doubtful;
   run_tasks(kReadsAtOnce, pages.size() / kPagesInRead + 1, [&](std::size_t, std::size_t task) {
@@ -40,7 +48,6 @@ std::vector<PageId> find_damaged(pages::Storage& storage,
   });
   std::ranges::sort(doubtful);
   const auto buffer = std::make_unique_for_overwrite<tree::PageBuffer>();
-  std::vector<PageId> damaged;
   for (const PageId page : doubtful) {
     try {
       storage.holdings().read(page, buffer->bytes);
@@ -67,7 +74,7 @@ bool write_again(pages::BufferPool& pool, PageId page) {
 }  // namespace
 
 void check_stored_pages(pages::Storage& storage, std::uint64_t part, std::uint64_t parts,
-                        Findings& findings) {
+                        const LeavesRead& known, Findings& findings) {
   if (part == 0) {
     for (std::string& finding : storage.check_own_files()) {
       findings.add(std::move(finding));
@@ -95,7 +102,7 @@ void check_stored_pages(pages::Storage& storage, std::uint64_t part, std::uint64
       const auto step = left.first(std::min(left.size(), kPagesBetweenYields));
       left = left.subspan(step.size());
       std::vector<PageId> damaged;
-      runtime::run_blocking([&] { damaged = find_damaged(storage, step); });
+      runtime::run_blocking([&] { damaged = find_damaged(storage, step, known); });
       for (const PageId page : damaged) {
         findings.add(fmt::format("page {} is damaged on disk, and {}", raw(page),
                                  write_again(storage.pool(), page)

@@ -13,6 +13,7 @@
 #include "catalog/named_objects.h"
 #include "runtime/idle_workers.h"
 #include "runtime/progress.h"
+#include "sql/check/leaves_read.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/exec/crew.h"
 #include "tree/check.h"
@@ -65,23 +66,26 @@ bool go_through(const Subject& subject, const TreePass& pass,
   const tree::Outline outline = tree::outline_tree(forest, pass.tree);
   runtime::Progress progress({pass.phase, "pages", outline.leaves, pass.relation});
   std::atomic<bool> are_all_sound = true;
+  const auto on_read = [read = LeavesRead::so_far()](PageId leaf, bool is_sound) {
+    read->note(leaf, is_sound);
+  };
   const auto do_piece = [&](std::size_t piece) {
     const auto upper = piece < outline.cuts.size()
                            ? std::optional<std::string_view>(outline.cuts[piece])
                            : std::nullopt;
-    for (std::optional<std::string> lower = piece > 0 ? outline.cuts[piece - 1] : ""; lower;) {
-      bool is_sound = true;
-      tree::CheckedLeaves leaves = tree::check_some_leaves(
-          forest, pass.tree, {*lower, upper}, [&](const std::string& damage) {
-            are_all_sound = is_sound = false;
-            report_damage(subject, pass.name, damage);
-          });
-      if (is_sound) {
-        check_entries({*lower, leaves.end ? std::optional<std::string_view>(leaves.end) : upper});
+    const std::string_view lower = piece > 0 ? std::string_view(outline.cuts[piece - 1]) : "";
+    bool is_sound = true;
+    const auto report = [&](const std::string& damage) {
+      are_all_sound = is_sound = false;
+      report_damage(subject, pass.name, damage);
+    };
+    const auto after = [&](const tree::Fences& keys, std::size_t leaves) {
+      if (std::exchange(is_sound, true)) {
+        check_entries({keys.lower, keys.upper});
       }
-      progress.add(leaves.count);
-      lower = std::move(leaves.end);
-    }
+      progress.add(leaves);
+    };
+    tree::check_leaves(forest, pass.tree, {lower, upper}, report, on_read, after);
     return true;
   };
   exec::Crew(pass.is_shared ? runtime::worker_count() : 0)

@@ -46,6 +46,7 @@ Value check_relation(const Call& call, types::Oid oid) {
 
 Value check_catalog(const Call& call) {
   return run_check(call, [](Environment& /*env*/, const Subject& subject) {
+    LeavesRead::start_afresh();
     check_structure(subject, txn::kCatalogTree, "definitions");
     check_structure(subject, txn::kCounterTree, "sequences");
     check_structure(subject, txn::kGraveyardTree, "the list of dropped trees");
@@ -53,13 +54,14 @@ Value check_catalog(const Call& call) {
   });
 }
 
-Value check_pages(const Call& call, std::int32_t part, std::int32_t parts) {
+Value check_pages(const Call& call, std::int32_t part, std::int32_t parts, bool skips_read) {
   if (part < 0 || part >= parts) {
     throw SqlError(sqlstate::kInvalidParameterValue, "the part must be from 0 to one below {}",
                    parts);
   }
   return run_check(call, [&](Environment& /*env*/, const Subject& subject) {
-    check_stored_pages(subject.store.storage(), part, parts, subject.findings);
+    const auto known = skips_read ? LeavesRead::so_far() : std::make_shared<LeavesRead>();
+    check_stored_pages(subject.store.storage(), part, parts, *known, subject.findings);
   });
 }
 
@@ -76,7 +78,13 @@ void add_functions(types::Registry& registry) {
   registry
       .function("baton_check_pages", {kInt4, kInt4}, kTextArray,
                 [](const Call& call, std::int32_t part, std::int32_t parts) {
-                  return check_pages(call, part, parts);
+                  return check_pages(call, part, parts, false);
+                })
+      .varying();
+  registry
+      .function("baton_check_pages", {kInt4, kInt4, kBool}, kTextArray,
+                [](const Call& call, std::int32_t part, std::int32_t parts, bool skips_read) {
+                  return check_pages(call, part, parts, skips_read);
                 })
       .varying();
 }
