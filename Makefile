@@ -14,7 +14,7 @@ NIGHT ?= --size small
 HANDOFFS ?= --seconds 600
 # Sources for `make lint` to check one by one. Empty means all, several to a unit.
 TIDY_FILES ?=
-TIDY := run-clang-tidy-19 -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option
+TIDY := run-clang-tidy-22 -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option
 
 # So that checkouts in different folders share the compiler's cache.
 export CCACHE_BASEDIR := $(CURDIR)

@@ -24,3 +24,13 @@ The price is that one changed source takes 20 to 50 s to compile, where it took 
 One source of `txn` took 45 s, of which the analyzer had 19. A unit of twelve took 42 s without the analyzer, which skips included
 sources unless the unit's name has `UnifiedSource` in it. It now has. `misc-unused-using-decls` sees only a unit's own file, so it gets a
 second, cheap pass. Checking only changed sources was not chosen: a fresh clone does not know what has passed before.
+
+Lint was then still half of CI's CPU. Seconds of CPU for one unit:
+
+| | Of `sql/exec` | Of `tests/txn` |
+|---|---|---|
+| clang-tidy 19; without its analyzer | 93; 51 | 139; 39 |
+| clang-tidy 22, which no longer matches inside system headers; without its analyzer | 51; 15 | 122; 10 |
+| 19, with 30,000 of the analyzer's steps for a function in place of 225,000 | 51 | 52 |
+
+We took 22, with 75,000 steps. The analyzer now follows fewer paths through the largest functions, and through tests with many assertions.

@@ -22,7 +22,7 @@ test=(
   prometheus-postgres-exporter
   e2fsprogs iproute2 nftables # For the partitions and disk faults of tests/history/run_history.py.
 )
-lint=("${test[@]}" clang-format-19 clang-tidy-19 flake8 mypy shellcheck)
+lint=("${test[@]}" clang-format-19 clang-tidy-22 flake8 mypy shellcheck)
 
 case ${1:-} in
   build) wanted=("${build[@]}") ;;
