@@ -7,6 +7,7 @@
 #include "catalog/postponed.h"
 #include "catalog/table_writer_impl.h"
 #include "catalog/unfinished_index.h"
+#include "catalog/upserts.h"
 
 namespace baton::catalog {
 namespace {
@@ -214,7 +215,7 @@ std::optional<std::string_view> TableWriter::Impl::claim(const WriteContext& con
     entry = index->had_distinct_null() ? std::nullopt : entry;
   }
   txn::Transaction& transaction = context.transaction();
-  while (entry && !transaction.insert(context.view, arbiter.tree, entry->key, entry->value)) {
+  while (entry && !insert_in_turn(context, table_, arbiter, *entry, assigned_)) {
     if (arbiter.is_primary()) {
       return stored.key;
     }

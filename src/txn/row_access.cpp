@@ -351,6 +351,19 @@ bool RowAccess::insert(std::string_view value) {
   latch(value.size());
   // An absent key has no lock, and a committed row is a duplicate whoever has locked it.
   outwait_writers(value.size());
+  return insert_now(value);
+}
+
+std::optional<bool> RowAccess::try_insert(std::string_view value, std::string& unfinished) {
+  latch(value.size());
+  if (!has_open_writer()) {
+    return insert_now(value);
+  }
+  unfinished = entry_->stamp().deleted() ? "" : entry_->value();
+  return std::nullopt;
+}
+
+bool RowAccess::insert_now(std::string_view value) {
   transaction_.found_key_unused_ = !entry_->exists();
   if (!entry_->exists()) {
     write(0, value);

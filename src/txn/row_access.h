@@ -27,6 +27,7 @@ class RowAccess {
   static void check_sizes(std::string_view key, std::size_t value_bytes);
 
   bool insert(std::string_view value);
+  std::optional<bool> try_insert(std::string_view value, std::string& unfinished);
   bool try_insert_unread(std::string_view value);
   std::size_t insert_run(std::span<const Entry> rising);
   Outcome update(std::string_view value, LockMode mode, Basis basis, std::string& newest);
@@ -52,6 +53,8 @@ class RowAccess {
   bool is_held_elsewhere(LockMode mode, bool will_queue);
   // Under the latch. Returns with it too, once no other open writer's stamp is on the entry.
   void outwait_writers(std::size_t value_bytes);
+  // Under the latch, with no such stamp there.
+  bool insert_now(std::string_view value);
   bool has_open_writer() const;
   bool may_be_locked_by(const tree::Stamp& stamp) const;
   // May release the latch. Gives kGone or kMoved, or throws, if no wait here can get us the row.

@@ -117,6 +117,10 @@ class Transaction {
 
   // Returns false if a live entry has the key. Waits for an unfinished writer of that key.
   bool insert(const View& view, TreeId tree, std::string_view key, std::string_view value);
+  // Gives nothing where insert() would wait. `unfinished` is then the value that the key's writer
+  // has given it, or empty if that one has deleted it.
+  std::optional<bool> try_insert(const View& view, TreeId tree, const Entry& entry,
+                                 std::string& unfinished);
   // Whether the last insert() found not even a tombstone. Then no snapshot sees an earlier row with
   // that key, nor any index entry of one.
   bool found_key_unused() const { return found_key_unused_; }

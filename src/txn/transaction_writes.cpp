@@ -24,6 +24,15 @@ bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
   return RowAccess(*this, view, tree, key).insert(value);
 }
 
+std::optional<bool> Transaction::try_insert(const View& view, TreeId tree, const Entry& entry,
+                                            std::string& unfinished) {
+  if (is_private(tree)) [[unlikely]] {
+    return insert(view, tree, entry.key, entry.value);
+  }
+  require_room(core_, tree, id());
+  return RowAccess(*this, view, tree, entry.key).try_insert(entry.value, unfinished);
+}
+
 bool Transaction::insert_unused(const View& view, TreeId tree, const Entry& entry) {
   if (is_private(tree)) [[unlikely]] {
     return insert(view, tree, entry.key, entry.value);

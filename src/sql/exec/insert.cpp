@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "catalog/column_set.h"
 #include "catalog/partition_reader.h"
+#include "catalog/upserts.h"
 #include "sql/exec/bulk_insert.h"
 #include "sql/exec/modify.h"
 
@@ -72,17 +73,6 @@ std::vector<ColumnId> existing_then_excluded(const bound::Modify& change) {
   return both;
 }
 
-// The row is locked before its new values are known, so a key that may change counts as changed.
-txn::LockMode lock_to_assign(const catalog::Table& table, catalog::Columns assigned) {
-  for (const catalog::ColumnPosition key : catalog::key_columns(table)) {
-    if (catalog::contains(assigned, key) ||
-        catalog::overlap(table.columns[key].generated_uses, assigned)) {
-      return txn::LockMode::kUpdate;
-    }
-  }
-  return txn::LockMode::kNoKeyUpdate;
-}
-
 class Upsert final : public Modify {
  public:
   Upsert(const plan::Modify& step, const plan::Node& node, State& state)
@@ -92,7 +82,7 @@ class Upsert final : public Modify {
         conflict_layout_(existing_then_excluded(*step.change)),
         condition_(make_evaluator(clause_.condition, {state, conflict_layout_})),
         updates_(clause_.assignments, {state, conflict_layout_}),
-        lock_mode_(lock_to_assign(table_, updates_.positions())),
+        lock_mode_(catalog::lock_to_assign(table_, updates_.positions())),
         reader_(table_, table_.live_columns()),
         existing_(clause_.existing.size()) {
     for (const std::vector<Value>* row : {&existing_, &table_row_}) {

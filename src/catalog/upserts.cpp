@@ -1,0 +1,40 @@
+#include "catalog/upserts.h"
+
+#include "txn/transaction.h"
+
+namespace baton::catalog {
+
+txn::LockMode lock_to_assign(const Table& table, Columns assigned) {
+  for (const ColumnPosition key : key_columns(table)) {
+    if (contains(assigned, key) || overlap(table.columns[key].generated_uses, assigned)) {
+      return txn::LockMode::kUpdate;
+    }
+  }
+  return txn::LockMode::kNoKeyUpdate;
+}
+
+bool insert_in_turn(const WriteContext& context, const Table& table, const Index& arbiter,
+                    const txn::Entry& entry, Columns assigned) {
+  txn::Transaction& transaction = context.transaction();
+  const auto insert = [&] {
+    return transaction.insert(context.view, arbiter.tree, entry.key, entry.value);
+  };
+  // Under REPEATABLE READ, whoever waits behind a commit fails anyway.
+  if (assigned.empty() || transaction.isolation() != txn::Isolation::kReadCommitted) {
+    return insert();
+  }
+  std::string indexed_row;
+  if (const auto inserted =
+          transaction.try_insert(context.view, arbiter.tree, entry, indexed_row)) {
+    return *inserted;
+  }
+  if (arbiter.is_primary() || !indexed_row.empty()) {
+    std::string unused;
+    transaction.lock(context.view, table.tree, arbiter.is_primary() ? entry.key : indexed_row,
+                     lock_to_assign(table, assigned), txn::WaitPolicy::kWait, txn::Basis::kNewest,
+                     unused);
+  }
+  return insert();
+}
+
+}  // namespace baton::catalog
