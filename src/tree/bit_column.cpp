@@ -12,8 +12,9 @@
 namespace baton::tree {
 namespace {
 
+constexpr int kMostInOneLoad = 57;
+
 std::uint8_t bits_for(std::uint64_t greatest) {
-  constexpr int kMostInOneLoad = 57;
   const int bits = std::bit_width(greatest);
   return bits > kMostInOneLoad ? 64 : bits;
 }
@@ -25,20 +26,35 @@ class BitWriter {
  public:
   BitWriter(char* to, int bits) : to_(to), bits_(bits) {}
 
-  void add(std::uint64_t number) {
-    pending_ |= number << used_;
-    store(to_, pending_);
-    used_ += bits_;
-    to_ += used_ / 8;
-    pending_ = used_ >= 64 ? 0 : pending_ >> (used_ & ~7);
-    used_ %= 8;
+  void add(std::uint64_t number) { put(number, bits_); }
+
+  // Each put waits for the last, so narrow numbers go several at once.
+  void add(std::span<const std::uint64_t> rest) {
+    for (; bits_ <= kMostInOneLoad / 4 && rest.size() >= 4; rest = rest.subspan(4)) {
+      put((rest[0] | rest[1] << bits_) | (rest[2] | rest[3] << bits_) << 2 * bits_, 4 * bits_);
+    }
+    for (; bits_ <= kMostInOneLoad / 2 && rest.size() >= 2; rest = rest.subspan(2)) {
+      put(rest[0] | rest[1] << bits_, 2 * bits_);
+    }
+    for (const std::uint64_t number : rest) {
+      add(number);
+    }
   }
 
  private:
+  void put(std::uint64_t number, unsigned bits) {
+    pending_ |= number << used_;
+    store(to_, pending_);
+    used_ += bits;
+    to_ += used_ / 8;
+    pending_ = used_ >= 64 ? 0 : pending_ >> (used_ & ~7U);
+    used_ %= 8;
+  }
+
   char* to_;
   const int bits_;
   std::uint64_t pending_ = 0;
-  int used_ = 0;
+  unsigned used_ = 0;
 };
 
 #ifdef __x86_64__
@@ -108,6 +124,9 @@ void BitColumn::add_to(std::span<std::uint64_t> sums, const char* node, int rows
 }
 
 BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& node) {
+  if (std::ranges::all_of(numbers, [](Word number) { return number == 0; })) {
+    return {.offset = static_cast<std::uint16_t>(node.size())};
+  }
   Word greatest = 0;
   Word least_less_one = ~Word{0};  // Zero wraps around, and so does not count.
   std::size_t marked = 0;
@@ -136,11 +155,8 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
         writer.add(numbers[row] - least);
       }
     }
-  } else if (greatest != 0) {
-    BitWriter writer(to, column.bits);
-    for (const Word number : numbers) {
-      writer.add(number);
-    }
+  } else {
+    BitWriter(to, column.bits).add(numbers);
   }
   node.resize(end);
   return column;

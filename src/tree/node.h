@@ -33,8 +33,11 @@ struct Entry {
 };
 
 // Returns the end of the copy. g++ 12 makes a loop over single bytes of std::ranges::copy.
+// If g++ knows a bound on the size, it copies with `rep movs`, which takes long to start.
 inline char* copy_bytes(std::string_view bytes, char* to) {
-  return to + bytes.copy(to, bytes.size());
+  std::size_t size = bytes.size();
+  asm("" : "+r"(size));
+  return std::copy_n(bytes.data(), size, to);
 }
 
 struct Fences {

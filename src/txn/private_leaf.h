@@ -4,6 +4,7 @@
 //   an entry: its stamp, the key's length, the value's, the key, the value
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <string_view>
@@ -17,6 +18,16 @@ namespace baton::txn {
 // Orders a session's statements: its transaction's number, then the statement's. Zero is before
 // all.
 using PrivateStamp = std::uint64_t;
+
+// As <, but without a call if the first eight bytes differ.
+inline bool precedes(std::string_view left, std::string_view right) {
+  using Word = std::uint64_t;
+  if (std::min(left.size(), right.size()) >= sizeof(Word) &&
+      load<Word>(left.data()) != load<Word>(right.data())) {
+    return __builtin_bswap64(load<Word>(left.data())) < __builtin_bswap64(load<Word>(right.data()));
+  }
+  return left < right;
+}
 
 class PrivateLeaf {
  public:
@@ -41,7 +52,7 @@ class PrivateLeaf {
   std::size_t lower_bound(std::string_view key) const {
     std::size_t low = 0;
     for (std::size_t high = count(), tried = high - 1; low < high; tried = (low + high) / 2) {
-      entry(tried).key < key ? low = tried + 1 : high = tried;
+      precedes(entry(tried).key, key) ? low = tried + 1 : high = tried;
     }
     return low;
   }

@@ -33,8 +33,10 @@ struct PrivateTree::Node {
   }
 
   std::size_t child_for(std::string_view key) const {
-    return std::ranges::upper_bound(children | std::views::drop(1), key, std::less(),
-                                    &Child::fence) -
+    return std::ranges::upper_bound(
+               children | std::views::drop(1), key,
+               [](std::string_view a, std::string_view b) { return precedes(a, b); },
+               &Child::fence) -
            children.begin() - 1;
   }
 
