@@ -86,10 +86,12 @@ class Story:
                       for txn, status in [(5, "committed"), (6, "aborted")]}
         self.backup = Operation("copy", "backup", -1, True, 32, 45, "ok",
                                 views=[view_of([1, 2, 3], 45)])
+        self.listener = read(ALL, 55, 2, "listen", listened_from=[0] * model.LANES, heard=[1, 5])
+        self.writes[1].form = self.writes[5].form = "by_function"
         self.history = History(
             [*self.writes.values(), self.refused, self.lost, self.report, self.export,
              self.imported, self.waiter, self.subscribed, *self.visits, self.inspected, self.let_in,
-             self.kept_out, *self.purse, *self.asked.values(), self.backup],
+             self.kept_out, *self.purse, *self.asked.values(), self.backup, self.listener],
             [Final(node, entries_of(ALL), view_of(ALL, 100), 7, [9] * 4) for node in (0, 1)])
         self.add = self.history.operations.append
         self.replica = self.history.finals[1]
@@ -310,6 +312,31 @@ def skip_a_row_in_a_large_table(story):
 @breaks("whole_tables_add_up")
 def show_later_rows_to_an_old_snapshot(story):
     story.report.views[1].totals["entries"] = [4, 4]
+
+
+@breaks("postings_add_up")
+def lose_what_a_trigger_wrote(story):
+    story.inspected.odd_rows = {"balances": 1, "policy": 0}
+
+
+@breaks("notifications_follow_commits")
+def notify_of_a_commit_that_is_then_lost(story):
+    story.listener.heard.append(story.lost.txn)
+
+
+@breaks("notifications_follow_commits")
+def skip_a_notification(story):
+    story.listener.heard = [5]
+
+
+@breaks("notifications_follow_commits")
+def notify_the_wrong_way_round(story):
+    story.listener.heard.reverse()
+
+
+@breaks("notifications_follow_commits")
+def notify_before_the_commit_can_be_read(story):
+    story.listener.views = [view_of(ALL[:4], 56)]
 
 
 @breaks("constraints_hold")

@@ -85,6 +85,17 @@ def test_dumps_and_backups_are_whole_with_cold_tables_and_faults(build, tmp_path
         assert counts[wanted] > 0, wanted
 
 
+def test_a_ledger_of_triggers_and_partitions_holds_through_faults(build, tmp_path):
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=10", "--once", "--postings",
+        "--stream", "--copies", "--faults=kill_primary,switchover,kill_all", f"--nodes={NODES}",
+        f"--port={free_ports(ports_needed(NODES))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["posting ok, post", "posting failed P0004", "books examined",
+                   "notifications heard", "copy ok, dump"]:
+        assert counts[wanted] > 0, wanted
+
+
 @pytest.mark.skipif(not can_cut_links_and_power(), reason="it needs root and loop devices")
 @pytest.mark.parametrize("seed, mode, faults", [
     (8, [], "isolate_primary,power_loss_everywhere,cut_one_way_primary,fail_disk_primary,"

@@ -25,10 +25,11 @@ ALLOWED_ERRORS = {
     "purse": SESSION_ENDED | {"57014"},
     "outcome": SESSION_ENDED | {"22023"},
     "copy": {""},
+    "posting": SESSION_ENDED | {"40P01", "57014"},
 }
 ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"},
                           "drop_slot": {"42704"}, "peek": {"42501"},
-                          "against_a_deferred_key": {"23503"}}
+                          "against_a_deferred_key": {"23503"}, "post_a_lone_leg": {"P0004"}}
 
 
 def progress(sighting: Sighting) -> int:
@@ -255,6 +256,31 @@ def constraints_hold(evidence: Evidence) -> Iterator[str]:
                 yield f"{name(op)} saw the rule {rule} in force, and {breaches} rows that break it"
 
 
+def postings_add_up(evidence: Evidence) -> Iterator[str]:
+    for op in evidence.operations:
+        if odd := {what: count for what, count in op.odd_rows.items() if count}:
+            yield f"{name(op)} found {odd}"
+
+
+def notifications_follow_commits(evidence: Evidence) -> Iterator[str]:
+    """Each can be read once it is heard. In a lane none is left out, repeated or overtaken."""
+    ledger = evidence.ledger
+    notifiers = {txn for txn, op in evidence.writes.items() if op.form == "by_function"}
+    for op in (op for op in evidence.operations if op.heard):
+        if lost := [txn for txn in op.heard if txn not in ledger.counts]:
+            yield f"{name(op)} heard of {lost}, which were not kept"
+            continue
+        for lane, start in enumerate(op.listened_from):
+            counts = [ledger.counts[txn][lane] for txn in op.heard if lane in ledger.counts[txn]]
+            if not counts:
+                continue
+            wanted = [count for count in range(min(start + 1, *counts), max(counts) + 1)
+                      if ledger.writers[lane][count] in notifiers]
+            if counts != wanted or any(view.counts[lane] < counts[-1] for view in op.views):
+                yield (f"{name(op)} heard {counts} of {wanted} in lane {lane}, and then read "
+                       f"{[view.counts[lane] for view in op.views]}")
+
+
 def steady_peeks(operations: list[Operation]) -> Iterator[tuple[Operation, bool]]:
     """Those during which their node's grants stood still, and whether they had access."""
     for op in operations:
@@ -322,7 +348,8 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     waits_never_yield_staler_data, scans_are_right_both_ways, indexes_agree_with_tables,
     snapshots_see_their_own_shape, whole_tables_add_up, constraints_hold, grants_bind_open_sessions,
     a_lock_shows_its_last_holders_commit, outcomes_are_told_truly, transaction_ids_never_repeat,
-    finished_copies_can_be_restored, nodes_end_equal, *stream_checks.CHECKS]
+    finished_copies_can_be_restored, postings_add_up, notifications_follow_commits,
+    nodes_end_equal, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -351,9 +378,11 @@ def tally(history: History) -> Counter[str]:
         counts["shapes"] += op.lanes == [model.SHAPE_LANE] and op.outcome == "ok"
         counts["sums of whole tables"] += sum(len(view.totals) for view in op.views)
         counts["constraints seen in force"] += len(op.rules)
+        counts["books examined"] += bool(op.odd_rows)
+        counts["notifications heard"] += len(op.heard)
         counts["withdrawals"] += op.form == "withdraw" and op.outcome == "ok"
         counts["outcomes told"] += op.status in ("committed", "aborted")
-        if op.outcome == "ok" and op.kind in ("write", "copy"):
+        if op.outcome == "ok" and op.kind in ("write", "copy", "posting"):
             counts[f"{op.kind} ok, {op.form}"] += 1
         counts["streamed commits"] += len(op.deliveries)
         counts["slots"] += op.form == "first_snapshot" and bool(op.views)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import clients, recorder
+from . import clients, postings, recorder
 from .lab import Lab
 from .records import Incident, Operation
 from .wire import Failure, Session
@@ -95,5 +95,7 @@ def read(host: str, operation: Operation) -> None:
         session.ask(clients.BEGIN_READ)
         view = clients.read_view(session, with_scans=True)
         view.totals = clients.read_totals(session)
+        if session.row("SELECT to_regclass('books.posting')")[0]:
+            operation.odd_rows = postings.read_odd_rows(session)
     view.end = operation.end
     operation.views.append(view)

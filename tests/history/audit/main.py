@@ -37,6 +37,8 @@ def parse_arguments() -> argparse.Namespace:
         mode.add_argument("--processes", type=int, default=4, help="of recording clients")
         mode.add_argument("--pgbench-scale", type=int, default=4)
         mode.add_argument("--pgbench-rate", type=int, default=2000)
+        mode.add_argument("--postings", action="store_true",
+                          help="also keep a ledger of triggers and partitions, and listen")
         mode.add_argument("--stream", action="store_true",
                           help="publish every table, and follow two slots")
     local.add_argument("--baton", type=Path, default=ROOT / "build" / "baton")
@@ -70,7 +72,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def load_for(options: argparse.Namespace, hosts: list[str]) -> recorder.Load:
     return recorder.Load(hosts, options.out, options.seed, options.processes,
-                         options.pgbench_scale, options.pgbench_rate, options.stream)
+                         options.pgbench_scale, options.pgbench_rate, options.stream,
+                         options.postings)
 
 
 def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:

@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, guards, outcomes, purses, statements
+from . import clients, guards, outcomes, postings, purses, statements
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -34,6 +34,7 @@ class Load:
     pgbench_scale: int
     pgbench_rate: int
     stream: bool
+    postings: bool
 
 
 def retry(attempt: Callable[[], Result]) -> Result:
@@ -85,7 +86,7 @@ def prepare(load: Load) -> None:
     subprocess.run(pgbench(load, "-i", "-I", "dtpG", f"--scale={load.pgbench_scale}"),
                    check=True, capture_output=True)
     lsn = on_primary(load.hosts, *statements.CREATE, *statements.routines(),
-                     *guards.CREATE, *purses.CREATE,
+                     *guards.CREATE, *purses.CREATE, *(postings.CREATE if load.postings else []),
                      *(statements.PUBLISH if load.stream else []))
     for host in load.hosts:
         retry(lambda: caught_up(host, lsn)).close()
@@ -127,6 +128,8 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
     team += [clients.Keeper(shared, next(seeds), node) for node in nodes]
     roles = [clients.Loader, guards.Legislator, guards.Granter, guards.Inspector, guards.Guest,
              guards.Guest, guards.Offender, guards.Offender, *[purses.Withdrawer] * 4]
+    if load.postings:
+        roles += [postings.Closer, *[postings.Poster, postings.Examiner, postings.Listener] * 2]
     team += [role(shared, next(seeds)) for role in roles[number::load.processes]]
     run_team(team, stopping, parent)
 

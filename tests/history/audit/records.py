@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 Outcome = Literal["ok", "failed", "unknown"]
 Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse", "outcome",
-               "copy"]
+               "copy", "posting"]
 Why = Literal["stopped or led", "replaced its data"]
 
 
@@ -73,6 +73,10 @@ class Operation:
     purse: int = 0
     locked_at: float = 0
     withdrawn: int = 0  # The last number that it saw afterwards.
+    # Functions, triggers and partitions, as postings.py describes them.
+    odd_rows: dict[str, int] = field(default_factory=dict)
+    listened_from: list[int] = field(default_factory=list)  # The lanes' counts, just after LISTEN.
+    heard: list[int] = field(default_factory=list)  # Transactions, before its view.
 
 
 @dataclass

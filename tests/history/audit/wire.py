@@ -146,6 +146,13 @@ class Session:
         self.connection.consume_input()
         return True
 
+    def take_notifications(self, seconds: float) -> list[str]:
+        """Their payloads. It waits only if none has come."""
+        def take() -> list[str]:
+            return [text(each.extra) for each in iter(self.connection.notifies, None)]
+        with as_failure():
+            return take() or (take() if self.take_input(seconds) else [])
+
     def start_copy(self, statement: str, kind: Status = Status.COPY_BOTH) -> None:
         with as_failure():
             self.connection.send_query(statement.encode())
