@@ -34,6 +34,7 @@ RowRouter::Leaf& RowRouter::add_leaf(const Table& partition) {
   }
   leaf.first_tree = trees_.size();
   trees_.resize(trees_.size() + 1 + partition.indexes.size(), &leaf);
+  leaf.writer.count_as_assigned(positions_in(partition, table_, also_assigned_));
   if (whole_rows_) {
     leaf.writer.allow_moves();
   }

@@ -41,6 +41,7 @@ class RowRouter {
 
   const types::Value* written_value(ColumnPosition column) const;
   void begin(const WriteContext& context, ChangeKind kind);
+  void count_as_assigned(Columns columns) { merge_columns(also_assigned_, columns); }
   void expect_functions();
   void expect_erasures() { erases_ = true; }
   void share_statement(TableWriter& other);
@@ -76,6 +77,7 @@ class RowRouter {
   ExpressionCompiler& compiler_;
   const std::vector<ColumnPosition> assigned_;
   const std::vector<ColumnPosition> live_;
+  std::vector<ColumnPosition> also_assigned_;
   std::optional<PartitionReader> whole_rows_;  // If an update can move a row.
   absl::flat_hash_map<Oid, std::unique_ptr<PartitionFinder>> finders_;
   std::deque<Leaf> leaves_;

@@ -286,6 +286,10 @@ bool TableWriter::was_skipped() const {
   return (router_ ? router_->writer() : *this).impl_->skipped();
 }
 
+void TableWriter::count_as_assigned(Columns columns) {
+  router_ ? router_->count_as_assigned(columns) : impl_->count_as_assigned(columns);
+}
+
 void TableWriter::expect_functions() {
   router_ ? router_->expect_functions() : impl_->expect_functions();
 }

@@ -114,6 +114,8 @@ class TableWriter {
 
   // Call before each kind of change that a statement may make, for its triggers.
   void begin(const WriteContext& context, ChangeKind kind);
+  // Call first with what other actions of a MERGE assign, for triggers with UPDATE OF.
+  void count_as_assigned(std::span<const ColumnPosition> columns);
   // Call if the statement's expressions can run statements of their own.
   void expect_functions();
 

@@ -68,6 +68,11 @@ class TableWriter::Impl {
   bool has_triggers_before_update() const {
     return triggers_ && triggers_->runs_before(kUpdateChange);
   }
+  void count_as_assigned(Columns columns) {
+    if (triggers_) {
+      triggers_->count_as_assigned(columns);
+    }
+  }
   void allow_moves() { allows_moves_ = true; }
   Row row_to_move() const { return must_move_ ? triggered_row() : Row(); }
   bool skipped() const { return skipped_; }

@@ -50,6 +50,7 @@ RowTriggers::RowTriggers(const Table& table, const Table& target, Columns assign
       assigned_(assigned.begin(), assigned.end()),
       reader_(table, table.live_columns()),
       rows_(2 * width_) {
+  count_as_assigned(assigned);
   for (const Trigger& trigger : target.triggers) {
     if (trigger.is_enabled() && (!trigger.old_table.empty() || !trigger.new_table.empty())) {
       in_transition_tables_ |= trigger.events;
@@ -67,7 +68,7 @@ RowTriggers::RowTriggers(const Table& table, const Table& target, Columns assign
 
 void RowTriggers::begin(const WriteContext& context, ChangeKind kind) {
   begin_statement_triggers(context.session.triggers(), target_, kind,
-                           positions_in(target_, table_, assigned_), context.printing);
+                           positions_in(target_, table_, named_), context.printing);
 }
 
 void RowTriggers::start_insert(std::span<const types::Value> row) {
@@ -104,7 +105,7 @@ TriggerEvent RowTriggers::event() {
 
 bool RowTriggers::applies(Candidate& candidate, bool before, const WriteContext& context) {
   const Trigger& trigger = *candidate.trigger;
-  if (trigger.before != before || !watches(table_, trigger, kind_, assigned_)) {
+  if (trigger.before != before || !watches(table_, trigger, kind_, named_)) {
     return false;
   }
   if (!candidate.condition && !trigger.when_sql.empty()) {

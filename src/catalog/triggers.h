@@ -59,6 +59,8 @@ class RowTriggers {
   // The statement's own triggers are those of its target: the table, or one that it is part of.
   RowTriggers(const Table& table, const Table& target, Columns assigned);
 
+  // As TableWriter::count_as_assigned.
+  void count_as_assigned(Columns columns) { merge_columns(named_, columns); }
   void begin(const WriteContext& context, ChangeKind kind);
   bool runs_before(ChangeKinds kinds) const { return (before_ & kinds) != 0; }
   bool needs_rows(ChangeKinds kinds) const { return ((before_ | after_) & kinds) != 0; }
@@ -95,6 +97,7 @@ class RowTriggers {
   const std::vector<ColumnPosition> own_columns_;  // The same ones.
   const std::size_t width_;
   const std::vector<ColumnPosition> assigned_;
+  std::vector<ColumnPosition> named_;  // In any of the statement's lists.
   std::vector<Candidate> candidates_;
   ChangeKinds before_ = 0;
   ChangeKinds after_ = 0;

@@ -32,9 +32,19 @@ SCHEMA = """
     CREATE PROCEDURE touch(e entry, INOUT n int) LANGUAGE plpgsql AS 'BEGIN n := e.id; END';
     COMMENT ON PROCEDURE touch IS 'nothing'; ALTER FUNCTION net OWNER TO keeper;
     REVOKE ALL ON FUNCTION above FROM PUBLIC; GRANT EXECUTE ON FUNCTION above TO keeper;
-    INSERT INTO entry (id, name) VALUES (1, 'One'), (2, DEFAULT); RESET search_path"""
+    INSERT INTO entry (id, name) VALUES (1, 'One'), (2, DEFAULT);
+    CREATE EXTENSION pg_trgm SCHEMA public;
+    CREATE DOMAIN cents AS int DEFAULT 1 NOT NULL CONSTRAINT some_cents CHECK (VALUE > 0);
+    CREATE TABLE bill (cents cents, host inet, flags bit(2), doc jsonb, tags int[], memo text);
+    CREATE INDEX ON bill USING gin (doc jsonb_path_ops, tags, memo public.gin_trgm_ops);
+    INSERT INTO bill VALUES (5, '10.0.0.1/8', '10', '{"a": 1}', '{1}', 'rent');
+    CREATE CONSTRAINT TRIGGER late AFTER INSERT ON bill INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION keep();
+    ALTER TABLE bill ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY own ON bill FOR UPDATE TO keeper USING (cents > 1); RESET search_path"""
 FACTS = [
     "TABLE app.entry ORDER BY 1", "TABLE app.audit ORDER BY 1", "TABLE app.all_named ORDER BY 1",
+    "SELECT b::text FROM app.bill b WHERE tags @> '{1}'",
     "SELECT * FROM app.net('(debit,1)', '(credit,2.5)')",
     "SELECT pg_get_functiondef(oid), obj_description(oid, 'pg_proc'), "
     "has_function_privilege('keeper', oid, 'EXECUTE WITH GRANT OPTION'), "
@@ -42,7 +52,8 @@ FACTS = [
     "WHERE pronamespace = 'app'::regnamespace ORDER BY proname",
     "SELECT pg_get_triggerdef(oid), tgenabled::text, obj_description(oid, 'pg_trigger') "
     "FROM pg_trigger ORDER BY tgname"]
-COMMANDS = [r"\df app.*", r"\sf app.net", r"\d app.entry", r"\d app.leg", r"\dT app.*"]
+COMMANDS = [r"\df app.*", r"\sf app.net", r"\d app.entry", r"\d app.leg", r"\dT app.*",
+            r"\d app.bill", r"\dD app.*", r"\dp app.bill", r"\di app.*", r"\dfp app.*"]
 
 
 def test_every_dump_carries_them(standalone: Any, tmp_path: Path) -> None:
@@ -57,10 +68,24 @@ def test_every_dump_carries_them(standalone: Any, tmp_path: Path) -> None:
             standalone.run("pg_dump", *source, "-f", script)
             for restore in ([standalone.program, "restore", "-f", folder],
                             ["psql", "-v", "ON_ERROR_STOP=1", "-f", script]):
-                standalone.psql("DROP SCHEMA IF EXISTS app CASCADE")
+                standalone.psql("DROP SCHEMA IF EXISTS app CASCADE; DROP EXTENSION IF EXISTS pg_trgm")
                 standalone.run(*restore)
                 assert [standalone.rows(sql) for sql in FACTS] == expected, restore
+        assert "pg_trgm|1.6|public" in standalone.psql(r"\dx")
         for command in COMMANDS:
             shown = [standalone.run("psql", "-XA", *source, "-c", command)
                      for source in (other, [])]
-            assert shown[0].splitlines() == shown[1].splitlines()
+            assert shown[0].splitlines() == shown[1].replace("(bill.", "(").splitlines()
+
+
+def test_the_next_primary_has_them(cluster: Any) -> None:
+    def state() -> list[object]:
+        return [*map(cluster.rows, FACTS), *map(cluster.psql, COMMANDS)]
+
+    cluster.psql(SCHEMA)
+    expected, old = state(), cluster.primary()
+    cluster.kill(old)
+    assert cluster.primary() != old
+    assert state() == expected
+    assert cluster.rows("INSERT INTO app.entry VALUES (3, 'New') RETURNING edits, key"
+                        ) == [(1, "new")]

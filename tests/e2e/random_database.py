@@ -328,7 +328,47 @@ class HistoryWithRoutines(History):
         return self.pick([super().change_others, self.add_rule])()
 
 
+class HistoryOfEverything(HistoryWithPartitions, HistoryWithRoutines):
+    """Both at once, with the rarer kinds of function, trigger and type."""
+
+    def column(self):
+        return self.pick([super().column()] * 4 + [
+            "inet DEFAULT '::ffff:1.2.3.4/120'", "cidr DEFAULT '10.1/16'", "bit(3) DEFAULT B'101'",
+            "varbit DEFAULT ''", "uuid DEFAULT uuidv7()", self.relation()])
+
+    def create(self):
+        new, text = f"{self.schema()}.{self.new_name()}", literal(self.pick(TEXTS))
+        return self.pick([super().create()] * 14 + [
+            f"CREATE PROCEDURE {new}(INOUT {self.new_name()} text, VARIADIC rest {self.own_type()}[]"
+            f") LANGUAGE plpgsql AS {literal(f'BEGIN COMMIT; $1 := {text}; END')}",
+            f"CREATE FUNCTION {new}(a {self.relation()}, b anyelement) RETURNS "
+            f"{self.pick(['SETOF ' + self.relation(), f'TABLE ({self.new_name()} int)'])} "
+            "STRICT LANGUAGE plpgsql AS 'BEGIN END'",
+            *[f"CREATE FUNCTION {new}() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'"
+              ] * 2,
+            f"CREATE EXTENSION {self.pick(['pgcrypto', 'pg_trgm'])} SCHEMA {self.schema()}",
+            f"CREATE UNLOGGED TABLE {new} (a {self.column()}, b jsonb, c text)",
+            f"CREATE TEMP TABLE staged ON COMMIT DROP AS TABLE {self.relation()}; "
+            f"CREATE TABLE {new} AS TABLE staged"])
+
+    def add_rule(self):
+        table, new, text = self.relation(), self.new_name(), literal(self.pick(TEXTS))
+        column, call = self.pick(self.columns(table))[0], f"{self.function('trigger')}({text})"
+        return self.pick([super().add_rule()] * 6 + [
+            f"CREATE TRIGGER {new} AFTER UPDATE ON {table} REFERENCING OLD TABLE AS "
+            f"{self.new_name()} NEW TABLE AS {self.new_name()} EXECUTE FUNCTION {call}",
+            f"CREATE TRIGGER {new} BEFORE TRUNCATE OR DELETE ON {table} EXECUTE FUNCTION {call}",
+            f"CREATE CONSTRAINT TRIGGER {new} AFTER INSERT ON {table} INITIALLY DEFERRED "
+            f"FOR EACH ROW EXECUTE FUNCTION {call}",
+            f"CREATE INDEX ON {table} USING gin ({column} "
+            f"{self.pick(['jsonb_path_ops', 'gin_trgm_ops'])})",
+            f"ALTER TABLE {table} ADD {new} bytea DEFAULT digest({text}, 'md5')",
+            f"ALTER TABLE {self.relation('p')} DETACH PARTITION {table}",
+            f"CREATE INDEX ON {self.relation('m')} ({column})", f"REINDEX TABLE {table}"])
+
+
 FACTS = [
+    "SELECT extname, extnamespace::regnamespace::text FROM pg_extension",
     "SELECT pg_get_functiondef(oid) FROM pg_proc WHERE prokind <> 'a'",
     "SELECT oid::regprocedure::text, pg_get_userbyid(proowner), obj_description(oid, 'pg_proc'), "
     "ARRAY(SELECT unnest(coalesce(proacl, acldefault('f', proowner)))::text ORDER BY 1) "

@@ -1,6 +1,7 @@
 """Whatever Baton has stored, a dump brings back unchanged. So does one by an older release."""
 
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -8,7 +9,8 @@ from pathlib import Path
 import psycopg
 import pytest
 from harness import PATIENCE_SECONDS, wait_until
-from random_database import History, HistoryWithPartitions, HistoryWithRoutines, describe
+from random_database import (History, HistoryOfEverything, HistoryWithPartitions,
+                             HistoryWithRoutines, describe)
 from relay import Relay
 
 OLD_DUMPS = Path(__file__).with_name("old_dumps")
@@ -41,6 +43,50 @@ def test_a_random_database_comes_back(standalone, move, history, seed):
     with standalone.connect() as session:
         history(session, seed).run(600)
     assert_same(standalone, move())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_kind_of_object_comes_back(standalone, start_cluster, tmp_path, seed):
+    with standalone.connect() as session:
+        HistoryOfEverything(session, seed).run(900)
+    folder, target = tmp_path / "dump", start_cluster(replicas=0)
+    standalone.run(standalone.program, "dump", *["--format=csv"] * (seed % 2), "-f", folder)
+    target.run(target.program, "restore", "-f", folder)
+    assert_same(standalone, target)
+
+
+class HistoryForPgDump(HistoryOfEverything):
+    """Without what pg_dump does not carry: some grantors, an identity's own type, comments on
+    inherited constraints, and an identity whose index is gone. It also puts checks inside CREATE
+    TABLE, where Baton does not let a literal name the table itself."""
+
+    LEFT_OUT = re.compile("AS bigint$|COMMENT ON CONSTRAINT|USING INDEX|::regclass IS NOT NULL")
+
+    def grant(self):
+        return self.insert()
+
+    def change(self):
+        return self.insert() if self.LEFT_OUT.search(sql := super().change()) else sql
+
+    def change_others(self):
+        return self.insert() if self.LEFT_OUT.search(sql := super().change_others()) else sql
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_kind_of_object_survives_pg_dump(standalone, start_cluster, tmp_path, seed):
+    with standalone.connect() as session:
+        HistoryForPgDump(session, seed).run(600)
+        session.execute("""
+            CREATE TABLE z (id int PRIMARY KEY) PARTITION BY LIST (id);
+            CREATE TABLE part PARTITION OF z DEFAULT;
+            ALTER TABLE z REPLICA IDENTITY USING INDEX z_pkey;
+            CREATE TABLE a (r regclass CHECK (r <> 'z'::regclass))""")
+    script, target = tmp_path / "dump.sql", start_cluster(replicas=0)
+    standalone.run("pg_dumpall", "--roles-only", "--no-role-passwords", "-l", "baton", "-f", script)
+    target.run("psql", "-f", script)
+    standalone.run("pg_dump", "-f", script)
+    target.run("psql", "-v", "ON_ERROR_STOP=1", "-f", script)
+    assert_same(standalone, target)
 
 
 def test_what_once_spoiled_dumps_comes_back(standalone, move):

@@ -394,7 +394,32 @@ class FromBinder {
     }
     add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), columns, item.alias).scalar =
         columns.size() == 1 && !gives_rows;
+    if (binder_.recording != nullptr) {
+      record_names(functions, item.alias, scope_.entries.back());
+    }
     return rel;
+  }
+
+  // Stored text calls a user's function by its OID, so the names that it gave must be spelled out.
+  void record_names(const ast::FromFunctions& functions, const ast::Alias& alias,
+                    const RangeEntry& entry) {
+    const bool calls_routine = std::ranges::any_of(functions.calls, [&](const ast::ExprPtr& expr) {
+      const auto* call = expr->as<ast::FunctionCall>();
+      return call != nullptr &&
+             !find_routines(call->name, binder_.catalog, binder_.search_path).empty();
+    });
+    if (!calls_routine) {
+      return;
+    }
+    std::string& text = binder_.recording->substitutions[&alias.columns];
+    text = " " + types::quote_identifier(entry.name);
+    if (functions.calls.size() > 1) {
+      for (const ScopeColumn& column : entry.columns) {
+        text +=
+            (&column == entry.columns.data() ? "(" : ", ") + types::quote_identifier(column.name);
+      }
+      text += ")";
+    }
   }
 
   RelPtr bind_item(const ast::Join& join, const ast::FromItem& item) {

@@ -347,6 +347,32 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   edit_.save(shape);
 }
 
+void Dropper::drop_policies_reading(Oid table, ColumnPosition column, const std::string& subject) {
+  const auto reads = [&](const catalog::Policy& policy) {
+    const auto is_it = [&](const catalog::Dependency& use) {
+      return use.relation == table && catalog::contains(use.columns, column);
+    };
+    return std::ranges::any_of(policy.of_old_rows.uses, is_it) ||
+           std::ranges::any_of(policy.of_new_rows.uses, is_it);
+  };
+  const CatalogPtr newest = edit_.catalog();
+  for (const Oid oid : newest->users_of(table)) {
+    const Table* seen = newest->find_table(oid);
+    std::optional<Table> user =
+        seen != nullptr && std::ranges::any_of(seen->row_security.policies, reads) ? edit_.lock(oid)
+                                                                                   : std::nullopt;
+    if (user) {
+      for (const catalog::Policy& policy : user->row_security.policies) {
+        if (reads(policy)) {
+          cascade_to(oid, fmt::format("policy {} on {}", policy.name, describe(*user)), subject);
+        }
+      }
+      std::erase_if(user->row_security.policies, reads);
+      edit_.save(*user);
+    }
+  }
+}
+
 void Dropper::drop_column(Oid table, ColumnPosition position) {
   Table before = *edit_.lock(table);
   require_outside_partition_key(before, position, "drop");
@@ -364,6 +390,7 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
   }
   drop_views([&](const catalog::Catalog& newest) { return views_using(newest, table, position); },
              subject);
+  drop_policies_reading(table, position, subject);
   for (const ForeignKey& key : before.foreign_keys) {
     if (catalog::contains(key.columns, position)) {
       drop_foreign_key(table, key.oid);

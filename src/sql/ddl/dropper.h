@@ -41,6 +41,7 @@ class Dropper {
   void drop_uses_in(Oid table, Oid object, const std::string& subject);
   std::string describe(const catalog::Routine& routine) const;
   void drop_views(Edit::Listing views, const std::string& subject);
+  void drop_policies_reading(Oid table, ColumnPosition column, const std::string& subject);
   void drop_owned_sequences(Oid table, std::optional<ColumnPosition> column);
   void drop_defaults_using(Oid relation, const std::string& subject);
   // With an index, only those that rely on it.

@@ -159,7 +159,8 @@ void require_identifying(const Table& table, const Index& index) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "cannot use non-immediate index \"{}\" as replica identity", index.name);
   }
-  if (!index.unique || !index.has_every_key()) {
+  // pg_dump names a partitioned table's index before it has attached the partitions' own.
+  if (!index.unique || (!index.has_every_key() && !table.partitioning)) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "cannot use non-unique index \"{}\" as replica identity", index.name);
   }

@@ -36,6 +36,13 @@ class Merge final : public Modify {
             updates ? action.assignments.positions() : std::span<const catalog::ColumnPosition>()));
       }
     }
+    for (Action& action : actions_) {
+      for (const Action& other : actions_) {
+        if (action.writer && other.source.kind == ModifyKind::kUpdate) {
+          action.writer->count_as_assigned(other.assignments.positions());
+        }
+      }
+    }
   }
 
  private:

@@ -296,9 +296,12 @@ class Printer {
     put(item.node);
     const ast::Alias& alias = item.alias;
     put_if(!alias.column_types.empty(), " AS");
-    put_if(!alias.name.empty(), " ", quote_identifier(alias.name));
+    const bool is_replaced = put_substitute(&alias.columns);
+    put_if(!is_replaced && !alias.name.empty(), " ", quote_identifier(alias.name));
     if (alias.column_types.empty()) {
-      put_column_list(alias.columns);
+      if (!is_replaced) {
+        put_column_list(alias.columns);
+      }
       return;
     }
     for (std::size_t i = 0; i < alias.columns.size(); ++i) {

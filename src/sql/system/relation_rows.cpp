@@ -159,6 +159,11 @@ class Dependencies {
       add(kConstraintTable, constraint.oid, 'a', kClassTable, constraint.table->oid,
           number_of(column));
     }
+    if (constraint.check != nullptr) {
+      for (const Oid named : relations_named_in(constraint.check->sql)) {
+        add(kConstraintTable, constraint.oid, 'n', kClassTable, named);
+      }
+    }
     if (const catalog::ForeignKey* key = constraint.foreign_key) {
       add(kConstraintTable, key->oid, 'n', kClassTable, key->parent_index);
       for (const ColumnPosition column : key->parent_columns) {
