@@ -68,7 +68,8 @@ def test_every_dump_carries_them(standalone: Any, tmp_path: Path) -> None:
             standalone.run("pg_dump", *source, "-f", script)
             for restore in ([standalone.program, "restore", "-f", folder],
                             ["psql", "-v", "ON_ERROR_STOP=1", "-f", script]):
-                standalone.psql("DROP SCHEMA IF EXISTS app CASCADE; DROP EXTENSION IF EXISTS pg_trgm")
+                standalone.psql("DROP SCHEMA IF EXISTS app CASCADE; "
+                                "DROP EXTENSION IF EXISTS pg_trgm")
                 standalone.run(*restore)
                 assert [standalone.rows(sql) for sql in FACTS] == expected, restore
         assert "pg_trgm|1.6|public" in standalone.psql(r"\dx")

@@ -339,8 +339,9 @@ class HistoryOfEverything(HistoryWithPartitions, HistoryWithRoutines):
     def create(self):
         new, text = f"{self.schema()}.{self.new_name()}", literal(self.pick(TEXTS))
         return self.pick([super().create()] * 14 + [
-            f"CREATE PROCEDURE {new}(INOUT {self.new_name()} text, VARIADIC rest {self.own_type()}[]"
-            f") LANGUAGE plpgsql AS {literal(f'BEGIN COMMIT; $1 := {text}; END')}",
+            f"CREATE PROCEDURE {new}(INOUT {self.new_name()} text, "
+            f"VARIADIC rest {self.own_type()}[]) "
+            f"LANGUAGE plpgsql AS {literal(f'BEGIN COMMIT; $1 := {text}; END')}",
             f"CREATE FUNCTION {new}(a {self.relation()}, b anyelement) RETURNS "
             f"{self.pick(['SETOF ' + self.relation(), f'TABLE ({self.new_name()} int)'])} "
             "STRICT LANGUAGE plpgsql AS 'BEGIN END'",

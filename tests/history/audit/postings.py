@@ -77,7 +77,7 @@ def surplus(rows: str, wanted: str) -> str:
 
 ODD = {
     "balances": """SELECT count(*) FROM books.balance b WHERE cents <> carried + coalesce(
-                       (SELECT sum((leg).cents) FROM books.posting WHERE account = b.account), 0)""",
+        (SELECT sum((leg).cents) FROM books.posting WHERE account = b.account), 0)""",
     "lone legs": """SELECT count(*) FROM (SELECT FROM books.posting GROUP BY id, day
                                           HAVING sum((leg).cents) <> 0 OR count(*) <> 2) s""",
     "values": """SELECT count(*) FROM books.posting TABLESAMPLE BERNOULLI (100)
@@ -121,8 +121,8 @@ class Closer(Writer):
                                   SELECT account, sum((leg).cents) FROM {part} GROUP BY 1""",
                       """UPDATE books.balance b SET carried = carried + sum FROM folded f
                          WHERE f.account = b.account""", f"DROP TABLE {part}", day_table(day)]),
-            ("attach", [detach,
-                        f"ALTER TABLE books.posting ATTACH PARTITION {part} FOR VALUES IN ({day})"]),
+            ("attach", [detach, f"ALTER TABLE books.posting ATTACH PARTITION {part} "
+                                f"FOR VALUES IN ({day})"]),
             ("refresh", ["REFRESH MATERIALIZED VIEW books.rollup", "TRUNCATE books.rolled",
                          "INSERT INTO books.rolled TABLE books.rollup"]),
             ("reindex", [f"DO $$ BEGIN EXECUTE 'REINDEX TABLE {part}'; END $$"]),
