@@ -291,12 +291,13 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
     }
     flush();
   }
+  runtime::WakeBatch wakes;
   for (std::size_t each = 0; each < loans.size(); ++each) {
     if (Loan* loan = loans[each].get()) {
       loan->packed = answers[each].packed;
       loan->reflects = answers[each].reflects;
       loan->proof = answers[each].proof;
-      loan->answered.advance(1);
+      loan->answered.advance(1, wakes);
     }
   }
 }

@@ -19,6 +19,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "pages/page_source.h"
 #include "paging/line.h"
 #include "paging/sighting.h"
@@ -76,7 +77,7 @@ class Fetcher final : public pages::PageSource {
   std::atomic<bool> urgent_ = false;
   std::atomic<std::uint64_t> hedges_ = 0;
 
-  mutable std::mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::uint64_t tickets_ = 0;
   std::set<PageId> damaged_;  // Some of those whose last loan failed with XX001.

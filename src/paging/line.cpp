@@ -70,25 +70,25 @@ void Line::converse(replication::Channel& channel) {
 void Line::send_questions(replication::Channel& channel, const std::stop_token& stop) {
   Urgency urgency("page asker");
   try {
-    for (Deadline report_due{}, next_message{}; !stop.stop_requested();) {
+    for (Deadline report_due{}; !stop.stop_requested();) {
       if (Clock::now() >= report_due) {
         channel.send({}, after(kSilenceLimit));
         report_due = after(kReportInterval);
       }
       std::unique_lock lock(mutex_);
       if (asked_.wait_until(lock, stop, report_due, [this] { return !messages_.empty(); })) {
-        if (asker_.load(std::memory_order_relaxed) == Asker::kInCompany && messages_.size() == 1) {
-          lock.unlock();
-          std::this_thread::sleep_until(next_message);
-          lock.lock();
-        }
         const std::string message = std::move(messages_.front());
         messages_.pop_front();
+        const bool gathers =
+            messages_.empty() && asker_.load(std::memory_order_relaxed) == Asker::kInCompany;
         lock.unlock();
         const bool is_urgent = is_urgent_.load(std::memory_order_relaxed);
         urgency.set(is_urgent);
-        next_message = after(is_urgent ? kBetweenUrgentMessages : kBetweenMessages);
+        const Deadline next_message = after(is_urgent ? kBetweenUrgentMessages : kBetweenMessages);
         channel.send(message, kNever);  // If the lender is silent too, the other thread hangs up.
+        if (gathers) {  // Meanwhile, asking wakes nobody.
+          std::this_thread::sleep_until(next_message);
+        }
       }
     }
   } catch (const runtime::NetworkError&) {

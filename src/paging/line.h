@@ -33,7 +33,7 @@ class Line {
 
   // Call only between `heard` and `broke`. The question may not leave until flush().
   void ask(const Question& question);
-  // In company, it waits a moment for others to share its message. One reader alone never waits.
+  // After a message in company, questions gather for a moment. One reader alone never waits.
   enum class Asker : bool { kAlone, kInCompany };
   void flush(Asker asker);
 

@@ -108,6 +108,10 @@ void Watermark::advance(std::uint64_t value) {
     return;
   }
   WakeBatch batch;
+  advance(value, batch);
+}
+
+void Watermark::advance(std::uint64_t value, WakeBatch& batch) {
   const std::scoped_lock guard(waiters_.lock);
   if (value > value_.load()) {
     value_.store(value);

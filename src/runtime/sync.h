@@ -89,6 +89,7 @@ class Watermark {
 
   // Does nothing if the value is already that high.
   void advance(std::uint64_t value);
+  void advance(std::uint64_t value, WakeBatch& batch);
 
   // Returns whether the value reached `target` in time.
   bool wait(std::uint64_t target, Deadline deadline, Interruptible interruptible);
