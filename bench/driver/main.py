@@ -75,7 +75,8 @@ def load_if_needed(cluster: Cluster, options: Options) -> dict[str, Any] | None:
     if options.part is not None or data.is_loaded(cluster, options.accounts):
         return None
     progress = partial(summary.show, "Loading") if options.checks_in_ranges else None
-    times = data.load(cluster, options.accounts, min(8, len(options.client_cores)),
+    streams = min(8, len({*options.client_cores, *options.writer_cores}))
+    times = data.load(cluster, options.accounts, streams,
                       postgres=options.engine == "postgres", progress=progress)
     summary.show("Loaded", f"in {times.load_seconds:.1f} s on {times.streams} streams, and indexed "
                  f"in {times.index_seconds:.1f} s; {times.logged_bytes / 1e9:.2f} GB of log")

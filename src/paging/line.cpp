@@ -86,7 +86,7 @@ void Line::send_questions(replication::Channel& channel, const std::stop_token& 
         urgency.set(is_urgent);
         const Deadline next_message = after(is_urgent ? kBetweenUrgentMessages : kBetweenMessages);
         channel.send(message, kNever);  // If the lender is silent too, the other thread hangs up.
-        if (gathers) {  // Meanwhile, asking wakes nobody.
+        if (gathers) {                  // Meanwhile, asking wakes nobody.
           std::this_thread::sleep_until(next_message);
         }
       }

@@ -1,5 +1,6 @@
 #include "tree/latched_entry.h"
 
+#include "runtime/task.h"
 #include "tree/chain.h"
 #include "tree/delta.h"
 #include "tree/descent.h"
@@ -8,6 +9,9 @@
 #include "tree/write_record.h"
 
 namespace baton::tree {
+
+// As much as a split leaves behind rising keys.
+constexpr std::size_t kRoomLeftByRun = pages::kPageBytes / 32;
 
 LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key,
                            std::optional<std::size_t> value_bytes)
@@ -65,11 +69,22 @@ std::size_t LatchedEntry::insert_run(Stamp stamp, std::span<const Entry> rising,
     upper&& rising[1].key >= *upper ? void(rising = rising.first(1)) : forest_->pool.unpack(leaf_);
   }
   const std::size_t count = pack_run(rising, other_keys, run);
-  pages::WriteGuard leaf = log_write(stamp, rising.front().value, other_keys, context, on_address);
-  if (count > 1) {
+  const TreeId tree = NodeView(leaf_.data()).tree();
+  const bool appends = slot_ == NodeView(leaf_.data()).count();
+  bool is_full = false;
+  if (auto leaf = log_write(stamp, rising.front().value, other_keys, context, on_address);
+      count > 1) {
     PageChange change(*forest_);
-    change.insert_run(change.add(std::move(leaf)), stamp.writer, stamp.statement, run);
+    const PageChange::Page page = change.add(std::move(leaf));
+    change.insert_run(page, stamp.writer, stamp.statement, run);
+    is_full = change.node(page).free_bytes() < 2 * kRoomLeftByRun;
     change.commit();
+  }
+  if (count < rising.size()) {
+    if (appends && is_full) {  // A split would move some entries, and log them again.
+      start_leaf_between(*forest_, tree, rising[count - 1].key, rising[count].key);
+    }
+    runtime::yield_point();
   }
   return count;
 }
@@ -84,6 +99,10 @@ std::size_t LatchedEntry::pack_run(std::span<const Entry> rising, std::string& k
   const NodeView leaf(leaf_.data());
   const std::optional<std::string_view> upper = leaf.fences().upper;
   std::size_t room = leaf.free_bytes() - bytes_needed(rising.front().value.size());
+  if (slot_ == leaf.count() && (!upper || rising.back().key < *upper)) {
+    room -= std::min(room, kRoomLeftByRun);
+  }
+  const ClusterVersion version = forest_->log.version();
   int count = 1;
   for (int slot = slot_; count < std::ssize(rising); ++count) {
     const auto& [key, value] = rising[count];
@@ -100,7 +119,7 @@ std::size_t LatchedEntry::pack_run(std::span<const Entry> rising, std::string& k
       }
     }
     room -= bytes;
-    ByteWriter(keys).sized(key);
+    KeyList::add(rising[count - 1].key, key, version, keys);
     add_to_run(slot + count, rising[count], run);
   }
   return count;

@@ -301,6 +301,20 @@ void append_leaf(Forest& forest, TreeId tree, const NodeView& leaf) {
                 [&](const NodeView&) { return std::optional(leaf); });
 }
 
+void start_leaf_between(Forest& forest, TreeId tree, std::string_view last, std::string_view next) {
+  const auto buffer = std::make_unique_for_overwrite<PageBuffer>();
+  const std::string_view separator = separator_between(last, next);
+  add_neighbour(forest, tree, next, 0, [&](const NodeView& leaf) -> std::optional<NodeView> {
+    if (next <= last || next.size() > kMaxKeyBytes || leaf.count() == 0 ||
+        leaf.key(leaf.count() - 1) != last || leaf.free_bytes() < separator.size()) {
+      return std::nullopt;
+    }
+    Node right(buffer->bytes);
+    right.reset(tree, 0, {separator, leaf.fences().upper});
+    return right;
+  });
+}
+
 void merge_if_thin(Forest& forest, TreeId tree, std::string_view key) {
   // Merging inner nodes gives their children new neighbours, so each success starts at the bottom.
   int highest_touched = 0;

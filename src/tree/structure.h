@@ -23,6 +23,8 @@ void merge_if_thin(Forest& forest, TreeId tree, std::string_view key);
 // Adds a leaf after the one that covers its lower fence, which must lie above every key in that
 // one.
 void append_leaf(Forest& forest, TreeId tree, const NodeView& leaf);
+// Gives `next` an empty leaf, if its own still ends with `last` and has room for the fence.
+void start_leaf_between(Forest& forest, TreeId tree, std::string_view last, std::string_view next);
 
 // Makes the page the root of an empty tree.
 TreeId plant(PageChange& change, PageChange::Page root);

@@ -1,11 +1,15 @@
 #include "tree/version.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 
 namespace baton::tree {
 namespace {
 
 enum Part : std::uint8_t { kTombstone = 1, kReplaced = 2, kAnchor = 4, kBase = 8 };
+
+constexpr ClusterVersion kVersionOfShortKeyLists = kFirstClusterVersion;
 
 }  // namespace
 
@@ -17,6 +21,39 @@ Anchor Anchor::next(const Link& self) const {
     next.links[level] = self;
   }
   return next;
+}
+
+void KeyList::add(std::string_view before, std::string_view key, ClusterVersion version,
+                  std::string& list) {
+  ByteWriter to(list);
+  if (version < kVersionOfShortKeyLists) {
+    to.sized(key);
+    return;
+  }
+  if (list.empty()) {
+    list += '\0';
+  }
+  const std::size_t shared = std::ranges::mismatch(before, key).in1 - before.begin();
+  if (before.size() == key.size() && shared + 1 == key.size() &&
+      static_cast<char>(before.back() + 1) == key.back()) {
+    list += '\0';
+  } else {
+    to.varint(shared + 1).sized(key.substr(shared));
+  }
+}
+
+void KeyList::read(std::string_view first, std::string_view list,
+                   absl::FunctionRef<void(std::string_view)> visit) {
+  const bool is_short = list.starts_with('\0');
+  std::string key(first);
+  for (ByteReader from(list.substr(is_short ? 1 : 0)); !from.done(); visit(key)) {
+    if (const std::size_t kept = is_short ? from.varint() : 1; kept > 0) {
+      key.resize(kept - 1);
+      key += from.sized();
+    } else {
+      ++key.back();
+    }
+  }
 }
 
 void Version::encode(std::string& out) const {

@@ -4,12 +4,14 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/release.h"
 #include "tree/stamp.h"
 
 namespace baton::tree {
@@ -32,6 +34,16 @@ struct Anchor {
   Anchor next(const Link& self) const;
 };
 
+// Rising keys after a first one. Each is sized, or after a leading zero, is told from the one
+// before: a zero if its last byte is one higher, or else the length that they share, plus one, and
+// the sized rest.
+struct KeyList {
+  static void add(std::string_view before, std::string_view key, ClusterVersion version,
+                  std::string& list);
+  static void read(std::string_view first, std::string_view list,
+                   absl::FunctionRef<void(std::string_view)> visit);
+};
+
 struct Version {
   TxnId writer;  // Made the change, and so is the replaced version's deleter.
   TreeId tree;
@@ -43,14 +55,13 @@ struct Version {
   // alone.
   std::optional<Stamp> replaced;
   std::optional<Anchor> anchor;
-  // From the newer value to the replaced one. For a new key: the others inserted with it, each
-  // sized.
+  // From the newer value to the replaced one. For a new key: the others inserted with it (KeyList).
   std::string_view delta;
 
   template <typename Visit>
   void for_each_other_key(const Visit& visit) const {
-    for (ByteReader keys(replaced ? "" : delta); !keys.done();) {
-      visit(keys.sized());
+    if (!replaced && !delta.empty()) {
+      KeyList::read(key, delta, visit);
     }
   }
 

@@ -45,6 +45,20 @@ TEST_F(InsertRunTest, ReachesAReplicaAndOnlyLaterSnapshots) {
   EXPECT_TRUE(Client(replica(), tree_).rows() == after);
 }
 
+TEST_F(InsertRunTest, LogsLittleBesideItsPackedLeavesAndStillKnowsEveryKey) {
+  Rows rows;
+  for (std::uint64_t number = 0; number < 20'000; ++number) {
+    rows[key_of(number) + std::string(number % 500 == 7 ? number % 900 : 0, '\xFF')] = "value";
+  }
+  Client loader(primary(), tree_);
+  const Lsn before = primary().log().appended();
+  insert_all(loader, rows);
+  EXPECT_LT(primary().log().appended() - before, 8 * rows.size());
+  EXPECT_TRUE(loader.rows() == rows);
+  loader.rollback();
+  EXPECT_TRUE(Client(primary(), tree_).rows().empty());
+}
+
 TEST_F(InsertRunTest, IsUndoneByTheNextPrimary) {
   fill(0, 3000);
   const Rows before = Client(primary(), tree_).rows();

@@ -1,6 +1,6 @@
 #include "sql/exec/bulk_insert.h"
 
-#include <array>
+#include <vector>
 
 #include "base/error.h"
 #include "sql/exec/batch.h"
@@ -8,7 +8,9 @@
 namespace baton::sql::exec {
 namespace {
 
-constexpr std::size_t kEntriesAtOnce = 256;
+// The leaf where two groups meet is logged twice.
+constexpr std::size_t kEntriesAtOnce = 4096;
+constexpr std::size_t kScatteredEntriesAtOnce = 256;
 constexpr std::size_t kNumberBytes = sizeof(std::uint64_t);
 
 std::uint64_t row_of(const SortEntry& entry) {
@@ -40,15 +42,16 @@ void BulkInsert::finish(const catalog::WriteContext& context) {
 
 void BulkInsert::write_some(const catalog::WriteContext& context, std::size_t tree,
                             std::span<const SortEntry> rising, std::size_t& done) {
-  std::array<txn::Entry, kEntriesAtOnce> group;
-  const std::size_t count = std::min(kEntriesAtOnce, rising.size() - done);
+  const std::size_t count = std::min(came_in_order(tree) ? kEntriesAtOnce : kScatteredEntriesAtOnce,
+                                     rising.size() - done);
+  std::vector<txn::Entry> group(count);
   for (std::size_t i = 0; i < count; ++i) {
     prefetch_ahead(rising, done + i);
     const SortEntry& entry = rising[done + i];
     group[i] = {entry.key(), entry.value().substr(0, entry.value().size() - kNumberBytes)};
   }
   try {
-    writer_.write_entries(context, tree, std::span(group).first(count), done);
+    writer_.write_entries(context, tree, group, done);
   } catch (const SqlError&) {
     row_number_ = latest_row_with_key(rising, std::min(done, rising.size() - 1));
     throw;

@@ -16,13 +16,17 @@ void HeldEntries::add(std::size_t tree, const txn::Entry& entry) {
   pending.entries.emplace_back(entry.key, entry.value, pending.records);
 }
 
-// Entries that come in order gain nothing by waiting. A row goes before its index entries.
+// Entries that come in order gain little by waiting, and only in a long load. A row goes before its
+// index entries.
 void HeldEntries::write_if_due(const catalog::WriteContext& context) {
+  constexpr std::size_t kMostHeldInOrder = 3072;
   std::size_t bytes = 0;
   for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
     const Pending& pending = trees_[tree];
     const std::size_t rows = writer_.rows_tree_of(tree);
-    if (pending.rising && (tree == rows || trees_[rows].entries.empty())) {
+    if (pending.rising &&
+        pending.entries.size() >= std::min(pending.written / 16, kMostHeldInOrder) &&
+        (tree == rows || trees_[rows].entries.empty())) {
       write(context, tree);
     }
     bytes += pending.records.reserved_bytes() + 2 * pending.entries.capacity() * sizeof(SortEntry);
@@ -53,6 +57,7 @@ void HeldEntries::write(const catalog::WriteContext& context, std::size_t tree) 
     runtime::yield_point();
   }
   pending.last_key = pending.entries.back().key();
+  pending.written += pending.entries.size();
   pending.entries.clear();
   pending.records.reset();
   pending.rising = true;

@@ -24,6 +24,7 @@ class HeldEntries : protected catalog::EntrySink {
       : writer_(writer), memory_(workspace) {}
 
   void add(std::size_t tree, const txn::Entry& entry) override;
+  bool came_in_order(std::size_t tree) const { return trees_[tree].rising; }
   virtual bool has_waited_long() const { return false; }
   // Writes some of `rising` from `done` on, and moves that past them.
   virtual void write_some(const catalog::WriteContext& context, std::size_t tree,
@@ -36,6 +37,7 @@ class HeldEntries : protected catalog::EntrySink {
     Arena records;
     std::vector<SortEntry> entries;
     bool rising = true;
+    std::size_t written = 0;
     std::string last_key;  // Written.
   };
 
