@@ -80,28 +80,36 @@ constexpr const char* kQueries = R"(
     md5(lag(big, 40) OVER (ORDER BY big, id)) FROM c;
   UPDATE a SET amount = amount + 1 RETURNING *)";
 
-TEST(Spill, GivesTheSameAnswers) {
+std::vector<std::string> spilling_queries() {
+  std::vector<std::string> queries = absl::StrSplit(kQueries, ';');
+  std::ranges::for_each(queries,
+                        [](std::string& query) { absl::RemoveExtraAsciiWhitespace(&query); });
+  return queries;
+}
+
+using SpilledQuery = testing::TestWithParam<std::size_t>;
+INSTANTIATE_TEST_SUITE_P(, SpilledQuery, testing::Range<std::size_t>(0, spilling_queries().size()));
+
+TEST_P(SpilledQuery, GivesTheSameAnswer) {
   Database roomy(256 << 20, 0);
   Database cramped(kLittleMemory);
   Database diskless(kLittleMemory, 0);
   Database split(kLittleMemory);
   split.run("SET debug_parallel_query = on");
-  for (const absl::string_view piece : absl::StrSplit(kQueries, ';')) {
-    const std::string query(absl::StripAsciiWhitespace(piece));
-    SCOPED_TRACE(query);
-    const auto answer = [&](Database& database) {
-      Outcome outcome = database.run(query);
-      EXPECT_EQ(outcome.error, "");
-      if (outcome.rows && !query.starts_with("SELECT * FROM a ORDER BY")) {
-        std::ranges::sort(*outcome.rows);
-      }
-      return outcome.rows;
-    };
-    const auto expected = answer(roomy);
-    EXPECT_TRUE(answer(cramped) == expected);
-    EXPECT_TRUE(answer(split) == expected);
-    EXPECT_TRUE(diskless.run(query).error.starts_with("ERROR 53400")) << "it did not spill";
-  }
+  const std::string query = spilling_queries()[GetParam()];
+  SCOPED_TRACE(query);
+  const auto answer = [&](Database& database) {
+    Outcome outcome = database.run(query);
+    EXPECT_EQ(outcome.error, "");
+    if (outcome.rows && !query.starts_with("SELECT * FROM a ORDER BY")) {
+      std::ranges::sort(*outcome.rows);
+    }
+    return outcome.rows;
+  };
+  const auto expected = answer(roomy);
+  EXPECT_TRUE(answer(cramped) == expected);
+  EXPECT_TRUE(answer(split) == expected);
+  EXPECT_TRUE(diskless.run(query).error.starts_with("ERROR 53400")) << "it did not spill";
 }
 
 TEST(Spill, RefusesAValueThatOutgrowsMemory) {
