@@ -162,6 +162,13 @@ inline char* write_digits(char* to, std::uint64_t value, int count) {
   return write_last_digits(to, eight_digits(value % kEightDigitsEnd), count);
 }
 
+// Of a value from 1 to below 10^19.
+inline int count_digits(std::uint64_t value) {
+  const int fewest = static_cast<int>(std::bit_width(value)) * 1233 >> 12;  // Times log10(2).
+  return fewest +
+         (fewest < 19 && value >= static_cast<std::uint64_t>(kPowersOfTen[fewest]) ? 1 : 0);
+}
+
 // With a minus sign if `negative`. The value is below 10^19.
 inline char* write_magnitude(char* to, std::uint64_t value, bool negative) {
   *to = '-';
@@ -170,9 +177,7 @@ inline char* write_magnitude(char* to, std::uint64_t value, bool negative) {
     const std::uint64_t digits = eight_digits(value);
     return write_last_digits(to, digits, 8 - std::countr_zero(digits | std::uint64_t{1} << 56) / 8);
   }
-  const int fewest = static_cast<int>(std::bit_width(value)) * 1233 >> 12;  // Times log10(2).
-  const bool more = fewest < 19 && value >= static_cast<std::uint64_t>(kPowersOfTen[fewest]);
-  return write_digits(to, value, fewest + (more ? 1 : 0));
+  return write_digits(to, value, count_digits(value));
 }
 
 inline char* write_int(char* to, std::int64_t value) {

@@ -503,6 +503,26 @@ class JoinSearch {
     }
   }
 
+  // After a left join, IS NULL mostly asks for the rows with no partner, which no sample has.
+  NodePtr with_unmatched_rows(NodePtr filtered, const Node& left, std::size_t input,
+                              Conditions tests) {
+    const auto asks_for_padding = [&](const ExprPtr& test) {
+      return test->as<bound::IsNull>() != nullptr &&
+             inputs_[input].columns().contains(free_columns(*test));
+    };
+    if (outer_[input].kind != JoinKind::kLeft || !inputs_[input].outer_references().empty() ||
+        std::erase_if(tests, asks_for_padding) == 0) {
+      return filtered;
+    }
+    Estimator& estimator = planner_.estimator();
+    const double matches = inputs_[input].alone()->estimate.rows *
+                           estimator.selectivity(links_of(Members{1} << input));
+    Node node = *filtered;
+    node.estimate.rows +=
+        joined_rows(JoinKind::kAnti, left.estimate.rows, matches, 0) * estimator.selectivity(tests);
+    return make_node(std::move(node));
+  }
+
   // A cross product is tried only when nothing is linked to what is joined so far.
   void extend(const Partial& partial, std::vector<Partial>& next) {
     runtime::yield_point();
@@ -537,7 +557,9 @@ class JoinSearch {
         for (NodePtr& node :
              join_methods(planner_, {kind, partial.node, inputs_[i], std::move(conditions),
                                      needed | columns_of(afterwards)})) {
-          offer(members, planner_.filter(std::move(node), afterwards, needed), next);
+          NodePtr filtered = planner_.filter(std::move(node), afterwards, needed);
+          offer(members, with_unmatched_rows(std::move(filtered), *partial.node, i, afterwards),
+                next);
         }
       }
       if (extended) {

@@ -10,9 +10,17 @@ namespace {
 
 using Wide = __int128_t;
 
-// The mantissa of an inline value with `extra` more digits after the point.
+// The mantissa of a finite value with `extra` more digits after the point. If that is up to 18, two
+// such can be added.
 std::optional<Wide> widen(Value value, int extra) {
-  if (value.has_bytes() || extra > 36) {
+  if (value.has_bytes()) {
+    std::optional<Wide> wide = extra <= 18 ? wide_mantissa(value) : std::nullopt;
+    Wide doubled = 0;
+    const bool fits =
+        wide && !__builtin_mul_overflow(*wide, Wide{2 * kPowersOfTen[extra]}, &doubled);
+    return fits ? std::optional(doubled / 2) : std::nullopt;
+  }
+  if (extra > 36) {
     return std::nullopt;
   }
   const int first = std::min(extra, 18);
@@ -50,13 +58,15 @@ struct LeadingGroup {
 };
 
 LeadingGroup leading_group(Value value) {
-  if (value.has_bytes() || value.as_int() == 0) {
+  if (value.has_bytes()) {
     const Digits digits = Digits::of(value);
     return {digits.weight(), digits.group(digits.weight())};
   }
   const std::int64_t magnitude = std::abs(value.as_int());
-  const auto length =
-      static_cast<int>(std::ranges::upper_bound(kPowersOfTen, magnitude) - kPowersOfTen.begin());
+  if (magnitude == 0) {
+    return {};
+  }
+  const int length = count_digits(magnitude);
   const int weight = floor_div(length - scale_of(value) - 1, 4);
   const int below = scale_of(value) + 4 * weight;  // How many of the mantissa's digits follow it.
   return {weight, static_cast<int>(below >= 0 ? magnitude / kPowersOfTen[below]

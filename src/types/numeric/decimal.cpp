@@ -62,6 +62,16 @@ std::string_view encode_wide(__int128_t mantissa, int scale, Arena& arena) {
   return {bytes, size};
 }
 
+std::optional<__int128_t> wide_mantissa(Value value) {
+  const std::string_view bytes = value.as_bytes().substr(kHeaderBytes);
+  __int128_t mantissa = 0;
+  if (bytes.size() >= sizeof mantissa) {
+    return std::nullopt;
+  }
+  std::memcpy(&mantissa, bytes.data(), bytes.size());
+  return mantissa * sign(value);
+}
+
 Value decode(std::string_view bytes) {
   const Value wide = Value::of_bytes(bytes);
   std::int64_t word = 0;

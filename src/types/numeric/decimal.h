@@ -6,6 +6,7 @@
 
 #include <gmpxx.h>
 
+#include <optional>
 #include <string>
 
 #include "types/numeric.h"
@@ -21,6 +22,8 @@ inline constexpr int kMinSignificantDigits = 16;
 [[noreturn]] void throw_overflow();
 
 std::string_view encode_wide(__int128_t mantissa, int scale, Arena& arena);
+// Of a finite value that has bytes. None unless it is well within 128 bits.
+std::optional<__int128_t> wide_mantissa(Value value);
 // Inline if it fits. Otherwise the value points at `bytes`.
 Value decode(std::string_view bytes);
 
