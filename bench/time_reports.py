@@ -13,7 +13,7 @@ from pathlib import Path
 
 from driver import data
 from driver.cluster import Cluster
-from driver.main import servers
+from driver.main import load_if_needed, servers
 from driver.options import Options, parse_options
 from driver.pgbench import REPORT_WEIGHTS, pgbench, read_logs, report_arguments, writer_arguments
 from driver.usage import cpu_seconds
@@ -88,7 +88,7 @@ def time_many_replicas(cluster: Cluster) -> None:
 def main() -> None:
     options = parse_options()
     with servers(options) as cluster:
-        data.load(cluster, options.accounts, 8)
+        load_if_needed(cluster, options)
         if cluster.replicas:
             time_many_replicas(cluster)
         else:

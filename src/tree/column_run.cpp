@@ -163,22 +163,27 @@ const char* const* ColumnRun::read_variable(std::size_t entries,
     }
   };
 
-  node.expect_tails(picked.empty() ? entries : picked.size());
+  tails_.resize(picked.empty() ? entries : picked.size());
+  PackedNode::TailRead* read = tails_.data();
   char* to = texts_.data() + Wanted::kNamedBytes;
   const char* const limit = texts_.data() + texts_.size();
+  const auto require = [this](bool is_sound) {
+    if (!is_sound) [[unlikely]] {
+      throw SqlError(sqlstate::kDataCorrupted, "page {} is malformed",
+                     load<std::uint64_t>(node_ + sizeof(Lsn)));
+    }
+  };
   for_each_row([&](std::size_t row) {
     const int slot = first_ + static_cast<int>(row);
     const std::size_t of_key = keys_have_tails ? node.key_bytes(slot) - layout.key_head : 0;
     const std::size_t end = std::max<std::size_t>(words_[row] & Wanted::kEndMask, head);
     const std::size_t bytes = of_key + end - head;
-    if (std::cmp_greater(in_head + bytes, limit - to) ||
-        (bytes > 0 && !node.read_tail(slot, to + in_head, bytes, limit))) {
-      throw SqlError(sqlstate::kDataCorrupted, "page {} is malformed",
-                     load<std::uint64_t>(node_ + sizeof(Lsn)));
-    }
+    require(std::cmp_less_equal(in_head + bytes, limit - to));
+    *read++ = {to + in_head, static_cast<std::uint32_t>(bytes), slot};
     values_[row] = to + in_head + of_key - head;
     to += in_head + bytes;
   });
+  require(node.read_tails(tails_, limit));
   for (std::size_t offset = head - in_head; offset < head; offset += sizeof(std::uint64_t)) {
     const std::size_t bytes = std::min(head - offset, sizeof(std::uint64_t));
     read_values(offset, bytes, words_);

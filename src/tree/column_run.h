@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "tree/packed_node.h"
 #include "tree/wanted.h"
 
 namespace baton::tree {
@@ -63,6 +64,7 @@ class ColumnRun {
   int end_ = 0;
 
   std::vector<std::uint64_t> words_;
+  std::vector<PackedNode::TailRead> tails_;
   std::vector<char> texts_;
   std::vector<const char*> values_;
   std::size_t rows_with_texts_ = 0;

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/wide_vectors.h"
 #include "tree/format_3_node.h"
 #include "tree/stamp.h"
 
@@ -200,6 +201,29 @@ bool PackedNode::read_tail(int slot, char* to, std::size_t bytes, const char* li
   }
   copy_short(to, &tails[start], bytes, limit);
   return true;
+}
+
+bool PackedNode::read_tails(std::span<const TailRead> reads, const char* limit) const {
+  expect_tails(reads.size());
+  if (!has_symbols_ || 4 * std::ssize(reads) < rows_) {
+    return std::ranges::all_of(reads, [&](const TailRead& read) {
+      return read.bytes == 0 || read_tail(read.slot, read.to, read.bytes, limit);
+    });
+  }
+  const std::span starts = std::span(scratch_cells().ends).first(std::max(rows_, 1));
+  std::ranges::fill(starts, 0);
+  layout_.tail_ends.add_to(starts.subspan(1), page_, rows_, 0, 0);
+  const std::string_view tails = bytes(layout_.tails_at, layout_.tails_end);
+  return with_wide_vectors([=, this] {
+    constexpr std::size_t kBytesAhead = 8 * kCacheLineBytes;
+    bool are_whole = true;
+    for (const TailRead read : reads) {
+      const std::string_view codes = tails.substr(std::min(starts[read.slot], tails.size()));
+      __builtin_prefetch(codes.data() + std::min(kBytesAhead, codes.size()));
+      are_whole &= symbols_.decode(codes, read.to, read.bytes, limit);
+    }
+    return are_whole;
+  });
 }
 
 void PackedNode::add_field(const Field& field, int slot, char* part) const {

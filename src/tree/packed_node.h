@@ -133,8 +133,13 @@ class PackedNode : NodeView {
   // The first bytes past the heads: the key's, and then the payload's. It may write further, but
   // not from `limit` on. Returns false if they are malformed.
   bool read_tail(int slot, char* to, std::size_t bytes, const char* limit) const;
-  // Makes reading so many of those quicker.
-  void expect_tails(std::size_t count) const;
+  // The same for several, one after another, of a node that is not changing.
+  struct TailRead {
+    char* to;
+    std::uint32_t bytes;
+    int slot;
+  };
+  bool read_tails(std::span<const TailRead> reads, const char* limit) const;
 
   // Up to eight bytes of each entry.
   struct Stretch {
@@ -173,6 +178,8 @@ class PackedNode : NodeView {
   std::size_t head_of_part(const Field& field) const {
     return field.in_key != 0 ? layout_.key_head : layout_.payload_head;
   }
+  // Makes reading so many tails quicker.
+  void expect_tails(std::size_t count) const;
   void read_key(int slot, std::span<char> key) const;
   void add_field(const Field& field, int slot, char* part) const;
   bool lay_out(int slot, char* key, std::size_t key_bytes, std::size_t payload_bytes,
