@@ -89,10 +89,12 @@ def test_shares_have_the_callers_snapshot_and_rights(spread):
     assert assert_same_when_spread(session, TOTAL) == before
     session.execute("COMMIT; SET ROLE clerk")
     assert assert_same_when_spread(session, TOTAL) == [(12000, 0)]
-    cluster.psql("CREATE POLICY own ON payments TO clerk USING (merchant = 1); "
+    cluster.psql("CREATE POLICY own ON payments TO clerk "
+                 "USING (merchant = current_setting('app.merchant')::int); "
                  "ALTER TABLE payments ENABLE ROW LEVEL SECURITY")
     cluster.wait_for_replicas()
-    assert session.execute(TOTAL).fetchall() == [(200, 0)]
+    session.execute("SET app.merchant = 1")
+    assert assert_same_when_spread(session, TOTAL) == [(200, 0)]
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         session.execute("SELECT count(*) FROM days")
     with cluster.connect() as writer:

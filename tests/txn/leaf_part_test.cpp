@@ -75,6 +75,24 @@ TEST_P(LeafParts, ARowAndAGapAreChangedWithNoMoreOfTheirLeaves) {
   EXPECT_EQ(rows, Client(replica(), tree_).rows());
 }
 
+TEST_P(LeafParts, AnEntryThatIsLargerThanAPartCanBeGoesToTheWholeLeaf) {
+  const std::string last = key(kLoadedRows);
+  const std::string value(kMaxValueBytes, 'v');
+  // Each gets a leaf to itself, which is then nearly empty.
+  for (const char* end : {"a", "b", "c"}) {
+    Client writer(primary(), tree_);
+    ASSERT_TRUE(writer.put_new(last + end, value));
+    writer.commit();
+  }
+  set(last + "c", "short");
+  forget_pages();
+
+  const std::string longest = last + std::string(kMaxKeyBytes - last.size(), 'd');
+  Client client(primary(), tree_);
+  ASSERT_TRUE(client.put_new(longest, value));
+  EXPECT_EQ(client.get(longest), value);
+}
+
 TEST_P(LeafParts, APartWithUnsavedChangesIsCompletedForAnotherKey) {
   forget_pages(Saving::kByHand);
   save();

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "catalog/misfit_index.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/run.h"
 #include "sql/plan/shipping.h"
@@ -91,25 +92,45 @@ std::vector<Share> cut_into_shares(const plan::Node& root, std::size_t most, Sta
   return shares;
 }
 
-std::optional<ShareRequest> ShareRequest::make(const plan::Node& root, const State& state) {
+ShareRequest::Settings ShareRequest::settings_of(const Context& context) {
+  Settings settings;
+  for (catalog::SettingRow& setting : context.facts.all_settings()) {
+    if (std::ranges::count(kSettingsOfShare, setting.name) != 0) {
+      settings.emplace_back(std::move(setting.name), std::move(setting.value));
+    }
+  }
+  return settings;
+}
+
+std::optional<ShareRequest> ShareRequest::make(const plan::Node& root, Settings settings,
+                                               State& state) {
+  constexpr std::string_view kAccessErrors = "42";
+  Arena arena;
+  const auto ask_session = [&](const ExprPtr& call) -> std::optional<Value> {
+    try {
+      return make_evaluator(call, {state})->scalar(arena).copy_to(arena);
+    } catch (const SqlError& error) {
+      if (!error.state.code.starts_with(kAccessErrors) && !catalog::is_about_data(error)) {
+        throw;
+      }
+      return std::nullopt;  // The query will meet the error itself, if a row gets that far.
+    }
+  };
   const Context& context = *state.context;
   std::optional<std::string> token = txn::lend_snapshot(state.transaction(), context.view);
-  std::optional<std::string> shipped = token ? plan::ship(root, *state.plan) : std::nullopt;
+  std::optional<std::string> shipped =
+      token ? plan::ship(root, *state.plan, ask_session) : std::nullopt;
   if (!shipped) {
     return std::nullopt;
   }
   ShareRequest request{.plan = std::move(*shipped),
                        .position = context.view.position(),
                        .snapshot = std::move(*token),
+                       .settings = std::move(settings),
                        .transaction_start = state.functions.transaction_start,
                        .statement_start = state.functions.statement_start};
   for (const Value value : context.parameters) {
     types::pack_value(value, request.parameters);
-  }
-  for (catalog::SettingRow& setting : context.facts.all_settings()) {
-    if (std::ranges::count(kSettingsOfShare, setting.name) != 0) {
-      request.settings.emplace_back(std::move(setting.name), std::move(setting.value));
-    }
   }
   return request.plan.size() + request.parameters.size() <= kMostAnswerBytes
              ? std::optional(std::move(request))

@@ -26,8 +26,11 @@ struct ShareRequest {
   // Under the channel's limit on a message. A share with more rows is run where they are wanted.
   static constexpr std::size_t kMostAnswerBytes = 3 << 20;
 
+  using Settings = std::vector<std::pair<std::string, std::string>>;
+  static Settings settings_of(const Context& context);
+
   // None if the step, the snapshot or the parameters cannot go elsewhere.
-  static std::optional<ShareRequest> make(const plan::Node& root, const State& state);
+  static std::optional<ShareRequest> make(const plan::Node& root, Settings settings, State& state);
   static ShareRequest decode(std::string_view bytes);
   std::string encode() const;
 
@@ -38,7 +41,7 @@ struct ShareRequest {
   std::string parameters;
   Lsn position{};
   std::string snapshot;  // A token.
-  std::vector<std::pair<std::string, std::string>> settings;
+  Settings settings;
   std::int64_t transaction_start = 0;
   std::int64_t statement_start = 0;
   Share share;

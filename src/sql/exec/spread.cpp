@@ -12,11 +12,10 @@ namespace {
 
 class Spread final : public Operator {
  public:
-  // The request is made at once, since a cursor may be read under other settings.
   Spread(const plan::Spread& step, const plan::Node& node, State& state)
       : Operator(node, state),
         step_(step),
-        request_(ShareRequest::make(*step.portable, state)),
+        settings_(ShareRequest::settings_of(*state.context)),
         rows_(state.workspace(), layout().size()),
         writer_(rows_),
         reader_(rows_) {}
@@ -37,8 +36,9 @@ class Spread final : public Operator {
 
   void collect() {
     Context& context = *state_.context;
+    const auto request = ShareRequest::make(*step_.portable, settings_, state_);
     std::vector<std::string> nodes{""};
-    if (request_) {
+    if (request) {
       nodes = context.replicas->list(
           std::min<std::size_t>(context.parallelism.replicas, step_.most_shares - 1));
     }
@@ -51,8 +51,8 @@ class Spread final : public Operator {
       context.share = nullptr;
       board->close();
     };
-    if (request_) {
-      board->ask_others(*context.replicas, *request_);
+    if (request) {
+      board->ask_others(*context.replicas, *request);
     }
     while (const std::optional<ShareBoard::Turn> turn = board->next()) {
       if (turn->answer) {
@@ -86,7 +86,7 @@ class Spread final : public Operator {
   bool release() override { return false; }
 
   const plan::Spread& step_;
-  const std::optional<ShareRequest> request_;
+  const ShareRequest::Settings settings_;  // As its functions have them, however late it is read.
   ExchangedRows rows_;
   ExchangedRows::Writer writer_;
   ExchangedRows::Reader reader_;

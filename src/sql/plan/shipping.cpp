@@ -75,7 +75,8 @@ std::vector<const types::Function*> functions_named(std::string_view name, const
 
 class PlanWriter {
  public:
-  PlanWriter(std::string& out, const catalog::Catalog& catalog) : out_(out), catalog_(catalog) {}
+  PlanWriter(std::string& out, const catalog::Catalog& catalog, AskSession ask)
+      : out_(out), catalog_(catalog), ask_(ask) {}
 
   template <typename... Parts>
   void operator()(const Parts&... parts) {
@@ -114,7 +115,19 @@ class PlanWriter {
   void put(const types::Value& value) { types::pack_value(value, out_); }
   // Each partition's scan has all the conditions, so it is right without the pruning.
   void put(const Append& append) { put(append.pruning != nullptr); }
+  bool only_asks_session(const Expr& expr) const {
+    const auto* call = expr.as<bound::Call>();
+    return call != nullptr && call->function->needs_session &&
+           call->function->volatility != types::Volatility::kVolatile &&
+           std::ranges::count(catalog_.functions().overloads(call->function->name),
+                              call->function) != 0 &&
+           std::ranges::all_of(expr.args, &Expr::as<bound::Constant>);
+  }
   void put(const Expr& expr) {
+    if (only_asks_session(expr)) {
+      const std::optional<types::Value> value = ask_(std::make_shared<Expr>(expr));
+      return value ? put(*constant(*value, expr.type)) : throw NotShipped();
+    }
     constexpr std::size_t kMostBytes = 1 << 20;
     if (out_.size() > kMostBytes) {
       throw NotShipped();
@@ -143,6 +156,7 @@ class PlanWriter {
 
   std::string& out_;
   const catalog::Catalog& catalog_;
+  AskSession ask_;
   const Expr* call_ = nullptr;
   StackLimit stack_;
 };
@@ -245,14 +259,15 @@ class PlanReader {
 
 }  // namespace
 
-std::optional<std::string> ship(const Node& root, const Plan& plan) try {
-  if (!is_portable_tree(root, plan)) {
+std::optional<std::string> ship(const Node& root, const Plan& plan, AskSession ask) try {
+  if (plan.statement.calls_stable_routine) {
     return std::nullopt;
   }
   std::string bytes;
-  PlanWriter(bytes, *plan.catalog)(std::string(BATON_VERSION), plan.statement.columns,
-                                   plan.statement.parameters, root);
-  return bytes;
+  PlanWriter(bytes, *plan.catalog, ask)(std::string(BATON_VERSION), plan.statement.columns,
+                                        plan.statement.parameters, root);
+  const PlanPtr arrived = plan_of_shipped(bytes, plan.catalog);
+  return is_portable_tree(*arrived->root, *arrived) ? std::optional(bytes) : std::nullopt;
 } catch (const NotShipped&) {
   return std::nullopt;
 }

@@ -32,7 +32,10 @@ class ScanMarker {
           has_subquery(node)) {
         return nullptr;
       }
-      entries_ += options_.count_entries(*scan);
+      const double entries = options_.count_entries(*scan);
+      entries_ += entries;
+      rows_planned_ += node.estimate.rows;
+      most_rows_ += std::min(entries, node.estimate.rows);
       scan->spread_number = scans_++;
       return make_node(std::move(node));
     }
@@ -53,6 +56,8 @@ class ScanMarker {
   }
 
   double entries() const { return entries_; }
+  // A plan knows nothing of its parameters, so it may expect a wide range and get a narrow one.
+  double part_of_planned() const { return most_rows_ / std::max(rows_planned_, 1.0); }
   // What every share has to do again.
   double repeated_work() const { return repeated_work_; }
 
@@ -69,6 +74,8 @@ class ScanMarker {
   StackLimit stack_;
   std::uint32_t scans_ = 0;
   double entries_ = 0;
+  double rows_planned_ = 0;
+  double most_rows_ = 0;
   double repeated_work_ = 0;
 };
 
@@ -82,14 +89,15 @@ NodePtr spread_aggregate(const Node& node, const Plan& plan, const SplitOptions&
   }
   ScanMarker marker(options);
   NodePtr rows = marker.mark(node.input());
+  const double work = node.estimate.total * marker.part_of_planned();
   // Together the shares may cost half as much again as the whole.
   const auto shares =
       options.forced
           ? kForcedShares
           : static_cast<std::size_t>(std::min(
-                node.estimate.total / std::max(kLeastShareWork, 2 * marker.repeated_work()),
+                work / std::max(kLeastShareWork, 2 * marker.repeated_work()),
                 marker.entries() / kLeastRowsForEachState / std::max(node.estimate.rows, 100.0)));
-  if (!rows || shares < 3) {
+  if (!rows || shares < 3 || (!options.forced && work < kLeastSpreadWork)) {
     return nullptr;
   }
   Aggregate last = first;
@@ -99,7 +107,7 @@ NodePtr spread_aggregate(const Node& node, const Plan& plan, const SplitOptions&
   first.gives_states = true;
   const NodePtr states =
       make_node({std::move(first), {std::move(rows)}, node.columns, node.estimate});
-  if (!ship(*states, plan)) {
+  if (!ship(*states, plan, [](const ExprPtr& /*call*/) { return types::Value::null(); })) {
     return nullptr;
   }
   return make_node(passing(std::move(last), make_node(passing(Spread{states, shares}, states))));
