@@ -37,6 +37,8 @@ def cells(random: Random) -> dict[str, str]:
 
 def condition(random: Random) -> str:
     pick, cell = random.choice, cells(random)
+    # PostgreSQL refuses such a literal as it parses, and Baton only once a row needs it.
+    cell["leg"] = cell["leg"].replace("9", "8")
     return pick([
         f"tags {pick(['@>', '&&', '=', '<@'])} {cell['tags']}", f"doc @> {cell['doc']}",
         f"doc -> 'a' @> '{json.dumps(document(random, 1))}'", f"doc ? '{pick('abc')}'",
