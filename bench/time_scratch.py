@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""Time temporary tables, refreshes and schema changes on Baton and on PostgreSQL, in turn.
+"""Time temporary tables and refreshes on Baton and on PostgreSQL, in turn.
 
     bench/time_scratch.py --baton 'port=5500' --baton-pid 4711 --postgres 'port=5432'
 
-Both servers must be on this machine. A figure is the median of a few runs on one core, as CPU time
-and as elapsed time. PostgreSQL's CPU time leaves out its background processes.
+Both servers must be on this machine. A figure is the median of a few runs with no parallel query,
+as CPU time and as elapsed time. PostgreSQL's CPU time leaves out its background processes.
 """
 
 import argparse

@@ -53,8 +53,19 @@ def load_part(cluster: Cluster, table: str, accounts: int, part: str) -> None:
             raise RunError(f"generating {table} failed")
 
 
+def partitioned_transfers(accounts: int, partitions: int) -> str:
+    """Ranges of the key. The loaded rows fill half, and payments go on through the rest."""
+    cuts = [2 * accounts * number // partitions for number in range(1, partitions)]
+    return """
+        ALTER TABLE transfers RENAME TO whole;
+        CREATE TABLE transfers (LIKE whole INCLUDING ALL) PARTITION BY RANGE (id); DROP TABLE whole;
+        """ + "".join(f"CREATE TABLE transfers_{number} PARTITION OF transfers "
+                      f"FOR VALUES FROM ({low}) TO ({high});" for number, (low, high)
+                      in enumerate(zip(["MINVALUE", *cuts], [*cuts, "MAXVALUE"])))
+
+
 def load(cluster: Cluster, accounts: int, most_streams: int, postgres: bool = False,
-         progress: Callable[[str], None] | None = None) -> LoadTimes:
+         progress: Callable[[str], None] | None = None, partitions: int = 0) -> LoadTimes:
     """The accounts come after the index, so that its temporary files can use their room."""
     def psql(*arguments: str) -> None:
         run(cluster.psql(cluster.primary, *arguments), env=cluster.environment, cwd=NIGHT)
@@ -83,6 +94,9 @@ def load(cluster: Cluster, accounts: int, most_streams: int, postgres: bool = Fa
             + ", ".join(f"{group} {cores:.1f}" for group, cores in meter.cores_used().items()))
 
     psql("-f", "schema.sql", *(["-f", "postgresql.sql"] if postgres else []))
+    if partitions:
+        run(cluster.psql(cluster.primary), env=cluster.environment,
+            input=partitioned_transfers(accounts, partitions))
     streams = max(1, min(most_streams, accounts // ROWS_PER_STREAM))
     start, first_position = time.monotonic(), log_position(cluster, cluster.primary)
     load_part(cluster, "holds", accounts, "1/1")

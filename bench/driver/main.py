@@ -77,7 +77,8 @@ def load_if_needed(cluster: Cluster, options: Options) -> dict[str, Any] | None:
     progress = partial(summary.show, "Loading") if options.checks_in_ranges else None
     streams = min(8, len({*options.client_cores, *options.writer_cores}))
     times = data.load(cluster, options.accounts, streams,
-                      postgres=options.engine == "postgres", progress=progress)
+                      postgres=options.engine == "postgres", progress=progress,
+                      partitions=options.partitions)
     summary.show("Loaded", f"in {times.load_seconds:.1f} s on {times.streams} streams, and indexed "
                  f"in {times.index_seconds:.1f} s; {times.logged_bytes / 1e9:.2f} GB of log")
     return dataclasses.asdict(times)

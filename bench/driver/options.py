@@ -48,6 +48,7 @@ class Options:
     client_cores: list[int]
     writer_cores: list[int]
     accounts: int
+    partitions: int
     rates: list[int]
     seconds: int
     clients: int
@@ -143,6 +144,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--size", choices=["full", "small", *LARGE],
         help=f"which defaults to use (full with {FULL_CORES} cores or more)")
     add("--accounts", type=positive)
+    add("--partitions", type=positive, default=0, help="load the transfers into so many ranges")
     add("--rate", dest="rates", type=rates, metavar="R[,R...]",
         help="offered transactions a second, or max; each rate is one run on the same cluster")
     add("--seconds", type=positive, help="the length of each run")
