@@ -9,12 +9,21 @@
 #include "base/error.h"
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
+#include "catalog/partitions.h"
 #include "types/array.h"
 
 namespace baton::catalog {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
+constexpr std::uint64_t kVersionWithoutRoots = 2;
+
+bool has_roots(const Table& table) {
+  return (table.partitioning || table.partition_of != kNoOid) &&
+         std::ranges::any_of(table.listings, [](const Listing& each) {
+           return each.publication.via_partition_root;
+         });
+}
 
 // These follow a column of such a type, which no earlier release had.
 void describe_enum(const Catalog& catalog, types::TypeId id, ByteWriter& out) {
@@ -89,9 +98,11 @@ txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& t
   name.remove_prefix(name.starts_with(kHiddenNamePrefix) ? 1 : 0);
   std::string bytes;
   ByteWriter out(bytes);
-  out.varint(kFormatVersion).varint(table.oid).sized(catalog.schema_name(table.schema)).sized(name);
-  const std::vector<ColumnPosition> live = published_columns(table);
-  const std::vector<ColumnPosition> identity = identity_columns(table);
+  const bool is_rooted = has_roots(table);
+  out.varint(is_rooted ? kFormatVersion : kVersionWithoutRoots);
+  out.varint(table.oid).sized(catalog.schema_name(table.schema)).sized(name);
+  const std::vector<ColumnPosition> live = logged_columns(catalog, table);
+  const std::vector<ColumnPosition> identity = identity_columns(catalog, table);
   out.varint(table.replica_identity).varint(live.size());
   for (const ColumnPosition position : live) {
     const catalog::Column& column = table.columns[position];
@@ -99,9 +110,18 @@ txn::ChangeShapePtr StreamShape::describe(const Catalog& catalog, const Table& t
     out.varint(contains(identity, position));
     describe_enum(catalog, column.type.id, out);
   }
+  if (is_rooted) {
+    out.varint(table.partitioning.has_value());
+  }
   for (const Listing& listing : table.listings) {
     out.sized(listing.publication.name).varint(listing.publication.kinds);
     out.varint(listing.publication.oid);
+    if (is_rooted) {
+      const Table& root = published_as(catalog, table, listing);
+      out.varint(listing.publication.via_partition_root).varint(root.oid);
+      out.sized(catalog.schema_name(root.schema)).sized(root.name);
+      out.varint(lineage_of(catalog, root).size());
+    }
   }
   if (bytes.size() > log::kMaxPayloadBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
@@ -125,9 +145,17 @@ StreamShape StreamShape::decode(std::string_view bytes) {
                              in.varint<bool>()});
     decode_enum(in, shape.columns.back());
   }
+  const bool is_rooted = format > kVersionWithoutRoots;
+  shape.is_partitioned = is_rooted && in.varint<bool>();
   while (!in.done()) {
     shape.publications.push_back({std::string(in.sized()), in.varint<ChangeKinds>(),
                                   format == 1 ? kNoOid : in.varint<Oid>()});
+    if (is_rooted) {
+      const bool goes_via_root = in.varint<bool>();
+      const Root root{in.varint<Oid>(), std::string(in.sized()), std::string(in.sized()),
+                      in.varint()};
+      shape.publications.back().root = goes_via_root ? std::optional(root) : std::nullopt;
+    }
   }
   shape.cells_have_labels = format != 1;
   return shape;
@@ -144,20 +172,45 @@ const Index* identity_index(const Table& table) {
              : nullptr;
 }
 
-std::vector<ColumnPosition> identity_columns(const Table& table) {
-  if (table.replica_identity == ReplicaIdentity::kFull) {
-    return published_columns(table);
+const Table& published_as(const Catalog& catalog, const Table& table, const Listing& listing) {
+  const Table* highest = &table;
+  if (listing.publication.via_partition_root) {
+    for (const Table* above : lineage_of(catalog, table)) {
+      if (std::ranges::count(above->listings, listing.publication.oid,
+                             [](const Listing& each) { return each.publication.oid; }) != 0) {
+        highest = above;
+      }
+    }
   }
-  const Index* index = identity_index(table);
-  std::vector<ColumnPosition> columns = index ? index->uses : std::vector<ColumnPosition>();
-  std::ranges::sort(columns);
+  return *highest;
+}
+
+std::vector<ColumnPosition> logged_columns(const Catalog& catalog, const Table& table) {
+  for (const Listing& listing : table.listings) {
+    if (const Table& root = published_as(catalog, table, listing); root.oid != table.oid) {
+      return positions_in(table, root, published_columns(root));
+    }
+  }
+  return published_columns(table);
+}
+
+std::vector<ColumnPosition> identity_columns(const Catalog& catalog, const Table& table) {
+  std::vector<ColumnPosition> columns = logged_columns(catalog, table);
+  if (table.replica_identity != ReplicaIdentity::kFull) {
+    const Index* index = identity_index(table);
+    std::erase_if(columns, [&](ColumnPosition each) {
+      return index == nullptr || !contains(index->uses, each);
+    });
+  }
   return columns;
 }
 
 ChangeKinds published_kinds(const Table& table) {
   ChangeKinds kinds = 0;
   for (const Listing& listing : table.listings) {
-    kinds |= listing.publication.kinds;
+    kinds |= !table.partitioning || listing.publication.via_partition_root
+                 ? listing.publication.kinds
+                 : 0;
   }
   return kinds;
 }

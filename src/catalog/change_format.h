@@ -43,10 +43,18 @@ struct StreamShape {
     types::EnumType enum_type;
     std::string enum_schema;
   };
+  // What publish_via_partition_root gives its changes as: itself, or a table above it.
+  struct Root {
+    Oid oid = kNoOid;
+    std::string schema;
+    std::string name;
+    std::size_t depth = 0;  // In its tree.
+  };
   struct Publication {
     std::string name;
     ChangeKinds kinds = 0;
     Oid oid = kNoOid;  // Version 1 has none.
+    std::optional<Root> root;
   };
 
   // Throws 54000 if it does not fit in a log record.
@@ -60,6 +68,7 @@ struct StreamShape {
   std::vector<Column> columns;  // Those that are not dropped.
   std::vector<Publication> publications;
   bool cells_have_labels = true;
+  bool is_partitioned = false;  // Then it is only ever truncated.
 };
 
 types::Value read_cell(const types::Storage& storage, std::string_view bytes);
@@ -71,8 +80,13 @@ std::vector<types::EnumLabel> decode_labels(ByteReader& in);
 
 // The index whose columns tell a consumer which row is meant. Null if there is none.
 const Index* identity_index(const Table& table);
-// Those columns, or all of them under REPLICA IDENTITY FULL, in order of position.
-std::vector<ColumnPosition> identity_columns(const Table& table);
+// The published columns in order of position, but in a root's order if one stands for the table.
+std::vector<ColumnPosition> logged_columns(const Catalog& catalog, const Table& table);
+// Those of them that the index has, or all under REPLICA IDENTITY FULL.
+std::vector<ColumnPosition> identity_columns(const Catalog& catalog, const Table& table);
+
+// The table whose name the listing's publication gives to this one's changes.
+const Table& published_as(const Catalog& catalog, const Table& table, const Listing& listing);
 
 ChangeKinds published_kinds(const Table& table);
 

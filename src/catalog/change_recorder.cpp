@@ -28,8 +28,8 @@ ChangeRecorder::ChangeRecorder(const Catalog& catalog, const Table& table)
     : table_(table),
       shape_(StreamShape::describe(catalog, table)),
       kinds_(published_kinds(table)),
-      columns_(published_columns(table)),
-      identity_(identity_columns(table)),
+      columns_(logged_columns(catalog, table)),
+      identity_(identity_columns(catalog, table)),
       layouts_(table) {}
 
 void ChangeRecorder::insert(const WriteContext& context, const txn::Entry& row,

@@ -254,7 +254,7 @@ struct Publication {
   ChangeKinds kinds = kInsertChange | kUpdateChange | kDeleteChange | kTruncateChange;
   // Empty until it is renamed, and in a Listing. Changes of format 1 know it only by this name.
   std::string first_name;
-  bool via_partition_root = false;  // Such a one can have no partitioned table.
+  bool via_partition_root = false;
 };
 
 // A table's place in a publication. It repeats the publication, so that a writer needs nothing but

@@ -174,8 +174,10 @@ const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t
   if (!std::exchange(begun_, true)) {
     send_begin(commit);
   }
-  if (!std::exchange(relation.described, true)) [[unlikely]] {
-    send_relation(commit, shape);
+  if (relation.root ? std::exchange(root_descriptions_[relation.oid], relation.root_description) !=
+                          relation.root_description
+                    : !std::exchange(relation.described, true)) [[unlikely]] {
+    send_relation(commit, relation, shape);
   }
   return &relation;
 }
@@ -186,7 +188,7 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
       .oid = shape.oid,
       .old_row_marker = shape.identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K'};
   std::vector<catalog::Oid>& followed = options_.publication_oids;
-  for (const auto& [name, kinds, oid] : shape.publications) {
+  for (const auto& [name, kinds, oid, root] : shape.publications) {
     const bool is_named = std::ranges::count(options_.publications, name) != 0;
     const bool is_followed = oid != catalog::kNoOid
                                  ? std::ranges::count(followed, oid) != 0
@@ -195,6 +197,15 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
       followed.push_back(oid);
     }
     relation.kinds |= is_named || is_followed ? kinds : 0;
+    if ((is_named || is_followed) && root &&
+        (!relation.root || root->depth < relation.root->depth)) {
+      relation.root = root;
+    }
+  }
+  if (relation.root) {
+    go_via_root(shape, relation);
+  } else if (shape.is_partitioned) {
+    relation.kinds = 0;
   }
   for (const StreamShape::Column& column : shape.columns) {
     const types::Codec& codec = types::codec_of(column.type.id);
@@ -211,6 +222,21 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
   return relation;
 }
 
+// As in PostgreSQL, such a consumer does not hear that one partition was emptied.
+void Pgoutput::go_via_root(const StreamShape& shape, Relation& relation) {
+  const StreamShape::Root& root = relation.root.value();
+  relation.oid = root.oid;
+  if (root.oid != shape.oid) {
+    relation.kinds &= ~catalog::kTruncateChange;
+  }
+  std::size_t hash = absl::HashOf(root.schema, root.name, shape.identity);
+  for (const StreamShape::Column& column : shape.columns) {
+    hash = absl::HashOf(hash, column.name, column.type.id, column.type.typmod, column.identifies,
+                        column.enum_schema, column.enum_type.name);
+  }
+  relation.root_description = hash;
+}
+
 std::string& Pgoutput::start(const Commit& commit, char type) {
   std::string& out = sink_.begin_message(change_position_, commit.id);
   out.push_back(type);
@@ -225,7 +251,8 @@ void Pgoutput::send_begin(const Commit& commit) {
   sink_.end_message();
 }
 
-void Pgoutput::send_relation(const Commit& commit, const StreamShape& shape) {
+void Pgoutput::send_relation(const Commit& commit, const Relation& relation,
+                             const StreamShape& shape) {
   for (const StreamShape::Column& column : shape.columns) {
     if (column.enum_type.oid != catalog::kNoOid) {
       std::string& out = start(commit, 'Y');
@@ -236,9 +263,9 @@ void Pgoutput::send_relation(const Commit& commit, const StreamShape& shape) {
     }
   }
   std::string& out = start(commit, 'R');
-  put_integer(shape.oid, out);
-  put_string(shape.schema, out);
-  put_string(shape.name, out);
+  put_integer(relation.oid, out);
+  put_string(relation.root ? relation.root->schema : shape.schema, out);
+  put_string(relation.root ? relation.root->name : shape.name, out);
   out.push_back(raw(shape.identity));
   put_integer<std::uint16_t>(shape.columns.size(), out);
   for (const StreamShape::Column& column : shape.columns) {

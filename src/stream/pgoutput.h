@@ -81,6 +81,8 @@ class Pgoutput final : public ChangeSink {
     catalog::Oid oid = catalog::kNoOid;
     catalog::ChangeKinds kinds = 0;
     bool described = false;
+    std::optional<catalog::StreamShape::Root> root;
+    std::size_t root_description = 0;  // A hash, which alike partitions share.
     char old_row_marker = 'K';
     std::vector<Column> columns;
   };
@@ -88,8 +90,10 @@ class Pgoutput final : public ChangeSink {
 
   const Relation* announce(const Commit& commit, std::uint64_t shape_id, catalog::ChangeKind kind);
   Relation plan(std::uint64_t shape_id, const catalog::StreamShape& shape);
+  static void go_via_root(const catalog::StreamShape& shape, Relation& relation);
   void send_begin(const Commit& commit);
-  void send_relation(const Commit& commit, const catalog::StreamShape& shape);
+  void send_relation(const Commit& commit, const Relation& relation,
+                     const catalog::StreamShape& shape);
   void send_message(const Commit& commit, ByteReader& in);
   void send_truncate(const Commit& commit, ByteReader& in);
   void write_row(const Relation& relation, Row row, ByteReader& in, std::string& out);
@@ -104,6 +108,7 @@ class Pgoutput final : public ChangeSink {
   std::optional<catalog::LoggedNames> cell_names_;
   MessageSink& sink_;
   absl::flat_hash_map<catalog::Oid, Relation> relations_;
+  absl::flat_hash_map<catalog::Oid, std::size_t> root_descriptions_;  // The last that were sent.
   bool begun_ = false;
   Lsn change_position_{};
   Lsn last_sent_{};

@@ -32,7 +32,8 @@ std::string begin_in(const std::string& snapshot) {
 
 // With one entry for each publication of a table. PostgreSQL 15 also lists a partition whose
 // changes it sends as its parent's, and generated columns, which only version 18 can send.
-std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::string& publications) {
+std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::string& publications,
+                                          bool knows_partitions) {
   std::vector<RemoteTable> found;
   std::string publication;
   for (Publisher::Row& row : publisher.query(
@@ -47,10 +48,10 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
                     ON attrelid = l.oid AND attname = ANY (attnames) AND (attgenerated = '' OR {})
                   {} ORDER BY l.oid, pubname, attnum)",
                publications, publisher.major_version() >= 18,
-               publisher.is_baton() ? ""
-                                    : "WHERE NOT EXISTS (SELECT FROM pg_partition_ancestors(l.oid) "
-                                      "a WHERE a.relid <> l.oid AND a.relid IN (SELECT oid FROM "
-                                      "listed WHERE relkind = 'p'))"),
+               !knows_partitions ? ""
+                                 : "WHERE NOT EXISTS (SELECT FROM pg_partition_ancestors(l.oid) "
+                                   "a WHERE a.relid <> l.oid AND a.relid IN (SELECT oid FROM "
+                                   "listed WHERE relkind = 'p'))"),
            7)) {
     const std::uint64_t oid = parse_count(row[0]);
     if (std::exchange(publication, row[5]) != row[5] || found.empty() || found.back().oid != oid) {
@@ -104,8 +105,13 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
     }
   }
   std::vector<RemoteTable> tables;
-  for (RemoteTable& each :
-       list_memberships(publisher, listed_as(publications, types::quote_literal))) {
+  const std::string names = listed_as(publications, types::quote_literal);
+  // Releases before 0.4.0 cannot be asked about partitions.
+  std::vector<RemoteTable> memberships = list_memberships(publisher, names, !publisher.is_baton());
+  if (publisher.is_baton() && std::ranges::any_of(memberships, &RemoteTable::is_partitioned)) {
+    memberships = list_memberships(publisher, names, true);
+  }
+  for (RemoteTable& each : memberships) {
     if (tables.empty() || tables.back().oid != each.oid) {
       tables.push_back(std::move(each));
     } else if (tables.back().columns != each.columns) {
@@ -130,6 +136,9 @@ std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot
 std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable& table,
                                          const std::string& snapshot) {
   const bool is_baton = publisher.is_baton();
+  if (is_baton && table.is_partitioned) {
+    return {""};
+  }
   publisher.query(begin_in(snapshot));
   const std::vector<std::string> bounds =
       (is_baton ? bounds_in_baton : bounds_in_postgresql)(publisher, table);
@@ -148,8 +157,10 @@ void start_reading(Publisher& publisher, const RemoteTable& table, const std::st
   const std::string columns = listed_as(table.columns, delimited);
   if (publisher.is_baton()) {
     publisher.query(begin_in(snapshot));
-    publisher.query(fmt::format("COPY {} {} TO STDOUT (SPLIT_ROWS{})", name,
-                                columns.empty() ? "" : "(" + columns + ")", range));
+    publisher.query(table.is_partitioned
+                        ? fmt::format("COPY (SELECT {} FROM {}) TO STDOUT", columns, name)
+                        : fmt::format("COPY {} {} TO STDOUT (SPLIT_ROWS{})", name,
+                                      columns.empty() ? "" : "(" + columns + ")", range));
     return;
   }
   const std::string rows =

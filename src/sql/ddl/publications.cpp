@@ -263,11 +263,6 @@ void inherit_listings(Edit& edit, Oid oid) {
       }
     }
   }
-  if (table.partitioning && std::ranges::any_of(table.listings, [](const Listing& each) {
-        return each.publication.via_partition_root;
-      })) {
-    throw unsupported("publish_via_partition_root in a publication that has a partitioned table");
-  }
   if (has_changed) {
     edit.save(table);
   }

@@ -25,7 +25,6 @@ void empty_tables(Edit& edit, std::vector<Table> tables, const ast::Truncate& st
       }
     }
   }
-  std::erase_if(tables, [](const Table& table) { return table.partitioning.has_value(); });
   catalog::record_truncation(
       edit.transaction(), *edit.catalog(), tables,
       (statement.cascade ? catalog::kTruncateCascade : 0) |

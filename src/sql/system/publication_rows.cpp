@@ -24,11 +24,18 @@ void for_each_listing(const catalog::Catalog& catalog, Visit visit) {
   }
 }
 
+// Whether changes come under the table's own name.
+bool is_streamed(const catalog::Catalog& catalog, const Table& table, const Listing& listing) {
+  return listing.publication.via_partition_root
+             ? catalog::published_as(catalog, table, listing).oid == table.oid
+             : !table.partitioning;
+}
+
 void list_tables(types::Row row, types::RowList& rows) {
   const catalog::Catalog& catalog = host_of(row.call).statement_catalog();
   const types::Oid publication = catalog.resolve_publication(row[0].as_bytes()).oid;
   for_each_listing(catalog, [&](const Table& table, const Listing& listing) {
-    if (listing.publication.oid == publication && !table.partitioning) {
+    if (listing.publication.oid == publication && is_streamed(catalog, table, listing)) {
       rows.add(Value::of_int(table.oid));
       rows.add(Value::null());  // Every column,
       rows.add(Value::null());  // and every row.
@@ -67,7 +74,7 @@ void pg_publication_rel_rows(const VirtualContext& context, RowSink& sink) {
 void pg_publication_tables_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for_each_listing(context.catalog, [&](const Table& table, const Listing& listing) {
-    if (table.partitioning) {
+    if (!is_streamed(context.catalog, table, listing)) {
       return;
     }
     std::vector<Value> names;
