@@ -71,4 +71,19 @@ The index is slower than its CPU explains. One cause, by arithmetic, was a page 
 One sorter for each range, shared by the scanning fibers, would have longer runs. It was not built, since each spill would hold up every fiber.
 Page servers still pack each logged leaf again, because the split that follows a run changes it.
 That is a seventh of the cluster's CPU, and not what a load waits for. The night's generator takes as much CPU as the primary, 3 µs an account, a lone stream keeps each busy for
-two thirds of the time, and the five nodes write 1 kB an account to one disk. Which of those limits 32 cores is not known.
+two thirds of the time, and the five nodes write 1 kB an account to one disk.
+
+### Logging each leaf once
+
+Sampled each second on 32 quiet cores, 110 million accounts took 118 s to load and 18 to index. There were two limits. The driver used four streams, since it had set
+half its cores aside for writers, and each kept a worker three quarters busy. And during `accounts` the disk took a steady 1,030 MB/s.
+
+The log had 163 bytes for an account and its transfer, and the pages about 115. Three things made the difference, and together their fixes left **121**. Their shares are by arithmetic.
+
+| Bytes | Cause | Fix |
+|---|---|---|
+| 16 | A run's version listed each key in full. Page servers stored those too, and then deleted them | A key is told from the one before, mostly in one byte |
+| 14 | Entries were written 256 at a time, and a leaf of `transfers` has 200. So most leaves were logged twice | 4,096 at a time if they came in order, and a long load gathers that many |
+| 12 | A run filled its leaf, and the split moved the last rows on. They were logged three times | The run stops where the split would cut, and the next leaf starts empty |
+
+What is left is the same log on five nodes. A page server could leave out the records of shards that it lacks, which would save a sixth. It was not built, since it relays that log and recovers from it.

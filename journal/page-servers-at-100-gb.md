@@ -1,11 +1,11 @@
 # Page servers from 1 to 100 GB
 
 These runs were made for release 0.1.0, before pages were packed or changes queued. They showed that load and index
-builds grow in step with the data, and that the page servers' CPU limits the night. [Sizing](../docs/page-servers.md#sizing-for-3-tb) rests on them.
+builds grow in step with the data, and that the page servers' CPU limits the night.
 
 ## Set-up and figures
 
-`bench/run_scale.py`, one step at a time, with two copies of each page and no TLS. The virtual
+`bench/run_scale.py`, which has since been retired, one step at a time, with two copies of each page and no TLS. The virtual
 machines have 4 GB of memory a core and 24 GB of free disk. Their network is a tunnel that runs on
 their own cores, with a round trip of about 2 ms, and their processors differ by up to two times.
 Each figure is one run. The writers run on the primary's machine, pipelined and Zipfian, in a closed loop.

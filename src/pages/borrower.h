@@ -28,7 +28,7 @@
 #include <string>
 #include <vector>
 
-#include "base/adaptive_mutex.h"
+#include "base/spinning_mutex.h"
 #include "log/record.h"
 #include "pages/evictor.h"
 #include "pages/guards.h"
@@ -150,7 +150,7 @@ class Borrower {
   std::atomic<std::uint64_t> borrowed_ = 0;
   std::atomic<std::uint64_t> repaired_ = 0;
 
-  AdaptiveMutex mutex_;  // Never held across a wait.
+  SpinningMutex mutex_;  // Never held across a wait.
   absl::flat_hash_map<PageId, std::shared_ptr<Arrival>> arrivals_;
   log::Mark last_proof_;                         // One that matched saved log.
   std::deque<std::weak_ptr<Arrival>> expected_;  // Oldest first.

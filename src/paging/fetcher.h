@@ -19,7 +19,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/adaptive_mutex.h"
+#include "base/spinning_mutex.h"
 #include "pages/page_source.h"
 #include "paging/line.h"
 #include "paging/sighting.h"
@@ -77,7 +77,7 @@ class Fetcher final : public pages::PageSource {
   std::atomic<bool> urgent_ = false;
   std::atomic<std::uint64_t> hedges_ = 0;
 
-  mutable AdaptiveMutex mutex_;
+  mutable SpinningMutex mutex_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::uint64_t tickets_ = 0;
   std::set<PageId> damaged_;  // Some of those whose last loan failed with XX001.
