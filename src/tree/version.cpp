@@ -103,7 +103,7 @@ Version Version::decode(std::string_view bytes) {
   if ((parts & kAnchor) != 0) {
     Anchor& anchor = version.anchor.emplace();
     anchor.ordinal = from.varint();
-    anchor.links.resize(from.varint());
+    anchor.links.resize(std::min(from.varint(), from.remaining() + 1));  // More cannot be read.
     for (Anchor::Link& link : anchor.links) {
       link = {from.varint<VersionAddress>(), from.varint<TxnId>()};
     }

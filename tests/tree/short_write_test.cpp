@@ -5,13 +5,27 @@
 #include <random>
 #include <set>
 
+#include "support/fuzzing.h"
+#include "log/file_format.h"
 #include "tree/write_record.h"
 
 namespace baton::tree {
 namespace {
 
-TEST(ShortWrite, GivesBackEveryRecordAndHasAUseForEachForm) {
-  std::mt19937_64 random(1);
+bool can_decode(log::RecordType type, const std::string& bytes) {
+  const std::vector<char> exact(bytes.begin(), bytes.end());
+  log::Record record;
+  record.type = type;
+  record.payload = {exact.data(), exact.size()};
+  return log::is_undamaged([&] {
+    std::string buffer;
+    std::string again;
+    WriteRecord::decode(record, buffer).encode(again);
+  });
+}
+
+TEST(ShortWrite, GivesBackEveryRecordInEachFormAndOutlivesFuzzedOnes) {
+  std::mt19937_64 random(test::fuzz_seed(1));
   const auto often = [&] { return random() % 4 != 0; };
   const auto number = [&] { return random() >> random() % 64; };
   const auto bytes = [&](std::size_t most) {
@@ -22,6 +36,8 @@ TEST(ShortWrite, GivesBackEveryRecordAndHasAUseForEachForm) {
     return made;
   };
   std::set<int> forms;
+  std::mt19937 damage(test::fuzz_seed(2));
+  int refused = 0;
   for (int round = 0; round < 20'000; ++round) {
     std::string key = often() ? std::string(random() % 2, 1) : bytes(40);
     for (auto integers = random() % 5; integers > 0; --integers) {
@@ -52,11 +68,14 @@ TEST(ShortWrite, GivesBackEveryRecordAndHasAUseForEachForm) {
     if (shorten_write(logged)) {
       ASSERT_LT(logged.size(), record.size());
       forms.insert(static_cast<std::uint8_t>(logged[0]) >> 5);
+      refused += can_decode(log::RecordType::kShortWrite, test::mutated(logged, damage)) ? 0 : 1;
       restore_write(std::string(logged), logged);
     }
     ASSERT_EQ(logged, record) << round;
+    refused += can_decode(log::RecordType::kWrite, test::mutated(record, damage)) ? 0 : 1;
   }
   EXPECT_EQ(forms.size(), 7U);
+  EXPECT_GT(refused, 1000);
 }
 
 }  // namespace
