@@ -21,7 +21,7 @@ from driver import data
 from driver.baton import BatonUp
 from driver.options import Options, parse_options
 from driver.pgbench import pgbench, writer_arguments
-from driver.processes import Command, RunError, run
+from driver.processes import Command, RunError, format_cores, run
 
 TOTALS = """SELECT concat_ws(' ', (SELECT sum(balance * (id % 1000)) FROM accounts),
                                   (SELECT count(*) FROM transfers))"""
@@ -49,7 +49,9 @@ class Trial:
         self.full_bytes = self.account_bytes = self.account_pages = 0
 
     def node(self, folder: Path) -> BatonUp:
-        return BatonUp(self.options.build / "baton", folder, 0, [f"--memory={self.options.memory}"])
+        return BatonUp(self.options.build / "baton", folder, 0, [
+            f"--memory={self.options.memory}",
+            f"--primary-cores={format_cores(self.options.primary_cores)}"])
 
     def execute(self, sql: str) -> None:
         with self.cluster.connect(self.cluster.primary) as session:
@@ -159,7 +161,8 @@ class Trial:
         last_payment, writing = self.ask(payments) + accounts // ACCOUNTS_FOR_A_DAYS_PAYMENT, 0
         writes = writer_arguments(dataclasses.replace(self.options, skew="uniform"), 0)
         while self.ask(payments) < last_payment:
-            with pgbench(self.cluster, self.cluster.primary, self.folder / "load", writes) as load:
+            with pgbench(self.cluster, self.cluster.primary, self.folder / "load", writes,
+                         self.options.writer_cores) as load:
                 load.process.wait()
             writing += self.options.seconds
         commits = self.ask("SELECT txid_current()") - first

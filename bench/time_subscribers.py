@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Time Baton and PostgreSQL as subscribers to one PostgreSQL: the first copy of the night's tables,
-and then three backlogs of the night's writes, which each applies in turn. Last comes the manual's
-switch to Baton, straight after PostgreSQL has taken all the writes that it can.
+"""Time Baton and PostgreSQL as subscribers to one --engine: the first copy of the night's tables,
+and then three backlogs of the night's writes, which each applies in turn. From PostgreSQL, the
+manual's switch to Baton comes last, straight after all the writes that it can take.
 
     time_subscribers.py [options of run_night.py]
 
@@ -10,6 +10,7 @@ The subscribers have --replica-memory, --replicas and --replica-cores.
 
 import contextlib
 import dataclasses
+import os
 import sys
 import tempfile
 import time
@@ -43,15 +44,21 @@ def cpu_seconds(cluster: Cluster) -> float:
     return total
 
 
-def timed(subscriber: Cluster, statement: str, is_done: str, units: int, unit: str) -> str:
+def timed(publisher: Cluster, subscriber: Cluster, statement: str, is_done: str, units: int,
+          unit: str) -> str:
+    os.sync()
+    sending = -cpu_seconds(publisher)
     began, cpu_before = time.monotonic(), cpu_seconds(subscriber)
     execute(subscriber, "-c", statement)
     with subscriber.connect(subscriber.primary) as session:
         while not value_of(session, is_done):
             time.sleep(0.02)
     seconds, cpu = time.monotonic() - began, cpu_seconds(subscriber) - cpu_before
+    sending += cpu_seconds(publisher)
+    data.wait_for_replicas(subscriber)
     return (f"{units:,} {unit} in {seconds:.2f} s: {units / seconds:,.0f} a second, "
-            f"and {cpu / units * 1e6:.1f} µs of CPU each")
+            f"and {cpu / units * 1e6:.1f} µs of CPU each; the publisher used "
+            f"{sending / seconds:.2f} cores")
 
 
 def write_backlog(publisher: Cluster, options: Options, prefix: Path) -> int:
@@ -93,7 +100,8 @@ def compare(publisher: Cluster, subscribers: dict[str, Cluster], options: Option
         execute(each, "-f", "schema.sql", "-f", "indexes.sql", "-c", data.PROBE_TABLE,
                 *(["-f", "postgresql.sql"] if name == "postgres" else []))
         print(name, "copied", timed(
-            each, f"CREATE SUBSCRIPTION {name} CONNECTION '{conninfo}' PUBLICATION night",
+            publisher, each,
+            f"CREATE SUBSCRIPTION {name} CONNECTION '{conninfo}' PUBLICATION night",
             "SELECT bool_and(srsubstate IN ('f', 's', 'r')) FROM pg_subscription_rel",
             2 * options.accounts + data.HOLDS, "rows"), flush=True)
     for number in range(1, 4):
@@ -101,7 +109,7 @@ def compare(publisher: Cluster, subscribers: dict[str, Cluster], options: Option
             execute(each, "-c", f"ALTER SUBSCRIPTION {name} DISABLE")
         commits = write_backlog(publisher, options, folder / "writers")
         for name, each in subscribers.items():
-            print(name, "applied", timed(each, f"ALTER SUBSCRIPTION {name} ENABLE",
+            print(name, "applied", timed(publisher, each, f"ALTER SUBSCRIPTION {name} ENABLE",
                                          f"SELECT count(*) = {number} FROM night_probe",
                                          commits, "transactions"), flush=True)
             if each.ask(each.primary, TOTALS) != publisher.ask(publisher.primary, TOTALS):
@@ -113,19 +121,21 @@ def main() -> None:
     publishing = dataclasses.replace(options, replicas=0, pg_wal_level="logical")
     subscribing = dataclasses.replace(options, memory=options.replica_memory,
                                       primary_cores=options.replica_cores)
+    moves_in = options.engine == "postgres"
     with tempfile.TemporaryDirectory(prefix="subscribers-") as scratch:
         (folder := Path(scratch)).chmod(0o755)  # PostgreSQL may run as another user.
-        with (local_postgres(publishing, folder / "publisher") as publisher,
+        with ((local_postgres if moves_in else local_baton)(publishing, folder / "old") as publisher,
               local_postgres(subscribing, folder / "postgres") as postgres,
               local_baton(subscribing, folder / "baton") as baton):
-            data.load(publisher, options.accounts, most_streams=8, postgres=True)
+            data.load(publisher, options.accounts, most_streams=8, postgres=moves_in)
             execute(publisher, "-c", "CREATE PUBLICATION night FOR ALL TABLES")
             # Or it would wait up to 5 s to start each worker.
             execute(postgres, "-c", "ALTER SYSTEM SET wal_retrieve_retry_interval = '20ms'",
                     "-c", "SELECT pg_reload_conf()")
             compare(publisher, {"postgres": postgres, "baton": baton}, options, folder)
             execute(postgres, "-c", "DROP SUBSCRIPTION postgres")
-            time_switch(publisher, baton, options, folder)
+            if moves_in:
+                time_switch(publisher, baton, options, folder)
 
 
 if __name__ == "__main__":

@@ -33,6 +33,7 @@ void write_and_sync(const fs::path& file, int flags, std::string_view contents) 
     contents.remove_prefix(written);
   }
   require_io(::fsync(fd) == 0, file);
+  ::posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED);  // Or a backup would fill the kernel's cache.
 }
 
 }  // namespace

@@ -71,11 +71,11 @@ std::optional<PageBatch> BackupPages::next() {
     start_reading();
   }
   if (reading_.size() == 0) {
-    return PageBatch{PageBatch::Kind::kSlice, std::exchange(slice_, {})};
+    return PageBatch{PageBatch::Kind::kSlice, given_ = std::exchange(slice_, {})};
   }
-  PageBatch batch{PageBatch::Kind::kPages, reading_.take()};
+  given_ = reading_.take();
   require_shards();
-  return batch;
+  return PageBatch{PageBatch::Kind::kPages, given_};
 }
 
 void BackupPages::start_reading() {
@@ -87,14 +87,14 @@ void BackupPages::start_reading() {
     pages.push_back(unread_[started_].page);
     bytes += unread_[started_].extent.bytes();
   }
-  reading_.add([this, pages = std::move(pages)] { return read(pages); });
+  reading_.add([this, pages = std::move(pages), body = std::exchange(given_, {})]() mutable { return read(pages, std::move(body)); });
 }
 
 // Blank pages and versions are always given, since the last backup's node may not have had them.
 // Long queues are merged, so that a batch fits in a message.
-std::string BackupPages::read(std::span<const PageId> pages) {
+std::string BackupPages::read(std::span<const PageId> pages, std::string body) {
   const LocalStore& store = storage_.local();
-  std::string body;
+  body.clear();
   body.reserve(kUsualCopyChunkBytes * 3 / 4);
   std::vector<PageId> one_by_one;
   const auto add = [&](const StoredPage& page) {

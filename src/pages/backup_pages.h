@@ -25,7 +25,7 @@ struct PageBatch {
     kSlice = 2,  // After a slice's pages: its first, and a bit for each that exists, given or not.
   };
   Kind kind;
-  std::string body;
+  std::string_view body;  // Until the next batch.
 };
 
 class BackupPages {
@@ -38,13 +38,14 @@ class BackupPages {
  private:
   bool begin_slice();
   void start_reading();
-  std::string read(std::span<const PageId> pages);
+  std::string read(std::span<const PageId> pages, std::string body);
   void require_shards() const;
 
   Storage& storage_;
   const PageSelection selection_;
   PageId next_slice_ = selection_.from;
   std::string slice_;  // The body that will end the present one.
+  std::string given_;  // Its memory is used again, since fresh pages cost more than filling them.
   std::vector<Slice::Stored> unread_;
   std::size_t started_ = 0;
   WorkLine<std::string> reading_;

@@ -65,6 +65,14 @@ Placed place(std::span<Extent> extents, bool may_fill_gaps, BlockAllocator& bloc
   return placed;
 }
 
+// Growing a file stops all writes to it. So a restore, whose threads each bring megabytes, does that
+// in fewer steps.
+std::uint32_t growth_step_for(std::span<const Extent> batch) {
+  std::uint64_t bytes = 0;
+  std::ranges::for_each(batch, [&](Extent extent) { bytes += extent.bytes(); });
+  return bytes > (2 << 20) ? (16 << 20) / kBlockBytes : 1;
+}
+
 // A queued write outlives a process that is killed, and the folder's lock does not. This lock does,
 // so no old write can land on blocks that have been given out again.
 std::unique_ptr<io::File> open_alone(io::Disk& disk, const std::filesystem::path& path,
@@ -133,6 +141,7 @@ void SliceFile::grow_to(std::uint32_t blocks) {
 
 void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing) {
   const bool may_fill_gaps = placing == Placing::kAnywhere && can_fill_gaps_;
+  const std::uint32_t step = growth_step_for(extents);
   std::size_t placed = 0;
   absl::Cleanup frees = [&] {
     free(extents.first(placed));
@@ -148,7 +157,7 @@ void SliceFile::write(std::span<Extent> extents, const char* packed, Placing pla
     });
     const absl::Cleanup frees_padding = [&] { free(chosen.padding); };
     placed += part.size();
-    std::uint32_t end = disk_.allows(io::DiskUse::kSlack) ? limit : 0;
+    std::uint32_t end = disk_.allows(io::DiskUse::kSlack) ? (limit + step - 1) / step * step : 0;
     for (const Run& run : chosen.runs) {
       end = std::max(end, blocks_for(run.end_sector));
     }

@@ -226,7 +226,10 @@ std::string Vault::begin_copy() const {
 void Vault::write_part(const std::string& copy, std::uint64_t number,
                        std::string_view chunks) const {
   const std::string file = part_file(copy, number);
-  depot_->put(file, put_in_envelope(key_, file, chunks, {}, Compression::kQuick));
+  thread_local std::string sealed;  // The threads that write parts end with their backup.
+  sealed.reserve(std::bit_ceil(chunks.size()) / 16 * 17);
+  sealed = put_in_envelope(key_, file, chunks, {}, Compression::kQuick, std::move(sealed));
+  depot_->put(file, sealed);
 }
 
 // A backup of an idle cluster can end where the last one does, and then takes its place. The lock

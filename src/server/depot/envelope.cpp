@@ -68,7 +68,10 @@ EnvelopeWriter::EnvelopeWriter(const EnvelopeKey& key, const std::string& name, 
 void EnvelopeWriter::append(std::string_view bytes) {
   while (!bytes.empty()) {
     if (plain_.size() == kFrameBytes) {
-      write_frame(false);
+      write_frame(plain_, false);
+    }
+    for (; plain_.empty() && bytes.size() > kFrameBytes; bytes.remove_prefix(kFrameBytes)) {
+      write_frame(bytes.substr(0, kFrameBytes), false);
     }
     const std::string_view fitting = bytes.substr(0, kFrameBytes - plain_.size());
     plain_.append(fitting);
@@ -76,13 +79,13 @@ void EnvelopeWriter::append(std::string_view bytes) {
   }
 }
 
-void EnvelopeWriter::finish() { write_frame(true); }
+void EnvelopeWriter::finish() { write_frame(plain_, true); }
 
-void EnvelopeWriter::write_frame(bool is_last) {
-  packed_.resize(ZSTD_compressBound(plain_.size()));
+void EnvelopeWriter::write_frame(std::string_view plain, bool is_last) {
+  packed_.resize(ZSTD_compressBound(plain.size()));
   const std::size_t length =
-      ZSTD_compressCCtx(compressor_.get(), packed_.data(), packed_.size(), plain_.data(),
-                        plain_.size(), static_cast<int>(compression_));
+      ZSTD_compressCCtx(compressor_.get(), packed_.data(), packed_.size(), plain.data(),
+                        plain.size(), static_cast<int>(compression_));
   CHECK(ZSTD_isError(length) == 0, "zstd failed");
   packed_.resize(length);
   plain_.clear();
@@ -99,8 +102,8 @@ void EnvelopeWriter::write_frame(bool is_last) {
 }
 
 std::string put_in_envelope(const EnvelopeKey& key, const std::string& name, std::string_view start,
-                            std::string_view rest, Compression compression) {
-  std::string file;
+                            std::string_view rest, Compression compression, std::string file) {
+  file.clear();
   EnvelopeWriter writer(
       key, name, [&](std::string_view bytes) { file.append(bytes); }, compression);
   // It may be megabytes of a node's heap, so it must not grow by doubling.

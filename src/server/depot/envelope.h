@@ -37,7 +37,7 @@ class EnvelopeWriter {
   void finish();
 
  private:
-  void write_frame(bool is_last);
+  void write_frame(std::string_view plain, bool is_last);
 
   const Output output_;
   const bool encrypts_;
@@ -49,10 +49,10 @@ class EnvelopeWriter {
   const std::unique_ptr<ZSTD_CCtx, std::size_t (*)(ZSTD_CCtx*)> compressor_;
 };
 
-// A whole file, of `start` and then `rest`.
+// A whole file, of `start` and then `rest`, in the memory of `file` if that is enough.
 std::string put_in_envelope(const EnvelopeKey& key, const std::string& name, std::string_view start,
                             std::string_view rest = {},
-                            Compression compression = Compression::kThorough);
+                            Compression compression = Compression::kThorough, std::string file = {});
 
 class EnvelopeReader {
  public:
