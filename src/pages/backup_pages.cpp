@@ -81,13 +81,16 @@ std::optional<PageBatch> BackupPages::next() {
 void BackupPages::start_reading() {
   constexpr std::size_t kMostPages = 1024;
   std::vector<PageId> pages;
-  for (std::size_t bytes = 0;
-       started_ < unread_.size() && bytes < kUsualCopyChunkBytes / 2 && pages.size() < kMostPages;
+  std::size_t bytes = 0;
+  for (; started_ < unread_.size() && bytes < kUsualCopyChunkBytes / 2 && pages.size() < kMostPages;
        ++started_) {
     pages.push_back(unread_[started_].page);
     bytes += unread_[started_].extent.bytes();
   }
-  reading_.add([this, pages = std::move(pages), body = std::exchange(given_, {})]() mutable { return read(pages, std::move(body)); });
+  bytes_read_ += bytes;
+  reading_.add([this, pages = std::move(pages), body = std::exchange(given_, {})]() mutable {
+    return read(pages, std::move(body));
+  });
 }
 
 // Blank pages and versions are always given, since the last backup's node may not have had them.

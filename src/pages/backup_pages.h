@@ -34,6 +34,8 @@ class BackupPages {
 
   // Nothing at the end. Throws SqlError if the node lacks one of the pages.
   std::optional<PageBatch> next();
+  // Since the last call. Not all of them are given.
+  std::size_t take_bytes_read() { return std::exchange(bytes_read_, 0); }
 
  private:
   bool begin_slice();
@@ -48,6 +50,7 @@ class BackupPages {
   std::string given_;  // Its memory is used again, since fresh pages cost more than filling them.
   std::vector<Slice::Stored> unread_;
   std::size_t started_ = 0;
+  std::size_t bytes_read_ = 0;
   WorkLine<std::string> reading_;
 };
 

@@ -65,8 +65,8 @@ Placed place(std::span<Extent> extents, bool may_fill_gaps, BlockAllocator& bloc
   return placed;
 }
 
-// Growing a file stops all writes to it. So a restore, whose threads each bring megabytes, does that
-// in fewer steps.
+// Growing a file stops all writes to it. So a restore, whose threads each bring megabytes, does
+// that in fewer steps.
 std::uint32_t growth_step_for(std::span<const Extent> batch) {
   std::uint64_t bytes = 0;
   std::ranges::for_each(batch, [&](Extent extent) { bytes += extent.bytes(); });

@@ -6,8 +6,11 @@
 #include <xxh_x86dispatch.h>
 #endif
 
+#include <thread>
+
 #include "log/file_format.h"
 #include "pages/folder_source.h"
+#include "replication/backup_pace.h"
 #include "replication/messages.h"
 #include "txn/slots.h"
 
@@ -17,8 +20,8 @@ namespace {
 // A message is one of these, a body, and a checksum. The receiver does not look into what it
 // stores, so without that it could store something that the network had changed.
 enum class BackupMessage : std::uint8_t {
-  kWantLog,    // The base's proof.
-  kWantPages,  // A PageSelection.
+  kWantLog,    // A rate, and the base's proof.
+  kWantPages,  // A rate, and a PageSelection.
   kWantMore,
   kWantEnd,  // Sized proofs.
   kAlive,
@@ -91,19 +94,32 @@ void require_checkpoint_past(txn::Store& store, Lsn position, Channel& channel) 
   }
 }
 
-// A fresh checkpoint keeps this backup's log short, and the next one's pages few.
-void send_backup_log(txn::Store& store, Channel& channel, std::string_view base) {
+void keep_pace(BackupPace& pace, std::size_t bytes, const log::Log& log) {
+  std::this_thread::sleep_until(pace.next_turn(bytes, log.saved(), Clock::now()));
+}
+
+bool is_busy_at_start(BackupPace& pace, txn::Store& store) {
+  if (absl::Now() - absl::FromUnixMicros(store.last_commit_time()) < absl::Seconds(1)) {
+    std::this_thread::sleep_for(BackupPace::kLook);
+  }
+  return pace.is_busy(store.log().saved(), Clock::now());
+}
+
+// A fresh checkpoint keeps this backup's log short, and the next one's pages few. But it writes at
+// full speed, and a busy node's own are never far behind.
+void send_backup_log(txn::Store& store, Channel& channel, BackupPace& pace, std::string_view base) {
   const std::int64_t began = absl::ToUnixMicros(absl::Now());
   log::Log& log = store.log();
   const bool continues = !base.empty() && continues_proof(log, base);
   constexpr std::uint64_t kShortLogBytes = 64 << 20;
-  if (continues || log.saved() > store.storage().last_checkpoint().redo + kShortLogBytes) {
+  if ((continues || log.saved() > store.storage().last_checkpoint().redo + kShortLogBytes) &&
+      !is_busy_at_start(pace, store)) {
     store.storage().await_checkpoint(after(kPatience / 3));
   }
   pages::FolderSource source(store.storage(), pages::FolderSource::OnlyLog::kYes);
   std::string answer;
   ByteWriter(answer).varint(source.redo()).fixed(continues);
-  for (bool is_last = false; !is_last; answer.clear()) {
+  for (bool is_first = true, is_last = false; !is_last; answer.clear(), is_first = false) {
     send_backup_message(channel, BackupMessage::kDone, answer);
     auto [kind, proofs] = receive_backup_message(channel);
     is_last = kind == BackupMessage::kWantEnd;
@@ -115,6 +131,7 @@ void send_backup_log(txn::Store& store, Channel& channel, std::string_view base)
     source.give_only_log(is_last);
     for (std::string chunk; source.next(chunk);) {
       send_backup_message(channel, BackupMessage::kData, chunk);
+      keep_pace(pace, is_first ? chunk.size() : 0, log);  // It must keep up with new log.
     }
   }
   if (!store.wait_published(source.end(), after(kPatience))) {
@@ -129,13 +146,15 @@ void send_backup_log(txn::Store& store, Channel& channel, std::string_view base)
   send_backup_message(channel, BackupMessage::kDone, answer, proof_at(log, source.end()));
 }
 
-void send_backup_pages(txn::Store& store, Channel& channel, const pages::PageSelection& selection) {
+void send_backup_pages(txn::Store& store, Channel& channel, BackupPace& pace,
+                       const pages::PageSelection& selection) {
   require_checkpoint_past(store, selection.redo, channel);
   pages::BackupPages source(store.storage(), selection);
   while (const std::optional<pages::PageBatch> batch = source.next()) {
     std::string start;
     ByteWriter(start).sized(proof_at(store.log(), store.log().saved())).fixed(batch->kind);
     send_backup_message(channel, BackupMessage::kData, start, batch->body);
+    keep_pace(pace, source.take_bytes_read(), store.log());
   }
   send_backup_message(channel, BackupMessage::kDone);
 }
@@ -144,12 +163,13 @@ void send_backup_pages(txn::Store& store, Channel& channel, const pages::PageSel
 
 void send_backup(txn::Store& store, Channel& channel) try {
   auto [kind, in] = receive_backup_message(channel);
+  BackupPace pace(in.varint(), store.log().saved(), Clock::now());
   if (kind == BackupMessage::kWantPages) {
     send_backup_pages(
-        store, channel,
+        store, channel, pace,
         {in.varint<pages::ShardSet>(), in.varint<PageId>(), in.varint<Lsn>(), in.varint<Lsn>()});
   } else {
-    send_backup_log(store, channel, in.rest());
+    send_backup_log(store, channel, pace, in.rest());
   }
 } catch (const SqlError& error) {
   send_backup_message(channel,
@@ -158,8 +178,11 @@ void send_backup(txn::Store& store, Channel& channel) try {
   throw;
 }
 
-BackupLogReceiver::BackupLogReceiver(Channel& channel, const LogProof& base) : channel_(channel) {
-  send_backup_message(channel_, BackupMessage::kWantLog, base);
+BackupLogReceiver::BackupLogReceiver(Channel& channel, const LogProof& base, std::uint64_t rate)
+    : channel_(channel) {
+  std::string request;
+  ByteWriter(request).varint(rate);
+  send_backup_message(channel_, BackupMessage::kWantLog, request, base);
   ByteReader in = receive_backup_message(channel_).second;
   redo_ = in.varint<Lsn>();
   continues_base_ = in.fixed<bool>();
@@ -192,11 +215,13 @@ std::pair<BackupFacts, LogProof> BackupLogReceiver::finish(std::span<const LogPr
           LogProof(in.rest())};
 }
 
-void receive_backup_pages(Channel& channel, const pages::PageSelection& selection, LogProof& proof,
+void receive_backup_pages(Channel& channel, const pages::PageSelection& selection,
+                          std::uint64_t rate, LogProof& proof,
                           absl::FunctionRef<void(std::string_view)> take_batch) {
   std::string request;
   ByteWriter out(request);
-  out.varint(selection.shards)
+  out.varint(rate)
+      .varint(selection.shards)
       .varint(selection.from)
       .varint(selection.since)
       .varint(selection.redo);

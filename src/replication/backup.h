@@ -40,8 +40,8 @@ class BackupLogReceiver {
  public:
   using TakeChunk = absl::FunctionRef<void(std::string_view)>;
 
-  // `base` is of an earlier backup, or empty.
-  BackupLogReceiver(Channel& channel, const LogProof& base);
+  // `base` is of an earlier backup, or empty. `rate` is for a BackupPace.
+  BackupLogReceiver(Channel& channel, const LogProof& base, std::uint64_t rate);
 
   Lsn redo() const { return redo_; }
   bool continues_base() const { return continues_base_; }
@@ -61,7 +61,8 @@ class BackupLogReceiver {
 
 // Each batch is its kind and its body. `proof` covers all that have been taken, even if this
 // throws.
-void receive_backup_pages(Channel& channel, const pages::PageSelection& selection, LogProof& proof,
+void receive_backup_pages(Channel& channel, const pages::PageSelection& selection,
+                          std::uint64_t rate, LogProof& proof,
                           absl::FunctionRef<void(std::string_view)> take_batch);
 
 }  // namespace baton::replication

@@ -230,6 +230,7 @@ void read_archive(TableReader& top, const fs::path& folder, Config& config) {
   top.path("archive_key_file", config.archive_key_file, folder);
   config.archive.key = EnvelopeKey::read(config.archive_key_file);
   top.text("backup_interval", config.backup_interval);
+  top.size("backup_rate", config.backup_rate);
   unsigned kept = UINT_MAX;
   top.number("backups_kept", kept, 1'000'000U);
   config.backups_kept = kept != UINT_MAX ? std::optional(kept) : std::nullopt;
@@ -252,6 +253,7 @@ void validate_archive(const Config& config) {
       "archive_dir", "given with archive_key_file, backup_interval or backups_kept");
   require(config.backup_interval == "off" || backup_interval_of(config) >= std::chrono::seconds(1),
           "backup_interval", R"(a time from "1s" to "24d", such as "12h", or "off")");
+  require(config.backup_rate >= 1 << 20, "backup_rate", "at least 1MB");
   Depot::open(config.archive);  // It checks a bucket's settings, and touches nothing.
 }
 
@@ -272,6 +274,9 @@ void write_archive(const Config& config, const fs::path& file, toml::table& tabl
   }
   if (!config.backup_interval.empty()) {
     table.insert("backup_interval", config.backup_interval);
+  }
+  if (config.backup_rate != Config().backup_rate) {
+    table.insert("backup_rate", format_size(config.backup_rate));
   }
   if (config.backups_kept) {
     table.insert("backups_kept", *config.backups_kept);

@@ -31,6 +31,7 @@ struct Config {
   // instead.
   std::string backup_interval;
   std::optional<unsigned> backups_kept;
+  std::uint64_t backup_rate = 64 << 20;
   std::string host = "127.0.0.1";  // Listened on, and given to peers.
   std::uint16_t port = 5432;
   std::uint16_t peer_port = 0;  // For peers and operators' commands. Zero picks a free one.

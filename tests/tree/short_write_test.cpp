@@ -5,8 +5,8 @@
 #include <random>
 #include <set>
 
-#include "support/fuzzing.h"
 #include "log/file_format.h"
+#include "support/fuzzing.h"
 #include "tree/write_record.h"
 
 namespace baton::tree {

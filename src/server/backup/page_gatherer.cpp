@@ -92,15 +92,16 @@ void PageGatherer::fetch(const std::string& node, pages::PageSelection selection
   bool is_storing = false;
   try {
     replication::Channel channel = call_for_backup(any_node_, node);
-    replication::receive_backup_pages(channel, selection, proof, [&](std::string_view batch) {
-      is_storing = true;
-      take(batch);
-      is_storing = false;
-      if (ByteReader in(batch);
-          in.fixed<pages::PageBatch::Kind>() == pages::PageBatch::Kind::kSlice) {
-        selection.from = pages::slice_end(in.varint<PageId>());
-      }
-    });
+    replication::receive_backup_pages(
+        channel, selection, any_node_.backup_rate, proof, [&](std::string_view batch) {
+          is_storing = true;
+          take(batch);
+          is_storing = false;
+          if (ByteReader in(batch);
+              in.fixed<pages::PageBatch::Kind>() == pages::PageBatch::Kind::kSlice) {
+            selection.from = pages::slice_end(in.varint<PageId>());
+          }
+        });
   } catch (const std::exception& error) {
     others.erase(node);
     const std::optional<Holders> dealt = deal_out(selection.shards, others);

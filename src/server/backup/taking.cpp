@@ -97,7 +97,7 @@ BackupManifest copy_node(const Config& any_node, const std::string& source, cons
   PageGatherer pages(any_node, vault, order, page_holders(any_node, source));
   const std::string copy = vault.begin_copy();
   replication::Channel channel = call_for_backup(any_node, source);
-  replication::BackupLogReceiver log(channel, base.proof);
+  replication::BackupLogReceiver log(channel, base.proof, any_node.backup_rate);
   manifest.redo = log.redo();
   if (!log.continues_base()) {
     base = {};

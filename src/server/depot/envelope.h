@@ -52,7 +52,8 @@ class EnvelopeWriter {
 // A whole file, of `start` and then `rest`, in the memory of `file` if that is enough.
 std::string put_in_envelope(const EnvelopeKey& key, const std::string& name, std::string_view start,
                             std::string_view rest = {},
-                            Compression compression = Compression::kThorough, std::string file = {});
+                            Compression compression = Compression::kThorough,
+                            std::string file = {});
 
 class EnvelopeReader {
  public:
