@@ -122,9 +122,10 @@ def main() -> None:
     subscribing = dataclasses.replace(options, memory=options.replica_memory,
                                       primary_cores=options.replica_cores)
     moves_in = options.engine == "postgres"
+    local_publisher = local_postgres if moves_in else local_baton
     with tempfile.TemporaryDirectory(prefix="subscribers-") as scratch:
         (folder := Path(scratch)).chmod(0o755)  # PostgreSQL may run as another user.
-        with ((local_postgres if moves_in else local_baton)(publishing, folder / "old") as publisher,
+        with (local_publisher(publishing, folder / "old") as publisher,
               local_postgres(subscribing, folder / "postgres") as postgres,
               local_baton(subscribing, folder / "baton") as baton):
             data.load(publisher, options.accounts, most_streams=8, postgres=moves_in)
