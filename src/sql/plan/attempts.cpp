@@ -16,7 +16,7 @@ bool can_be_given_up(const Node& node) {
 }
 
 bool may_drop_most_rows(const Node& node, Estimator& estimator) {
-  constexpr double kFewPass = 0.2;
+  constexpr double kFewPass = 0.25;
   const auto* join = node.as<LookupJoin>();
   const auto* scan = join != nullptr ? &join->lookup : node.as<TableScan>();
   // A filter repeats any further bounds, which already keep those rows away.

@@ -153,13 +153,13 @@ void add_conditions(const ExprPtr& condition, Conditions& out) {
   }
 }
 
-Conditions branches_of(const ExprPtr& condition) {
-  if (condition->as<bound::Or>() == nullptr) {
+Conditions branches_of(const ExprPtr& condition, std::size_t most) {
+  if (condition->as<bound::Or>() == nullptr || condition->args.size() > most) {
     return {condition};
   }
   Conditions branches;
   for (const ExprPtr& arg : condition->args) {
-    std::ranges::move(branches_of(arg), std::back_inserter(branches));
+    std::ranges::move(branches_of(arg, most), std::back_inserter(branches));
   }
   return branches;
 }

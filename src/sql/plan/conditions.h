@@ -22,8 +22,8 @@ using Conditions = std::vector<ExprPtr>;
 
 // Splits at AND, also taking out what every branch of an OR has. A null `condition` adds nothing.
 void add_conditions(const ExprPtr& condition, Conditions& out);
-// Splits at OR.
-Conditions branches_of(const ExprPtr& condition);
+// Splits at each OR that has no more than so many branches.
+Conditions branches_of(const ExprPtr& condition, std::size_t most = SIZE_MAX);
 // Their AND, in the same order. Null for none.
 ExprPtr conjunction(Conditions conditions);
 

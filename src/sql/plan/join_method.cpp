@@ -203,9 +203,12 @@ bool JoinInput::is_invariant() const {
 
 const NodePtr& JoinInput::alone() { return given({}); }
 
-NodePtr JoinInput::in_order(const std::vector<SortKey>& order, double goal) {
+NodePtr JoinInput::in_order(const std::vector<SortKey>& order, double goal,
+                            const Conditions& implied) {
+  Conditions filters = request_.filters;
+  std::ranges::copy(implied, std::back_inserter(filters));
   const NodePtr plan =
-      planner_.try_another_plan(rel_, {request_.needed, request_.filters, order, goal});
+      planner_.try_another_plan(rel_, {request_.needed, std::move(filters), order, goal});
   return plan ? plan : alone();
 }
 

@@ -20,7 +20,8 @@ class JoinInput {
   bool is_invariant() const;
 
   const NodePtr& alone();
-  NodePtr in_order(const std::vector<SortKey>& order, double goal);
+  // `implied` may be applied or not.
+  NodePtr in_order(const std::vector<SortKey>& order, double goal, const Conditions& implied);
   // With the join's conditions as more filters, to be run for each left row.
   const NodePtr& given(const Conditions& conditions);
   // Whether an index could make given() cheap.

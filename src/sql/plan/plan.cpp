@@ -21,6 +21,11 @@ constexpr double kWorthPlanningAgain = 1e6;
 
 // Under a LIMIT a scan looks cheap, but a parameter may let no row pass.
 bool may_read_far(const Node& node) {
+  if (const auto* filter = node.as<Filter>(); filter != nullptr &&
+                                              node.estimate.total > kWorthPlanningAgain &&
+                                              has_parameter(*filter->condition)) {
+    return true;
+  }
   const auto* scan = node.as<TableScan>();
   return scan != nullptr ? scan->filter && node.estimate.total > kWorthPlanningAgain &&
                                has_parameter(*scan->filter)

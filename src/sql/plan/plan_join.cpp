@@ -418,6 +418,24 @@ class JoinSearch {
     return partners;
   }
 
+  // From a = b and b > 5, a > 5, so that a scan in the order of a starts there.
+  Conditions bounds_of_partners(ColumnId column) const {
+    Conditions bounds;
+    const ExprPtr own = planner_.statement().reference(column);
+    for (const ColumnId partner : partners_of(column)) {
+      for (const ExprPtr& test : conditions_) {
+        const auto* tested = as_comparison(*test) ? test->args[0]->as<bound::ColumnRef>() : nullptr;
+        if (tested != nullptr && tested->id == partner && test->args[0]->type.id == own->type.id &&
+            planner_.statement().type_of(partner).id == own->type.id &&
+            (test->args[1]->as<bound::Constant>() != nullptr ||
+             test->args[1]->as<bound::Parameter>() != nullptr)) {
+          bounds.push_back(make_expr(test->node, test->type, {own, test->args[1]}));
+        }
+      }
+    }
+    return bounds;
+  }
+
   bool is_column_equality(const Expr& condition) const {
     const std::optional<Comparison> test = as_comparison(condition);
     return test && test->op == types::Comparison::kEq &&
@@ -445,7 +463,8 @@ class JoinSearch {
       return nullptr;
     }
     const double goal = std::max(1.0, inputs_[input].alone()->estimate.rows * fraction_);
-    Node node = *sort(inputs_[input].in_order(order, goal), order, own, kAllRows);
+    Node node = *sort(inputs_[input].in_order(order, goal, bounds_of_partners(order[0].column)),
+                      order, own, kAllRows);
     if (order != request_.order) {
       if (node.as<MergeAppend>() != nullptr || request_.goal == kAllRows) {
         return nullptr;

@@ -211,7 +211,10 @@ class ScanPlanner {
 
   // For an OR, one scan for each branch. Each leaves out the rows of the branches before it.
   void consider_alternatives(std::size_t filter) {
-    const Conditions branches = branches_of(request_.filters[filter]);
+    Conditions branches = branches_of(request_.filters[filter], kMostAlternatives);
+    if (branches.size() > kMostAlternatives) {
+      branches = branches_of(request_.filters[filter], kMostAlternatives / 2);
+    }
     if (branches.size() < 2 || branches.size() > kMostAlternatives) {
       return;
     }
@@ -221,6 +224,7 @@ class ScanPlanner {
     for (const ExprPtr& branch : branches) {
       Request one = others;
       add_conditions(branch, one.filters);
+      planner_.add_implied_lists(scan_, one.filters);
       NodePtr rows = ScanPlanner(planner_, scan_, one).choose(false);
       if (!rows->as<TableScan>()->has_key_range() && rows->as<TableScan>()->searches.empty()) {
         return;

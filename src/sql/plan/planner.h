@@ -70,6 +70,9 @@ class Planner {
   enum class Through : std::uint8_t { kRows, kGroups, kJoins };
   bool reads_indexed_tables(const bound::Rel& rel, Through through = Through::kRows) const;
 
+  // In key_lists.cpp. Returns whether it added any.
+  bool add_implied_lists(const bound::Scan& scan, Conditions& filters);
+
   // What its subqueries that read the row cost, for each row.
   double subquery_cost(const Expr& expr);
 
@@ -122,7 +125,6 @@ class Planner {
 
   // key_lists.cpp
   NodePtr plan_key_list(const bound::Scan& scan, const Request& request);
-  bool add_implied_lists(const bound::Scan& scan, Conditions& filters);
 
   // plan_partitions.cpp
   NodePtr plan_partitions(const bound::Scan& scan, Request request);
