@@ -14,10 +14,12 @@ namespace {
 // Making a thread's queue is not worth it for fewer.
 constexpr std::size_t kFewestQueuedWrites = 3;
 
-Rank rank_of(const Request& request) {
+Asker asker_of(const Request& request) {
   const runtime::Fiber* fiber = runtime::Fiber::running();
-  const bool is_costly = fiber != nullptr && fiber->kind() != runtime::Work::kFresh;
-  return is_costly || request.to_write != nullptr ? Rank::kPatient : Rank::kPressing;
+  const runtime::Work work = fiber != nullptr ? fiber->kind() : runtime::Work::kFresh;
+  return work == runtime::Work::kBulk                                   ? Asker::kBulkWork
+         : work != runtime::Work::kFresh || request.to_write != nullptr ? Asker::kLongWork
+                                                                        : Asker::kShortWork;
 }
 
 }  // namespace
@@ -27,7 +29,7 @@ Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
     Queue& queue = Queue::of_this_thread();
     state_ = std::make_shared<BatchState>();
     state_->queue = &queue;
-    state_->rank = rank_of(requests.front());
+    state_->asker = asker_of(requests.front());
     const runtime::Fiber* fiber = runtime::Fiber::running();
     state_->is_hurried = fiber == nullptr || !fiber->is_unhurried;
     state_->requests = std::move(requests);

@@ -79,7 +79,7 @@ Queue::~Queue() {
 }
 
 void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
-  Lines& lines = lines_[raw(batch->rank)];
+  Lines& lines = lines_[raw(batch->asker)];
   must_start_soon_ = must_start_soon_ || batch->is_hurried;
   lines.waiting[raw(need)].push_back(std::move(batch));
   if (doorbell_ < 0) {
@@ -117,25 +117,27 @@ void Queue::block() {
   }
 }
 
-bool Queue::may_start(Rank rank, Deadline now) const {
-  const Lines& lines = lines_[raw(rank)];
+bool Queue::may_start(Asker asker, Deadline now) const {
+  const Lines& lines = lines_[raw(asker)];
+  const Rank rank = rank_of(asker);
   const DiskBudget& budget = DiskBudget::of_this_node();
   return lines.has_waiting() && in_flight() < kDepth &&
-         lines.in_flight < (runtime::Worker::current() != nullptr
-                                ? budget.depth_for_sessions(rank, now)
-                                : budget.depth(rank, now));
+         in_flight_[raw(rank)] < (runtime::Worker::current() != nullptr
+                                      ? budget.depth_for_sessions(rank, now)
+                                      : budget.depth(rank, now));
 }
 
-// Of each pair of lines that both have work, the second gets every fourth turn.
+// Whoever has nothing to start passes its turn on. Reading ahead gets every fourth of its asker's.
 void Queue::start_what_fits(Deadline now) {
-  while (true) {
-    const bool pressing = may_start(Rank::kPressing, now);
-    const bool patient = may_start(Rank::kPatient, now);
-    if (!pressing && !patient) {
-      return;
+  using enum Asker;
+  static constexpr std::array kTurns{kShortWork, kLongWork,  kBulkWork, kShortWork,
+                                     kLongWork,  kShortWork, kLongWork, kBulkWork};
+  while (may_start(now)) {
+    const Asker asker = kTurns[turns_++ % kTurns.size()];
+    if (!may_start(asker, now)) {
+      continue;
     }
-    const bool is_patients_turn = !pressing || (patient && ++turns_ % 4 == 0);
-    Lines& lines = lines_[raw(is_patients_turn ? Rank::kPatient : Rank::kPressing)];
+    Lines& lines = lines_[raw(asker)];
     auto& [awaited, ahead] = lines.waiting;
     auto& line = awaited.empty() || (!ahead.empty() && ++lines.turns % 4 == 0) ? ahead : awaited;
     const std::shared_ptr<BatchState> batch = line.front();
@@ -167,7 +169,7 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
     return next < requests.size() && joins(requests[next - 1], requests[next], start, room);
   };
   const unsigned index = take_slot(joins_next(first + 1, kLargeBytes));
-  ++lines_[raw(batch->rank)].in_flight;
+  ++in_flight_[raw(rank_of(batch->asker))];
   hurried_in_flight_ += batch->is_hurried ? 1 : 0;
   Slot& slot = slots_[index];
   std::uint64_t end = request.offset + request.bytes;
@@ -231,7 +233,7 @@ void Queue::finish(unsigned index, bool succeeded) {
       batch->on_done(each, {bytes, succeeded ? request.bytes : 0});
     }
   }
-  --lines_[raw(batch->rank)].in_flight;
+  --in_flight_[raw(rank_of(batch->asker))];
   hurried_in_flight_ -= batch->is_hurried ? 1 : 0;
   batch->finished += slot.end - slot.first;
   if (batch->is_done() && batch->waiter != nullptr) {

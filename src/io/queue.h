@@ -17,10 +17,17 @@ namespace baton::io {
 
 class Queue;
 
+// Each has its share of a busy disk. Otherwise a dump would wait behind every long report.
+enum class Asker : std::uint8_t { kShortWork, kLongWork, kBulkWork };
+
+inline Rank rank_of(Asker asker) {
+  return asker == Asker::kShortWork ? Rank::kPressing : Rank::kPatient;
+}
+
 // All but the last two fields belong to the queue's thread.
 struct BatchState {
   const Queue* queue;
-  Rank rank;
+  Asker asker;
   bool is_hurried;
   std::vector<Request> requests;
   Reads::OnRead on_done;  // For a write too.
@@ -69,19 +76,21 @@ class Queue final : public runtime::Poller {
     void operator()(char* memory) const { std::free(memory); }
   };
 
-  // The batches of one rank.
+  // The batches of one Asker.
   struct Lines {
     std::array<std::deque<std::shared_ptr<BatchState>>, 2> waiting;  // By Need.
-    unsigned in_flight = 0;
     unsigned turns = 0;
 
     bool has_waiting() const { return !waiting[0].empty() || !waiting[1].empty(); }
   };
 
-  bool has_waiting() const { return lines_[0].has_waiting() || lines_[1].has_waiting(); }
-  bool may_start(Rank rank, Deadline now) const;
+  bool has_waiting() const {
+    return lines_[0].has_waiting() || lines_[1].has_waiting() || lines_[2].has_waiting();
+  }
+  bool may_start(Asker asker, Deadline now) const;
   bool may_start(Deadline now) const {
-    return may_start(Rank::kPressing, now) || may_start(Rank::kPatient, now);
+    return may_start(Asker::kShortWork, now) || may_start(Asker::kLongWork, now) ||
+           may_start(Asker::kBulkWork, now);
   }
   unsigned in_flight() const { return kDepth - free_small_.size() - free_large_.size(); }
   void start_what_fits(Deadline now);
@@ -99,7 +108,8 @@ class Queue final : public runtime::Poller {
   const std::unique_ptr<Device> device_;
   std::vector<unsigned> without_device_;  // Slots whose reads this thread makes itself.
 
-  std::array<Lines, 2> lines_;  // By Rank.
+  std::array<Lines, 3> lines_;           // By Asker.
+  std::array<unsigned, 2> in_flight_{};  // By Rank.
   unsigned turns_ = 0;
   unsigned hurried_in_flight_ = 0;
   bool must_start_soon_ = false;  // A batch that waits is hurried, or has found no room.

@@ -9,6 +9,7 @@
 
 #include "io/queue.h"
 #include "runtime/descriptor.h"
+#include "runtime/fiber.h"
 #include "runtime/scheduler.h"
 #include "runtime/sync.h"
 #include "support/sql_state.h"
@@ -149,6 +150,32 @@ TEST_P(Batch, SlowSyncsHoldALongRequestsReadsBackMoreThanAShortOnes) {
     finished.count_down();
   });
   finished.wait();
+}
+
+TEST_P(Batch, ADumpHasItsShareOfABusyDiskBehindAnyLongReports) {
+  std::string order;
+  std::latch finished(1);
+  runtime::Scheduler scheduler(1);
+  scheduler.spawn([&] {
+    CountingFile file;
+    file.is_open = true;
+    std::vector<Request> requests(100, {&file, 0, 100});
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      requests[index].offset = index << 20;
+    }
+    const auto ask = [&](Duration worked, char name) {
+      runtime::Fiber::running()->worked = worked;
+      return Reads(requests, Need::kNow,
+                   [&, name](std::size_t, std::string_view) { order += name; });
+    };
+    std::array all{ask(runtime::kLongWork, 'l'), ask({}, 's'), ask(runtime::kBulkWork, 'b')};
+    std::ranges::for_each(all, [](Reads& reads) { reads.wait(Interruptible::kNo); });
+    finished.count_down();
+  });
+  finished.wait();
+  order.resize(80);
+  EXPECT_EQ(std::ranges::count(order, 'b'), 20);
+  EXPECT_EQ(std::ranges::count(order, 'l'), 30);
 }
 
 TEST_P(Batch, OnlyAHurriedReadIsStartedInTheMiddleOfARound) {
