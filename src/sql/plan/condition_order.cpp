@@ -11,6 +11,7 @@ using types::TypeId;
 
 // As many calls as a subquery is worth, if it runs for each row.
 constexpr double kSubqueryCalls = 1000;
+constexpr std::size_t kLongestPlainPattern = 100;
 
 types::Category category_of(types::Type type) { return types::type_info(type.id).category; }
 
@@ -30,6 +31,12 @@ bool takes_any_value(const types::Function& function, const Expr& call) {
   if (std::ranges::count(kLike, function.name) != 0) {
     const auto* pattern = call.args[1]->as<bound::Constant>();
     return pattern != nullptr && !pattern->value.as_bytes().ends_with('\\');
+  }
+  if (function.name == "~" && call.args.size() == 2 &&
+      category_of(call.args[1]->type) == types::Category::kString) {
+    const auto* pattern = call.args[1]->as<bound::Constant>();
+    return pattern != nullptr && pattern->value.as_bytes().size() <= kLongestPlainPattern &&
+           pattern->value.as_bytes().find_first_of("\\()[]{}*+?|") == std::string_view::npos;
   }
   // Reading `json` parses it again, which can fail.
   return function.comparison != types::Comparison::kNone ||

@@ -14,7 +14,7 @@ std::string run_share(Engine& engine, std::int32_t pid, std::string_view request
       !engine.store.wait_published(wanted.position, after(kLongestLag))) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "this node lags or is short of memory");
   }
-  runtime::begin_long_work();
+  runtime::begin_short_work();
   NoClient client;
   Environment env(engine, client, {.pid = pid, .settings = wanted.settings});
   env.activity.update([](ActivityReport& report) {
