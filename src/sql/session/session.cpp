@@ -71,7 +71,8 @@ bool is_usual_key(types::TypeId type) {
 }
 
 bool names_objects(types::Type type) {
-  return types::enum_of(type.id) != types::TypeId::kInvalid || catalog::holds_object_names(type.id);
+  return !is_usual_key(type.id) && (types::enum_of(type.id) != types::TypeId::kInvalid ||
+                                    catalog::holds_object_names(type.id));
 }
 
 SqlText keep_text(std::string_view text) {
@@ -387,13 +388,11 @@ void Session::foresee(const PlannedQueryPtr& planned, std::span<const Parameter>
   Arena arena;
   types::Context context = env_.functions;
   context.arena = &arena;
-  absl::InlinedVector<types::Value, 8> values;
-  for (std::size_t position = 0; position < parameters.size(); ++position) {
+  foresight_.add(*planned, [&](std::size_t position) {
     const types::Type type = planned->plan->statement.parameters[position];
-    values.push_back(is_usual_key(type.id) ? read_parameter(parameters[position], type, context)
-                                           : types::Value::null());
-  }
-  foresight_.add(*planned->plan->root, values);
+    return is_usual_key(type.id) ? read_parameter(parameters[position], type, context)
+                                 : types::Value::null();
+  });
 }
 
 bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {

@@ -5,10 +5,11 @@
 // cache: it takes no snapshot and no lock, and a wrong guess changes no answer.
 #pragma once
 
-#include <span>
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
-#include "sql/plan/node.h"
+#include "sql/session/queries/plan_cache.h"
 #include "txn/store.h"
 
 namespace baton::sql {
@@ -17,8 +18,9 @@ class Foresight {
  public:
   // Call once for each request. It is worth its cost only on a primary that is missing pages.
   bool is_wanted(const txn::Store& store);
-  // Notes each key that the plan looks up or inserts by these parameters, up to a limit.
-  void add(const plan::Node& node, std::span<const types::Value> parameters);
+  // Notes each key that the plan looks up or inserts by its parameters, up to a limit.
+  using ReadParameter = absl::FunctionRef<types::Value(std::size_t position)>;
+  void add(PlannedQuery& planned, ReadParameter read);
   // Waits for their leaves. One that is not to be had is left to the statement that needs it, so
   // this throws only an interrupt. It may be repeated, if a long wait has let them be evicted.
   void fetch(txn::Store& store) const;
@@ -26,9 +28,6 @@ class Foresight {
   void forget() { keys_.clear(); }
 
  private:
-  void add_key(const catalog::Index& index, std::span<const types::Value> parts,
-               bool is_unused = false);
-
   std::vector<txn::KeyInTree> keys_;
   std::uint64_t misses_seen_ = 0;
   int requests_left_ = 0;  // Before it stops, if there is no further miss.

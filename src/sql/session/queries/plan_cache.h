@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +17,7 @@
 #include "sql/exec/execution.h"
 #include "sql/session/client.h"
 #include "sql/session/monitoring/activity.h"
+#include "sql/session/queries/key_sources.h"
 #include "sql/session/queries/patterns.h"
 #include "sql/session/queries/recent_catalogs.h"
 
@@ -37,6 +39,7 @@ struct PlannedQuery {
   std::int64_t sizes_checked = 0;  // A timestamptz.
   bool outgrown = false;
   std::vector<std::unique_ptr<exec::Execution>> spare_executions;
+  std::optional<KeySources> key_sources;  // Once look-ahead has wanted them.
 
   SqlText text;
   ast::QueryPtr query;

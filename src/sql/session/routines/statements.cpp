@@ -17,14 +17,12 @@ constexpr SqlState kTooManyRowsFound{"P0003"};
   Foresight foresight;
   for (const EmbeddedPlanPtr& plan : compiled_.plans) {
     if (plan && plan->planned) {
-      Row parameters;
-      for (const EmbeddedPlan::Use& use : plan->uses) {
+      foresight.add(*plan->planned, [&](std::size_t position) {
+        const EmbeddedPlan::Use& use = plan->uses[position];
         Variable& variable = variables_[use.variable];
-        parameters.push_back(!variable.has_fields() && use.still_holds(variable)
-                                 ? variable.scalar().get()
-                                 : Value::null());
-      }
-      foresight.add(*plan->planned->plan->root, parameters);
+        return !variable.has_fields() && use.still_holds(variable) ? variable.scalar().get()
+                                                                   : Value::null();
+      });
     }
   }
   foresight.fetch(env_.engine.store);
