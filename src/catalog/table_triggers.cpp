@@ -45,6 +45,7 @@ txn::Outcome TableWriter::Impl::lock_for_triggers(const WriteContext& context, C
                                                   std::string_view key, txn::Basis basis,
                                                   std::string& newest) {
   skipped_ = must_move_ = has_triggered_row_ = false;
+  lock_for_triggers_ = 0;
   if (context.session.acting_for() == table_.oid) {
     triggers_->begin(context, kind);  // A foreign key's action has no start of its own.
   }
@@ -55,10 +56,14 @@ txn::Outcome TableWriter::Impl::lock_for_triggers(const WriteContext& context, C
     return txn::Outcome::kDone;
   }
   require_no_later_change(context.view, key);
-  return context.transaction().lock(
-      context.view, table_.tree, key,
-      kind == kDeleteChange ? txn::LockMode::kUpdate : txn::LockMode::kNoKeyUpdate,
-      txn::WaitPolicy::kWait, basis, newest);
+  txn::Transaction& transaction = context.transaction();
+  const std::size_t next_lock = transaction.row_lock_count() + 1;
+  const txn::Outcome outcome =
+      transaction.lock(context.view, table_.tree, key,
+                       kind == kDeleteChange ? txn::LockMode::kUpdate : txn::LockMode::kNoKeyUpdate,
+                       txn::WaitPolicy::kWait, basis, newest);
+  lock_for_triggers_ = transaction.row_lock_count() == next_lock ? next_lock : 0;
+  return outcome;
 }
 
 txn::Outcome TableWriter::Impl::update_with_triggers(const WriteContext& context,
@@ -86,6 +91,7 @@ txn::Outcome TableWriter::Impl::update_with_triggers(const WriteContext& context
   }
   outcome = update_row(context, old, given, basis, newest);
   if (outcome == txn::Outcome::kDone) {
+    context.transaction().leave_lock_to_stamp(lock_for_triggers_);
     for (const ColumnPosition column : generated_.positions()) {
       const types::Value* computed = generated_.last_value(column);
       row[column] = computed != nullptr ? *computed : triggers_->old_row()[column];
@@ -123,6 +129,7 @@ txn::Outcome TableWriter::Impl::erase_with_triggers(const WriteContext& context,
   if (outcome == txn::Outcome::kDone && !skipped_) {
     outcome = erase_row(context, old, basis, newest, nullptr, move);
     if (outcome == txn::Outcome::kDone && fires) {
+      context.transaction().leave_lock_to_stamp(lock_for_triggers_);
       triggers_->fire_after(context);
     }
   }

@@ -184,7 +184,8 @@ class TableWriter::Impl {
   bool skipped_ = false;
   bool allows_moves_ = false;
   bool must_move_ = false;
-  bool has_triggered_row_ = false;  // The triggers have the last row's new values.
+  std::size_t lock_for_triggers_ = 0;  // Its number, if the last row needed a new one.
+  bool has_triggered_row_ = false;     // The triggers have the last row's new values.
   std::vector<ColumnPosition> required_;
   std::vector<const Index*> postponed_keys_;  // No row may be given a value for these.
   std::vector<Check> domain_checks_;

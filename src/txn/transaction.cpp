@@ -91,6 +91,7 @@ View Transaction::make_view() {
                    "cannot have more than 2^32-1 commands in a transaction");
   }
   View view(core_, self_.id, dependencies_, ++statements_);
+  view.last_statement_ = &statements_;
   view.private_trees_ = &private_;
   if (private_) [[unlikely]] {
     view.private_state_ = private_->mark();
@@ -261,6 +262,14 @@ void Transaction::hold_row_lock(const Grant& grant) {
   row_locks_.push_back(grant);
   if (row_locks_.size() > kUncountedRowLocks) {
     core_.lock_budget.take(LockBudget::kEntryBytes);
+  }
+}
+
+// A short transaction keeps its entries, since those who queue at one would lose their places.
+void Transaction::leave_lock_to_stamp(std::size_t number) {
+  if (number > kUncountedRowLocks && number == row_locks_.size()) {
+    runtime::WakeBatch wakes;
+    release_row_locks(number - 1, next_bulk_lock_, wakes);
   }
 }
 

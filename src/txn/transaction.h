@@ -140,6 +140,11 @@ class Transaction {
   Outcome lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
                WaitPolicy policy, Basis basis, std::string& newest);
 
+  // A lock's number is what this gives once it has been added.
+  std::size_t row_lock_count() const { return row_locks_.size(); }
+  // Says that the statement which took that lock has changed its row, as strongly.
+  void leave_lock_to_stamp(std::size_t number);
+
   // Locks the row that the view sees under `key`, wherever it is now, and sets `key` and `newest`
   // to its entry. Other rows may have had its keys meanwhile. Never gives kChanged or kMoved.
   Outcome follow(const View& view, TreeId tree, std::string& key, LockMode mode, WaitPolicy policy,

@@ -145,6 +145,9 @@ bool View::has_changed(TreeId tree, std::string_view key) const {
 }
 
 bool View::has_later_change(TreeId tree, std::string_view key) const {
+  if (last_statement_ != nullptr && *last_statement_ == statement_) {
+    return false;
+  }
   if (is_private(tree)) [[unlikely]] {
     return (*private_trees_)->has_later_change(*this, tree, key);
   }

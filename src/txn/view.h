@@ -102,6 +102,7 @@ class [[nodiscard]] View {
   const TxnId* own_id_;  // The transaction may get its ID after the view is made.
   Dependencies* dependencies_;
   std::uint32_t statement_;
+  const std::uint32_t* last_statement_ = nullptr;  // The transaction's, if it is one of those.
   std::optional<Pin> own_pin_;
   const Pin* transaction_pin_ = nullptr;
   std::optional<Snapshot> appended_;

@@ -25,9 +25,10 @@ def document(random: Random, depth: int) -> object:
 
 
 def cells(random: Random) -> dict[str, str]:
+    """A leg fits its domain. Baton refuses one that does not only if a row needs it."""
     pick, number = random.choice, random.randrange
     return {
-        "n": str(number(10)), "leg": f"'({pick('dc')},{pick(['', number(10)])})'::leg",
+        "n": str(number(10)), "leg": f"'({pick('dc')},{pick(['', number(9)])})'::leg",
         "host": pick([f"'10.{number(2)}.0.{number(3)}/{pick([8, 16, 32])}'", f"'::{number(3)}'"]),
         "flags": f"B'{number(16):04b}'",
         "tags": f"ARRAY[{', '.join(random.sample([*'1234', 'NULL'], number(3)))}]::int[]",
@@ -37,8 +38,6 @@ def cells(random: Random) -> dict[str, str]:
 
 def condition(random: Random) -> str:
     pick, cell = random.choice, cells(random)
-    # PostgreSQL refuses such a literal as it parses, and Baton only once a row needs it.
-    cell["leg"] = cell["leg"].replace("9", "8")
     return pick([
         f"tags {pick(['@>', '&&', '=', '<@'])} {cell['tags']}", f"doc @> {cell['doc']}",
         f"doc -> 'a' @> '{json.dumps(document(random, 1))}'", f"doc ? '{pick('abc')}'",

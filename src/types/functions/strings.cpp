@@ -21,9 +21,10 @@ Text concatenate(Text left, Text right, Arena& arena) {
 // The argument as a cast to text gives it.
 Text argument_text(const Call& call, std::size_t index, Value value) {
   const TypeId type = call.args[index].type.id;
-  if (is_integer(type)) {
+  if (is_integer(type) || type == kNumeric) {
     std::string digits;
-    append_int(value.as_int(), digits);
+    type == kNumeric ? codec_of(type).write_text(value, call.context, digits)
+                     : append_int(value.as_int(), digits);
     return call.arena().copy(digits);
   }
   return cast_value(value, type, kText, CastContext::kExplicit, call.context).as_bytes();
