@@ -78,7 +78,8 @@ later it was half as fast. The night was not run on it.
 ## What went wrong
 
 - With 2,000 reports beside it, the dump fell to 24 to 39 MB/s a replica. Reports that miss count as long work, and the dump
-  shared that class's quarter with all of them. COPY now has a third of its own.
+  shared that class's quarter with all of them. COPY now has a third of its own. It later got a quarter of the disk's requests too, in a line of
+  its own, since at fifty times the memory the disk is what they wait for. That gain has not been measured.
 - A write through io_uring outlives a killed process, while the folder's lock is freed at once. The fault audit showed that with
   a hung disk. A restarted node could have reused the blocks and had the old write land on them, so each slice's file now has a
   lock of its own, which the kernel holds until the write ends.

@@ -18,7 +18,7 @@ odd ones of `bench/analyst`, were used for tuning.
 
 Chunks, the keys that joins offer, the new costs and quicker `numeric` arithmetic were measured only together.
 
-The even queries at scale 0.7 went from 2.6 times to [6.5 and 7.3](../docs/performance.md#tpc-h). The analyst's even queries went from 4.8 to 9.9, with 2.8 the lowest.
+The even queries at scale 0.7 went from 2.6 times to 6.5 and 7.3. The analyst's even queries went from 4.8 to 9.9, with 2.8 the lowest.
 Their first pass, which makes the chunks, gave 4.1, and its worst query 0.13.
 
 ## Where the columns are

@@ -65,7 +65,6 @@ Storing them first then moved volatile calls ahead of those above, so a statemen
 ## Left
 
 - Joins are left-deep, so a chain of small tables cannot be joined apart from the large one.
-- A dimension's filter is taken to thin the facts evenly, which is wrong for a calendar that is longer than the data.
 - A loop's index scans go down the tree one at a time. Descents of all kinds were a quarter of the odd queries' CPU.
 - Of 300 queries from `bench/compare_plans.py`, before the last estimates were mended, 46 took over 1.5 times PostgreSQL's CPU. The mean was 1.7 times as fast. The worst,
   110 times slower, counted a prefix twice, which is mended. A pattern's OR above a view with a join still waits for the join.
@@ -84,5 +83,14 @@ With it came the tighter of two bounds on a page, a second plan for values under
 | Seed 41, which was used for tuning | 2.6 | 8 and 11 | 28 and 25 |
 | Seed 42, held out | 2.3 | 124 and 198 | 27 and 29 |
 
-The worst joins on two keys whose ranges differ, and walks 300,000 rows to its first partner. Bounding each side by the other's least and greatest key would mend it.
-Most of the rest that were looked at take under 7 ms, where PostgreSQL takes 0.4. `min` and `max` make no attempt yet, and a scan in order that wins outright has no way out.
+The worst joined on two keys whose ranges differ, and walked 300,000 rows to its first partner. Now either side of a join may give the order, the rows before the
+other side's first key are charged, and one side's bounds are carried to the other. A scan in order that wins outright is an attempt too, as are `min` and `max`.
+
+| The worst of 400, times slower than PostgreSQL | When first run | After mending what it showed |
+|---|---|---|
+| Seed 42 | 320 | 11 |
+| Seed 43 | 1,186 | 7.4 |
+| Seed 44, held out | 52 | |
+
+Seed 44's mean is 2.9 times as fast, and 28 are over twice as slow. **Each new seed still finds a new kind.** An attempt cannot hold a subquery, and conditions
+joined by AND use only one index.

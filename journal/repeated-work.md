@@ -20,7 +20,17 @@ on the same rows each time, are what can be compared. The changes landed togethe
 |---|---|
 | Skip strings eight bytes at a time | 0.73 and 0.79, so no gain. Strings are short, and the cost is in branches that depend on the text |
 | **Masks of quotes and brackets for 64 bytes, and test only the keys with the right first letter** | Chosen. An escape before the key sends it the old way |
-| Store offsets, as PostgreSQL does | Not built. It changes stored rows, and every reader of them. It would still win on long documents, which were not measured |
+| A binary tree of offsets, as PostgreSQL has | Not built. Every operator would need a second form, and a dump would have to print it |
+| **The text, and after it a directory of its children** | Added in format 4, for all but short values. Only lookups know of it, and a value without one is still right |
+
+| CPU, ms | Masks | Directory | PostgreSQL 18 |
+|---|---|---|---|
+| Sum of a field: 200,000 documents of 9 keys | 31 | 19 | 41 |
+| 40,000 of 61 keys | 39 | 14 | 37 |
+| `@>` | 56 | 25 | 53 |
+| Copying the table | 244 | 495 | 166 |
+
+So a write pays for it, since the directory is made from the text each time.
 
 ## Columns of packed leaves
 

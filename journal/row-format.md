@@ -8,7 +8,8 @@ The version store keeps the bytes that an update changed, so a payment must not 
 account. Fixed-width columns therefore come first at fixed offsets, NULL or not, and `numeric(18,2)`
 counts as one. Varints would make rows smaller, but a balance that gained a digit would shift every
 later byte. That was set aside on paper. The cost is that a table of more than about 490 `bigint`
-columns does not fit, where PostgreSQL takes about 1,000.
+columns does not fit, where PostgreSQL takes about 1,000. The limit was later doubled, to half a page: a leaf
+may now split with one entry on a side, and so large an entry is never cached apart from its leaf.
 
 Patching two fixed columns of an account takes 12 to 24 ns. Changing a text column encodes the row
 again, in 50 to 96 ns.

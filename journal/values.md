@@ -13,8 +13,8 @@ try that, then 128 bits, then GMP. MPFR computes logarithms and powers.
   would pay for vectors, and each kernel would be needed once for each physical type.
 - PostgreSQL's base-10,000 digit arrays for every numeric. Each addition would allocate.
 - A binary layout for jsonb. It is kept as canonical text, so json and jsonb share every operator
-  and a dump prints it without work. The price is that `->` parses the whole document. That has not
-  been measured, and it is the first thing to change if JSON queries matter.
+  and a dump prints it without work. The price was that `->` parsed the whole document, until
+  [a directory](repeated-work.md#jsonb) was stored after the text.
 
 **What was wrong at first.**
 - `sum(numeric)` began each group at scale 0, so every group's first value took the slow path. A
