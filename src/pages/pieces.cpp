@@ -7,19 +7,17 @@
 namespace baton::pages {
 
 std::size_t Pieces::size_for(std::size_t bytes) {
-  static constexpr auto kStrides = [] {
-    std::array<std::uint16_t, kPiecesInBlock.size()> strides;
-    for (std::size_t size = 0; size < strides.size(); ++size) {
-      strides[size] = stride(size);
+  static constexpr auto kSizeByLabels = [] {
+    std::array<std::uint8_t, stride(kPiecesInBlock.size() - 1) / sizeof(Label)> sizes;
+    for (std::size_t labels = 0, size = 0; labels < sizes.size(); ++labels) {
+      size += stride(size) <= labels * sizeof(Label) ? 1 : 0;
+      sizes[labels] = size;
     }
-    return strides;
+    return sizes;
   }();
-  std::size_t size = 0;
-  for (const std::uint16_t each : kStrides) {
-    size += each < sizeof(Label) + bytes ? 1 : 0;
-  }
-  CHECK(size < kStrides.size(), "a piece of {} bytes does not fit a block", bytes);
-  return size;
+  const std::size_t labels = (bytes + sizeof(Label) - 1) / sizeof(Label);
+  CHECK(labels < kSizeByLabels.size(), "a piece of {} bytes does not fit a block", bytes);
+  return kSizeByLabels[labels];
 }
 
 std::size_t Pieces::room_for(std::size_t bytes) { return stride(size_for(bytes)) - sizeof(Label); }
