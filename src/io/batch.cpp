@@ -31,7 +31,8 @@ Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
     state_->queue = &queue;
     state_->asker = asker_of(requests.front());
     const runtime::Fiber* fiber = runtime::Fiber::running();
-    state_->is_hurried = fiber == nullptr || !fiber->is_unhurried;
+    state_->is_hurried =
+        fiber == nullptr || !fiber->is_unhurried || state_->asker != Asker::kShortWork;
     state_->requests = std::move(requests);
     state_->on_done = std::move(on_read);
     queue.add(state_, need);

@@ -89,7 +89,7 @@ void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
 }
 
 bool Queue::poll(Deadline now, Next next) {
-  const auto is_hurried = [this] { return must_start_soon_ || hurried_in_flight_ > 0; };
+  const auto is_hurried = [this] { return must_start_soon_ || in_flight_[0] + in_flight_[1] > 0; };
   const bool idle = next == Next::kNap || next == Next::kSleep;
   if ((next == Next::kRestOfRound && !is_hurried()) || (in_flight() == 0 && !has_waiting()) ||
       (!idle && now - last_exchange_ < kGathering)) {
@@ -169,8 +169,7 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
     return next < requests.size() && joins(requests[next - 1], requests[next], start, room);
   };
   const unsigned index = take_slot(joins_next(first + 1, kLargeBytes));
-  ++in_flight_[raw(rank_of(batch->asker))];
-  hurried_in_flight_ += batch->is_hurried ? 1 : 0;
+  in_flight_[raw(rank_of(batch->asker))] += batch->is_hurried ? 1 : 0;
   Slot& slot = slots_[index];
   std::uint64_t end = request.offset + request.bytes;
   for (++batch->started; joins_next(batch->started, slot.buffer.size()); ++batch->started) {
@@ -233,8 +232,7 @@ void Queue::finish(unsigned index, bool succeeded) {
       batch->on_done(each, {bytes, succeeded ? request.bytes : 0});
     }
   }
-  --in_flight_[raw(rank_of(batch->asker))];
-  hurried_in_flight_ -= batch->is_hurried ? 1 : 0;
+  in_flight_[raw(rank_of(batch->asker))] -= batch->is_hurried ? 1 : 0;
   batch->finished += slot.end - slot.first;
   if (batch->is_done() && batch->waiter != nullptr) {
     batch->waiter->unpark();

@@ -109,9 +109,8 @@ class Queue final : public runtime::Poller {
   std::vector<unsigned> without_device_;  // Slots whose reads this thread makes itself.
 
   std::array<Lines, 3> lines_;           // By Asker.
-  std::array<unsigned, 2> in_flight_{};  // By Rank.
+  std::array<unsigned, 2> in_flight_{};  // By Rank, without those that are unhurried.
   unsigned turns_ = 0;
-  unsigned hurried_in_flight_ = 0;
   bool must_start_soon_ = false;  // A batch that waits is hurried, or has found no room.
   Deadline last_exchange_;
 };

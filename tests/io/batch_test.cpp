@@ -146,6 +146,9 @@ TEST_P(Batch, SlowSyncsHoldALongRequestsReadsBackMoreThanAShortOnes) {
     }
     EXPECT_EQ(depth_reached(false), DiskBudget::kLeastPressingDepth);
     EXPECT_EQ(depth_reached(true), DiskBudget::kLeastPatientDepth);
+    const runtime::Unhurried unhurried(true);
+    EXPECT_EQ(depth_reached(false), DiskBudget::kMostDepth);
+    EXPECT_EQ(depth_reached(true), DiskBudget::kLeastPatientDepth);
     note_syncs(1us);
     finished.count_down();
   });
