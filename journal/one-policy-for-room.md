@@ -32,6 +32,10 @@ In the test it erased 18,757 pages, had room 0.6 s later, and caught up. A dropp
 A reader then found three faults, none of which was run. It erased before its own log had the drop, so `baton recover` from older voters could bring back a table with holes.
 An erased root that replay never rewrites could stay a hole, and block backups and trimming. And a backup could read a newly erased page as blank, which it now refuses.
 
+Two more were weighed, and not built. To refuse writes as soon as either server is full would keep it from filling, but turns a lost spare into an outage for clients.
+To store freed pages as blanks with a later position needs no list of holes, which fits the disk's last megabytes only up to about 2 GB of pages. But a blank that is ahead of its own log
+reads as an empty leaf if that log is ever given up. So this one stays a known issue: clients go on, and an operator adds room.
+
 ## Giving a folder up
 
 A store cannot close while its writes wait for room. So once a folder was given up, such a write was dropped and returned as if it had written, and nine places had to know that.

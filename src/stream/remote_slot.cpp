@@ -68,6 +68,20 @@ Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
           "the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
 }
 
+// Only a primary that lacks a commit has lost it.
+void require_no_lag(Publisher& publisher, const Progress& progress, Lsn newest) {
+  if (publisher.query_row("SELECT pg_is_in_recovery()", 1)[0] != "t") {
+    return;
+  }
+  const RemoteSystem system = identify_system(publisher);
+  if (system.id == progress.system &&
+      std::pair(system.timeline, system.position) <
+          std::pair(progress.timeline, std::max(newest, progress.passed))) {
+    throw SqlError(sqlstate::kCannotConnectNow,
+                   "the publisher is a replica, and has not yet caught up with the subscriber");
+  }
+}
+
 }  // namespace
 
 Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& subscription) {
@@ -100,14 +114,15 @@ Lsn current_position(Publisher& publisher) { return identify_system(publisher).p
 
 void require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
                         Progress& progress, TableStarts& starts) {
-  const Lsn confirmed = confirmed_position(publisher, subscription.slot);
-  const RemoteSystem system = identify_system(publisher);
-  const Lsn shared =
-      system.id == progress.system ? end_of_timeline(publisher, system, progress.timeline) : Lsn{};
   Lsn newest = progress.applied;
   for (const auto& [table, start] : starts) {
     newest = std::max(newest, start);
   }
+  require_no_lag(publisher, progress, newest);
+  const Lsn confirmed = confirmed_position(publisher, subscription.slot);
+  const RemoteSystem system = identify_system(publisher);
+  const Lsn shared =
+      system.id == progress.system ? end_of_timeline(publisher, system, progress.timeline) : Lsn{};
   if (progress.passed == Lsn{}) {
     for (auto& [table, start] : starts) {
       start = std::min(start, std::max(shared, kWithoutCopy));

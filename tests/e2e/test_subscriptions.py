@@ -433,6 +433,20 @@ def test_a_promoted_standby_must_have_all_that_was_applied(standalone, postgres,
         assert_same(standalone, standby, "t")
 
 
+def test_a_replica_that_is_behind_is_not_taken_for_a_loss(standalone, postgres, start_postgres):
+    follow(standalone, postgres, options="disable_on_error")
+    standby = start_postgres(standby_of=postgres)
+    postgres.psql("INSERT INTO t VALUES (1)")
+    catch_up(standalone, postgres)
+    standalone.psql(f"ALTER SUBSCRIPTION s CONNECTION '{standby.conninfo}'")
+    assert wait_until(lambda: standalone.rows(
+        "SELECT state FROM baton_subscriptions WHERE state = 'disabled' OR error_code = '57P03'"),
+        "it has met the standby") == [("stopped",)]
+    standalone.psql(f"ALTER SUBSCRIPTION s CONNECTION '{postgres.conninfo}'")
+    postgres.psql("INSERT INTO t VALUES (2)")
+    assert_same(standalone, postgres, "t")
+
+
 def test_a_restored_cluster_leaves_the_slot_to_the_original(standalone, postgres, vault, restore):
     follow(standalone, postgres)
     vault.run("take", "--dir", standalone.folder)
