@@ -3,12 +3,13 @@
 #include <atomic>
 #include <thread>
 
+#include "base/checked_lock.h"
 #include "base/cpu.h"
 
 namespace baton {
 
 // For critical sections of a few instructions. The holder must never wait or switch fibers.
-class SpinLock {
+class PlainSpinLock {
  public:
   void lock() {
     while (held_.exchange(true, std::memory_order_acquire)) {
@@ -28,5 +29,6 @@ class SpinLock {
 
   std::atomic<bool> held_ = false;
 };
+using SpinLock = Checked<PlainSpinLock>;
 
 }  // namespace baton

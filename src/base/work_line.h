@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/thread_mutex.h"
+
 namespace baton {
 
 template <typename Result>
@@ -48,7 +50,7 @@ class WorkLine {
   void run() {
     begin_();
     for (std::unique_lock lock(mutex_);; lock.lock()) {
-      changed_.wait(lock, [this] { return is_ending_ || !jobs_.empty(); });
+      changed_.wait(lock, [this]() REQUIRES_LOCK(mutex_) { return is_ending_ || !jobs_.empty(); });
       if (is_ending_) {
         return;
       }
@@ -63,9 +65,9 @@ class WorkLine {
   void (*const begin_)();
   std::deque<std::future<Result>> results_;
 
-  std::mutex mutex_;  // Guards the next two.
-  std::deque<std::packaged_task<Result()>> jobs_;
-  bool is_ending_ = false;
+  ThreadMutex mutex_;
+  std::deque<std::packaged_task<Result()>> jobs_ GUARDED_BY_LOCK(mutex_);
+  bool is_ending_ GUARDED_BY_LOCK(mutex_) = false;
   std::condition_variable changed_;
   std::vector<std::jthread> threads_;
 };

@@ -40,19 +40,22 @@ class Counter {
   CounterState read(txn::Transaction& transaction, const Sequence& sequence);
 
  private:
-  CounterState state(const txn::Transaction& transaction, const Sequence& sequence) const;
-  void log(txn::Transaction& transaction, CounterState state);
-  void reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from);
+  CounterState state(const txn::Transaction& transaction, const Sequence& sequence) const
+      REQUIRES_LOCK(mutex_);
+  void log(txn::Transaction& transaction, CounterState state) REQUIRES_LOCK(mutex_);
+  void reserve(txn::Transaction& transaction, const Sequence& sequence, std::int64_t from)
+      REQUIRES_LOCK(mutex_);
 
   const CounterId id_;
-  runtime::Mutex mutex_;               // Guards the rest.
-  std::optional<CounterState> state_;  // Nothing until this node has logged it.
-  Lsn logged_at_{};
+  runtime::Mutex mutex_;
+  std::optional<CounterState> state_
+      GUARDED_BY_LOCK(mutex_);  // Nothing until this node has logged it.
+  Lsn logged_at_ GUARDED_BY_LOCK(mutex_){};
   // The logged value lies this many steps of `reserved_increment_` past the last one given.
-  std::uint64_t reserved_steps_ = 0;
-  std::int64_t reserved_increment_ = 0;
-  std::uint64_t reserve_size_ = 0;
-  Deadline reserved_when_{};
+  std::uint64_t reserved_steps_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::int64_t reserved_increment_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::uint64_t reserve_size_ GUARDED_BY_LOCK(mutex_) = 0;
+  Deadline reserved_when_ GUARDED_BY_LOCK(mutex_){};
 };
 
 class Counters {

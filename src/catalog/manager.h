@@ -49,7 +49,7 @@ class Manager {
   Counters counters_;
   runtime::Mutex loading_;  // So that a new version is read once, not by every session.
   SpinLock lock_;
-  std::deque<VersionPtr> cache_;  // Guarded by lock_. Newest use first.
+  std::deque<VersionPtr> cache_ GUARDED_BY_LOCK(lock_);  // Newest use first.
 };
 
 }  // namespace baton::catalog

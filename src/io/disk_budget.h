@@ -54,12 +54,13 @@ class DiskBudget {
   std::atomic<unsigned> depth_by_lag_ = kMostDepth;
   std::atomic<Deadline> lag_judged_{};
 
-  SpinLock lock_;  // Guards the rest.
-  Duration quickest_ = Duration::max();
-  unsigned syncs_ = 0;
-  unsigned slow_syncs_ = 0;
-  Lsn awaited_{};  // It was saved at this time, and replay has yet to reach it.
-  Deadline awaited_since_{};
+  SpinLock lock_;
+  Duration quickest_ GUARDED_BY_LOCK(lock_) = Duration::max();
+  unsigned syncs_ GUARDED_BY_LOCK(lock_) = 0;
+  unsigned slow_syncs_ GUARDED_BY_LOCK(lock_) = 0;
+  Lsn awaited_
+      GUARDED_BY_LOCK(lock_){};  // It was saved at this time, and replay has yet to reach it.
+  Deadline awaited_since_ GUARDED_BY_LOCK(lock_){};
 };
 
 }  // namespace baton::io

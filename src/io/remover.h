@@ -11,6 +11,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/thread_mutex.h"
 #include "io/background.h"
 #include "io/disk.h"
 
@@ -32,8 +33,8 @@ class Remover {
   void remove(const std::filesystem::path& path);
 
   Disk& disk_;
-  std::mutex mutex_;
-  std::deque<std::filesystem::path> files_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  std::deque<std::filesystem::path> files_ GUARDED_BY_LOCK(mutex_);
   std::atomic<bool> stopping_ = false;
   Doorbell doorbell_;
   std::jthread thread_;

@@ -18,6 +18,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/thread_mutex.h"
 
 namespace baton::log {
 
@@ -65,15 +66,15 @@ class Checksums {
   Marks lasting(Lsn oldest, Lsn end);
 
  private:
-  void add_passing(Mark mark);  // Needs mutex_.
+  void add_passing(Mark mark) REQUIRES_LOCK(mutex_);  // Needs mutex_.
 
   const std::uint64_t segment_bytes_;
-  std::mutex mutex_;  // Guards the rest.
-  Mark newest_;
-  std::map<Lsn, Checksum> lasting_;
-  Marks listed_;
-  std::map<Lsn, Checksum> passing_;  // They only shorten the reading.
-  std::deque<Lsn> passing_by_age_;
+  ThreadMutex mutex_;
+  Mark newest_ GUARDED_BY_LOCK(mutex_);
+  std::map<Lsn, Checksum> lasting_ GUARDED_BY_LOCK(mutex_);
+  Marks listed_ GUARDED_BY_LOCK(mutex_);
+  std::map<Lsn, Checksum> passing_ GUARDED_BY_LOCK(mutex_);  // They only shorten the reading.
+  std::deque<Lsn> passing_by_age_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::log

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/release.h"
+#include "base/thread_mutex.h"
 #include "io/disk.h"
 #include "log/checksums.h"
 #include "log/history.h"
@@ -48,8 +49,8 @@ class ControlFile {
   io::Disk& disk_;
   const std::filesystem::path path_;
   std::mutex change_mutex_;
-  mutable std::mutex mutex_;
-  Control control_;  // Guarded by mutex_.
+  mutable ThreadMutex mutex_;
+  Control control_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::log

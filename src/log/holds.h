@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/thread_mutex.h"
 
 namespace baton::log {
 
@@ -51,9 +52,9 @@ class Holds {
  private:
   friend class Hold;
 
-  std::mutex mutex_;
-  std::list<std::atomic<Lsn>> held_;  // Guarded by mutex_.
-  std::atomic<Lsn> oldest_;           // Changed under mutex_.
+  ThreadMutex mutex_;
+  std::list<std::atomic<Lsn>> held_ GUARDED_BY_LOCK(mutex_);
+  std::atomic<Lsn> oldest_;  // Changed under mutex_.
 };
 
 }  // namespace baton::log

@@ -21,6 +21,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/thread_mutex.h"
 #include "io/disk.h"
 #include "log/brake.h"
 #include "log/checksums.h"
@@ -249,9 +250,9 @@ class Log {
   Checksums checksums_;
   Housekeeper housekeeper_;
 
-  std::mutex consumers_mutex_;  // Guards the next two.
-  std::optional<Lsn> consumers_from_;
-  std::optional<Hold> consumers_hold_;
+  ThreadMutex consumers_mutex_;
+  std::optional<Lsn> consumers_from_ GUARDED_BY_LOCK(consumers_mutex_);
+  std::optional<Hold> consumers_hold_ GUARDED_BY_LOCK(consumers_mutex_);
 
   Ring ring_;
   std::shared_mutex cut_mutex_;  // Shared by those who copy out of the ring.
@@ -266,8 +267,8 @@ class Log {
   std::string held_back_;
   std::vector<Record> received_;
 
-  std::mutex listener_mutex_;
-  std::function<void()> listener_;  // Guarded by listener_mutex_.
+  ThreadMutex listener_mutex_;
+  std::function<void()> listener_ GUARDED_BY_LOCK(listener_mutex_);
 
   std::atomic<Nonce> last_nonce_{};
   std::function<void(Nonce, Lsn)> witness_ = [](Nonce, Lsn) {};

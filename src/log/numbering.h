@@ -36,7 +36,7 @@ class Numbering {
   std::atomic<bool> is_stranded_ = false;
   std::atomic<Lsn> last_loss_{};
   mutable SpinLock lock_;
-  std::vector<EpochStart> losses_;  // Guarded by lock_.
+  std::vector<EpochStart> losses_ GUARDED_BY_LOCK(lock_);
 };
 
 }  // namespace baton::log

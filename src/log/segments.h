@@ -20,6 +20,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/thread_mutex.h"
 #include "io/disk.h"
 #include "io/remover.h"
 
@@ -92,10 +93,11 @@ class Segments {
   const Segments* twin_ = nullptr;
   mutable std::atomic<std::uint64_t> blocks_from_twin_ = 0;
 
-  mutable std::mutex mutex_;
-  std::set<Lsn> present_;         // Guarded by mutex_.
-  Lsn last_entered_{};            // Guarded by mutex_. The furthest segment that was written to.
-  std::set<Lsn> unsynced_names_;  // Guarded by mutex_. Present, but perhaps not after a power cut.
+  mutable ThreadMutex mutex_;
+  std::set<Lsn> present_ GUARDED_BY_LOCK(mutex_);
+  Lsn last_entered_ GUARDED_BY_LOCK(mutex_){};  // The furthest segment that was written to.
+  std::set<Lsn> unsynced_names_
+      GUARDED_BY_LOCK(mutex_);  // Present, but perhaps not after a power cut.
 
   std::unique_ptr<io::File> writing_;
   Lsn writing_start_{};

@@ -104,7 +104,7 @@ void Writer::flush(Awaited awaited) {
     batched_.store(end);
     pace_.note_started(end, Clock::now());
     events_.batch_started();
-    io::stop_node_on_failure([&] { write_batch(end, awaited); });
+    io::stop_node_on_failure([&]() REQUIRES_LOCK(write_mutex_) { write_batch(end, awaited); });
     events_.synced(end);
     {
       const std::scoped_lock waiters(durable_mutex_);

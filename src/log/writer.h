@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/least_time.h"
+#include "base/thread_mutex.h"
 #include "io/background.h"
 #include "io/memory.h"
 #include "log/pace.h"
@@ -42,7 +43,7 @@ class Writer {
 
   // Erases the segments from `end` up to `erase_to`, and goes on from `end` with an empty ring.
   // Nobody else may be using the ring.
-  void restart_at(const Pause& pause, Lsn end, Lsn erase_to);
+  void restart_at(const Pause& pause, Lsn end, Lsn erase_to) WITHOUT_LOCK_CHECKS;
 
   Lsn durable() const { return durable_.load(); }
   // Every byte before this is in the ring, and is durable or being written.
@@ -81,9 +82,10 @@ class Writer {
 
   void run();
   void sleep();
-  void write_batch(Lsn end, Awaited awaited);
-  void write_steps(Segments& to, Lsn end);
-  void write(Segments& to, Lsn first, Lsn end, Segments::Sync sync, Parity& batch);
+  void write_batch(Lsn end, Awaited awaited) REQUIRES_LOCK(write_mutex_);
+  void write_steps(Segments& to, Lsn end) REQUIRES_LOCK(write_mutex_);
+  void write(Segments& to, Lsn first, Lsn end, Segments::Sync sync, Parity& batch)
+      REQUIRES_LOCK(write_mutex_);
 
   Ring& ring_;
   Segments& segments_;
@@ -92,9 +94,9 @@ class Writer {
 
   Pace pace_;
   LeastTime quickest_sync_;
-  std::mutex write_mutex_;
-  io::Mapping staging_;  // Guarded by write_mutex_.
-  Lsn sealed_{};  // Guarded by write_mutex_. The seal on disk vouches for the log up to here.
+  ThreadMutex write_mutex_;
+  io::Mapping staging_ GUARDED_BY_LOCK(write_mutex_);
+  Lsn sealed_ GUARDED_BY_LOCK(write_mutex_){};  // The seal on disk vouches for the log up to here.
 
   // Not a Watermark, because a cut lowers it.
   std::atomic<Lsn> durable_{};

@@ -59,7 +59,7 @@ class ChunkPool {
   static constexpr std::uint32_t kChunksInSlab = kPageBytes / sizeof(Chunk);
   using Slab = std::array<Chunk, kChunksInSlab>;
 
-  bool add_slab(Force force);
+  bool add_slab(Force force) REQUIRES_LOCK(lock_);
 
   alignas(kCacheLineBytes) Frames* const frames_;
   const std::size_t most_slabs_;
@@ -68,10 +68,10 @@ class ChunkPool {
   const io::Mapping slab_memory_;
   Chunk** const slabs_;  // An entry is set before any of its chunks is handed out.
 
-  alignas(kCacheLineBytes) SpinLock lock_;  // Guards the rest.
-  std::deque<Frame*> borrowed_;
-  std::deque<Slab> forced_;
-  ChunkId free_ = ChunkId::kNone;
+  alignas(kCacheLineBytes) SpinLock lock_;
+  std::deque<Frame*> borrowed_ GUARDED_BY_LOCK(lock_);
+  std::deque<Slab> forced_ GUARDED_BY_LOCK(lock_);
+  ChunkId free_ GUARDED_BY_LOCK(lock_) = ChunkId::kNone;
   std::atomic<std::size_t> used_ = 0;
 };
 

@@ -221,7 +221,8 @@ void Holdings::release(ShardSet shards, const log::Log& log) {
   held_ = held_ - shards;
   write_shard_list(folder_, held_, holes());
   {
-    const std::scoped_lock lock(writing_, mutex_);
+    const std::scoped_lock writing(writing_);
+    const std::scoped_lock lock(mutex_);
     io::raise(any_change_, log.saved());
     filled_ = filled_ - shards;
     kept_ = kept_ - shards;

@@ -23,6 +23,7 @@
 #include <shared_mutex>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "pages/folder.h"
 #include "pages/kept_pages.h"
 #include "pages/local_store.h"
@@ -122,10 +123,11 @@ class Holdings final : public PageStore {
   io::Mapping changes_;
   std::atomic<Lsn> any_change_;  // Stands for every change before it, to any page.
 
-  mutable std::mutex mutex_;
-  absl::flat_hash_set<PageId> lost_;     // Guarded by mutex_.
-  absl::flat_hash_set<PageId> arrived_;  // Guarded by mutex_. Stored, of shards not yet filled.
-  std::set<PageId> holes_;               // Guarded by mutex_.
+  mutable ThreadMutex mutex_;
+  absl::flat_hash_set<PageId> lost_ GUARDED_BY_LOCK(mutex_);
+  absl::flat_hash_set<PageId> arrived_
+      GUARDED_BY_LOCK(mutex_);  // Stored, of shards not yet filled.
+  std::set<PageId> holes_ GUARDED_BY_LOCK(mutex_);
   std::atomic<bool> any_lost_ = false;
 
   std::deque<Checkpoint> waiting_;  // Used by commit() alone. Oldest first.

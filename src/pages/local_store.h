@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "io/disk.h"
 #include "io/remover.h"
 #include "pages/folder.h"
@@ -33,7 +34,7 @@ class LocalStore : public PageStore {
   void forget_versions();
   // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
   // One of an earlier format is given today's.
-  void prepare();
+  void prepare() WITHOUT_LOCK_CHECKS;
 
   const PageFormat* format() const { return format_; }
 
@@ -98,9 +99,11 @@ class LocalStore : public PageStore {
   bool copy_queue(PageId page, Extent extent, std::string& list) const;
   std::vector<QueueFiles::Chain> find_unused_chains();
   // These three need mutex_.
-  std::shared_ptr<Slice> add(PageId first, std::shared_ptr<Slice> slice);
-  bool is_dropped(PageId page) const { return is_version_page(page) && page < versions_start_; }
-  bool is_slice_dropped(PageId first) const;
+  std::shared_ptr<Slice> add(PageId first, std::shared_ptr<Slice> slice) REQUIRES_LOCK(mutex_);
+  bool is_dropped(PageId page) const REQUIRES_SHARED_LOCK(mutex_) {
+    return is_version_page(page) && page < versions_start_;
+  }
+  bool is_slice_dropped(PageId first) const REQUIRES_SHARED_LOCK(mutex_);
 
   io::Disk& disk_;
   const std::filesystem::path checkpoint_file_;
@@ -121,13 +124,13 @@ class LocalStore : public PageStore {
   PageArray<std::atomic<Slice*>> quick_slices_{kQuickSlices};
 
   SpinLock long_queues_lock_;
-  std::vector<PageId> long_queues_;  // Guarded by long_queues_lock_.
+  std::vector<PageId> long_queues_ GUARDED_BY_LOCK(long_queues_lock_);
 
   // Never held across I/O, so a fiber may take it.
-  mutable std::mutex mutex_;
-  Slices slices_;                              // Guarded by mutex_.
-  PageId versions_start_ = kFirstVersionPage;  // Guarded by mutex_.
-  Checkpoint checkpoint_;                      // Guarded by mutex_.
+  mutable ThreadMutex mutex_;
+  Slices slices_ GUARDED_BY_LOCK(mutex_);
+  PageId versions_start_ GUARDED_BY_LOCK(mutex_) = kFirstVersionPage;
+  Checkpoint checkpoint_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::pages

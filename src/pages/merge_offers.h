@@ -55,7 +55,7 @@ class MergeOffers {
   ChunkPool& chunks_;
   std::atomic<std::size_t> least_bytes_ = SIZE_MAX;
   SpinLock lock_;
-  std::vector<PageId> pages_;  // Guarded by lock_.
+  std::vector<PageId> pages_ GUARDED_BY_LOCK(lock_);
 };
 
 }  // namespace baton::pages

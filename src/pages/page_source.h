@@ -38,7 +38,7 @@ class LogPoints {
  private:
   const log::Log& log_;
   SpinLock lock_;
-  log::History saved_{.end = {}};  // Guarded by lock_.
+  log::History saved_ GUARDED_BY_LOCK(lock_){.end = {}};
 };
 
 // One request for a page, or for excerpts of a few (tree/excerpt.h), and its answer.

@@ -148,9 +148,9 @@ class Slice {
   void read_own_pages(std::uint64_t kind, std::span<const Twins> pages, char* out);
   std::string read_own_pages(std::uint64_t kind, std::span<const Twins> pages);
   void append_own_pages(std::uint64_t kind, std::string_view bytes, std::vector<Twins>& to);
-  void load();
-  void load_map();
-  void load_journal();
+  void load() WITHOUT_LOCK_CHECKS;
+  void load_map() WITHOUT_LOCK_CHECKS;
+  void load_journal() WITHOUT_LOCK_CHECKS;
   bool write_journal();
   void fold_journal();
   void pin_map(BlockAllocator& blocks) const;
@@ -158,19 +158,19 @@ class Slice {
   void move_pages(std::vector<Stored> movers);
   // These need mutex_.
   template <typename Choose>
-  void queue_unsaved_if(const Choose& choose);
-  void renew_own_pages();
-  bool is_journal_wasteful() const;
-  bool is_worth_storing_map() const;
-  std::string list_amendments();
-  void note_remapped(std::size_t index);
-  bool was_recovered(std::size_t index, Lsn position) const;
-  void remap(std::size_t index, Extent extent);
-  void unsettle(std::size_t index);
-  bool has_lost_many_pages() const;
-  bool has_gaps() const;
+  void queue_unsaved_if(const Choose& choose) REQUIRES_LOCK(mutex_);
+  void renew_own_pages() REQUIRES_LOCK(mutex_);
+  bool is_journal_wasteful() const REQUIRES_SHARED_LOCK(mutex_);
+  bool is_worth_storing_map() const REQUIRES_SHARED_LOCK(mutex_);
+  std::string list_amendments() REQUIRES_LOCK(mutex_);
+  void note_remapped(std::size_t index) REQUIRES_LOCK(mutex_);
+  bool was_recovered(std::size_t index, Lsn position) const REQUIRES_SHARED_LOCK(mutex_);
+  void remap(std::size_t index, Extent extent) REQUIRES_LOCK(mutex_);
+  void unsettle(std::size_t index) REQUIRES_LOCK(mutex_);
+  bool has_lost_many_pages() const REQUIRES_SHARED_LOCK(mutex_);
+  bool has_gaps() const REQUIRES_SHARED_LOCK(mutex_);
   bool has_moved_enough() const;
-  std::vector<Stored> close_emptiest_regions();
+  std::vector<Stored> close_emptiest_regions() REQUIRES_SHARED_LOCK(mutex_);
 
   const PageId first_;
   SliceFile file_;
@@ -181,28 +181,28 @@ class Slice {
   std::set<std::size_t> unmovable_;  // The pages that could not be read since it began to shrink.
 
   // Never held across I/O, so a fiber may take it.
-  mutable SpinningMutex mutex_;
-  std::vector<Unsaved> unsaved_;  // Guarded by mutex_. Each page's are in order.
+  mutable Checked<SpinningMutex> mutex_;
+  std::vector<Unsaved> unsaved_ GUARDED_BY_LOCK(mutex_);  // Each page's are in order.
   std::atomic<bool> has_unsaved_ = false;
-  PageArray<Extent> map_;               // Guarded by mutex_. Whole map pages.
-  std::vector<bool> map_page_changed_;  // Guarded by mutex_. Since that page was stored.
-  std::vector<bool> settled_;           // Guarded by mutex_. Empty before the first backup.
-  Lsn settled_through_{};               // Guarded by mutex_. The newest position among those.
-  std::vector<Index> remapped_;         // Guarded by mutex_. Since the last checkpoint.
-  bool renews_map_ = false;             // Guarded by mutex_. In place of listing those.
-  std::size_t stored_pages_ = 0;        // Guarded by mutex_.
-  ChangeQueues queues_;                 // Guarded by mutex_.
-  bool has_new_changes_ = false;        // Guarded by mutex_. Since the journal was last written.
-  Lsn last_recovered_{};                // The last position that the journal had.
-  std::uint32_t most_live_blocks_ = 0;  // Guarded by mutex_. Since it last began to shrink.
-  std::uint32_t wanted_limit_ = 0;      // Guarded by mutex_. Of the last shrinking.
-  std::uint32_t lasting_gaps_ = 0;      // Guarded by mutex_. The blocks by which it missed that.
+  PageArray<Extent> map_ GUARDED_BY_LOCK(mutex_);               // Whole map pages.
+  std::vector<bool> map_page_changed_ GUARDED_BY_LOCK(mutex_);  // Since that page was stored.
+  std::vector<bool> settled_ GUARDED_BY_LOCK(mutex_);           // Empty before the first backup.
+  Lsn settled_through_ GUARDED_BY_LOCK(mutex_){};               // The newest position among those.
+  std::vector<Index> remapped_ GUARDED_BY_LOCK(mutex_);         // Since the last checkpoint.
+  bool renews_map_ GUARDED_BY_LOCK(mutex_) = false;             // In place of listing those.
+  std::size_t stored_pages_ GUARDED_BY_LOCK(mutex_) = 0;
+  ChangeQueues queues_ GUARDED_BY_LOCK(mutex_);
+  bool has_new_changes_ GUARDED_BY_LOCK(mutex_) = false;  // Since the journal was last written.
+  Lsn last_recovered_{};                                  // The last position that the journal had.
+  std::uint32_t most_live_blocks_ GUARDED_BY_LOCK(mutex_) = 0;  // Since it last began to shrink.
+  std::uint32_t wanted_limit_ GUARDED_BY_LOCK(mutex_) = 0;      // Of the last shrinking.
+  std::uint32_t lasting_gaps_ GUARDED_BY_LOCK(mutex_) = 0;  // The blocks by which it missed that.
   // These three are guarded by mutex_ too.
   std::int64_t sectors_to_move_ =
       INT32_MAX;                     // What compacting may yet write. Each write earns some.
   std::uint32_t sectors_moved_ = 0;  // Since the last checkpoint.
   bool wants_fewer_regions_ = false;
-  enum class Shrinking { kNo, kMoving, kMoved } shrinking_ = Shrinking::kNo;  // Guarded by mutex_.
+  enum class Shrinking { kNo, kMoving, kMoved } shrinking_ GUARDED_BY_LOCK(mutex_) = Shrinking::kNo;
 };
 
 }  // namespace baton::pages

@@ -160,7 +160,7 @@ void Slice::load() {
   load_map();
   load_journal();
   stored_pages_ = std::ranges::count_if(map_, [](Extent extent) { return extent.sectors > 0; });
-  file_.with_blocks([this](BlockAllocator& blocks) {
+  file_.with_blocks([this](BlockAllocator& blocks) WITHOUT_LOCK_CHECKS {
     const auto mark_live = [&](Extent extent) { blocks.mark_live(extent); };
     std::ranges::for_each(map_, mark_live);
     std::ranges::for_each(root_.journal | std::views::join, mark_live);
@@ -249,7 +249,7 @@ bool Slice::write_journal() {
     return false;
   }
   if (renews) {
-    file_.with_blocks([this](BlockAllocator& blocks) {
+    file_.with_blocks([this](BlockAllocator& blocks) WITHOUT_LOCK_CHECKS {
       for (std::vector<Twins>* pages : {&root_.journal, &root_.folds}) {
         for (const Extent extent : *pages | std::views::join) {
           most_live_blocks_ -= std::min(most_live_blocks_, extent.sectors / kSectorsInBlock);
@@ -263,7 +263,8 @@ bool Slice::write_journal() {
   // Fresh memory would take page faults under the lock, and giving it back interrupts every core.
   thread_local std::string stream;
   stream.clear();
-  const auto add_item = [&](std::size_t index, std::size_t before, std::string_view list) {
+  const auto add_item = [&](std::size_t index, std::size_t before,
+                            std::string_view list) REQUIRES_LOCK(mutex_) {
     ByteWriter(stream).varint(index + 1).fixed(map_[index].checksum).varint(before).sized(list);
   };
   for (std::size_t index = 0; index < queues_.end() || !stream.empty(); lock.lock()) {
@@ -325,7 +326,9 @@ std::string Slice::list_amendments() {
     pages = padded_to_pages(std::move(pages));
     ByteWriter to(pages);
     to.varint(last_amended_.size());
-    std::ranges::for_each(last_amended_, [&](Index index) { to.fixed(index).fixed(map_[index]); });
+    std::ranges::for_each(last_amended_, [&](Index index) REQUIRES_LOCK(mutex_) {
+      to.fixed(index).fixed(map_[index]);
+    });
   }
   return pages;
 }

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "io/disk.h"
 #include "pages/block_allocator.h"
 #include "pages/extent.h"
@@ -56,13 +57,13 @@ class SliceFile {
   io::Disk& disk_;
   const std::filesystem::path path_;
 
-  mutable std::mutex blocks_mutex_;
-  mutable BlockAllocator blocks_;  // Guarded by blocks_mutex_.
+  mutable ThreadMutex blocks_mutex_;
+  mutable BlockAllocator blocks_ GUARDED_BY_LOCK(blocks_mutex_);
 
-  mutable std::mutex growth_mutex_;
+  mutable ThreadMutex growth_mutex_;
   std::unique_ptr<io::File> file_;  // Set before any extent is handed out.
   std::atomic<bool> can_fill_gaps_ = false;
-  std::uint64_t bytes_ = 0;  // Guarded by growth_mutex_.
+  std::uint64_t bytes_ GUARDED_BY_LOCK(growth_mutex_) = 0;
 };
 
 }  // namespace baton::pages

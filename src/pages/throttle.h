@@ -42,10 +42,10 @@ class Throttle {
   // Time that was not used counts for this long, since spending shows in lumps.
   static constexpr Duration kBurst = std::chrono::milliseconds(10);
 
-  SpinLock lock_;  // Guards the rest.
-  std::uint64_t spent_ = 0;
-  Deadline asked_at_{};
-  Deadline paid_until_{};
+  SpinLock lock_;
+  std::uint64_t spent_ GUARDED_BY_LOCK(lock_) = 0;
+  Deadline asked_at_ GUARDED_BY_LOCK(lock_){};
+  Deadline paid_until_ GUARDED_BY_LOCK(lock_){};
 };
 
 }  // namespace baton::pages

@@ -76,7 +76,8 @@ void Line::send_questions(replication::Channel& channel, const std::stop_token& 
         report_due = after(kReportInterval);
       }
       std::unique_lock lock(mutex_);
-      if (asked_.wait_until(lock, stop, report_due, [this] { return !messages_.empty(); })) {
+      if (asked_.wait_until(lock, stop, report_due,
+                            [this]() REQUIRES_LOCK(mutex_) { return !messages_.empty(); })) {
         const std::string message = std::move(messages_.front());
         messages_.pop_front();
         const bool gathers =

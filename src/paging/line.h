@@ -13,6 +13,7 @@
 #include <string>
 #include <thread>
 
+#include "base/thread_mutex.h"
 #include "paging/messages.h"
 #include "replication/channel.h"
 
@@ -44,9 +45,9 @@ class Line {
 
   const Dial dial_;
   const Callbacks callbacks_;
-  std::mutex mutex_;
+  ThreadMutex mutex_;
   std::condition_variable_any asked_;
-  std::deque<std::string> messages_;  // Guarded by mutex_.
+  std::deque<std::string> messages_ GUARDED_BY_LOCK(mutex_);
   std::atomic<Asker> asker_ = Asker::kAlone;
   std::atomic<bool> is_urgent_ = false;  // As the last question was.
   std::jthread thread_;

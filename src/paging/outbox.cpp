@@ -13,7 +13,8 @@ constexpr Duration kLongestGathering = std::chrono::microseconds(300);
 
 bool Outbox::make_room() {
   std::unique_lock lock(mutex_);
-  drained_.wait(lock, [this] { return closed_ || unanswered_ < kMostUnanswered; });
+  drained_.wait(
+      lock, [this]() REQUIRES_LOCK(mutex_) { return closed_ || unanswered_ < kMostUnanswered; });
   ++unanswered_;
   return !closed_;
 }
@@ -34,8 +35,9 @@ bool Outbox::is_worth_sending() const {
 
 std::optional<std::string> Outbox::take() {
   std::unique_lock lock(mutex_);
-  filled_.wait(lock, [this] { return closed_ || !ready_.empty(); });
-  filled_.wait_for(lock, kLongestGathering, [this] { return closed_ || is_worth_sending(); });
+  filled_.wait(lock, [this]() REQUIRES_LOCK(mutex_) { return closed_ || !ready_.empty(); });
+  filled_.wait_for(lock, kLongestGathering,
+                   [this]() REQUIRES_LOCK(mutex_) { return closed_ || is_worth_sending(); });
   std::string message;
   for (; !ready_.empty() && message.size() < kMessageBytes; ready_.pop_front()) {
     Answers& next = ready_.front();

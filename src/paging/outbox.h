@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "base/thread_mutex.h"
 #include "log/log.h"
 #include "paging/messages.h"
 
@@ -32,16 +33,16 @@ class Outbox {
     std::size_t count;
   };
 
-  bool is_worth_sending() const;
+  bool is_worth_sending() const REQUIRES_LOCK(mutex_);
 
-  std::mutex mutex_;  // Guards the rest.
+  ThreadMutex mutex_;
   std::condition_variable filled_;
   std::condition_variable drained_;
-  std::deque<Answers> ready_;
-  std::size_t ready_count_ = 0;
-  std::size_t unanswered_ = 0;  // Those that are ready too.
-  log::Mark last_proof_;
-  bool closed_ = false;
+  std::deque<Answers> ready_ GUARDED_BY_LOCK(mutex_);
+  std::size_t ready_count_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::size_t unanswered_ GUARDED_BY_LOCK(mutex_) = 0;  // Those that are ready too.
+  log::Mark last_proof_ GUARDED_BY_LOCK(mutex_);
+  bool closed_ GUARDED_BY_LOCK(mutex_) = false;
 };
 
 }  // namespace baton::paging

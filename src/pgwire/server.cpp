@@ -195,13 +195,13 @@ class Server::Service {
     bool has_session = false;
   };
 
-  SqlError shutting_down(const std::string& reason) const {
+  SqlError shutting_down(const std::string& reason) const REQUIRES_LOCK(mutex_) {
     SqlError error = cause_ == Cause::kReplacesData ? conflict_with_recovery()
                                                     : sql::terminated_by_administrator();
     return std::move(error).with_detail(reason);
   }
 
-  void end_sessions(const std::string& reason) {
+  void end_sessions(const std::string& reason) REQUIRES_LOCK(mutex_) {
     refusal_ = reason;
     upgrade_.stop(shutting_down(reason));
     if (engine_) {
@@ -216,7 +216,7 @@ class Server::Service {
   }
 
   // The connection that has taken longest to log in goes, so silent ones cannot keep others out.
-  void make_room() {
+  void make_room() REQUIRES_LOCK(mutex_) {
     const bool crowded =
         sessions_ + strangers_.size() >= options_.max_connections + options_.spare_connections ||
         !has_descriptors_for(DescriptorUse::kSlowLogin);
@@ -260,7 +260,7 @@ class Server::Service {
     return load<std::int32_t>(random_bytes(sizeof(std::int32_t)).data());
   }
 
-  std::int32_t unused_pid() {
+  std::int32_t unused_pid() REQUIRES_LOCK(mutex_) {
     do {
       last_pid_ = last_pid_ % std::numeric_limits<std::int32_t>::max() + 1;
     } while (connections_.contains(last_pid_));
@@ -421,23 +421,26 @@ class Server::Service {
   }
 
   const ServerOptions options_;
-  Verifier verifier_;  // Guarded by mutex_.
+  Verifier verifier_ GUARDED_BY_LOCK(mutex_);
   Traffic traffic_;
   GuessBrake brake_;
   UpgradeGate upgrade_;
 
-  runtime::Mutex mutex_;  // Guards this group. Sessions use the engine without it.
-  std::optional<sql::Engine> engine_;
-  std::optional<std::string> refusal_ = "the database system is starting up";
-  Cause cause_ = Cause::kStopsServing;  // Of the first refusal since it last served.
-  absl::flat_hash_map<std::int32_t, Connection> connections_;
-  std::map<std::uint64_t, std::int32_t> strangers_;  // Those not logged in, by arrival.
-  std::uint64_t arrivals_ = 0;
-  std::vector<sql::NodeRow> nodes_;
-  std::int32_t last_pid_ = 0;
-  std::size_t sessions_ = 0;
+  runtime::Mutex mutex_;
+  std::optional<sql::Engine> engine_;  // Changed under mutex_, while no session uses it.
+  std::optional<std::string> refusal_ GUARDED_BY_LOCK(mutex_) =
+      "the database system is starting up";
+  Cause cause_ GUARDED_BY_LOCK(mutex_) =
+      Cause::kStopsServing;  // Of the first refusal since it last served.
+  absl::flat_hash_map<std::int32_t, Connection> connections_ GUARDED_BY_LOCK(mutex_);
+  std::map<std::uint64_t, std::int32_t> strangers_
+      GUARDED_BY_LOCK(mutex_);  // Those not logged in, by arrival.
+  std::uint64_t arrivals_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::vector<sql::NodeRow> nodes_ GUARDED_BY_LOCK(mutex_);
+  std::int32_t last_pid_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::size_t sessions_ GUARDED_BY_LOCK(mutex_) = 0;
   runtime::ConditionVariable no_sessions_;
-  std::size_t shares_ = 0;
+  std::size_t shares_ GUARDED_BY_LOCK(mutex_) = 0;
   runtime::ConditionVariable share_ended_;
 
   runtime::Listener listener_;

@@ -41,7 +41,9 @@ void UpgradeGate::start(runtime::Scheduler& scheduler, sql::Engine& engine) {
 }
 
 void UpgradeGate::run(sql::Engine& engine) {
-  const auto is_wanted = [this] { return task_.get() == &runtime::Task::current(); };
+  const auto is_wanted = [this]() REQUIRES_LOCK(mutex_) {
+    return task_.get() == &runtime::Task::current();
+  };
   std::unique_lock lock(mutex_);
   while (is_wanted()) {
     const bool was_open = is_open_;

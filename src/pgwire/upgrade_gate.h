@@ -26,14 +26,14 @@ class UpgradeGate {
  private:
   void run(sql::Engine& engine);
 
-  runtime::Mutex mutex_;  // Guards the rest.
+  runtime::Mutex mutex_;
   runtime::ConditionVariable changed_;
-  bool is_open_ = false;
-  std::optional<SqlError> failure_;
-  std::uint64_t attempts_ = 0;  // Begun so far.
-  std::uint64_t failed_attempt_ = 0;
-  std::shared_ptr<runtime::Task> task_;
-  std::size_t running_ = 0;  // Counts stopped tasks too, until they end.
+  bool is_open_ GUARDED_BY_LOCK(mutex_) = false;
+  std::optional<SqlError> failure_ GUARDED_BY_LOCK(mutex_);
+  std::uint64_t attempts_ GUARDED_BY_LOCK(mutex_) = 0;  // Begun so far.
+  std::uint64_t failed_attempt_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::shared_ptr<runtime::Task> task_ GUARDED_BY_LOCK(mutex_);
+  std::size_t running_ GUARDED_BY_LOCK(mutex_) = 0;  // Counts stopped tasks too, until they end.
 };
 
 }  // namespace baton::pgwire

@@ -52,7 +52,7 @@ void ThreadQuota::converse(Channel& channel, const std::function<void()>& work) 
   --free_;
   lock.unlock();
   const absl::Cleanup gives_back = [&] {
-    lock.lock();
+    const std::scoped_lock again(mutex_);
     ++free_;
     freed_.notify_one();
   };

@@ -191,7 +191,7 @@ class Queue {
   // Small queries still run if the heap is full of waiters, or of something else such as locks.
   // Waiters that began together may hold any amount. Then one at a time goes on to its end, since
   // several that each grew and waited again would only add to that.
-  bool may_lead(const Claim& claim, const Load& load) const {
+  bool may_lead(const Claim& claim, const Load& load) const REQUIRES_LOCK(lock_) {
     const bool is_small = claim.held + claim.wanted <= kReserveBytes;
     const bool may_owe = claim.is_helper || debtor_ == nullptr || debtor_ == &claim;
     const std::int64_t most = may_owe ? load.held_by_waiters : budget.load() / 4;
@@ -200,7 +200,7 @@ class Queue {
            claim.wanted + load.held <= kReserveBytes;
   }
 
-  Load measure(Deadline now) {
+  Load measure(Deadline now) REQUIRES_LOCK(lock_) {
     Load load;
     for (Claim& claim : claims_) {
       const WaitEvent* event = claim.wait_slot.load(std::memory_order_relaxed);
@@ -220,7 +220,7 @@ class Queue {
   }
 
   // Refuses only the youngest, since what that frees may be enough for the rest.
-  Load answer_those_who_can_be(Deadline now) {
+  Load answer_those_who_can_be(Deadline now) REQUIRES_LOCK(lock_) {
     Load load = measure(now);
     for (Claim& claim : claims_) {
       if (!claim.is_waiting()) {
@@ -246,18 +246,19 @@ class Queue {
     }
     last_load_ = load;
     last_ran_ = load.somebody_runs ? now : last_ran_;
-    const auto hopeless = std::find_if(claims_.rbegin(), claims_.rend(), [&](const Claim& claim) {
-      const bool is_stuck = now > std::max(claim.asked, last_ran_) + kPatienceWhenStuck;
-      const bool is_starved = claim.wanted > kReserveBytes && now > claim.asked + kPatience;
-      return claim.is_waiting() && claim.wanted > room() && (is_stuck || is_starved);
-    });
+    const auto hopeless = std::find_if(
+        claims_.rbegin(), claims_.rend(), [&](const Claim& claim) REQUIRES_LOCK(lock_) {
+          const bool is_stuck = now > std::max(claim.asked, last_ran_) + kPatienceWhenStuck;
+          const bool is_starved = claim.wanted > kReserveBytes && now > claim.asked + kPatience;
+          return claim.is_waiting() && claim.wanted > room() && (is_stuck || is_starved);
+        });
     if (hopeless != claims_.rend()) {
       answer(*hopeless, Claim::Answer::kRefused);
     }
     return load;
   }
 
-  void answer(Claim& claim, Claim::Answer given) {
+  void answer(Claim& claim, Claim::Answer given) REQUIRES_LOCK(lock_) {
     claim.answer = given;
     --waiting_;
     if (given == Claim::Answer::kRefused) {
@@ -272,7 +273,7 @@ class Queue {
     claim.task.unpark();
   }
 
-  void wait(Claim& claim, std::unique_lock<SpinLock>& lock) {
+  void wait(Claim& claim, std::unique_lock<SpinLock>& lock) WITHOUT_LOCK_CHECKS {
     const Waiting waiting(kQueryMemory);
     try {
       while (claim.is_waiting()) {
@@ -299,7 +300,7 @@ class Queue {
     relieve(claim);
   }
 
-  void relieve(const Claim& claim) {
+  void relieve(const Claim& claim) REQUIRES_LOCK(lock_) {
     if (lookout_ == &claim) {
       const auto next = std::find_if(claims_.rbegin(), claims_.rend(),
                                      [](const Claim& each) { return each.is_waiting(); });
@@ -310,16 +311,17 @@ class Queue {
     }
   }
 
-  SpinLock lock_;                         // Guards the rest, and every listed claim.
-  boost::intrusive::list<Claim> claims_;  // Oldest first.
-  Claim* leader_ = nullptr;               // May use the reserve.
-  Claim* debtor_ = nullptr;               // Led while the heap was overfull, and has not ended.
-  Claim* lookout_ = nullptr;
-  std::size_t waiting_ = 0;
-  std::uint64_t refusals_ = 0;
-  Deadline last_refusal_;
-  Deadline last_ran_;
-  Load last_load_;
+  SpinLock lock_;  // Guards the rest, and every listed claim.
+  boost::intrusive::list<Claim> claims_ GUARDED_BY_LOCK(lock_);  // Oldest first.
+  Claim* leader_ GUARDED_BY_LOCK(lock_) = nullptr;               // May use the reserve.
+  Claim* debtor_ GUARDED_BY_LOCK(lock_) =
+      nullptr;  // Led while the heap was overfull, and has not ended.
+  Claim* lookout_ GUARDED_BY_LOCK(lock_) = nullptr;
+  std::size_t waiting_ GUARDED_BY_LOCK(lock_) = 0;
+  std::uint64_t refusals_ GUARDED_BY_LOCK(lock_) = 0;
+  Deadline last_refusal_ GUARDED_BY_LOCK(lock_);
+  Deadline last_ran_ GUARDED_BY_LOCK(lock_);
+  Load last_load_ GUARDED_BY_LOCK(lock_);
 };
 
 Queue queue;

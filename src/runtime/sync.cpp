@@ -49,7 +49,7 @@ void WaitList::wait(Waiter& waiter, Deadline deadline, Interruptible interruptib
   } while (deadline == kNever || Clock::now() < deadline);
 }
 
-void Mutex::lock_contended() {
+void PlainMutex::lock_contended() {
   constexpr int kSpins = 100;
   for (int spins = 0; spins < kSpins; ++spins) {
     relax_cpu();
@@ -72,14 +72,14 @@ void Mutex::lock_contended() {
 
 // The woken task marks the mutex as awaited again, whether or not it gets it, so those behind it
 // are not forgotten.
-void Mutex::unlock_contended() {
+void PlainMutex::unlock_contended() {
   WakeBatch batch;
   const std::scoped_lock guard(waiters_.lock);
   state_.store(kFree, std::memory_order_release);
   waiters_.wake_first(batch, Turn::kNext);
 }
 
-void ConditionVariable::wait_until(std::unique_lock<Mutex>& lock, Deadline deadline,
+void ConditionVariable::wait_until(std::unique_lock<PlainMutex>& lock, Deadline deadline,
                                    Interruptible interruptible) {
   WaitList::Waiter waiter;
   {

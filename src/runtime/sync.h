@@ -38,7 +38,7 @@ class WaitList {
 };
 
 // Spins briefly, then parks. May be held across a wait. Not interruptible.
-class Mutex {
+class PlainMutex {
  public:
   void lock() {
     if (!try_lock()) [[unlikely]] {
@@ -65,12 +65,13 @@ class Mutex {
   std::atomic<State> state_ = kFree;
   WaitList waiters_;
 };
+using Mutex = Checked<PlainMutex>;
 
 // May wake for no reason.
 class ConditionVariable {
  public:
   // The mutex is held again on return, and also when an interrupt is thrown.
-  void wait_until(std::unique_lock<Mutex>& lock, Deadline deadline,
+  void wait_until(std::unique_lock<PlainMutex>& lock, Deadline deadline,
                   Interruptible interruptible = Interruptible::kNo);
   void notify_one();
   void notify_all();

@@ -85,7 +85,7 @@ class Task : public std::enable_shared_from_this<Task> {
 
   std::atomic<bool> interrupted_ = false;
   SpinLock interrupt_lock_;
-  std::unique_ptr<SqlError> interrupt_;  // Guarded by interrupt_lock_.
+  std::unique_ptr<SqlError> interrupt_ GUARDED_BY_LOCK(interrupt_lock_);
 
   absl::InlinedVector<Timeout*, 2> timeouts_;  // Those that are running.
   Deadline deferred_until_{};

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "base/thread_mutex.h"
 #include "cluster/node.h"
 #include "cluster/peers/older_peers.h"
 #include "cluster/private_file.h"
@@ -161,8 +162,8 @@ class SqlDoor : public cluster::Door {
  private:
   const Place archive_;
   BackupKeeper keeper_;
-  std::mutex mutex_;
-  std::unique_ptr<Archiver> archiver_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  std::unique_ptr<Archiver> archiver_ GUARDED_BY_LOCK(mutex_);
   sql::Upstream find_upstream() {
     std::string name;
     if (cluster::Node* node = node_) {
@@ -224,7 +225,7 @@ class Ending {
 
  private:
   sigset_t signals_{};
-  std::mutex mutex_;
+  ThreadMutex mutex_;
   std::optional<std::string> failure_;
 };
 

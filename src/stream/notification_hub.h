@@ -78,12 +78,12 @@ class NotificationHub {
   txn::Store& store_;
   std::atomic<std::size_t> queued_bytes_ = 0;
   runtime::Watermark delivered_;
-  runtime::Mutex mutex_;  // Guards the rest.
+  runtime::Mutex mutex_;
   runtime::ConditionVariable changed_;
-  std::optional<Lsn> start_;  // Set while the log is being followed.
-  std::set<Listener*> listeners_;
-  std::map<std::string, std::set<Listener*>> channels_;
-  std::jthread thread_;
+  std::optional<Lsn> start_ GUARDED_BY_LOCK(mutex_);  // Set while the log is being followed.
+  std::set<Listener*> listeners_ GUARDED_BY_LOCK(mutex_);
+  std::map<std::string, std::set<Listener*>> channels_ GUARDED_BY_LOCK(mutex_);
+  std::jthread thread_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::stream

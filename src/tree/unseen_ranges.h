@@ -28,7 +28,7 @@ class UnseenRanges {
 
  private:
   runtime::Mutex mutex_;
-  std::list<Range> ranges_;  // Guarded by mutex_. The last used comes first.
+  std::list<Range> ranges_ GUARDED_BY_LOCK(mutex_);  // The last used comes first.
 };
 
 }  // namespace baton::tree

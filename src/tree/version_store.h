@@ -166,8 +166,8 @@ class VersionStore {
 
   // Of the pages that this process filled, so that cleanup reads only those with tombstones.
   mutable SpinLock summaries_lock_;
-  std::deque<std::optional<VersionPageSummary>> summaries_;  // Guarded by summaries_lock_.
-  VersionPageNumber first_summary_ = 0;                      // Guarded by summaries_lock_.
+  std::deque<std::optional<VersionPageSummary>> summaries_ GUARDED_BY_LOCK(summaries_lock_);
+  VersionPageNumber first_summary_ GUARDED_BY_LOCK(summaries_lock_) = 0;
 };
 
 }  // namespace baton::tree

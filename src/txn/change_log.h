@@ -61,10 +61,10 @@ class LoggedShapes {
 
  private:
   log::Log& log_;
-  SpinLock lock_;  // Guards the rest.
-  std::uint64_t period_ = 0;
-  Lsn afresh_at_{};
-  absl::flat_hash_map<std::uint64_t, Lsn> logged_at_;  // In period_.
+  SpinLock lock_;
+  std::uint64_t period_ GUARDED_BY_LOCK(lock_) = 0;
+  Lsn afresh_at_ GUARDED_BY_LOCK(lock_){};
+  absl::flat_hash_map<std::uint64_t, Lsn> logged_at_ GUARDED_BY_LOCK(lock_);  // In period_.
 };
 
 // One transaction's changes on their way into the log. Not thread-safe.

@@ -101,7 +101,8 @@ class CommitOrder {
   Lsn skip_ids(TxnId last, Loss after_loss);
   void skip_unsaved_ids(std::uint64_t epochs);
   Lsn append_ending(log::RecordType type, Ending ending);
-  Lsn append_locked(log::RecordType type, Ending ending, Lsn latest = Lsn{UINT64_MAX});
+  Lsn append_locked(log::RecordType type, Ending ending, Lsn latest = Lsn{UINT64_MAX})
+      REQUIRES_LOCK(mutex_);
 
   log::Log& log_;
   const std::function<void(TxnId)> before_abort_;
@@ -117,15 +118,15 @@ class CommitOrder {
 
   alignas(kCacheLineBytes) runtime::Mutex mutex_;
   std::atomic<Lsn> last_ending_{};
-  Snapshot appended_;               // Guarded by mutex_.
-  std::deque<Ending> unpublished_;  // Guarded by mutex_.
-  Snapshot saved_;                  // Guarded by mutex_.
+  Snapshot appended_ GUARDED_BY_LOCK(mutex_);
+  std::deque<Ending> unpublished_ GUARDED_BY_LOCK(mutex_);
+  Snapshot saved_ GUARDED_BY_LOCK(mutex_);
 
   alignas(kCacheLineBytes) std::atomic<Lsn> published_through_{};
   std::atomic<Lsn> published_position_;
   SpinLock published_lock_;
-  std::shared_ptr<const Snapshot> published_;  // Guarded by published_lock_.
-  std::vector<SkippedIds> skipped_;            // The same.
+  std::shared_ptr<const Snapshot> published_ GUARDED_BY_LOCK(published_lock_);
+  std::vector<SkippedIds> skipped_;  // The same.
 };
 
 }  // namespace baton::txn

@@ -54,7 +54,7 @@ struct Core {
   Slots slots;
 
   runtime::Mutex confirmer_mutex;
-  std::function<bool(TxnId)> confirm_pin;  // Guarded by confirmer_mutex.
+  std::function<bool(TxnId)> confirm_pin GUARDED_BY_LOCK(confirmer_mutex);
 };
 
 }  // namespace baton::txn

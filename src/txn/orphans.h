@@ -41,7 +41,7 @@ class Orphans {
   Stranded stranded_;
   std::list<Orphan> orphans_;  // Used by step() alone.
   runtime::Mutex mutex_;
-  std::list<Orphan> adopted_;  // Guarded by mutex_.
+  std::list<Orphan> adopted_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::txn

@@ -43,7 +43,7 @@ struct Participant {
   std::vector<Grant> entered_rows;                // Guarded by the shard of `id`.
 
   SpinLock tables_lock;
-  std::vector<Table> tables;  // Guarded by tables_lock.
+  std::vector<Table> tables;  // Guarded by tables_lock. Its owner may count them without.
 };
 
 class Participants {
@@ -104,7 +104,7 @@ class Participants {
   std::array<Exclusives, 251> exclusives_;
   std::atomic<int> readers_barred_ = 0;
   runtime::Mutex all_mutex_;
-  absl::flat_hash_set<Participant*> all_;  // Guarded by all_mutex_.
+  absl::flat_hash_set<Participant*> all_ GUARDED_BY_LOCK(all_mutex_);
 };
 
 }  // namespace baton::txn

@@ -57,18 +57,18 @@ class PrivatePages {
  private:
   friend class PrivatePage;
 
-  bool hold();
-  bool evict_some();
+  bool hold() REQUIRES_LOCK(mutex_);
+  bool evict_some() REQUIRES_LOCK(mutex_) WITHOUT_LOCK_CHECKS;
 
   const std::unique_ptr<PrivateSpace> space_;
-  runtime::Mutex mutex_;            // Guards the rest, and the fields of every page.
-  std::list<PrivatePage*> cached_;  // The least recently used is first.
-  std::size_t pages_ = 0;
-  std::size_t counted_pages_ = 0;
-  bool has_grown_ = false;  // Since it last fitted.
-  std::uint64_t last_serial_ = 0;
-  std::size_t places_ = 0;
-  std::vector<std::uint64_t> free_places_;
+  runtime::Mutex mutex_;  // Guards the rest, and the fields of every page.
+  std::list<PrivatePage*> cached_ GUARDED_BY_LOCK(mutex_);  // The least recently used is first.
+  std::size_t pages_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::size_t counted_pages_ GUARDED_BY_LOCK(mutex_) = 0;
+  bool has_grown_ GUARDED_BY_LOCK(mutex_) = false;  // Since it last fitted.
+  std::uint64_t last_serial_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::size_t places_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::vector<std::uint64_t> free_places_ GUARDED_BY_LOCK(mutex_);
 };
 
 class PrivatePage {
@@ -86,9 +86,9 @@ class PrivatePage {
   friend class PrivatePages;
 
   std::shared_ptr<PrivateBuffer> load();
-  void cache(std::shared_ptr<PrivateBuffer> buffer);
-  void uncache();
-  void free_place();
+  void cache(std::shared_ptr<PrivateBuffer> buffer) REQUIRES_LOCK(pages_.mutex_);
+  void uncache() REQUIRES_LOCK(pages_.mutex_);
+  void free_place() REQUIRES_LOCK(pages_.mutex_);
 
   PrivatePages& pages_;
   std::shared_ptr<PrivateBuffer> buffer_;

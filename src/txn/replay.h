@@ -33,17 +33,17 @@ class Replay {
   void run(const std::stop_token& stop);
   bool await_room();
   std::size_t apply_some(std::span<const log::Record> records);
-  void apply(const log::Record& record, const tree::WriteRecord& write);
-  void apply_write(const tree::WriteRecord& write, const log::Record& record);
+  void apply(const log::Record& record, const tree::WriteRecord& write) REQUIRES_LOCK(mutex_);
+  void apply_write(const tree::WriteRecord& write, const log::Record& record) REQUIRES_LOCK(mutex_);
 
   Core& core_;
   runtime::Watermark position_;
   Lookahead lookahead_;
 
-  runtime::Mutex mutex_;  // Held while records are applied, and guards the next three.
-  Snapshot snapshot_;
-  TxnId next_id_;
-  OpenWriters writers_;
+  runtime::Mutex mutex_;  // Held while records are applied.
+  Snapshot snapshot_ GUARDED_BY_LOCK(mutex_);
+  TxnId next_id_ GUARDED_BY_LOCK(mutex_);
+  OpenWriters writers_ GUARDED_BY_LOCK(mutex_);
 
   std::jthread thread_;
 };

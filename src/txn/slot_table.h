@@ -67,17 +67,17 @@ class SlotTable {
     std::unique_lock<runtime::Mutex> lock;
     std::string encoded;
   };
-  Frozen freeze();
+  Frozen freeze() WITHOUT_LOCK_CHECKS;
 
  private:
-  void log_change(const Slot& slot, bool erased);
-  void apply(Slot slot, bool erased, Lsn position);
-  void keep_log();
+  void log_change(const Slot& slot, bool erased) REQUIRES_LOCK(mutex_);
+  void apply(Slot slot, bool erased, Lsn position) REQUIRES_LOCK(mutex_);
+  void keep_log() REQUIRES_LOCK(mutex_);
 
   log::Log& log_;
-  runtime::Mutex mutex_;  // Guards the rest.
-  std::map<Slot::Key, Slot> slots_;
-  Lsn changed_at_{};
+  runtime::Mutex mutex_;
+  std::map<Slot::Key, Slot> slots_ GUARDED_BY_LOCK(mutex_);
+  Lsn changed_at_ GUARDED_BY_LOCK(mutex_){};
 };
 
 }  // namespace baton::txn

@@ -125,20 +125,20 @@ class Slots {
   SlotReply create_temporary(const SlotRequest& request);
   SlotReply serve(const SlotRequest& request, User user, Deadline deadline);
   SlotReply decide(const SlotRequest& request, User user);
-  void check_can_add(const std::string& name);
+  void check_can_add(const std::string& name) REQUIRES_LOCK(mutex_);
   TxnId make_mark();
-  Slot claim(const SlotRequest& request, User user);
-  bool may_move(const SlotRequest& request, Slot& slot);
-  const Claim* find_claim(const Slot& slot) const;
-  void drop_abandoned();
+  Slot claim(const SlotRequest& request, User user) REQUIRES_LOCK(mutex_);
+  bool may_move(const SlotRequest& request, Slot& slot) REQUIRES_LOCK(mutex_);
+  const Claim* find_claim(const Slot& slot) const REQUIRES_LOCK(mutex_);
+  void drop_abandoned() REQUIRES_LOCK(mutex_);
 
   Core& core_;
   SlotTable table_;
   const std::uint64_t node_;  // Random.
 
   runtime::Mutex mutex_;  // Guards the rest, and is held to change table_.
-  std::map<Slot::Key, Claim> claims_;
-  Forwarder forwarder_;
+  std::map<Slot::Key, Claim> claims_ GUARDED_BY_LOCK(mutex_);
+  Forwarder forwarder_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::txn

@@ -134,7 +134,8 @@ void Store::promote(std::chrono::milliseconds least_lost) {
   replay_->position().wait(raw(log().appended()), kNever, Interruptible::kNo);
   replay_->stop();
   {
-    const std::scoped_lock lock(role_mutex_, cleanup_mutex_);
+    const std::scoped_lock role_lock(role_mutex_);
+    const std::scoped_lock lock(cleanup_mutex_);
     const ReplayState state = ReplayState::decode(replay_->checkpoint().state);
     if (log().history().has_only_epochs()) {  // No page tells, since page servers may be away.
       plant_fixed_trees(core_->forest);

@@ -143,7 +143,7 @@ class Store {
   std::unique_ptr<Replay> replay_;
   std::unique_ptr<Orphans> orphans_;
   runtime::Mutex cleanup_mutex_;
-  std::unique_ptr<Cleanup> cleanup_;  // Guarded by cleanup_mutex_.
+  std::unique_ptr<Cleanup> cleanup_ GUARDED_BY_LOCK(cleanup_mutex_);
   std::jthread rollback_thread_;
   std::jthread stranded_thread_;
   std::jthread cleanup_thread_;

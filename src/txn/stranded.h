@@ -45,7 +45,7 @@ class Stranded {
 
   Core& core_;
   runtime::Mutex mutex_;
-  std::list<Debtor> debtors_;  // Guarded by mutex_. Only settle() removes any.
+  std::list<Debtor> debtors_ GUARDED_BY_LOCK(mutex_);  // Only settle() removes any.
 };
 
 }  // namespace baton::txn

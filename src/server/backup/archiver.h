@@ -13,6 +13,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/thread_mutex.h"
 #include "cluster/status.h"
 #include "server/backup/backup_keeper.h"
 #include "server/backup/patient_vault.h"
@@ -63,8 +64,8 @@ class Archiver {
   std::atomic<Lsn> archived_{};  // The head's end, when last seen.
   std::atomic<bool> awaits_backup_ = false;
   std::atomic<bool> failing_ = false;
-  std::mutex mutex_;
-  sql::ArchiverRow done_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  sql::ArchiverRow done_ GUARDED_BY_LOCK(mutex_);
   std::jthread thread_;
 };
 

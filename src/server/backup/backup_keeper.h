@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/thread_mutex.h"
 #include "server/config.h"
 
 namespace baton::server {
@@ -30,18 +31,18 @@ class BackupKeeper {
   bool is_failing();
 
  private:
-  void collect();
+  void collect() REQUIRES_LOCK(mutex_);
 
   const Config config_;
   const Deadline started_ = Clock::now();
-  std::mutex mutex_;  // Guards the rest.
-  std::jthread thread_;
-  std::future<Duration> outcome_;  // How long nothing will be due.
-  Deadline attended_{};
-  Deadline next_attempt_{};
-  bool had_gap_ = false;
-  bool has_met_damage_ = false;
-  int failures_ = 0;  // In a row.
+  ThreadMutex mutex_;
+  std::jthread thread_ GUARDED_BY_LOCK(mutex_);
+  std::future<Duration> outcome_ GUARDED_BY_LOCK(mutex_);  // How long nothing will be due.
+  Deadline attended_ GUARDED_BY_LOCK(mutex_){};
+  Deadline next_attempt_ GUARDED_BY_LOCK(mutex_){};
+  bool had_gap_ GUARDED_BY_LOCK(mutex_) = false;
+  bool has_met_damage_ GUARDED_BY_LOCK(mutex_) = false;
+  int failures_ GUARDED_BY_LOCK(mutex_) = 0;  // In a row.
 };
 
 }  // namespace baton::server

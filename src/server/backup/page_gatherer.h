@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/thread_mutex.h"
 #include "server/backup/taking.h"
 
 namespace baton::server {
@@ -21,7 +22,7 @@ class PageGatherer {
   // From another thread: makes that throw soon.
   void give_up() { is_given_up_ = true; }
   // Afterwards: of the logs that the pages are from.
-  const std::vector<replication::LogProof>& proofs() const { return proofs_; }
+  const std::vector<replication::LogProof>& proofs() const WITHOUT_LOCK_CHECKS { return proofs_; }
 
  private:
   using Shares = std::vector<std::pair<std::string, pages::ShardSet>>;
@@ -36,8 +37,8 @@ class PageGatherer {
   const Holders holders_;
   Shares shares_;
   std::atomic<bool> is_given_up_ = false;
-  std::mutex mutex_;
-  std::vector<replication::LogProof> proofs_;  // Guarded by mutex_.
+  ThreadMutex mutex_;
+  std::vector<replication::LogProof> proofs_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::server

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/thread_mutex.h"
 #include "server/depot/place.h"
 
 namespace baton::server {
@@ -64,8 +65,8 @@ class S3Client {
   std::string prefix_;  // Empty, or with a slash at its end.
   std::stop_token stop_;
   std::atomic<std::uint64_t> answers_ = 0;
-  std::mutex mutex_;
-  std::vector<Handle> idle_;  // Each keeps its connection open. Guarded by mutex_.
+  ThreadMutex mutex_;
+  std::vector<Handle> idle_ GUARDED_BY_LOCK(mutex_);  // Each keeps its connection open.
 };
 
 }  // namespace baton::server

@@ -75,7 +75,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
     ++vacancies_;
   }
 
-  void do_piece(CrewLock& lock) {
+  void do_piece(CrewLock& lock) WITHOUT_LOCK_CHECKS {
     const std::size_t piece = next_++;
     recruit();
     ++running_;
@@ -93,7 +93,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
     }
   }
 
-  void recruit() {
+  void recruit() REQUIRES_LOCK(mutex_) {
     if (runtime::heap::is_tight()) {
       return;
     }
@@ -114,7 +114,7 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
   }
 
   // Call while handling the exception.
-  void fail() {
+  void fail() REQUIRES_LOCK(mutex_) {
     if (error_) {
       return;
     }
@@ -129,17 +129,18 @@ class Crew::Board : public std::enable_shared_from_this<Board> {
 
   const unsigned leader_ = runtime::worker_number();
 
-  runtime::Mutex mutex_;  // Guards the rest.
+  runtime::Mutex mutex_;
   runtime::ConditionVariable posted_;
   runtime::ConditionVariable finished_;
-  std::vector<std::shared_ptr<runtime::Task>> helpers_{runtime::worker_count()};  // By worker.
-  unsigned vacancies_;
-  const Work* work_ = nullptr;
-  std::size_t next_ = 0;
-  std::size_t end_ = 0;
-  std::size_t running_ = 0;
-  std::exception_ptr error_;
-  bool is_dismissed_ = false;
+  std::vector<std::shared_ptr<runtime::Task>> helpers_ GUARDED_BY_LOCK(mutex_){
+      runtime::worker_count()};  // By worker.
+  unsigned vacancies_ GUARDED_BY_LOCK(mutex_);
+  const Work* work_ GUARDED_BY_LOCK(mutex_) = nullptr;
+  std::size_t next_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::size_t end_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::size_t running_ GUARDED_BY_LOCK(mutex_) = 0;
+  std::exception_ptr error_ GUARDED_BY_LOCK(mutex_);
+  bool is_dismissed_ GUARDED_BY_LOCK(mutex_) = false;
 };
 
 Crew::Crew(unsigned most_helpers) : board_(std::make_shared<Board>(most_helpers)) {}

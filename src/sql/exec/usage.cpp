@@ -35,7 +35,7 @@ Usage::UsesPtr Usage::uses_of(Usage* usage, Relation relation, const catalog::Ca
 // The catalog may be an old snapshot's, so it judges only what is older than something it has.
 void Usage::forget_dropped(Shard& shard, Relation newest, const catalog::Catalog& catalog) {
   constexpr std::size_t kFewRelations = 256;
-  absl::erase_if(shard.relations, [&](const auto& entry) {
+  absl::erase_if(shard.relations, [&](const auto& entry) REQUIRES_LOCK(shard.lock) {
     const auto [table_oid, index] = entry.first;
     const catalog::Table* table = catalog.find_table(table_oid);
     const bool exists =

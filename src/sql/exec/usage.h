@@ -51,14 +51,15 @@ class Usage {
  private:
   struct Shard {
     Counters<kEvents> events;
-    SpinLock lock;  // Guards the rest.
-    absl::flat_hash_map<Relation, UsesPtr> relations;
-    std::size_t forget_at = 0;
-    std::array<Uses, 2> of_dropped{};  // Tables, then indexes.
+    SpinLock lock;
+    absl::flat_hash_map<Relation, UsesPtr> relations GUARDED_BY_LOCK(lock);
+    std::size_t forget_at GUARDED_BY_LOCK(lock) = 0;
+    std::array<Uses, 2> of_dropped GUARDED_BY_LOCK(lock){};  // Tables, then indexes.
   };
 
   Shard& own_shard();
-  static void forget_dropped(Shard& shard, Relation newest, const catalog::Catalog& catalog);
+  static void forget_dropped(Shard& shard, Relation newest, const catalog::Catalog& catalog)
+      REQUIRES_LOCK(shard.lock);
 
   std::array<Shard, 64> shards_;
 };

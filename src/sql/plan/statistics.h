@@ -72,8 +72,8 @@ class Statistics {
   };
   using Samples = absl::flat_hash_map<Key, Entry>;
 
-  SpinLock lock_;  // Guards the samples.
-  Samples samples_;
+  SpinLock lock_;
+  Samples samples_ GUARDED_BY_LOCK(lock_);
 };
 
 }  // namespace baton::sql::plan

@@ -23,7 +23,7 @@ class TextMemory {
     void await();
 
    private:
-    bool try_join();
+    bool try_join() REQUIRES_LOCK(all_.mutex_);
 
     TextMemory& all_;
     const runtime::Task* const session_ = &runtime::Task::current();
@@ -38,7 +38,7 @@ class TextMemory {
   exec::Workspace& workspace_;
   runtime::Mutex mutex_;  // Guards the list, and the fields of every holder.
   runtime::ConditionVariable freed_;
-  boost::intrusive::list<Holder> holders_;
+  boost::intrusive::list<Holder> holders_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::sql

@@ -65,17 +65,17 @@ class Subscribers {
 
   void start_all();
   // These need the mutex. No OID stands for the wait for a promotion.
-  void spawn(Oid subscription, Duration pause);
-  void finish(Oid subscription, std::optional<Duration> pause);
+  void spawn(Oid subscription, Duration pause) REQUIRES_LOCK(mutex_);
+  void finish(Oid subscription, std::optional<Duration> pause) REQUIRES_LOCK(mutex_);
   std::optional<Duration> run(Oid subscription, Duration pause);
 
   Engine& engine_;
-  runtime::Mutex mutex_;  // Guards the rest.
+  runtime::Mutex mutex_;
   runtime::ConditionVariable ended_;
-  bool is_started_ = false;
-  std::map<Oid, Attempt> attempts_;
-  std::map<Oid, Status> statuses_;
-  std::uint32_t pids_given_ = 0;
+  bool is_started_ GUARDED_BY_LOCK(mutex_) = false;
+  std::map<Oid, Attempt> attempts_ GUARDED_BY_LOCK(mutex_);
+  std::map<Oid, Status> statuses_ GUARDED_BY_LOCK(mutex_);
+  std::uint32_t pids_given_ GUARDED_BY_LOCK(mutex_) = 0;
 };
 
 }  // namespace baton::sql::subscriptions
