@@ -78,4 +78,29 @@ That level alone took the command from 2.8 to 1.0 s of CPU and a restore from 1.
 | With 14%, scattered | 0.27 |
 | Replaying 273,000 transactions that took 10 s to write | 1.08 |
 
-Scattered pages cost nearly three times their share. A likely cause is that gaps of up to 64 KiB between them are read too. That was not tried.
+Scattered pages cost nearly three times their share. Gaps of up to 64 KiB between them were read too: 128 MB for 30 MB of pages. Asking for many single pages at once made that 42 MB.
+
+## On a machine of its own
+
+32 cores, with 12 million accounts, 1,468 MB of pages and 400MB of memory. The host withheld over a core on average.
+
+| Seconds | |
+|---|---|
+| `cp` and sync | 1.81, 1.59, 1.84 |
+| A full backup | 4.74, 3.82, 3.94 |
+| Its restore | 4.13, 3.19, 3.60 |
+| An incremental one with nothing changed | 0.08 |
+| With 0.9% and 8.6% of the pages, in one run | 0.15, 0.38 |
+| With 1.4% and 14%, scattered | 0.31, 0.89 |
+
+The node used 6 s of CPU for a backup. Nearly half of a profile was page faults, since each batch had a fresh buffer which another thread freed. Using them again took it from 0.50 to 0.29 s
+for 3 million accounts. A restore of those grew its files 185 times, and each time all its writers stopped.
+
+**Beside the night,** at 40,000 a second, one full backup after another took the p99 to 19.3 ms, from 8.8 without. That is one run of each, and the host took more in the first. The disk's budget did
+not act, since it follows only syncs that a commit waits for, and the source was a plain replica on the voters' disk. Each backup also forced a checkpoint at full speed.
+
+| Option | |
+|---|---|
+| Follow that replica's own syncs | A disk that is throttled by its bytes looks well until it stalls everyone |
+| One fixed rate | An idle cluster's backup would be several times slower for nothing |
+| **A fixed rate while the log is busy, and then no checkpoint** | An operator can work out both the cost and the time |
