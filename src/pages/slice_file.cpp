@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <numeric>
 #include <thread>
@@ -141,7 +142,7 @@ void SliceFile::grow_to(std::uint32_t blocks) {
 
 void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing) {
   const bool may_fill_gaps = placing == Placing::kAnywhere && can_fill_gaps_;
-  const std::uint32_t step = growth_step_for(extents);
+  const std::uint32_t longest_step = growth_step_for(extents);
   std::size_t placed = 0;
   absl::Cleanup frees = [&] {
     free(extents.first(placed));
@@ -157,6 +158,7 @@ void SliceFile::write(std::span<Extent> extents, const char* packed, Placing pla
     });
     const absl::Cleanup frees_padding = [&] { free(chosen.padding); };
     placed += part.size();
+    const std::uint32_t step = std::min(longest_step, std::bit_floor(limit / 8));
     std::uint32_t end = disk_.allows(io::DiskUse::kSlack) ? (limit + step - 1) / step * step : 0;
     for (const Run& run : chosen.runs) {
       end = std::max(end, blocks_for(run.end_sector));
