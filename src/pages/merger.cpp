@@ -35,14 +35,15 @@ constexpr std::size_t kSmallQueuesBytes = 64 << 20;
 constexpr double kFullnessForAHelper = 0.005;
 constexpr std::size_t kMostHelpers = 7;
 // A thread has two batches in the pool, and they should take little of it.
-constexpr std::size_t kFramesForAHelper = 16 * kBatchPages;
+constexpr std::size_t kFramesForAHelper = 8 * kBatchPages;
 
 }  // namespace
 
-Merger::Merger(Frames& frames, MergeOffers& offers, BufferPool& pool, LocalStore& local,
+Merger::Merger(Frames& frames, Evictor& evictor, BufferPool& pool, LocalStore& local,
                PageStore& store, ChunkPool& chunks, log::Log& log, Tally& tally)
     : frames_(frames),
-      offers_(offers),
+      evictor_(evictor),
+      offers_(evictor.offers()),
       pool_(pool),
       local_(local),
       store_(store),
@@ -93,6 +94,7 @@ void Merger::run(std::size_t rank) {
   const std::size_t most = std::min(kBatchPages, frames_.capacity() / 16);
   WriteBatch batch(store_, log_, most);
   std::vector<PageId> pages;
+  std::vector<PageId> absent;  // Those of them that it has to load.
   io::Reads reads;
   while (!stopping_.load()) {
     pool_.wait(reads);
@@ -101,9 +103,16 @@ void Merger::run(std::size_t rank) {
       continue;
     }
     const std::vector<PageId> arrived = std::exchange(pages, choose(most, rank));
-    reads = pool_.start_fetching(pages);
+    const std::vector<PageId> loaded = std::exchange(absent, pages);
+    std::erase_if(absent, [this](PageId page) { return pool_.is_cached(page); });
+    reads = pool_.start_fetching(absent);
     const std::size_t used_before = chunks_.used_bytes();
     write(arrived, batch);
+    for (const PageId page : loaded) {
+      if (Frame* frame = frames_.find(page)) {
+        evictor_.try_free(*frame);
+      }
+    }
     if (rank != 0) {
       if (pages.empty()) {
         helpers_[rank - 1].doorbell.wait_until(kNever);

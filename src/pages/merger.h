@@ -4,6 +4,7 @@
 // It goes round the pages in order, and takes the eighth whose queues are longest. So under
 // even traffic a page is written once it has about twice its share of the queues' memory. It only
 // loads pages and has them written whole, as any task may, and so adds no rule of its own.
+// Those that it loaded leave at once, or they would push out the pages that are in use.
 // Where writers load pages, the evictor offers it enough of those, and it need not go round.
 #pragma once
 
@@ -21,7 +22,7 @@ namespace baton::pages {
 
 class Merger {
  public:
-  Merger(Frames& frames, MergeOffers& offers, BufferPool& pool, LocalStore& local, PageStore& store,
+  Merger(Frames& frames, Evictor& evictor, BufferPool& pool, LocalStore& local, PageStore& store,
          ChunkPool& chunks, log::Log& log, Tally& tally);
   ~Merger();
 
@@ -43,6 +44,7 @@ class Merger {
   void write(std::span<const PageId> pages, WriteBatch& batch);
 
   Frames& frames_;
+  Evictor& evictor_;
   MergeOffers& offers_;
   BufferPool& pool_;
   LocalStore& local_;

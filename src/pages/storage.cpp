@@ -70,7 +70,7 @@ Storage::Storage(const StorageOptions& options)
       room_(options, frames_, evictor_, chunks_, log_, tally_, store_.last_checkpoint().redo),
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
-      merger_(frames_, evictor_.offers(), pool_, local_, store_, chunks_, log_, tally_),
+      merger_(frames_, evictor_, pool_, local_, store_, chunks_, log_, tally_),
       warmer_(frames_, pool_, local_, tally_),
       checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
   store_.set_kept_pages(kept_);

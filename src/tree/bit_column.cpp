@@ -149,10 +149,16 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
   if (column.is_sparse != 0) {
     store(to, least);
     BitWriter writer(to + head, column.bits);
-    for (std::size_t row = 0; row < numbers.size(); ++row) {
-      if (numbers[row] != 0) {
-        to[sizeof(Word) + row / 8] |= static_cast<char>(1U << row % 8);
-        writer.add(numbers[row] - least);
+    // A branch for each row would mostly be guessed wrong.
+    for (std::size_t first = 0; first < numbers.size(); first += kMarksInWord) {
+      const auto some = numbers.subspan(first, std::min<std::size_t>(kMarksInWord, numbers.size() - first));
+      Word word = 0;
+      for (std::size_t row = some.size(); row-- > 0;) {
+        word = 2 * word + (some[row] != 0 ? 1 : 0);
+      }
+      std::memcpy(to + sizeof(Word) + first / 8, &word, (some.size() + 7) / 8);
+      for (; word != 0; word &= word - 1) {
+        writer.add(some[std::countr_zero(word)] - least);
       }
     }
   } else {
