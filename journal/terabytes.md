@@ -56,6 +56,24 @@ At fifty times the memory, descents took a ninth of a standalone node's CPU, mos
 inner node 2. With the same credit for both, reads fell from 2.26 to 2.07 a transaction. Less credit for changed leaves gave 2.12 and 1.96 in two settings, on data that
 grew between the runs, so that was left alone.
 
+That was not enough. In the whole night at fifty times on thirteen machines, a report took 9 reads at first and 33 once the queues had filled. By arithmetic, of a pool of
+208 MB the queues had 104, hot rows 26 and inner nodes over 72, which left nothing for leaves.
+
+| Option | Verdict |
+|---|---|
+| Smaller queues on a replica that has readers | Not built. Halving them doubles writes that were already 90 MB/s |
+| Keep inner nodes packed, and unpack one for each use | Not built. It saves the read but not the CPU |
+| **Search the parents of leaves as they are packed** | Kept. They are unpacked for a change or a long scan, so they need no overlay |
+
+With 21 million accounts and 125 MB on a standalone node, 42 report sessions, 1,000 writes a second and an old snapshot, one run of each on a busy machine:
+
+| For a report | Pages read | Of those, not for long scans | Hits among hot rows | CPU, µs |
+|---|---|---|---|---|
+| Whole | 38.3 | 26.8 | 7.4 | 1,616 |
+| Packed | 21.5 | 9.5 | 15.1 | 617 |
+
+The writers' share is in both, and is larger in the first, which made fewer reports: about 5 reads against 1.
+
 ## Maps
 
 A checkpoint stored each changed page of a map twice, and 34 scattered writes change most of a slice's 32.

@@ -27,13 +27,15 @@ constexpr int kMostCreditForReads = 8;
 constexpr int kMostCredit = kMostCreditForChanges * Frames::kMostFramesInBlock;
 // A page that takes this little earns credit even by its first use.
 constexpr int kDenseEnoughToTry = 4;
+// Whole inner nodes may take this share of the pool.
+constexpr std::size_t kInnerShareDivisor = 16;
 
 enum class Visit { kUsed, kSpentCredit, kUnwanted };
 
 bool holds_inner_node(const Frame& frame) {
   const PageFormat* format = frame.shared->format;
   const io::RacyReads racy;
-  return !frame.is_packed() && frame.page.load(std::memory_order_relaxed) < kFirstVersionPage &&
+  return !frame.is_part() && frame.page.load(std::memory_order_relaxed) < kFirstVersionPage &&
          format != nullptr && format->is_inner != nullptr && format->is_inner(frame.bytes.data());
 }
 
@@ -250,6 +252,15 @@ bool Evictor::try_pack(Frame& frame) {
   return is_packed;
 }
 
+// Inner nodes are used in every turn, and so would never cool enough to be packed.
+bool Evictor::counts_too_many_inner_nodes() {
+  const std::size_t turn = hand_.load(std::memory_order_relaxed) / frames_.used();
+  if (counted_turn_.exchange(turn, std::memory_order_relaxed) != turn) {
+    whole_inner_nodes_.store(0, std::memory_order_relaxed);
+  }
+  return ++whole_inner_nodes_ > frames_.capacity() / kInnerShareDivisor;
+}
+
 // A page is offered once, and then stays for two more turns.
 bool Evictor::offer_to_merger(Frame& frame) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
@@ -289,7 +300,8 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
     }
     Frame& frame = frames_[hand < count ? hand : hand % count];
     const Visit outcome = visit(frame);
-    if (outcome == Visit::kUsed && frame.credit.load() > 0 && Forms::has_large_overlay(frame)) {
+    if ((outcome == Visit::kUsed && frame.credit.load() > 0 && Forms::has_large_overlay(frame)) ||
+        (!frame.is_packed() && holds_inner_node(frame) && counts_too_many_inner_nodes())) {
       try_pack(frame);
     }
     if (outcome != Visit::kUnwanted) {

@@ -73,6 +73,7 @@ class Evictor {
   void evict_or_wait();
   bool free_any_clean();
   bool try_pack(Frame& frame);
+  bool counts_too_many_inner_nodes();
   bool offer_to_merger(Frame& frame);
   Lsn limit() const { return spilled_.load() ? kAnyPosition : log_.saved(); }
   std::size_t evict(WriteBatch& batch, std::size_t wanted);
@@ -88,6 +89,8 @@ class Evictor {
   const std::size_t reserve_;  // Free frames to keep.
   std::atomic<bool> has_evicted_ = false;
   alignas(kCacheLineBytes) std::atomic<std::size_t> hand_ = 0;
+  std::atomic<std::size_t> counted_turn_ = 0;
+  std::atomic<std::size_t> whole_inner_nodes_ = 0;  // That the hand has met in that turn.
   std::atomic<std::uint64_t> tree_pages_written_ = 0;
   std::atomic<bool> may_spill_ = false;
   std::atomic<bool> spilled_ = false;

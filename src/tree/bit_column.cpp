@@ -151,7 +151,8 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
     BitWriter writer(to + head, column.bits);
     // A branch for each row would mostly be guessed wrong.
     for (std::size_t first = 0; first < numbers.size(); first += kMarksInWord) {
-      const auto some = numbers.subspan(first, std::min<std::size_t>(kMarksInWord, numbers.size() - first));
+      const auto some =
+          numbers.subspan(first, std::min<std::size_t>(kMarksInWord, numbers.size() - first));
       Word word = 0;
       for (std::size_t row = some.size(); row-- > 0;) {
         word = 2 * word + (some[row] != 0 ? 1 : 0);

@@ -186,8 +186,8 @@ class Walk {
       copy.source = forest_.pool.read(expected.page, pages::Form::kAny);
       if (copy.source->is_packed()) {
         static const Wanted kNoValues{.has_stamps = true};
-        if (!copy_needed(*copy.source, {.wanted = &kNoValues, .seen_below = TxnId{UINT64_MAX}},
-                         copy.page)) {
+        const Need keys{.wanted = &kNoValues, .seen_below = TxnId{UINT64_MAX}};
+        if (!copy_needed(*copy.source, expected.level == 0 ? keys : Need{}, copy.page)) {
           return "has changed";
         }
       } else {

@@ -3,11 +3,13 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <ranges>
 
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "tree/packed_node.h"
 #include "tree/row_loans.h"
 
 namespace baton::tree {
@@ -21,12 +23,28 @@ struct Step {
   PageId child{};
 };
 
+void choose_child(const PackedNode& node, const Target& target, Step& step) {
+  const auto [slot, exists] = target.side == Target::Side::kPastAll
+                                  ? PackedNode::Found{node.count(), false}
+                                  : node.find(target.key);
+  step.slot = exists && target.side == Target::Side::kAt ? slot : std::max(slot - 1, 0);
+  std::array<char, kMaxKeyBytes + kLongestHead> entry;
+  const std::size_t key_bytes = std::min(node.key_bytes(step.slot), kMaxKeyBytes);
+  const std::size_t child_bytes = std::max<std::size_t>(node.layout().payload_head, sizeof(PageId));
+  node.read(step.slot, key_bytes, {entry.data(), key_bytes + child_bytes});
+  step.child = load<PageId>(&entry[key_bytes]);
+}
+
 // The caller validates the guard before it trusts the result.
 Step look(const pages::ReadGuard& page, const Target& target, int wanted_level) {
   const pages::RacyReads racy;
   const NodeView node(page.data());
   Step step{node.tree(), node.level()};
-  if (step.level > wanted_level) {
+  if (step.level > wanted_level && page.is_packed()) [[unlikely]] {
+    if (!page.is_part()) {
+      choose_child(PackedNode(page.packed()), target, step);
+    }
+  } else if (step.level > wanted_level) {
     step.slot = target.slot_in(node);
     step.child = node.child(step.slot);
   }
@@ -84,8 +102,9 @@ pages::OnlyKey only_key(bool is_leaf, Scope scope, std::string_view key) {
   return is_leaf && scope == Scope::kEntry ? pages::OnlyKey(key) : std::nullopt;
 }
 
+// The form is for leaves and their parents.
 std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& target, int level,
-                                    pages::Form leaf_form, Scope scope = Scope::kLeaf) {
+                                    pages::Form low_form, Scope scope = Scope::kLeaf) {
   Path path{forest.pool.read(root_of(tree))};
   while (true) {
     const Step step = look(path.node, target, level);
@@ -97,11 +116,13 @@ std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& t
         return path;
       }
       schedule_point("descent.before_child");
-      const pages::Form form = step.level == 1 ? leaf_form : pages::Form::kWhole;
+      const pages::Form form = step.level <= 2 ? low_form : pages::Form::kWhole;
       path = {forest.pool.read(step.child, form, only_key(step.level == 1, scope, target.key)),
               path.node, step.slot};
       if (step.level == 1) {
         NodeView(path.node.data()).prefetch_slots();
+      }
+      if (path.node.is_packed()) {
         prefetch_packed(path.node);
       }
       if (path.parent->valid()) {
@@ -115,8 +136,8 @@ std::optional<Path> descend_in_form(Forest& forest, TreeId tree, const Target& t
 
 std::optional<Path> copy_node(Forest& forest, TreeId tree, const Target& target, int level,
                               PageBuffer& copy, const Need& need = {}) {
-  while (std::optional<Path> path =
-             descend_in_form(forest, tree, target, level, pages::Form::kBest)) {
+  while (std::optional<Path> path = descend_in_form(
+             forest, tree, target, level, level == 0 ? pages::Form::kBest : pages::Form::kWhole)) {
     schedule_point("descent.before_leaf_copy");
     if (copy_needed(path->node, need, copy)) {
       return path;
@@ -169,13 +190,18 @@ std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& t
   return descend_in_form(forest, tree, target, 0, pages::Form::kBest, scope);
 }
 
-std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key) {
-  const std::optional<Path> path = descend(forest, tree, {key}, 1);
+std::optional<LeafInParent> find_in_parent(Forest& forest, TreeId tree, std::string_view key) {
+  const std::optional<Path> path = descend_in_form(forest, tree, {key}, 1, pages::Form::kBest);
   if (!path) {
     return std::nullopt;
   }
   const PageId leaf = look(path->node, {key}, 0).child;
-  return path->node.valid() ? std::optional(leaf) : std::nullopt;
+  return path->node.valid() ? std::optional(LeafInParent{leaf, path->node}) : std::nullopt;
+}
+
+std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key) {
+  const std::optional<LeafInParent> found = find_in_parent(forest, tree, key);
+  return found ? std::optional(found->leaf) : std::nullopt;
 }
 
 void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> keys,
@@ -225,7 +251,7 @@ void find_leaves(Forest& forest, TreeId tree, std::span<const std::string_view> 
     forest.pool.fetch_for_keys(absent);
     for_each_search([&](std::size_t i) {
       const pages::ReadGuard child =
-          forest.pool.read(children[i], level == 0 ? pages::Form::kBest : pages::Form::kWhole,
+          forest.pool.read(children[i], level <= 1 ? pages::Form::kBest : pages::Form::kWhole,
                            only_key(level == 0, scope, keys[i]));
       prefetch_packed(child);
       leaves[i] = leaves[i]->valid() ? std::optional(child) : std::nullopt;

@@ -38,7 +38,7 @@ struct Path {
 
 // The node at `level` that covers the target. None if the tree has been freed or is not that high.
 std::optional<Path> descend(Forest& forest, TreeId tree, const Target& target, int level = 0);
-// The same for a leaf, which may be packed (leaf.h).
+// The same for a leaf. It may be packed (leaf.h), and so may its parent.
 // With Scope::kEntry it may be only a part (leaf_part.h), which is good for that key alone.
 enum class Scope : bool { kLeaf, kEntry };
 std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& target,
@@ -46,6 +46,12 @@ std::optional<Path> descend_to_leaf(Forest& forest, TreeId tree, const Target& t
 
 // The leaf that covered the key a moment ago, without reading it. None if the root is a leaf.
 std::optional<PageId> guess_leaf(Forest& forest, TreeId tree, std::string_view key);
+// The same with its parent, which may be packed. It is right while that guard is valid.
+struct LeafInParent {
+  PageId leaf;
+  pages::ReadGuard parent;
+};
+std::optional<LeafInParent> find_in_parent(Forest& forest, TreeId tree, std::string_view key);
 
 inline constexpr std::size_t kLookupsInFlight = 64;
 

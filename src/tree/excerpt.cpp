@@ -196,7 +196,7 @@ std::string excerpt_of_stored(std::string_view packed, std::string_view changes,
   char* const overlay = excerpt_buffers().overlay.data();
   std::string excerpt;
   if (const std::size_t bytes = page_format().make_overlay(packed, changes, overlay);
-      bytes > 0 && NodeView(overlay).tree() == tree) {
+      bytes > 0 && NodeView(overlay).tree() == tree && NodeView(overlay).is_leaf()) {
     const PackedLeafView view(packed.data(), overlay);
     const bool may_drop_tails = need.wanted != nullptr && need.wanted->end_at == 0 &&
                                 view.can_be_narrowed(*need.wanted, need.seen_below);

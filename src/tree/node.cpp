@@ -232,7 +232,7 @@ void Node::remove(int first, int removed) {
 }
 
 std::string_view separator_between(std::string_view left, std::string_view right) {
-  return right.substr(0, common_prefix(left, right) + 1);
+  return right.substr(0, std::max(common_prefix(left, right) + 1, sizeof(std::uint64_t)));
 }
 
 }  // namespace baton::tree

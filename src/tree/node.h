@@ -201,7 +201,8 @@ struct alignas(64) PageBuffer {
   char bytes[pages::kPageBytes];
 };
 
-// The shortest key that is greater than `left` and at most `right`.
+// The shortest key that is greater than `left` and at most `right`. But it is not cut to less than
+// eight bytes, since a packed node needs so many of every key to search them as numbers.
 std::string_view separator_between(std::string_view left, std::string_view right);
 
 }  // namespace baton::tree

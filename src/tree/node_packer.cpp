@@ -242,7 +242,12 @@ class NodePacker : PackedParts {
       end = copy_bytes(payload(row).substr(layout_.payload_head), end);
       mine_.numbers[row] = end - plain.data();
     }
-    const PackedTails packed = pack_tails(tree(), {plain.data(), end}, mine_.numbers, mine_.tails);
+    PackedTails packed{TailForm::kPlain};
+    if (is_leaf()) {
+      packed = pack_tails(tree(), {plain.data(), end}, mine_.numbers, mine_.tails);
+    } else {  // Inner nodes are few, and are searched far more often than they are read.
+      mine_.tails.assign(plain.data(), end);
+    }
     layout_.tail_form = packed.form;
     layout_.tails_at = packed.table_bytes;
     layout_.tail_ends = BitColumn::write(mine_.numbers, mine_.columns);

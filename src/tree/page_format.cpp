@@ -23,10 +23,11 @@ std::size_t pack(const char* page, std::span<char> out) {
   return is_node(page) ? pack_node(page, out) : 0;
 }
 
-// A descent takes the root whole.
+// A descent takes the root whole. A parent of leaves is unpacked for any change, so its overlay
+// stays empty.
 bool can_stay_packed(const char* page) {
   const NodeView node(page);
-  return is_node(page) && node.is_leaf() &&
+  return is_node(page) && node.level() <= 1 &&
          root_of(node.tree()) != load<PageId>(page + sizeof(Lsn));
 }
 

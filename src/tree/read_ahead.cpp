@@ -46,16 +46,22 @@ void ReadAhead::ask(const Path& path, int step, std::optional<std::string_view> 
   const std::size_t room = allowed - std::min(allowed, pool_->pages_ahead().load());
   const std::size_t wanted = std::min(next_leaves_, std::max(room / 8, kFirstLeaves));
   absl::InlinedVector<PageId, kMostLeaves> leaves;
+  // Unpacking spoils the path's guard.
+  const pages::ReadGuard whole =
+      path.parent->is_packed() ? pool_->read(path.parent->id()) : *path.parent;
   {
     const pages::RacyReads racy;
-    const NodeView parent(path.parent->data());
+    const NodeView parent(whole.data());
+    if (parent.level() != 1 || path.slot_in_parent >= parent.count()) {
+      return;
+    }
     const int last = end ? Target{*end}.slot_in(parent) : step > 0 ? parent.count() - 1 : 0;
     for (int slot = path.slot_in_parent + step * static_cast<int>(arrived_.leaves + 1);
          (last - slot) * step >= 0 && leaves.size() < wanted; slot += step) {
       leaves.push_back(parent.child(slot));
     }
   }
-  if (!leaves.empty() && path.parent->valid()) {
+  if (!leaves.empty() && whole.valid()) {
     coming_ = {.leaves = leaves.size(), .reads = pool_->start_fetching(leaves)};
     if (coming_.reads) {
       pool_->pages_ahead() += coming_.counted = leaves.size();

@@ -14,20 +14,13 @@ std::size_t room_for(const Entry& entry) {
 }  // namespace
 
 std::optional<UnreadLeaf> UnreadLeaf::find(Forest& forest, TreeId tree, const Entry& entry) {
-  const std::optional<Path> path =
-      forest.pool.has_evicted() ? descend(forest, tree, {entry.key}, 1) : std::nullopt;
-  if (!path) {
+  const std::optional<LeafInParent> found =
+      forest.pool.has_evicted() ? find_in_parent(forest, tree, entry.key) : std::nullopt;
+  if (!found || forest.pool.room_if_absent(found->leaf) < room_for(entry)) {
     return std::nullopt;
   }
-  const PageId leaf = [&] {
-    const pages::RacyReads racy;
-    const NodeView node(path->node.data());
-    return node.child(Target{entry.key}.slot_in(node));
-  }();
-  if (!path->node.valid() || forest.pool.room_if_absent(leaf) < room_for(entry)) {
-    return std::nullopt;
-  }
-  std::optional<pages::WriteGuard> parent = path->node.try_upgrade();
+  const PageId leaf = found->leaf;
+  std::optional<pages::WriteGuard> parent = found->parent.try_upgrade();
   auto reservation =
       parent ? forest.pool.reserve_unread(leaf, room_for(entry), forest.log.saved()) : nullptr;
   if (!reservation) {
