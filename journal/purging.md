@@ -61,6 +61,8 @@ Deletes of 20,000 transfers, with 12 million accounts and 82 MB, and no writers.
 
 The last row's leaves still had the first's removals in their queues. Tables and unique indexes are cleaned exactly, as before.
 
+On a quiet machine, 21 million accounts with 512 MB then purged 47,300 rows a second beside 40,000 writes, where 0.3.0 made 31,400 at twice that size and left its writers behind.
+
 ## A node that stops serving
 
 A deposed primary used to roll back its open transactions before it reopened, in pages that could never be written.

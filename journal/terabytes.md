@@ -34,7 +34,9 @@ Merges rose from 0.54 to 0.56, and the gain was all in other writes, which may o
 The first runs seemed to miss by half. The benchmark had forgotten the 24 MB that a small node sets aside, and so stood for 32 GB.
 
 A synchronous replica at the second row (`--replica --accounts 4000000`) wrote 0.29 pages and took 60 to 67 µs of CPU for a transaction, at 4,000 a second.
-Four cores would make that 60,000 a second, which was not run.
+Four cores would make that 60,000 a second. But on a quiet machine (`--replica --transactions 600000 --steps 4`) it made 63,000, 53,000, 45,000 and 41,000, on only 1.4 cores.
+By then it read 0.13 pages a transaction beside the merger's, and replay waits for each of those. I take them for open pages of old versions, which the merger's
+loads had pushed out. So the merger now frees what it has loaded, and a small pool has twice as many helpers.
 
 One thread merges until the queues are 93.5% full, and another joins at each further half percent. What the helpers gain was not measured by itself.
 
@@ -57,7 +59,7 @@ inner node 2. With the same credit for both, reads fell from 2.26 to 2.07 a tran
 grew between the runs, so that was left alone.
 
 That was not enough. In the whole night at fifty times on thirteen machines, a report took 9 reads at first and 33 once the queues had filled. By arithmetic, of a pool of
-208 MB the queues had 104, hot rows 26 and inner nodes over 72, which left nothing for leaves.
+266 MB the queues had 133, hot rows 33 and inner nodes over 72, which left next to nothing for leaves.
 
 | Option | Verdict |
 |---|---|
