@@ -93,6 +93,8 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [planner-rewrites](planner-rewrites.md) | The planner rewrites subqueries, outer joins and conditions, and plans again for bound values |
 | [column-chunks](column-chunks.md) | Runs of leaves that do not change keep their columns in the cache |
 | [scans-beyond-memory](scans-beyond-memory.md) | A long scan reads columns from leaves with updates, and goes past a full pool |
+| [star-schemas](star-schemas.md) | A join counts only the part of a dimension that its facts use |
+| [reports-on-many-replicas](reports-on-many-replicas.md) | Other replicas are sent a plan and a range of keys, and give back partial aggregates |
 | [repeated-work](repeated-work.md) | What is the same for every row is worked out once |
 | [regex-preferences](regex-preferences.md) | RE2 finds a match's possible ends, and Baton chooses among them as PostgreSQL does |
 | [enums](enums.md) | An enum's value is its type and a rank of any length |

@@ -25,6 +25,8 @@ a two-hundredth of the facts where it keeps a fifth. Loops were then chosen over
 
 With all of them Q53 went from 874 to 20 ms, and Q95 takes 1.3 s. A filter is still not pushed into a CTE that is read twice.
 
+The analyst's twelve even queries, measured in the same way, are 10.3 times as fast, and the worst 4.6.
+
 ## TPC-H against DuckDB
 
 Scale 0.8, DuckDB 1.5.1 with its own tables, three rounds in turns. The figure is the other's CPU over Baton's.
