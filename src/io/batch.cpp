@@ -33,6 +33,8 @@ Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
     const runtime::Fiber* fiber = runtime::Fiber::running();
     state_->is_hurried =
         fiber == nullptr || !fiber->is_unhurried || state_->asker != Asker::kShortWork;
+    state_->goes_first =
+        fiber != nullptr && fiber->holds_locks && state_->asker == Asker::kShortWork;
     state_->requests = std::move(requests);
     state_->on_done = std::move(on_read);
     queue.add(state_, need);

@@ -79,9 +79,15 @@ Queue::~Queue() {
 }
 
 void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
-  Lines& lines = lines_[raw(batch->asker)];
+  constexpr int kMostPasses = 8;
+  auto& line = lines_[raw(batch->asker)].waiting[raw(need)];
   must_start_soon_ = must_start_soon_ || batch->is_hurried;
-  lines.waiting[raw(need)].push_back(std::move(batch));
+  const auto place =
+      batch->goes_first ? std::ranges::find(line, false, &BatchState::goes_first) : line.end();
+  if (place != line.end()) {
+    (*place)->goes_first = ++(*place)->times_passed == kMostPasses;
+  }
+  line.insert(place, std::move(batch));
   if (doorbell_ < 0) {
     start_what_fits(Clock::now());
     exchange(false);

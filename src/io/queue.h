@@ -29,6 +29,8 @@ struct BatchState {
   const Queue* queue;
   Asker asker;
   bool is_hurried;
+  bool goes_first = false;  // Its reader holds a lock, or it has been passed often enough.
+  int times_passed = 0;
   std::vector<Request> requests;
   Reads::OnRead on_done;  // For a write too.
   std::size_t started = 0;

@@ -68,8 +68,10 @@ class Fiber final : public Task,
   Duration keeps_place_until{};   // A value of `worked`.
   bool waited_for_batch = false;  // In its present request.
   bool is_unhurried = false;
+  bool holds_locks = false;
   Deadline timer = kNever;
   Deadline admitted_at{};      // Its last request.
+  int left_in_turn = 0;        // Requests.
   std::uint64_t tried_in = 0;  // The shortage in which it was let in on trial (waiting_room.h).
 
  private:

@@ -3,6 +3,9 @@
 // Fibers that others wait for go first. The rest are sorted by the work that their request has
 // done so far, so a cheap request waits only for other cheap ones. Each kind has a fixed share of
 // the worker's time while it has any ready, so none can starve another.
+//
+// Among the cheap ones, those that hold locks go first. One that has only stepped aside for a latch
+// would otherwise keep its rows for a whole round of the queue, which is fifty usual holds.
 #pragma once
 
 #include <algorithm>
@@ -17,12 +20,15 @@ class RunQueue {
  public:
   bool empty() const { return next_.empty() && bulk_.empty() && !has_queries(); }
   bool has_urgent() const { return !next_.empty(); }
+  bool has_holders() const { return has_urgent() || !holding_.empty(); }
   // Those that a new request of this kind would queue behind.
   std::size_t count(Work kind) const { return (kind == Work::kFresh ? fresh_ : middle_).size(); }
 
   void push(Fiber& fiber) {
     if (fiber.turn == Turn::kNext) {
       next_.push_back(fiber);
+    } else if (fiber.holds_locks && fiber.kind() == Work::kFresh) {
+      holding_.push_back(fiber);
     } else if (fiber.kind() == Work::kBulk) {
       bulk_.push_back(fiber);
     } else if (fiber.kind() != Work::kMiddle) {
@@ -37,6 +43,7 @@ class RunQueue {
 
   Fiber& pop() {
     Queue& queue = has_urgent() ? next_ : due_queue();
+    ran_holder_ = &queue == &holding_;
     Fiber& fiber = queue.front();
     queue.pop_front();
     fiber.turn = Turn::kInOrder;
@@ -51,6 +58,9 @@ class RunQueue {
     }
     if (kind < Work::kLong) {
       middle_share_.charge(kind == Work::kMiddle, used);
+    }
+    if (kind == Work::kFresh) {
+      unlocked_share_.charge(!ran_holder_, used);
     }
   }
 
@@ -74,26 +84,33 @@ class RunQueue {
     Duration credit_{};
   };
 
-  bool has_queries() const { return !fresh_.empty() || !middle_.empty() || !long_.empty(); }
+  bool has_cheap() const { return !holding_.empty() || !fresh_.empty(); }
+  bool has_queries() const { return has_cheap() || !middle_.empty() || !long_.empty(); }
 
   Queue& due_queue() {
     if (!bulk_.empty() && (bulk_share_.is_due() || !has_queries())) {
       return bulk_;
     }
-    if (!long_.empty() && (long_share_.is_due() || (fresh_.empty() && middle_.empty()))) {
+    if (!long_.empty() && (long_share_.is_due() || (!has_cheap() && middle_.empty()))) {
       return long_;
     }
-    return !middle_.empty() && (middle_share_.is_due() || fresh_.empty()) ? middle_ : fresh_;
+    if (!middle_.empty() && (middle_share_.is_due() || !has_cheap())) {
+      return middle_;
+    }
+    return !fresh_.empty() && (unlocked_share_.is_due() || holding_.empty()) ? fresh_ : holding_;
   }
 
   Queue next_;
+  Queue holding_;
   Queue fresh_;
   Queue middle_;
   Queue long_;
   Queue bulk_;
   Share<3> bulk_share_;
-  Share<4> long_share_;  // Each of these two is of what those above leave.
+  Share<4> long_share_;  // Each of these is of what those above leave.
   Share<4> middle_share_;
+  Share<4> unlocked_share_;
+  bool ran_holder_ = false;
 };
 
 }  // namespace baton::runtime

@@ -13,6 +13,7 @@
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
 #include "runtime/heap.h"
+#include "runtime/lock_holders.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
@@ -145,6 +146,18 @@ void yield() {
     fiber->worker().yield(*fiber);
   } else {
     std::this_thread::yield();
+  }
+}
+
+void note_holding_locks(bool holds) {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->holds_locks = holds;
+  }
+}
+
+void let_holders_pass() {
+  if (Fiber* fiber = Fiber::running()) {
+    fiber->worker().yield_to_holders(*fiber);
   }
 }
 

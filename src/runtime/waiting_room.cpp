@@ -15,6 +15,7 @@ constexpr WaitEvent kAdmission{"IPC", "Admission"};
 
 // New sessions count as last served this long ago, so a stream of them cannot starve the rest.
 constexpr Duration kLongestHeadStart = std::chrono::seconds(5);
+constexpr Duration kLongestPauseInTurn = std::chrono::milliseconds(50);
 // Sessions that hold locks never wait here, and could keep the run queue long by themselves.
 constexpr std::uint64_t kMostStepsUnserved = 64;
 
@@ -53,6 +54,9 @@ bool WaitingRoom::try_pass(Fiber& fiber, Deadline now) {
     if (fiber.tried_in != shortage_) {
       return false;
     }
+  } else if (fiber.left_in_turn > 0 && kind == Work::kFresh &&
+             now < fiber.admitted_at + kLongestPauseInTurn) {
+    --fiber.left_in_turn;
   } else if (!line_of(kind).empty() || ready_.count(kind) >= kMostReady) {
     return false;
   }
@@ -84,6 +88,7 @@ void WaitingRoom::remove(Waiter& waiter) {
 void WaitingRoom::admit(Waiter& waiter, Deadline now) {
   remove(waiter);
   last_admitted_ = waiter.fiber.admitted_at = now;
+  waiter.fiber.left_in_turn = kRequestsInTurn - 1;
   waiter.fiber.unpark();
 }
 

@@ -5,7 +5,8 @@
 // for one row would then shut out all the others from an idle node.
 //
 // Sessions take turns: the one that was let in longest ago goes first. So an operator, or any
-// other light user, passes a crowd of busy ones.
+// other light user, passes a crowd of busy ones. A turn is a few cheap requests in quick
+// succession, since the first has to fetch all of the session's state into the CPU's cache.
 //
 // Invariant: nobody waits for ever, even if all that is under way waits for a request in here.
 #pragma once
@@ -26,6 +27,7 @@ class WaitingRoom {
   // A longer run queue adds no throughput, and only delays the requests that hold locks.
   static constexpr std::size_t kMostReady = 64;
   static constexpr int kMostReading = 64;
+  static constexpr int kRequestsInTurn = 4;
 
   explicit WaitingRoom(const RunQueue& ready) : ready_(ready) {}
 

@@ -82,7 +82,7 @@ void Worker::run() {
   now_ = Clock::now();
   while (!stopping_.load() || fiber_count_.load() != 0) {
     take_inbox();
-    fire_timers();
+    fire_timers(now_);
     if (!ready_.has_urgent()) {
       gather();
     }
@@ -206,8 +206,8 @@ void Worker::cancel_timer(Fiber& fiber) {
   }
 }
 
-void Worker::fire_timers() {
-  while (!timers_.empty() && timers_.begin()->timer <= now_) {
+void Worker::fire_timers(Deadline now) {
+  while (!timers_.empty() && timers_.begin()->timer <= now) {
     Fiber& fiber = *timers_.begin();
     cancel_timer(fiber);
     fiber.unpark();
@@ -229,6 +229,17 @@ void Worker::yield_if_due(Fiber& fiber) {
     if (ready_.has_urgent()) {
       yield(fiber);
     }
+  }
+}
+
+// It queues as one of them, so as not to lose its own place.
+void Worker::yield_to_holders(Fiber& fiber) {
+  take_inbox();
+  fire_timers(Clock::now());
+  if (ready_.has_holders()) {
+    const bool held = std::exchange(fiber.holds_locks, true);
+    yield(fiber);
+    fiber.holds_locks = held;
   }
 }
 

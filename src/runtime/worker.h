@@ -63,6 +63,7 @@ class Worker {
   Duration busy_time() const { return busy_time_; }
   void yield(Fiber& fiber);
   void yield_if_due(Fiber& fiber);
+  void yield_to_holders(Fiber& fiber);
   // Returns success.
   bool watch(int fd, Watch& watch);
   void unwatch(int fd);
@@ -83,7 +84,7 @@ class Worker {
   void run_one();
   void take_inbox();
   void cancel_timer(Fiber& fiber);
-  void fire_timers();
+  void fire_timers(Deadline now);
   void sleep();
   void nap();
   void poll(int timeout_ms);

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "runtime/lock_holders.h"
 #include "runtime/wait_event.h"
 #include "txn/patience.h"
 
@@ -382,6 +383,7 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
     const Deadline courtesy_step = limits.considerate ? courtesy.next_step() : kNever;
     task.park_until(std::min({limits.deadline, deadlock_check, courtesy_step}));
     if (locker.turn_is_near.exchange(false)) {
+      runtime::note_holding_locks(true);  // Or its reads could outlast the notice.
       locker.before_turn();
     }
     if (claim(locker, grant)) {

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
+#include "runtime/lock_holders.h"
 #include "runtime/task.h"
 
 namespace baton::txn {
@@ -23,6 +24,7 @@ class BriefSpin {
     if (++looks_ > kMostLooks) {
       return false;
     }
+    runtime::let_holders_pass();
     for (const Deadline until = after(std::chrono::microseconds(4)); Clock::now() < until;) {
       relax_cpu();
     }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "runtime/lock_holders.h"
 #include "txn/core.h"
 #include "txn/orphans.h"
 #include "txn/private_trees.h"
@@ -209,6 +210,7 @@ TxnId Transaction::writer_id() {
     writes_.lane = runtime::thread_index();
     self_.id = core_.order.assign_id();
     core_.participants.add_writer(self_);
+    runtime::note_holding_locks(true);
   }
   return self_.id;
 }
@@ -260,6 +262,7 @@ void Transaction::note_version(TreeId tree, UndoList::Shelf shelf, tree::Version
 // Long before the budget is used up, only a lock that was waited for keeps an entry.
 void Transaction::hold_row_lock(const Grant& grant) {
   row_locks_.push_back(grant);
+  runtime::note_holding_locks(true);
   if (row_locks_.size() > kUncountedRowLocks) {
     core_.lock_budget.take(LockBudget::kEntryBytes);
   }
@@ -438,6 +441,7 @@ void Transaction::finish() {
     core_.participants.remove_writer(self_, wakes);
   }
   release_locks_after({}, wakes);
+  runtime::note_holding_locks(false);
 
   self_.id = TxnId{};
   self_.first_version_page = Participant::kNoVersions;

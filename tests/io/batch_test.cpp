@@ -181,6 +181,26 @@ TEST_P(Batch, ADumpHasItsShareOfABusyDiskBehindAnyLongReports) {
   EXPECT_EQ(std::ranges::count(order, 'l'), 30);
 }
 
+TEST_P(Batch, TheReadsOfLockHoldersPassOthersButNotForEver) {
+  std::string order;
+  std::latch finished(1);
+  runtime::Scheduler scheduler(1);
+  scheduler.spawn([&] {
+    CountingFile file;
+    file.is_open = true;
+    std::vector<Reads> all;
+    for (const char name : std::string("abhhhhhhhhhh")) {
+      runtime::Fiber::running()->holds_locks = name == 'h';
+      all.push_back(Reads({{&file, all.size() << 20, 100}}, Need::kNow,
+                          [&, name](std::size_t, std::string_view) { order += name; }));
+    }
+    std::ranges::for_each(all, [](Reads& reads) { reads.wait(Interruptible::kNo); });
+    finished.count_down();
+  });
+  finished.wait();
+  EXPECT_EQ(order, "hhhhhhhhahhb");
+}
+
 TEST_P(Batch, OnlyAHurriedReadIsStartedInTheMiddleOfARound) {
   const auto is_started = [](bool is_unhurried) {
     const runtime::Unhurried unhurried(is_unhurried);

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/lock_holders.h"
 #include "runtime/sync.h"
 
 namespace baton::runtime {
@@ -168,6 +169,23 @@ TEST(Scheduler, ALockGrantRunsBeforeEarlierWakeUps) {
     });
   }
   EXPECT_EQ(order, "cab");
+}
+
+TEST(Scheduler, AHolderOfLocksThatStepsAsideKeepsItsPlaceButStarvesNobody) {
+  std::string order;
+  {
+    Scheduler scheduler(1);
+    scheduler.spawn([&] {
+      scheduler.spawn([&] { order += 'o'; });
+      note_holding_locks(true);
+      yield();
+      order += 'h';
+      while (order.size() < 2) {
+        yield();
+      }
+    });
+  }
+  EXPECT_EQ(order, "ho");
 }
 
 // Either kind would spin for ever if it could starve the other.

@@ -84,6 +84,24 @@ TEST_F(Admission, ACancelGivesThePlaceUp) {
   });
 }
 
+TEST_F(Admission, ATurnIsAFewRequestsInQuickSuccession) {
+  Scheduler scheduler(1);
+  scheduler.spawn([&] {
+    await_admission();
+    for (std::size_t others = 0; others < WaitingRoom::kMostReady; ++others) {
+      scheduler.spawn([] {});
+    }
+    Fiber& fiber = *Fiber::running();
+    WaitingRoom& room = fiber.worker().waiting_room();
+    const Deadline now = fiber.admitted_at;
+    EXPECT_FALSE(room.try_pass(fiber, now + std::chrono::seconds(1)));
+    for (int request = 1; request < WaitingRoom::kRequestsInTurn; ++request) {
+      EXPECT_TRUE(room.try_pass(fiber, now));
+    }
+    EXPECT_FALSE(room.try_pass(fiber, now));
+  });
+}
+
 TEST_F(Admission, ANewSessionPassesACrowdOfBusyOnes) {
   constexpr std::uint64_t kCrowd = 2000;
   Watermark ready;
