@@ -15,6 +15,7 @@ from driver.processes import RunError, run
 from .lab import Lab, Status, wait_until
 
 WARM_UP_SECONDS = 6
+CAPACITY_SECONDS = 5
 FEW_SESSIONS = 512
 
 
@@ -74,13 +75,16 @@ def busy_cores(node: Status, seconds: float) -> float:
     return float(psutil.Process(node["pid"]).cpu_percent(seconds)) / 100
 
 
-def overload(lab: Lab) -> Timing:
-    primary = lab.primary()
+def measure_capacity(lab: Lab) -> float:
     with lab.paying(FEW_SESSIONS) as payers:
-        payers.offer(-1, WARM_UP_SECONDS)
-        few_cores = busy_cores(primary, lab.options.overload_seconds)
+        payers.offer(-1, 2 + CAPACITY_SECONDS)
         end = time.monotonic()
-    capacity = payers.record.rate(end - lab.options.overload_seconds, end)
+    return payers.record.rate(end - CAPACITY_SECONDS, end)
+
+
+def overload(lab: Lab) -> Timing:
+    """The capacity changes as the data grows, so it is measured before and after."""
+    primary, capacity = lab.primary(), measure_capacity(lab)
     with lab.paying(lab.options.sessions) as payers:
         payers.offer(2 * capacity, 3)
         start = time.monotonic()
@@ -89,13 +93,14 @@ def overload(lab: Lab) -> Timing:
         end = time.monotonic()
         blocked = lab.cluster.ask(address(primary), "SELECT count(*) FROM pg_stat_activity "
                                                     "WHERE wait_event_type = 'Lock'")
-    rate = payers.record.rate(start, end)
+    rate, later = payers.record.rate(start, end), measure_capacity(lab)
     return Timing(
         figures=f"{payers.record.p99(start, end) * 1000:10.0f}"
                 f"{payers.record.longest_gap(start, end):10.2f}",
         remark=f"{rate:,.0f} a second on {cores:.1f} cores, {rate / capacity:.0%} of "
-               f"{capacity:,.0f} on {few_cores:.1f}; {blocked} waited for a lock, and the operator "
-               f"{operator:.1f} s; {lab.primary()['epoch'] - primary['epoch']} handovers")
+               f"{capacity:,.0f} before and {rate / later:.0%} of {later:,.0f} after; "
+               f"{blocked} waited for a lock, and the operator {operator:.1f} s; "
+               f"{lab.primary()['epoch'] - primary['epoch']} handovers")
 
 
 def stall(lab: Lab) -> Timing:
@@ -187,13 +192,15 @@ def lost_pages(lab: Lab) -> Timing:
                f"rebuilding, at a p99 of {record.p99(start, end) * 1000:.1f} ms")
 
 
-def lost_zone(lab: Lab) -> Timing:
-    """The primary's, whose machines all fall silent."""
-    zone = lab.primary()["zone"]
-    nodes = [node for node in lab.up.status() if node["zone"] == zone]
-    with timed(lab) as timing, lab.frozen(nodes):
-        time.sleep(9)
-    return timing
+def lost_zone(role: str) -> Callable[[Lab], Timing]:
+    """That of a node with this role. Its machines all fall silent."""
+    def case(lab: Lab) -> Timing:
+        zone = lab.with_role(role)[0]["zone"]
+        nodes = [node for node in lab.up.status() if node["zone"] == zone]
+        with timed(lab) as timing, lab.frozen(nodes):
+            time.sleep(9)
+        return timing
+    return case
 
 
 def upgrade(lab: Lab) -> Timing:
@@ -216,4 +223,4 @@ CASES = {"overload": overload, "stall": stall, "failover": failover, "pause": pa
          "slow-disk": slow("primary", disk=True), "slow-link": slow("primary", link=True),
          "slow-voter": slow("sync", disk=True, link=True), "slow-relay": slow_relay,
          "slow-pages": slow("pages", disk=True, link=True), "lost-pages": lost_pages,
-         "lost-zone": lost_zone, "upgrade": upgrade}
+         "lost-zone": lost_zone("primary"), "other-zone": lost_zone("sync"), "upgrade": upgrade}

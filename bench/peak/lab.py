@@ -21,6 +21,7 @@ import psutil
 from driver import data
 from driver.answers import check_every_node
 from driver.baton import BatonUp
+from driver.cluster import USE_NO_OTHER_NODE
 from driver.pgbench import report_arguments
 from driver.processes import NIGHT, RunError, format_cores, on_cores, run, started
 from driver.slow_machine import SlowMachine
@@ -71,12 +72,14 @@ class Lab:
         cores = sorted(os.sched_getaffinity(0))
         self.client_cores = cores[-max(1, len(cores) // 4):]
         self.node_cores = cores[:-len(self.client_cores)]
+        workers = max(2, len(cores) // 4)
         pages = ["--page-servers=3", "--page-copies=2"] if options.page_servers else []
         self.up = BatonUp(options.build / "baton", folder / "cluster", len(ZONES) - 1, [
             f"--memory={options.memory}", f"--primary-cores={format_cores(self.node_cores)}",
-            f"--replica-cores={format_cores(self.node_cores)}", *pages])
+            f"--replica-cores={format_cores(self.node_cores)}", f"--replica-workers={workers}",
+            *pages])
         cleanup.callback(self.up.stop)
-        self.start_in_zones(ZONES + "abc" * options.page_servers, max(2, len(cores) // 4))
+        self.start_in_zones(ZONES + "abc" * options.page_servers, workers)
         self.cluster = cluster = self.up.cluster()  # Its roles go stale, but not its addresses.
         data.load(cluster, options.accounts, most_streams=4)
         verifier = quick_verifier(cluster.login["PGPASSWORD"])
@@ -85,7 +88,7 @@ class Lab:
             session.execute("GRANT ALL ON accounts, transfers, holds TO payer")
 
     def start_in_zones(self, zones: str, workers: int) -> None:
-        """Any node may come to lead, so all get the same number of workers."""
+        """Any node may come to lead, so all share the cores, and get the same number of workers."""
         self.up.start()
         self.up.stop()
         for number, zone in enumerate(zones):
@@ -187,7 +190,8 @@ class Lab:
                      env=cluster.environment)
         problems = record.problems(np.array(listed.split(), dtype=np.int64))
         digest = f"SELECT count(*) || ' ' || sum(substr(memo, 9)::bigint) {new_rows}"
-        if len({cluster.ask(node, digest) for node in cluster.nodes}) != 1:
+        if len({run(cluster.psql(node, "-c", USE_NO_OTHER_NODE, "-c", digest),
+                    env=cluster.environment) for node in cluster.nodes}) != 1:
             problems.append("the nodes have different payments")
         if problems := problems + check_every_node(cluster).problems:
             raise RunError("; ".join(problems))
