@@ -11,6 +11,7 @@ from pathlib import Path
 
 from . import checker, recorder, records
 from .copies import Copier
+from .crowd import Crowd
 from .disks import Folders, LoopDisks
 from .faults import Nemesis
 from .lab import ETCD, Lab, node_names
@@ -47,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--page-copies", type=int, default=2, help="fewer than the page servers")
     local.add_argument("--copies", action="store_true",
                        help="keep taking dumps and backups, and read what they restore")
+    local.add_argument("--crowd", type=int, metavar="RATE",
+                       help="add a load that must make so many commits a second, outages included, "
+                            "with each form of leaf in use")
     local.add_argument("--tls", action="store_true", help="not with --partitions; needs openssl")
     local.add_argument("--port", type=int, default=7000, help="the first of 2 a node, and 8 more")
     local.add_argument("--memory", default="64MB")
@@ -114,13 +118,16 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         nemesis.wait_until_whole()
         recorder.prepare(load)
         copying = Copier(lab, load).running() if options.copies else contextlib.nullcontext()
-        with recorder.recording(load), copying:
+        crowd = Crowd(lab, load, options.crowd)
+        crowding = crowd.running() if options.crowd else contextlib.nullcontext()
+        with recorder.recording(load), copying, crowding:
             stuck = not nemesis.survives(schedule(options, nemesis))
         shut = [nodes.index(node["name"]) for node in lab.status()
                 if node["name"] in nodes and not node["serving"]]
         recorder.record_finals(load, journal, gone=shut if stuck else [])
         lab.record_turns()
-        kept = report([options.out])
+        is_crowd_content = stuck or not options.crowd or crowd.report()
+        kept = report([options.out]) and is_crowd_content
     finally:
         lab.close(keep_data=not kept)
     return kept

@@ -92,11 +92,12 @@ def prepare(load: Load) -> None:
         retry(lambda: caught_up(host, lsn)).close()
 
 
-def keep_running_pgbench(load: Load, stopping: threading.Event) -> None:
+def keep_running_pgbench(load: Load, stopping: threading.Event, log_name: str,
+                         *arguments: str) -> None:
     """It ends at its first lost connection, and hangs on a silent one."""
-    command = pgbench(load, "-n", "--client=8", "--jobs=2", "--time=4", "--protocol=prepared",
-                      f"--rate={load.pgbench_rate}", "--latency-limit=500")
-    with (load.folder / "pgbench.log").open("w") as log:
+    command = pgbench(load, "-n", "--jobs=2", "--time=4", "--protocol=prepared",
+                      "--latency-limit=500", *arguments)
+    with (load.folder / log_name).open("w") as log:
         while not stopping.wait(0.1):
             with contextlib.suppress(subprocess.TimeoutExpired):
                 subprocess.run(command, stdout=log, stderr=log, timeout=6, check=False)
@@ -166,7 +167,8 @@ def recording(load: Load) -> Iterator[None]:
         process.start()
     stopping = threading.Event()
     with ThreadPoolExecutor(1) as pool:
-        bench = pool.submit(keep_running_pgbench, load, stopping)
+        bench = pool.submit(keep_running_pgbench, load, stopping, "pgbench.log", "--client=8",
+                            f"--rate={load.pgbench_rate}")
         try:
             yield
         finally:
