@@ -50,7 +50,7 @@ leaves a read inside each turn. So every eighth grant wakes those of the next 32
 Each waiter also looked for a deadlock once a second, which locks all 512 shards of the lock table. It now first looks whether any holder
 of its lock is waiting at all.
 
-## Several requests in a turn, which lost
+## Several requests in a turn
 
 On a quiet machine with 32 cores, `bench/run_peak.py` served 9,990 sessions only four fifths of what 512 make, where nine tenths is the aim. A profile on two busy
 cores showed a small extra cost, spread over whatever first touches a session's state. So the guess was cold caches, and a session was given eight requests in its turn.
@@ -61,5 +61,21 @@ cores showed a small extra cost, spread over whatever first touches a session's 
 | Eight | 98,700, 98,100 and 101,500 |
 
 With eight, 6,400 to 8,700 sessions were waiting for a lock, where none had on two cores. That points at the hottest account's queue, which the waiting
-room does not bound, and not at the room itself. Why that row is passed on more slowly when its queue is long has not been measured. The code is in the commit
-"Give a waiting session several requests in its turn".
+room does not bound, and not at the room itself.
+
+That was right: the row's holders [lost their place on their workers](hot-locks.md#holders-go-first). With settings switched every 2 s in one run, where
+512 sessions had just made 147,000 to 156,000 a second:
+
+| Thousands a second, in two passes | Holders in order | Holders first | p99 then, ms |
+|---|---|---|---:|
+| One request in a turn | 127, 136 | 138, 138 | 100 |
+| **Four** (kept; five windows in each pass) | 108, 129 | 146 to 159, 130 to 142 | 310 |
+| Eight | | 148, 138 | 600 |
+
+Before, a request cost 84 us among 9,990 sessions and 69 among 512, with half of the difference in the kernel. A turn also saves three
+wake-ups in four. Its price is a longer wait for the turn. In the second pass four gained nothing over one, and we do not know why.
+
+## An hour of it
+
+2,000 pgbench sessions paid as fast as replies came for an hour, with three nodes of 128 MB on two cores and the disk of a busy machine. They left out
+the transfer's row, to spare the disk. All 23.2 million payments succeeded, the balances added up, and the primary neither handed over nor called itself slow.

@@ -68,6 +68,27 @@ Settings were switched every four seconds in one unthrottled night, two windows 
 At 55,000 a second, with 5 ms, at most two a second queued, and p99 was 5 to 9 ms in all 15 windows, pinned or not. So 5 ms is kept
 (`txn/patience.h`), and pinning is not. A newcomer whose holder is asleep, as between an interactive client's statements, queues at once.
 
+## Holders go first
+
+A payment that finds a latch taken steps aside, and went to the back of its worker's queue with the hot row still locked. On a saturated worker that is over a
+millisecond. So cold caches were the wrong guess for the long holds. A cheap request that holds a row now runs before those that hold none.
+
+Settings were switched every 2 s under 512 unthrottled sessions on a quiet 32-core machine, two windows each:
+
+| | Thousands a second | Queued a second | A waiter's hold, us |
+|---|---|---|---|
+| Neither this nor the 5 ms of looking again | 151, 155 | 2,730, 2,480 | 68, 68 |
+| Looking again alone | 149, 155 | 250, 180 | 74, 60 |
+| Holders first alone | 153, 159 | 250, 200 | 37, 33 |
+| **Both** | 159, 159 | 190, 180 | 38, 33 |
+| Holders first, and the next waiter's worker kept awake | 160, 158 | 180, 190 | 32, 34 |
+| Holders first, and a spin of 200 us | 154, 157 | 150, 310 | 32, 36 |
+
+A grant reached its waiter in 20 to 35 us in every row, so the last two had nothing to gain. At 90,000 a second, every setting drained the queue of a 0.3 s stall.
+
+Beyond memory, with the disk saturated, the queue still fed itself unless newcomers looked again: a turn took 750 us, where it takes 60. We infer that a few holders
+missed a page, and that their reads waited behind every newcomer's. So those reads, and the ones made on notice of a turn, now go first too.
+
 ## What it gives up
 
 Strict order. A waiter can be passed while it wakes. If it arrives to find the row taken, it goes back to

@@ -55,7 +55,7 @@ bool WaitingRoom::try_pass(Fiber& fiber, Deadline now) {
       return false;
     }
   } else if (fiber.left_in_turn > 0 && kind == Work::kFresh &&
-             now < fiber.admitted_at + kLongestPauseInTurn) {
+             now < fiber.admitted_at + kLongestPauseInTurn && ready_.count(kind) < 3 * kMostReady) {
     --fiber.left_in_turn;
   } else if (!line_of(kind).empty() || ready_.count(kind) >= kMostReady) {
     return false;
