@@ -25,10 +25,15 @@ constexpr int kMostCreditForChanges = 16;
 constexpr int kCreditForRead = 2;
 constexpr int kMostCreditForReads = 8;
 constexpr int kMostCredit = kMostCreditForChanges * Frames::kMostFramesInBlock;
-// A page that takes this little earns credit even by its first use.
+// A page that takes this little earns credit even by its first use. A part serves too few keys.
 constexpr int kDenseEnoughToTry = 4;
 // Whole inner nodes may take this share of the pool.
 constexpr std::size_t kInnerShareDivisor = 16;
+
+// It must last through the clock's first turn, which frees nothing.
+std::size_t reserve_for(std::size_t capacity) {
+  return std::max(std::clamp<std::size_t>(capacity / 16, 2, 1024), capacity / 256);
+}
 
 enum class Visit { kUsed, kSpentCredit, kUnwanted };
 
@@ -64,7 +69,7 @@ Visit visit(Frame& frame) {
   }
   if (credit == kNewcomer) {
     const int each = is_changed || is_inner ? kCreditForChange : kCreditForRead / 2;
-    earn(density >= kDenseEnoughToTry ? each : 0, kMostCreditForChanges);
+    earn(density >= kDenseEnoughToTry && !frame.is_part() ? each : 0, kMostCreditForChanges);
   } else if (is_changed || (is_used && is_inner)) {
     earn(kCreditForChange, kMostCreditForChanges);
   } else if (is_used) {
@@ -91,7 +96,7 @@ Evictor::Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& 
       tally_(tally),
       forms_(frames, packing, disk, tally),
       offers_(chunks),
-      reserve_(std::clamp<std::size_t>(frames.capacity() / 16, 2, 1024)),
+      reserve_(reserve_for(frames.capacity())),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
     sweeper.thread = io::start_thread("evictor", [this, &sweeper] { run(sweeper.doorbell); });
@@ -111,7 +116,7 @@ void Evictor::run(io::Doorbell& doorbell) {
     if (&doorbell == &sweepers_.front().doorbell) {
       frames_.warm();
     }
-    const std::size_t free = frames_.free_count();
+    const std::size_t free = frames_.spare_count();
     const std::uint64_t refusals = batch.refusals();
     const bool is_done = free >= reserve_ || evict(batch, reserve_ - free) == 0;
     if (batch.refusals() != refusals) {
@@ -125,7 +130,7 @@ void Evictor::run(io::Doorbell& doorbell) {
 // One sweeper is enough unless most pages have to be written.
 Frame* Evictor::take_if_free() {
   Frame* frame = frames_.try_take_free();
-  const std::size_t free = frames_.free_count();
+  const std::size_t free = frames_.spare_count();
   if (free < reserve_ / 2) {
     for (Sweeper& sweeper : sweepers_) {
       sweeper.doorbell.ring();

@@ -149,11 +149,8 @@ Block* Frames::take_block(Take take) {
   return block;
 }
 
-// A packed frame has two pieces, or counts so if it is a part. So this limit leaves a frame for
-// every block.
 char* Frames::take_piece(const Frame& owner, std::size_t bytes) {
-  if (pieces_.count() + parts_.load(std::memory_order_relaxed) >=
-      2 * (kMostFramesInBlock - 1) * capacity_) {
+  if (pieces_left() == 0) {
     return nullptr;
   }
   const Pieces::Label label{static_cast<std::uint32_t>(&owner - frames_),

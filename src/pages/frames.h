@@ -179,6 +179,10 @@ class Frames {
   std::size_t free_count() const {
     return std::max(free_count_.load(std::memory_order_relaxed), kept_) - kept_;
   }
+  // The same, but less if small pages are about to use up the frames. Then each would take a block.
+  std::size_t spare_count() const {
+    return std::min(free_count(), pieces_left() / (2 * kMostFramesInBlock));
+  }
   // How often a clean page has become dirty.
   std::uint64_t dirtied() const { return shared_.dirtied.load(std::memory_order_relaxed); }
 
@@ -214,6 +218,12 @@ class Frames {
   // Both spaces are dense, so their low bits spread perfectly and keep neighbours in one line.
   std::size_t bucket_index(PageId page) const { return raw(page) & bucket_mask_; }
   std::atomic<Frame*>& bucket(PageId page) const { return buckets_[bucket_index(page)]; }
+  // A packed frame has two pieces, or counts so if it is a part. So this leaves a frame for every
+  // block.
+  std::size_t pieces_left() const {
+    const std::size_t most = 2 * (kMostFramesInBlock - 1) * capacity_;
+    return most - std::min(most, pieces_.count() + parts_.load(std::memory_order_relaxed));
+  }
   std::size_t warm_target() const;
   void touch_next_block();
   bool try_move(Frame& frame, char* piece, bool& freed_block);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -50,7 +51,8 @@ class Pieces {
   // A piece whose move into a hole would help to empty a block, or null.
   char* choose_to_move();
 
-  std::size_t count() const { return count_; }
+  // Any thread may ask.
+  std::size_t count() const { return count_.load(std::memory_order_relaxed); }
   // Of the holes, as many as could be made into whole blocks.
   std::size_t blocks_in_holes() const;
 
@@ -76,7 +78,7 @@ class Pieces {
   void unlink(Block& block);
 
   std::array<Size, kPiecesInBlock.size()> sizes_;
-  std::size_t count_ = 0;
+  std::atomic<std::size_t> count_ = 0;
 };
 
 }  // namespace baton::pages

@@ -127,6 +127,20 @@ TEST_P(LeafParts, ACopyIsNotUsedIfThePartThatItShouldCompleteHasLeft) {
   EXPECT_EQ(get(key(10)), "changed");
 }
 
+TEST(PartsInAPool, CountAsAShortageBeforeTheyUseUpTheFrames) {
+  pages::Frames frames(64);
+  for (bool is_small = true; is_small;) {
+    pages::Frame& frame = *frames.try_take_free();
+    frames.mark_as_part(frame);
+    is_small = frames.try_reshape(frame, {}, "part", 0, 0);
+  }
+  EXPECT_GT(frames.free_count(), 32U);
+  EXPECT_EQ(frames.spare_count(), 0U);
+  while (frames.try_take_free(pages::Frames::Take::kEvenLast) != nullptr) {
+  }
+  EXPECT_LE(frames.used(), frames.capacity() * pages::Frames::kMostFramesInBlock);
+}
+
 TEST_P(LeafParts, ADroppedTreeIsFreedThoughItHasParts) {
   set(key(10), "changed");
   const std::uint64_t before = allocated_pages();
