@@ -52,6 +52,9 @@ Trimming moves the decoding of text to the page server, whose CPU for a summary 
 | A server's disk and link get 15 ms slower | The rate and p99 never left their targets, with the choice of copies as it was |
 | The primary is killed | Nine tenths of the offered rate after 1.25 s |
 
+Later, once, on 32 quiet cores with 5 million accounts and 400 MB a node, and with writers borrowing parts: 96% of 36,800 a second for the 5 s of a
+rebuild, and nine tenths of 20,000 a second 0.25 s after the primary was killed.
+
 ## A writer's rows
 
 A payment borrowed whole leaves, 8 kB in all, so 40,000 a second needed 330 MB/s. A writer needs a frame, whose latch decides who holds the row, so this is the third form after all.
@@ -68,6 +71,14 @@ A part moves to a whole block instead, and is given to a writer only while the l
 
 A second key in the same leaf replaces a saved part, and the third recent miss takes the leaf. With 4 million accounts and 128 MB, a transaction
 borrowed **553 bytes**, in 1.6 loans, of which one in a hundred was a whole leaf.
+
+| 110 million accounts, a 10 GB primary, 48 s of the night at 20,000 a second, one run each | Whole leaves | Parts |
+|---|---|---|
+| MB/s into the primary, at the start and at the end | 176 and 94 | 12 and 34 |
+| Loans a transaction, at the end | 0.84 | 1.37 |
+| The workers' cores, at the end | 3.0 | 3.2 |
+
+There the pool could hold half the accounts, so whole leaves began to save loans, and more and more leaves reached their third miss. **Parts save bytes, and no CPU on one machine,** where a loan's cost is its wake-ups.
 
 ## At full size
 
