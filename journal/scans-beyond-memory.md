@@ -38,6 +38,15 @@ In turns, all threads' CPU. The mix ran for 8 s from 32 sessions beside 1,000 tr
 
 **Both targets are missed.** A summary still reads 240 whole leaves for a twentieth of their bytes. Reading only a leaf's columns would need a checksum for that part alone.
 
+Columns were then unpacked with AVX2, and a passing leaf copied once. By the profile that saved about a tenth of a sum. Against 0.3.0 again, on a machine as busy:
+
+| Ratio | The mix | The sum |
+|---|---|---|
+| With no writes beside it | About 0.5 | About 0.25 |
+| `bench/time_reports.py`, beside 500 transactions a second, three turns | 0.60, 0.63, 0.74 | 0.31, 0.35, 0.40 |
+
+So beside writes both are still missed. The checksum is 14% of a sum. Putting short texts first in a row might save 6% of the mix. Neither format was changed.
+
 With all cached, on one node, a statement took 46 µs in both versions, the newest holds 22 to 28, the recent activity 326 to 381 against 460 to 493, and
 a summary [less](column-chunks.md#when-chunks-are-made). So the reports' own CPU does not now explain why the cached night served a fifth fewer than 0.3.0. The replicas'
 cores are the next suspect.
