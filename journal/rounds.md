@@ -1,0 +1,69 @@
+# Serving writers in rounds
+
+## Problem
+
+At ten times the memory a transaction still cost the primary 101 to 124 µs on a virtual AMD EPYC (Zen 3), against 0.3.0's 120. [Earlier work](cpu-of-a-payment.md)
+was guided by profiles from a Xeon, where workers take half as long. So this began with a profile on the EPYC itself.
+
+## Method
+
+Writes alone, with two replicas, 21 million accounts, 512 MB and 256 clients, after merging had begun. One such machine differs from itself by a fifth between
+runs. So a scratch build read its settings from shared memory, and they took turns every half second within one run. Figures are medians of 6 to 16 such windows.
+**In all but one of the comparisons the host was taking cores**, up to five, so the totals are high and differences under 5% mean little.
+
+## What the profile showed
+
+The kernel had 42%, and no function of ours had more than 1.3%.
+
+| | Share | Cause |
+|---|---|---|
+| Sending replies | 14% | Over loopback that includes the client's receiving, and 4% is waking it |
+| Starting reads | 10% | 0.46 calls a transaction, so a call held only two or three reads, and each tells the device at least once |
+| Sleeping for a slice's mutex | 2% or more | A miss takes it up to four times, and there are nine slices |
+| Giving back a fiber's stack | About 2% | Each split went past the 32 KiB that is kept. Giving that back interrupts every core, and so does the next write to it |
+
+The first guess, that a miss is handed between threads, was wrong: it never leaves its worker. A worker slept only 0.18 times a transaction.
+
+## Rounds
+
+A busy worker looked at the disk every 40 µs and at its sockets every 150, and each finished read woke an idle one. Where every request then waits for a batch
+of log, that hurry gains nothing. First the constants were changed, for all requests:
+
+| µs for a transaction | Eight workers | Four, on a quiet host | Calls to the disk; to `epoll` |
+|---|---|---|---|
+| As it was | 158 | 108 | 0.76; 0.80 |
+| Look every 200 and 300 µs | 164 | | 0.62; 0.53 |
+| Every millisecond | 151 | | 0.49; 0.33 |
+| Reads wake nobody | 152 | | 0.69; 0.70 |
+| No limit from the disk's budget | 168 | | 0.74; 0.82 |
+| Pinned workers | 165 | 104 | 0.79; 0.85 |
+| Batches 1.5 ms apart | 157 | | 0.76; 0.81 |
+| Every millisecond, and no limit | | **91** | 0.20; 0.12 |
+| That, pinned, and reads wake nobody | **136** | | 0.29; 0.20 |
+
+Only together do they gain, since any one of them alone breaks the groups up again. But a report would pay a millisecond for each miss, and so would the holder of a hot lock.
+So what is kept applies only to a worker whose last 64 requests all committed, and only to the reads of look-ahead, which come before any lock.
+
+| With five cores taken by the host | µs | Calls that start reads; to `epoll` |
+|---|---|---|
+| As it was | 159 | 0.46; 0.82 |
+| Rounds of up to 600 µs | 155 | 0.34; 0.33 |
+| Those, with sockets every 150 µs, or 1,500 | 155, 162 | 0.37; 0.44 and 0.35; 0.30 |
+| **Those, with look-ahead's reads outside the disk's budget** (kept) | 151 | 0.18; 0.30 |
+
+The budget had fallen to eight reads a worker, and the rest of a round then went one at a time as those ended.
+
+## Also tried
+
+| | µs, against 168 | Verdict |
+|---|---|---|
+| Sleeping for a slice's mutex at once, as before | 172 | Spinning first is kept |
+| Buffers registered with io_uring | 174 | No |
+| Never looking at a fiber's stack | 174 | No |
+| Prefetching the next fiber's stack | 167 | No |
+| The program's code in huge pages | 167 | No. A worker runs through 520 pages of code, the kernel's included, so we had expected more. Perhaps the host's own pages are small |
+| The heap in huge pages | Workers took 145, against 142 | No, and it costs memory |
+| Sessions on four of the eight workers, without rounds | 108, against 101 to 124 in other runs | No. A session cannot move when the load grows |
+| Only a payer's row in the pool, in place of its leaf | Not built | Reads are 1.09 to 1.17 since index inserts read nothing. By arithmetic, payees would gain what payers lose |
+
+Look-ahead now finds a plan's keys once, and reads only their parameters. That part of a profile went from 1.1% to 0.5%.
