@@ -36,7 +36,7 @@
 #include "log/ring.h"
 #include "log/segments.h"
 #include "log/writer.h"
-#include "runtime/sync.h"
+#include "runtime/crowded_watermark.h"
 
 namespace baton::log {
 
@@ -260,7 +260,7 @@ class Log {
   std::atomic<Role> role_ = Role::kFollower;
   std::atomic<Lsn> epoch_record_{};  // On a primary, nothing more is saved until this is.
   std::atomic<Lsn> elsewhere_{};     // The best acknowledgement, or the primary's saved position.
-  runtime::Watermark saved_;
+  runtime::CrowdedWatermark saved_;
 
   // Used only by the follower's thread.
   bool is_all_saved_ = false;  // As in the control file.

@@ -24,7 +24,7 @@ bool WaitList::wake_first(WakeBatch& batch, Turn turn) {
 }
 
 void WaitList::wake_through(std::uint64_t rank, WakeBatch& batch) {
-  while (!waiters_.empty() && waiters_.front().rank <= rank) {
+  while (has_any_through(rank)) {
     wake_first(batch);
   }
 }

@@ -23,8 +23,11 @@ class WaitList {
   // Lets a waker finish, since those that it has released may destroy the list at once.
   ~WaitList() { const std::scoped_lock guard(lock); }
 
-  // These three need `lock`.
+  // These four need `lock`.
   void add(Waiter& waiter);
+  bool has_any_through(std::uint64_t rank) const {
+    return !waiters_.empty() && waiters_.front().rank <= rank;
+  }
   bool wake_first(WakeBatch& batch, Turn turn = Turn::kInOrder);
   void wake_through(std::uint64_t rank, WakeBatch& batch);
 
