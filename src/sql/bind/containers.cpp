@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
@@ -161,8 +162,9 @@ ExprPtr assign_part(Scope& scope, const ExprPtr& whole, const ast::Expr& part,
   for (const ast::Expr* step = &part; !step->as<ast::ColumnRef>();) {
     steps.push_back(step);
     const auto* subscript = step->as<ast::Subscript>();
-    step = (subscript != nullptr ? subscript->argument : step->as<ast::FieldSelection>()->argument)
-               .get();
+    const auto* field = step->as<ast::FieldSelection>();
+    CHECK(subscript != nullptr || field != nullptr, "a part is neither an element nor a field");
+    step = (subscript != nullptr ? subscript->argument : field->argument).get();
   }
   std::ranges::reverse(steps);
   return with_part(scope, whole, steps, value);

@@ -70,6 +70,7 @@ class Dumper {
     }
     return buffer_.data() + used_;
   }
+  // NOLINTNEXTLINE(clang-analyzer-core.NullPointerArithm): reserve() never gives null.
   void commit(const char* end) { used_ = end - buffer_.data(); }
 
   Options options_;

@@ -300,7 +300,7 @@ void require_outside_partition_key(const Table& table, ColumnPosition column,
 void attach_partition(Edit& edit, const ast::QualifiedName& parent_name, Oid oid,
                       const ast::PartitionBound& bound) {
   edit.lock_family(oid);
-  Table partition = *edit.lock(oid);
+  Table partition = edit.lock(oid).value();
   edit.require_no_deferred_checks(partition, "ATTACH PARTITION");
   const auto with_partition = [&](Table parent) {
     require_partitioned(parent);

@@ -224,17 +224,17 @@ ast::SequenceOptions convert_sequence_options(const List* list) {
     if (name == "as") {
       set(result.type, convert_type(as<TypeName>(option.arg)));
     } else if (name == "increment") {
-      set(result.increment, *option_integer(option));
+      set(result.increment, option_integer(option).value());
     } else if (name == "minvalue") {
       set(result.min_value, option_integer(option));
     } else if (name == "maxvalue") {
       set(result.max_value, option_integer(option));
     } else if (name == "start") {
-      set(result.start, *option_integer(option));
+      set(result.start, option_integer(option).value());
     } else if (name == "restart") {
       set(result.restart, option_integer(option));
     } else if (name == "cache") {
-      set(result.cache, *option_integer(option));
+      set(result.cache, option_integer(option).value());
     } else if (name == "cycle") {
       set(result.cycle, as<Boolean>(option.arg).boolval);
     } else if (name == "owned_by") {

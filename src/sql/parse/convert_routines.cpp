@@ -228,7 +228,7 @@ std::pair<std::string, ast::QualifiedName> split_part_name(const Node& object) {
 
 ast::RoutineName convert_routine_name(ObjectType type, const Node& object) {
   const auto& routine = as<ObjectWithArgs>(&object);
-  ast::RoutineName name{*routine_kind(type), convert_name(routine.objname, -1)};
+  ast::RoutineName name{routine_kind(type).value(), convert_name(routine.objname, -1)};
   if (!routine.args_unspecified) {
     name.inputs = map<TypeName>(routine.objargs, convert_parameter_type);
   }
