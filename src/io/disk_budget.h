@@ -28,7 +28,7 @@ class DiskBudget {
  public:
   static constexpr unsigned kMostDepth = 32;
   static constexpr unsigned kLeastPressingDepth = 8;
-  static constexpr unsigned kLeastPatientDepth = 1;
+  static constexpr unsigned kLeastPatientDepth = 4;  // With less, long reports take seconds.
 
   static DiskBudget& of_this_node();
 
