@@ -83,7 +83,8 @@ Log::Log(const LogOptions& options, Lsn known_saved)
 Log::~Log() { housekeeper_.stop(); }
 
 void Log::create_after(const LogOptions& options, const History& history, Checksum checksum) {
-  CHECK(!options.disk->exists(options.dir), "a log is already there");
+  CHECK(!options.disk->exists(options.dir) || options.disk->list(options.dir).empty(),
+        "a log is already there");
   const ControlFile created(*options.disk, options.dir, new_control(options, history, checksum));
 }
 

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "io/lodged_folder.h"
 #include "log/file_format.h"
 
 namespace baton::pages {
@@ -73,8 +74,11 @@ Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(option
     throw SqlError(sqlstate::kObjectInUse, "data folder \"{}\" is in use by a running node",
                    options_.dir.string());
   }
-  if (purpose != Purpose::kFill) {
-    purpose == Purpose::kOpen ? check_can_open() : empty();
+  if (purpose == Purpose::kOpen) {
+    check_can_open();
+    lodge_log();
+  } else if (purpose == Purpose::kReplace) {
+    empty();
   }
 }
 
@@ -116,9 +120,12 @@ std::string Folder::read_copy_note() const {
 
 void Folder::remove_log() const {
   disk().remove(options_.dir / kMirrorDir);
+  io::remove_lodged_folder(options_.dir / kLogDir);
   disk().remove(options_.dir / kLogDir);
   disk().sync_folder(options_.dir);
 }
+
+void Folder::lodge_log() const { io::lodge_folder(options_.dir / kLogDir, options_.log_home); }
 
 void Folder::empty() const {
   if (!is_given_up(options_)) {

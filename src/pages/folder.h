@@ -23,6 +23,7 @@ struct KeptPages;
 
 struct StorageOptions {
   std::filesystem::path dir;
+  std::filesystem::path log_home;                      // If the log is to be on another device.
   std::size_t memory_bytes = 256 << 20;                // The buffer pool and the log's buffer.
   std::uint64_t checkpoint_log_bytes = 1ULL << 30;     // About the most log that recovery replays.
   Duration checkpoint_time = std::chrono::minutes(2);  // The same, in time, for a quiet log.
@@ -77,6 +78,7 @@ class Folder {
   void mark_unfinished(std::string_view note) const;
   std::string read_copy_note() const;
   void remove_log() const;
+  void lodge_log() const;
   void empty() const;
   // Call once everything in a replaced folder is durable.
   void mark_whole() const;

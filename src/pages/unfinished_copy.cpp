@@ -50,6 +50,7 @@ void UnfinishedCopy::erase() {
 }
 
 void UnfinishedCopy::create_log(const log::History& history, log::Checksum checksum) {
+  folder_.lodge_log();
   log::Log::create_after(log_options(), history, checksum);
   log_.emplace(log_options(), history.end);
 }

@@ -289,6 +289,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   const bool named = top.has("name");
   top.text("name", config.name);
   top.path("data_dir", config.data_dir, folder);
+  top.path("log_dir", config.log_dir, folder);
   read_archive(top, folder, config);
   top.text("host", config.host);
   top.number("port", config.port);
@@ -455,6 +456,9 @@ void write_config(const Config& config, const fs::path& file) {
                     {"user", config.user},
                     {"database", config.database},
                     {"password_verifier", config.password_verifier}};
+  if (!config.log_dir.empty()) {
+    table.insert("log_dir", config.log_dir.string());
+  }
   if (config.temp_file_bytes) {
     table.insert("temp_file_limit", format_size(*config.temp_file_bytes));
   }

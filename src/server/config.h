@@ -21,6 +21,7 @@ inline constexpr std::uint64_t kAsTheDiskAllows = std::uint64_t{1} << 62;
 struct Config {
   std::string name = "node0";
   std::filesystem::path data_dir;  // In a file, relative to that file's folder.
+  std::filesystem::path log_dir;   // Likewise. If it is empty, the log stays where it is.
   // `archive_dir`, likewise. An archive of the log allows recovery to any point since a backup. It
   // is off because only an operator knows of a folder on other disks, and it grows until it is
   // pruned. Set it wherever a mistake must be undone (journal/point-in-time.md).

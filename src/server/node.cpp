@@ -256,7 +256,7 @@ std::uint64_t room_for_data(const Config& config, std::uint64_t promised) {
          sql::exec::SpillFile::sacrifice_largest()) {
     room = io::free_bytes_at(config.data_dir);
   }
-  return room;
+  return config.log_dir.empty() ? room : std::min(room, io::free_bytes_at(config.log_dir));
 }
 
 void take_memory(const Config& config) {
@@ -275,6 +275,7 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
   const bool always_packs = ::secure_getenv("BATON_DEBUG_PACKING") != nullptr;
   return {
       .storage = {.dir = config.data_dir,
+                  .log_home = config.log_dir,
                   .memory_bytes = cache_memory(config),
                   .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
                   .disk = &disk,
@@ -297,6 +298,10 @@ void run_node(const Config& config) {
     tls.emplace(*config.tls);
   }
   const runtime::TlsIdentity* identity = tls ? &*tls : nullptr;
+  if (!config.log_dir.empty() && !std::filesystem::is_directory(config.log_dir)) {
+    throw std::runtime_error(
+        fmt::format("log_dir {} is not a folder. Is its device mounted?", config.log_dir.string()));
+  }
   take_memory(config);
   SqlDoor door(config, identity);
   io::WaitingDisk disk(

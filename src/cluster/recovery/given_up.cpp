@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cluster/folder.h"
+#include "io/lodged_folder.h"
 #include "io/waiting_disk.h"
 #include "pages/folder.h"
 
@@ -17,6 +18,9 @@ namespace fs = std::filesystem;
 constexpr std::array kFoldersOfData = {"log", "pages"};
 
 void link_folder(const fs::path& from, const fs::path& to) {
+  if (fs::is_symlink(from)) {  // To another device.
+    return io::copy_files(from, to);
+  }
   io::Disk& disk = io::system_disk();
   disk.create_folder(to);
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {

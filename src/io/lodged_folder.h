@@ -1,0 +1,20 @@
+// A folder of files that is kept on another device, with a link in its place. Every call blocks,
+// and a failure throws SqlError.
+//
+// Invariant: the link always leads to a whole folder. That is named after the folder that holds the
+// link, so a copy of the link never writes to the original's files, or removes them.
+#pragma once
+
+#include <filesystem>
+
+namespace baton::io {
+
+// Moves `folder` into `home`, or creates it there. With no `home`, it stays on its device.
+void lodge_folder(const std::filesystem::path& folder, std::filesystem::path home);
+// Does nothing unless `folder` is a link.
+void remove_lodged_folder(const std::filesystem::path& folder);
+
+// Durably. `to` is created.
+void copy_files(const std::filesystem::path& from, const std::filesystem::path& to);
+
+}  // namespace baton::io

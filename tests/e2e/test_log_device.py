@@ -1,0 +1,79 @@
+"""With `log_dir`, the log is kept on another file system than the pages."""
+
+import re
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture
+def device():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+def set_log_dir(cluster, node, home):
+    settings = cluster.folder / f"node{node}.toml"
+    others = re.sub(r"log_dir = .*\n", "", settings.read_text())
+    settings.write_text((f"log_dir = '{home}'\n" if home else "") + others)
+    return settings
+
+
+def restart(cluster, node, home):
+    cluster.kill(node)
+    set_log_dir(cluster, node, home)
+    cluster.start_node(node)
+    cluster.wait_until_all_serve()
+
+
+def test_the_log_moves_with_commits_that_no_checkpoint_has(device, standalone):
+    data = standalone.folder / "node0"
+    standalone.psql("CREATE TABLE t (n int)")
+    for count, (home, expected) in enumerate([(device, device), (None, device), (data, data)], 1):
+        standalone.psql("INSERT INTO t VALUES (1)")
+        restart(standalone, 0, home)
+        assert standalone.rows("SELECT count(*) FROM t") == [(count,)]
+        assert (data / "log").resolve().parent == expected.resolve()
+    assert list(device.iterdir()) == []
+
+
+def test_a_node_that_lost_its_log_copies_one_to_the_same_device(device, cluster):
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n")
+    restart(cluster, 2, device)
+    cluster.kill(2)
+    (log,) = device.iterdir()
+    shutil.rmtree(log)
+    cluster.psql("INSERT INTO t VALUES (2)")
+    cluster.start_node(2)
+    cluster.wait_until_all_serve()
+    cluster.wait_for_replicas()
+    assert cluster.rows("SELECT sum(n) FROM t", node=2) == [(3,)]
+    assert list(device.iterdir()) == [(cluster.folder / "node2/log").resolve()]
+
+
+def test_a_device_that_is_not_mounted_costs_no_data(device, cluster, baton):
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.psql("CHECKPOINT", node=2)
+    cluster.kill(2)
+    refused = baton("serve", "--config", set_log_dir(cluster, 2, device / "absent"))
+    assert refused.returncode == 1 and "log_dir" in refused.stderr
+    assert (cluster.folder / "node2/checkpoint").exists()
+
+
+def test_a_copy_of_the_folder_leaves_the_first_log_alone(device, standalone):
+    data, first = standalone.folder / "node0", standalone.folder / "first"
+    restart(standalone, 0, device)
+    standalone.psql("CREATE TABLE t AS SELECT 1 AS n")
+    standalone.kill(0)
+    shutil.copytree(data.rename(first), data, symlinks=True)
+    standalone.start_node(0)
+    standalone.wait_until_all_serve()
+    assert standalone.rows("UPDATE t SET n = n + 1 RETURNING n") == [(2,)]
+    standalone.kill(0)
+    shutil.rmtree(data)
+    first.rename(data)
+    standalone.start_node(0)
+    standalone.wait_until_all_serve()
+    assert standalone.rows("TABLE t") == [(1,)]
