@@ -71,3 +71,16 @@ So pinning did nothing until the larger cause had gone, and we had twice conclud
 ## Fourth question
 
 With that, does the whole night hold for ten minutes at fifty times and at ten times, and at what rate? That takes all thirteen machines.
+
+It held its rate, and not its p99. One run each, with five pinned workers and the writers on the primary's other three cores:
+
+| | p99 by minute, ms | Reports a second; worst replica's p99 | Lag, p99 | Dump, MB/s |
+|---|---|---|---|---|
+| Fifty times at 20,000, at `13534cd3`. Eleven replicas' figures; stopped before `check.sql` had ended | 15, 41, 2,827, 18, 19, 27, 23, 31, 26, 28 | 36,000; 907 | | 382 |
+| Ten times at 30,000, at `f532245d` | 67, 88, 77, 117, 58, 94, 178, 229, 199, 215 | 36,500; 1,776 | 58 | 525 |
+
+- The backlog of 3 s came at about the time that merging began. Nothing was logged, and it is not traced.
+- At fifty times a report needed 9 reads at first and 33 by the eighth minute, as queued changes pushed the parents of leaves out of the cache.
+- At ten times the worst replica was a voter, whose range summaries had a p99 of 14 s. We infer that the disk's budget had left them one read in flight.
+- Writes alone at ten times, before merging, had a p99 of 10 to 12 ms at 20,000 a second, 10 to 14 at 25,000 and 18 to 33 at 30,000. At 40,000, from
+  another machine and with six workers, the primary was saturated and a backlog of a second stayed.
