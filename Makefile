@@ -2,8 +2,8 @@
 
 PYTHON := /usr/bin/python3
 CORES := $(shell nproc)
-# An end-to-end test runs a cluster and its clients, on about four cores of its own.
-PYTEST := $(PYTHON) -m pytest -q --numprocesses=$(shell expr \( $(CORES) + 3 \) / 4)
+# An end-to-end test runs a cluster and its clients, on three cores of its own.
+PYTEST := $(PYTHON) -m pytest -q --numprocesses=$(shell expr $(CORES) / 3 \| 1)
 CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --progress --test-dir
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh') $(wildcard packaging/debian/*)
