@@ -88,6 +88,15 @@ def test_what_may_not_fit_is_refused(node, sessions, query, parameters):
     assert all(isinstance(each, int) or each == OUT_OF_MEMORY for each in outcomes)
 
 
+def test_triggers_that_nest_with_large_rows_are_refused(node):
+    node.psql("""
+        CREATE FUNCTION again() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO large SELECT NEW.id + 1, NEW.body WHERE NEW.id < 80; RETURN NULL; END $$;
+        CREATE TRIGGER again BEFORE INSERT ON large FOR EACH ROW EXECUTE FUNCTION again()""")
+    insert = "INSERT INTO large VALUES (1, repeat('x', 9000000))"
+    assert at_once(node, 1, insert) == {OUT_OF_MEMORY: 1}
+
+
 def test_a_refused_message_leaves_the_session_usable(node):
     with contextlib.ExitStack() as stack, node.connect() as session:
         with pytest.raises(psycopg.errors.OutOfMemory):

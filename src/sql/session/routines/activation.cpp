@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/heap.h"
 #include "sql/session/routines/interpreter.h"
 
 namespace baton::sql::routines {
@@ -10,6 +11,7 @@ namespace {
 // Runs statements in the middle of another, on the session's own stack.
 StatementFrame open_call(Environment& env) {
   env.require_stack_for_call();
+  runtime::heap::make_room();  // Each level keeps what the statement that it is in has copied.
   env.replies.reveal_contents();
   env.refresh_identity();
   return env.open_frame();

@@ -242,6 +242,7 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
   };
   // The variables may change while a loop reads its rows.
   const auto parameters = [&]() -> std::span<const Value> {
+    const runtime::heap::Refusable refusable;
     for (const EmbeddedPlan::Use& use : plan_->uses) {
       parameters_.push_back(use.value_in(around.variables[use.variable], arena_).copy_to(arena_));
     }

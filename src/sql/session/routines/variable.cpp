@@ -3,8 +3,14 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "runtime/heap.h"
 
 namespace baton::sql::routines {
+
+void Cell::make_room(std::size_t bytes) {
+  bytes >= runtime::heap::kLargeBytes ? runtime::heap::make_room(bytes)
+                                      : runtime::heap::make_room();
+}
 
 void Variable::declare_fields(const ShapePtr& shape) {
   take_shape(shape);
@@ -71,6 +77,12 @@ void Variable::set_field(std::size_t index, Value value, Type from, types::Conte
 
 void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
                        types::Context& context) {
+  std::size_t growth = 0;
+  const Cell fresh;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    growth += (i < fields_.size() ? fields_[i] : fresh).growth_for(values[i]);
+  }
+  Cell::make_room(growth);
   if (type_.id == TypeId::kRecord) {
     take_shape(shape);
   }
@@ -81,7 +93,7 @@ void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
                                                             (*shape_)[i].type, context);
   }
   for (std::size_t i = 0; i < converted.size(); ++i) {
-    fields_[i].set(converted[i]);
+    fields_[i].set_within_room(converted[i]);
   }
   is_null_row_ = false;
 }

@@ -20,8 +20,21 @@ using ShapePtr = std::shared_ptr<const types::RowShape>;
 class Cell {
  public:
   Value get() const { return value_; }
-  // The value may lie in this cell.
+  // The value may lie in this cell. Throws 53200, changing nothing, if there is no room for it.
   void set(Value value) {
+    if (const std::size_t bytes = growth_for(value); bytes != 0) {
+      make_room(bytes);
+    }
+    set_within_room(value);
+  }
+  // The same in steps, for cells that must change together.
+  std::size_t growth_for(Value value) const {
+    return value.has_bytes() && value.as_bytes().size() > bytes_.capacity()
+               ? value.as_bytes().size()
+               : 0;
+  }
+  static void make_room(std::size_t bytes);
+  void set_within_room(Value value) {
     if (value.has_bytes()) {
       bytes_.assign(value.as_bytes());
       value = Value::of_bytes(bytes_);
