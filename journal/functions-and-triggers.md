@@ -50,6 +50,14 @@ by half between runs, and these are its best.
 An assignment that has once proved plain now skips the checks of its variables' types, and a loop's counter is set in place. Those took the loop
 to 0.29 and then 0.19, against 0.40. In that run PostgreSQL used at least 1.7 times Baton's CPU in every row. Runs differ by a quarter.
 
+A row with a BEFORE trigger cost three plain updates. A quarter of that was the entry in the lock table, which stayed until the commit, and
+two reads that looked for a later statement's change when no later statement had begun. Past 64 locks, the entry now goes once the row has its stamp. Short
+transactions keep theirs, or waiters at a hot row would lose their places. With both changes, PostgreSQL's CPU went from 1.5 times Baton's to 2.5. They were not timed apart.
+The fees went from 1.7 to 2.8 once `text || numeric` no longer looked up its cast for each row.
+
+In a profile of the night's writes on one core, frames, held replies, triggers, notifications and temporary shapes had 0.7% of the primary's 7,137 samples.
+That counts code that is in or inlined from their files, and not what it calls. No build without them was there to compare.
+
 ## Whose rights
 
 The first rule switched roles at the call of a user's function during upkeep. A review of every path found five ways round that, each of

@@ -33,3 +33,6 @@ Accounts had fewer transfers than a statement shows, so it looked in every parti
 Random ones did in 11 of 16 seeds.
 
 **PostgreSQL's hash.** `pg_dump` loads rows straight into their partitions, so any other hash would refuse them.
+
+**Published under the table's name.** A partition's changes are logged in its root's column order if any publication goes by the root, so alike partitions share one
+description and a consumer is not told of the table again at every row. A second copy of each change, for consumers that want partitions, would have doubled the log.

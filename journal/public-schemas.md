@@ -22,10 +22,28 @@ No option below was timed against another. They were chosen by what has to stay 
 Server CPU, as PostgreSQL 18's over Baton's, at best of two runs on a busy machine: GIN searches 2.9, inserts under GIN 0.6, under a domain's
 check 0.9 and under an exclusion constraint 12, a PL/pgSQL aggregate 1.3, and `pg_notify` 1.4.
 
+Inserts under GIN, with rows of 3 to 14 tokens, were later 0.8 to 1.3 in one statement and 0.5 to 0.8 a row at a time. The profile is flat: each token is a logged write
+of about 1.7 µs, where PostgreSQL appends a row's tokens to one pending list. Only such a list would close that, and every search would have to read it. It was not tried.
+
+Policies were at first a filter over the rows that a statement had written. A row that `ON CONFLICT DO NOTHING` skipped never reached it, and a forbidden row
+could learn from 23505 that a key exists. The writer now asks before any constraint, which also gave `MERGE` its policies.
+
+## What generating them found
+
+Fixed cases had passed, and 17 schemas had loaded. Generated triggers, calls and dumps then found these at once:
+
+- The generator's tenant had no rights to the schema, so both servers had refused every statement before any policy ran.
+- `SET a[1] = ...`, transition tables of a partitioned table, and a view over a user's function with no alias were refused.
+- In a `MERGE`, PostgreSQL's `UPDATE OF` goes by all the actions' columns.
+- `CASCADE` stopped at a policy, and `pg_dump`'s scripts failed on a partitioned table's replica identity and on a check that names a later table.
+
+A check whose literal names its own table still cannot be in `CREATE TABLE`, where `pg_dump` puts it. `baton dump` carries it.
+
 ## Running them
 
 Six pgledger payers, and a producer and two workers each of pg-boss 12 and Graphile Worker 0.18, ran against three nodes while the primary was
 killed twice. All 6,064 acknowledged transfers were there once, with balances that fit, and each of 705 jobs was finished once.
+A later run had 14,760 transfers and 1,445 jobs, with the same result. pgledger's own tests, in Go, were not run.
 
 pg-boss's own tests make and drop a schema each, and ran a 1 GB node out of memory. Every cached plan and function body kept its whole
 catalog alive, and counted only its own bytes. Those caches now keep entries for six catalogs at most.

@@ -42,4 +42,9 @@ row, and holding back rows to sort them though they were in order.
 Batches did nothing measurable for a refresh, where making and packing leaves is over half of the work. Idle workers now do that (`shared_fill.h`). On
 two busy cores a copy's elapsed time went from 1.9 times as fast as PostgreSQL's to 1.8 and 2.3, so **that gain is not shown**.
 
-A one-row statement spends a third of its time copying its path. Letting an append share its leaf with older states would end most of that. It was not tried.
+A one-row statement spent 45% of its time copying its path, because its own view held the state from before it. An insert of values that can read no table
+now lets go of that, and went from 1.1 to 2.6. Letting appends share a leaf would have saved only the leaf's part, about half.
+
+In a refresh, g++ had made `rep movs` of each short copy whose bound it knew: 17% of the time. With that mended, and narrow numbers packed four at once, a copy went from 1.3 to 1.4 and
+one with an index from 1.2 to 1.6, which is within this machine's noise. What is left is flat. Baton packs and compresses each leaf, and PostgreSQL's figure leaves out the
+processes that write its log and pages.
