@@ -1,6 +1,9 @@
 """One report on many replicas gives what one node would."""
 
+import contextlib
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -73,7 +76,9 @@ def test_joins_partitions_parameters_and_settings_go_along(spread):
         GROUP BY 1, 2 ORDER BY 1, 2""", [20])
     assert assert_same_when_spread(
         session, "SELECT count(*) FROM days WHERE at >= '2030-01-03Z'") == [(9121,)]
-    wait_until(lambda: session.execute(TOTAL) and all(
+    # Of a short one, the session may run every share before the last replica is asked.
+    long = "SELECT max(md5(repeat(id::text, 200))) FROM payments"
+    wait_until(lambda: session.execute(long) and all(
         rows_read(cluster, other) for other in others(cluster, node)), "every replica has read")
     assert rows_read(cluster, cluster.primary()) == on_primary
 
@@ -128,6 +133,47 @@ def test_a_cancel_reaches_the_shares(spread):
     assert b"canceling statement" in session.pgconn.get_result().error_message
     wait_until(lambda: not running(), "every share has stopped")
     session.close()
+
+
+@pytest.mark.parametrize("options", [["--tls"], ["--page-servers=2", "--page-copies=2"]])
+def test_totals_hold_beside_transfers_and_changes_of_primary(start_cluster, options):
+    cluster = start_cluster(replicas=3, options=options)
+    cluster.psql(SETUP)
+    cluster.wait_for_replicas()
+    [total] = cluster.rows(TOTAL)
+    ended = threading.Event()
+
+    def repeat(node, sql):
+        seen = set()
+        while not ended.wait(0.05):
+            with contextlib.suppress(psycopg.OperationalError), cluster.connect(node) as session:
+                session.execute("SET debug_parallel_query = on")
+                while not ended.wait(0.01):
+                    with contextlib.suppress(psycopg.errors.ReadOnlySqlTransaction):
+                        seen.update(session.execute(sql))
+        return seen
+
+    def check():
+        cluster.wait_until_all_serve()
+        with cluster.connect() as session:
+            session.execute("SET debug_parallel_query = on")
+            assert assert_same_when_spread(session, TOTAL) == [total]
+
+    transfer = ("UPDATE payments SET amount = amount + sign(id - 6000.5) "
+                "WHERE id IN (1, 12000) RETURNING true")
+    with ThreadPoolExecutor(8) as pool:
+        runs = [pool.submit(repeat, node, sql) for node in range(4) for sql in (TOTAL, transfer)]
+        try:
+            check()
+            voter = cluster.with_role("sync")[0]
+            wait_until(lambda: cluster.switch_over(voter), "the primary hands over")
+            check()
+            cluster.kill(old := cluster.primary())
+            cluster.start_node(old)
+            check()
+        finally:
+            ended.set()
+    assert set().union(*(run.result() for run in runs)) == {total, (True,)}
 
 
 @pytest.mark.sanitize
