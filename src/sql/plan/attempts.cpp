@@ -50,9 +50,24 @@ bool has_attempt(const Node& node) {
          std::ranges::any_of(node.inputs, [](const NodePtr& input) { return has_attempt(*input); });
 }
 
-NodePtr attempt_before(const NodePtr& hopeful, const NodePtr& safe, double most_work,
-                       Estimate estimate) {
-  return make_node({Attempt{most_work},
+double cost_of_scans(const Node& node) {
+  double total = node.inputs.empty() ? node.estimate.total : 0;
+  for (const NodePtr& input : node.inputs) {
+    total += cost_of_scans(*input);
+  }
+  return total;
+}
+
+// An attempt fails where rows are fewer than was thought. Then so are those that the safe plan
+// joins and sorts, and only what it scans is sure.
+double work_allowed(const Node& hopeful, const Node& safe) {
+  constexpr double kMostTimesScans = 8;
+  return std::max(2 * hopeful.estimate.total,
+                  std::min(safe.estimate.total / 2, kMostTimesScans * cost_of_scans(safe)));
+}
+
+NodePtr attempt_before(const NodePtr& hopeful, const NodePtr& safe, Estimate estimate) {
+  return make_node({Attempt{work_allowed(*hopeful, *safe)},
                     {hopeful, safe},
                     keep_needed(safe->columns, ColumnSet(hopeful->columns)),
                     estimate,
@@ -75,8 +90,7 @@ NodePtr Planner::with_attempt(const bound::Rel& rel, NodePtr node,
   if (worst > kLeastGain * likely && !has_attempt(*node)) {
     const NodePtr safe = on_trial([&] { return make(true); });
     if (safe && kLeastGain * safe->estimate.total < worst && !have_same_steps(*safe, *node)) {
-      return attempt_before(node, safe, std::max(2 * likely, safe->estimate.total / 2),
-                            node->estimate);
+      return attempt_before(node, safe, node->estimate);
     }
   }
   if (has_met_risk_ && likely > kLeastGain * cost::kWorthASecondLook) {
@@ -85,7 +99,7 @@ NodePtr Planner::with_attempt(const bound::Rel& rel, NodePtr node,
     is_hopeful_ = false;
     if (hopeful && kLeastGain * hopeful->estimate.total < likely && can_be_given_up(*hopeful) &&
         !have_same_steps(*hopeful, *node)) {
-      return attempt_before(hopeful, node, likely / 2, node->estimate);
+      return attempt_before(hopeful, node, node->estimate);
     }
   }
   return node;

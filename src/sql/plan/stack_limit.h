@@ -18,7 +18,11 @@ class StackLimit {
   }
 
  private:
+#ifdef __SANITIZE_ADDRESS__
+  static constexpr std::ptrdiff_t kBytes = 800 << 10;  // Frames and stacks are larger there.
+#else
   static constexpr std::ptrdiff_t kBytes = 400 << 10;
+#endif
 
   static const char* here() { return static_cast<const char*>(__builtin_frame_address(0)); }
 
