@@ -73,7 +73,8 @@ Storing them first then moved volatile calls ahead of those above, so a statemen
 
 A scan in an index's order is charged a twentieth of the rows that it may pass over, in case those that it wants come late. So it lost to plans that were
 ten times slower. PostgreSQL takes the risk. An `Attempt` takes it too, but only until it has spent half of what the safe plan costs. It counts rows and not time, so a
-query's plan does not depend on the machine's load.
+query's plan does not depend on the machine's load. Half of a plan that was thought to join a billion rows was over 20 s, where that plan took 12 ms.
+So an attempt now also ends at eight times the cost of the safe plan's scans.
 
 With it came the tighter of two bounds on a page, a second plan for values under a LIMIT, and ties that are asked for a few at a time, which showed no gain of its own.
 
