@@ -85,7 +85,11 @@ class Interpreter {
   std::size_t field_of(const pl::Target& target) const;
   Type type_of(const pl::Target& target) const {
     const Variable& variable = variables_[target.variable];
-    return target.fields.empty() ? variable.type() : (*variable.shape())[field_of(target)].type;
+    if (target.fields.empty()) {
+      return variable.type();
+    }
+    const std::size_t field = field_of(target);  // It throws if there is no shape.
+    return (*variable.shape())[field].type;
   }
   // It leaves subscripts aside.
   void set(const pl::Target& target, TypedValue given) {
