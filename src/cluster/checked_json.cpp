@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include "base/error.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 
 namespace baton::cluster {
 namespace {
@@ -23,12 +23,12 @@ void write_checked_json(const std::filesystem::path& file, nlohmann::json object
   object["format"] = kCheckedJsonFormat;
   const std::uint64_t checksum = checksum_of(object);
   object["checksum"] = checksum;
-  write_private_file(file, object.dump());
+  io::write_private_file(file, object.dump());
 }
 
 nlohmann::json read_checked_json(const std::filesystem::path& file) {
   using nlohmann::json;
-  json object = json::parse(read_private_file(file), nullptr, /*allow_exceptions=*/false);
+  json object = json::parse(io::read_private_file(file), nullptr, /*allow_exceptions=*/false);
   if (object.is_object()) {
     const json checksum = object.value("checksum", json());
     const bool has_checksum = object.erase("checksum") != 0;

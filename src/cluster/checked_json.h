@@ -6,7 +6,7 @@
 
 namespace baton::cluster {
 
-// Adds the members "format" and "checksum" to the object. Throws as write_private_file() does.
+// Adds the members "format" and "checksum" to the object. Throws as io::write_private_file() does.
 void write_checked_json(const std::filesystem::path& file, nlohmann::json object);
 
 // Throws SqlError if the file cannot be read or is damaged. Format 1 had no checksum.

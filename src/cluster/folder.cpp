@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/checked_json.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "io/reserve.h"
 #include "log/file_format.h"
 #include "pages/storage.h"
@@ -44,7 +44,7 @@ std::optional<std::string> read_plain_identity(const fs::path& dir) {
     return std::nullopt;
   }
   try {
-    return read_private_file(dir / kIdentityFile);
+    return io::read_private_file(dir / kIdentityFile);
   } catch (const std::ios_base::failure&) {
     return "";
   }
@@ -66,7 +66,7 @@ void mend_identity(const fs::path& dir, const std::string& text) {
     if (read_plain_identity(dir) != text) {
       spdlog::error("file \"{}\" is damaged, and is written again from its copy",
                     (dir / kIdentityFile).string());
-      write_private_file(dir / kIdentityFile, text);
+      io::write_private_file(dir / kIdentityFile, text);
     }
   } catch (const SqlError& error) {
     spdlog::warn("the folder's identity has only one copy: {}", error.message);
@@ -133,7 +133,7 @@ std::string Folder::read_cluster_id(const fs::path& dir, const std::string& clus
 void Folder::bind(const std::string& cluster_id) {
   const json identity = {{"format", kFormat}, {"cluster", cluster_name_}, {"id", cluster_id}};
   if (cluster_id_.empty()) {
-    write_private_file(dir_ / kIdentityFile, identity.dump());
+    io::write_private_file(dir_ / kIdentityFile, identity.dump());
     cluster_id_ = cluster_id;
     bound_ = true;
     fs::remove(dir_ / kRestoredFile);
@@ -155,7 +155,7 @@ void Folder::set_mark(const char* file, std::atomic<bool>& mark, bool wanted) co
     mark = false;
   } else if (!mark.exchange(true)) {
     try {
-      write_private_file(dir_ / file, json{{"format", kFormat}}.dump());
+      io::write_private_file(dir_ / file, json{{"format", kFormat}}.dump());
     } catch (const SqlError& error) {
       spdlog::warn("a restart will forget that this node is {}: {}", file, error.message);
     }

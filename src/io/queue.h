@@ -37,8 +37,8 @@ struct BatchState {
   std::size_t finished = 0;
   runtime::Task* waiter = nullptr;
 
-  SpinLock lock;           // Held while the files or on_done are in use.
-  bool abandoned = false;  // Guarded by lock.
+  SpinLock lock;  // Held while the files or on_done are in use.
+  bool abandoned GUARDED_BY_LOCK(lock) = false;
 
   bool is_done() const { return finished == requests.size(); }
 };

@@ -14,6 +14,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/thread_mutex.h"
 #include "pages/buffer_pool.h"
 #include "pages/local_store.h"
 #include "pages/write_batch.h"
@@ -27,19 +28,19 @@ class Merger {
   ~Merger();
 
   // Call once the store may be written to.
-  void start();
+  void start() WITHOUT_LOCK_CHECKS;
 
  private:
   void run(std::size_t rank);
   void call_helpers();
   bool is_due(std::size_t rank) const;
-  Slice::Queued measure();
-  std::size_t sample_long_queue();
+  Slice::Queued measure() REQUIRES_LOCK(hand_mutex_);
+  std::size_t sample_long_queue() REQUIRES_LOCK(hand_mutex_);
   bool is_quiet();
   std::vector<PageId> choose(std::size_t most, std::size_t rank);
   void add_offered(std::size_t most, std::vector<PageId>& pages);
-  void begin_stripe();
-  void survey();
+  void begin_stripe() REQUIRES_LOCK(hand_mutex_);
+  void survey() REQUIRES_LOCK(hand_mutex_);
   void mark_for_writing(PageId page);
   void write(std::span<const PageId> pages, WriteBatch& batch);
 
@@ -53,14 +54,15 @@ class Merger {
   log::Log& log_;
   Tally& tally_;
 
-  std::mutex hand_mutex_;  // Guards the next seven.
-  std::vector<std::shared_ptr<Slice>> slices_;
-  std::size_t stripe_ = 0;  // The hand is at this stripe of that slice, at that page.
-  std::size_t slice_ = 0;
-  std::size_t index_ = 0;
-  std::size_t least_bytes_ = 1;  // Of a queue that is worth merging.
-  std::uint64_t merged_at_sample_ = UINT64_MAX;
-  std::minstd_rand random_;
+  ThreadMutex hand_mutex_;
+  std::vector<std::shared_ptr<Slice>> slices_ GUARDED_BY_LOCK(hand_mutex_);
+  std::size_t stripe_ GUARDED_BY_LOCK(hand_mutex_) =
+      0;  // The hand is at this stripe of that slice, at that page.
+  std::size_t slice_ GUARDED_BY_LOCK(hand_mutex_) = 0;
+  std::size_t index_ GUARDED_BY_LOCK(hand_mutex_) = 0;
+  std::size_t least_bytes_ GUARDED_BY_LOCK(hand_mutex_) = 1;  // Of a queue that is worth merging.
+  std::uint64_t merged_at_sample_ GUARDED_BY_LOCK(hand_mutex_) = UINT64_MAX;
+  std::minstd_rand random_ GUARDED_BY_LOCK(hand_mutex_);
 
   // The first thread's own.
   std::uint64_t queued_before_ = 0;

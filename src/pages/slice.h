@@ -169,7 +169,7 @@ class Slice {
   void unsettle(std::size_t index) REQUIRES_LOCK(mutex_);
   bool has_lost_many_pages() const REQUIRES_SHARED_LOCK(mutex_);
   bool has_gaps() const REQUIRES_SHARED_LOCK(mutex_);
-  bool has_moved_enough() const;
+  bool has_moved_enough() const REQUIRES_LOCK(mutex_);
   std::vector<Stored> close_emptiest_regions() REQUIRES_SHARED_LOCK(mutex_);
 
   const PageId first_;
@@ -197,11 +197,10 @@ class Slice {
   std::uint32_t most_live_blocks_ GUARDED_BY_LOCK(mutex_) = 0;  // Since it last began to shrink.
   std::uint32_t wanted_limit_ GUARDED_BY_LOCK(mutex_) = 0;      // Of the last shrinking.
   std::uint32_t lasting_gaps_ GUARDED_BY_LOCK(mutex_) = 0;  // The blocks by which it missed that.
-  // These three are guarded by mutex_ too.
-  std::int64_t sectors_to_move_ =
-      INT32_MAX;                     // What compacting may yet write. Each write earns some.
-  std::uint32_t sectors_moved_ = 0;  // Since the last checkpoint.
-  bool wants_fewer_regions_ = false;
+  // What compacting may yet write. Each write earns some.
+  std::int64_t sectors_to_move_ GUARDED_BY_LOCK(mutex_) = INT32_MAX;
+  std::uint32_t sectors_moved_ GUARDED_BY_LOCK(mutex_) = 0;  // Since the last checkpoint.
+  bool wants_fewer_regions_ GUARDED_BY_LOCK(mutex_) = false;
   enum class Shrinking { kNo, kMoving, kMoved } shrinking_ GUARDED_BY_LOCK(mutex_) = Shrinking::kNo;
 };
 

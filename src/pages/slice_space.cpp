@@ -109,16 +109,17 @@ bool Slice::compact_a_little() {
   }
   // The journal's two copies each come to take up to three times the queues, and are then renewed.
   const std::uint64_t for_journal = 6 * queues_.total_bytes() / io::kBlockBytes;
-  const bool is_scattered = file_.with_blocks([&](const BlockAllocator& blocks) {
-    const std::int64_t live = blocks.live_bytes() / kSectorBytes;
-    sectors_to_move_ = std::min(sectors_to_move_, live);
-    wants_fewer_regions_ =
-        sectors_to_move_ > 0 &&
-        blocks.limit() >= blocks.limit_with(BlockAllocator::Slack::kFewRegions) +
-                              std::max(kLeastLostBlocks, blocks.limit() / kGapShareDivisor) +
-                              for_journal;
-    return blocks.count_scattered_sectors() > live / kScatteredShareDivisor;
-  });
+  const bool is_scattered =
+      file_.with_blocks([&](const BlockAllocator& blocks) WITHOUT_LOCK_CHECKS {
+        const std::int64_t live = blocks.live_bytes() / kSectorBytes;
+        sectors_to_move_ = std::min(sectors_to_move_, live);
+        wants_fewer_regions_ =
+            sectors_to_move_ > 0 &&
+            blocks.limit() >= blocks.limit_with(BlockAllocator::Slack::kFewRegions) +
+                                  std::max(kLeastLostBlocks, blocks.limit() / kGapShareDivisor) +
+                                  for_journal;
+        return blocks.count_scattered_sectors() > live / kScatteredShareDivisor;
+      });
   if (!is_scattered || sectors_to_move_ <= 0 || file_.can_fill_gaps()) {
     return false;
   }

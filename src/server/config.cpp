@@ -15,7 +15,7 @@
 
 #include "base/error.h"
 #include "cluster/etcd/etcd_client.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "runtime/socket.h"
 #include "server/depot/depot.h"
 #include "server/machine.h"
@@ -429,7 +429,7 @@ std::string seen_from(const fs::path& file, const fs::path& path) {
 
 Config read_config(const fs::path& file) {
   try {
-    const std::string text = cluster::read_private_file(file);
+    const std::string text = io::read_private_file(file);
     return from_toml(toml::parse(text), fs::absolute(file).parent_path());
   } catch (const toml::parse_error& error) {
     throw SqlError(sqlstate::kConfigFileError, "{}, line {}: {}", file.string(),
@@ -498,7 +498,7 @@ void write_config(const Config& config, const fs::path& file) {
   }
   std::ostringstream text;
   text << table << '\n';
-  cluster::write_private_file(file, text.str());
+  io::write_private_file(file, text.str());
 }
 
 }  // namespace baton::server

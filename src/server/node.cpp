@@ -12,7 +12,7 @@
 #include "base/thread_mutex.h"
 #include "cluster/node.h"
 #include "cluster/peers/older_peers.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "io/waiting_disk.h"
 #include "pgwire/server.h"
 #include "runtime/heap.h"
@@ -231,7 +231,7 @@ class Ending {
 
 void require_private_key(const std::filesystem::path& key) {
   try {
-    cluster::read_private_file(key);
+    io::read_private_file(key);
   } catch (const SqlError& error) {
     throw SqlError(error.state, "setting \"tls.key\" names {}: {}", key.string(), error.message);
   }

@@ -56,7 +56,7 @@ class BulkLocks {
 
  private:
   std::atomic<int>& strongest_of(TreeId tree) { return strongest_[raw(tree) % strongest_.size()]; }
-  void update_strongest(TreeId tree);
+  void update_strongest(TreeId tree) REQUIRES_LOCK(lock_);
   bool search(const Locker& asker, const LockName& row, LockMode mode, bool enters);
 
   LockTable& locks_;
@@ -65,7 +65,7 @@ class BulkLocks {
   // One more than the strongest mode of any set in some trees, or zero if they have none.
   std::array<std::atomic<int>, 61> strongest_{};
   alignas(kCacheLineBytes) SpinLock lock_;
-  std::list<Set> sets_;  // Guarded by lock_.
+  std::list<Set> sets_ GUARDED_BY_LOCK(lock_);
 };
 
 }  // namespace baton::txn

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "support/temp_dir.h"
 
 namespace baton::cli {
@@ -33,7 +33,7 @@ TEST(Manifest, AChangeToAnyByteIsRefused) {
   const test::TempDir folder;
   write_manifest(DumpFolder({folder.path()}), sample());
   const std::filesystem::path file = folder.path() / "manifest.json";
-  const std::string whole = cluster::read_private_file(file);
+  const std::string whole = io::read_private_file(file);
   for (std::size_t at = 0; at < whole.size(); ++at) {
     std::string damaged = whole;
     damaged[at] ^= 1;

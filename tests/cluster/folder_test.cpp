@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "pages/storage.h"
 #include "support/temp_dir.h"
 
@@ -36,9 +36,9 @@ TEST_F(BoundFolder, OpensAgainOnlyInItsOwnCluster) {
 TEST_F(BoundFolder, GivesNoPeerPortWithAFlippedDigit) {
   Folder(dir, "ledger").publish_peer_port(5433);
   EXPECT_EQ(Folder::read_peer_port(dir), 5433);
-  std::string text = read_private_file(dir / "contact");
+  std::string text = io::read_private_file(dir / "contact");
   text[text.rfind("5433")] = '4';
-  write_private_file(dir / "contact", text);
+  io::write_private_file(dir / "contact", text);
   EXPECT_EQ(Folder::read_peer_port(dir), std::nullopt);
 }
 
@@ -49,7 +49,7 @@ TEST_F(BoundFolder, IsRefusedWhileInUse) {
 
 TEST_F(BoundFolder, KnowsItsClusterFromEitherFileAndMendsTheOther) {
   for (const char* file : {"identity", "identity.copy", "identity"}) {
-    write_private_file(dir / file, "{");
+    io::write_private_file(dir / file, "{");
     EXPECT_THAT(opening("ledger", "id-2"), is_refused("another cluster of the same name"));
     EXPECT_NO_THROW(opening("ledger")());
   }
@@ -59,9 +59,9 @@ TEST_F(BoundFolder, KnowsItsClusterFromEitherFileAndMendsTheOther) {
 
 TEST_F(BoundFolder, IsRefusedIfItsIdentityIsNewerDamagedOrLost) {
   std::filesystem::remove(dir / "identity.copy");
-  write_private_file(dir / "identity", R"({"format": 2})");
+  io::write_private_file(dir / "identity", R"({"format": 2})");
   EXPECT_THAT(opening("ledger"), is_refused("newer version"));
-  write_private_file(dir / "identity", "{");
+  io::write_private_file(dir / "identity", "{");
   EXPECT_THAT(opening("ledger"), is_refused("damaged"));
   {
     const pages::Storage data({.dir = dir, .memory_bytes = 32 << 20});

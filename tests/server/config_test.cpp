@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "server/machine.h"
 #include "support/temp_dir.h"
 
@@ -24,7 +24,7 @@ constexpr const char* kCluster =
 class ConfigFile : public testing::Test {
  protected:
   Config read(const std::string& more) const {
-    cluster::write_private_file(file, kLeast + more);
+    io::write_private_file(file, kLeast + more);
     return read_config(file);
   }
   std::string complaint(const std::string& more) const {
@@ -139,14 +139,14 @@ TEST_F(ConfigFile, NothingLeavesTheMachineInClearUnlessTheFileSaysSo) {
 
 TEST_F(ConfigFile, ANodeOfAClusterNeedsAUsableName) {
   for (const std::string name : {"", "name = '../x'\n"}) {
-    cluster::write_private_file(file, name + kCluster);
+    io::write_private_file(file, name + kCluster);
     EXPECT_THAT([&] { read_config(file); },
                 testing::ThrowsMessage<SqlError>(HasSubstr("\"name\"")));
   }
 }
 
 TEST_F(ConfigFile, AFileSavedOnWindowsReadsTheSame) {
-  cluster::write_private_file(
+  io::write_private_file(
       file, "\xEF\xBB\xBFport = 99\r\ndata_dir = 'd'\r\npassword_verifier = 'SCRAM-SHA-256$x'");
   EXPECT_EQ(read_config(file).port, 99);
 }

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/crypto.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "runtime/socket.h"
 
 namespace baton::cli {
@@ -81,7 +81,7 @@ void write_pem(const fs::path& file, Write write) {
   require(bio && write(bio.get()), "write " + file.string());
   char* text = nullptr;
   const std::size_t size = BIO_get_mem_data(bio.get(), &text);
-  cluster::write_private_file(file, {text, size});
+  io::write_private_file(file, {text, size});
 }
 
 // Leaves out any that is null.

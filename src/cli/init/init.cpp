@@ -12,7 +12,7 @@
 #include "cli/init/authority.h"
 #include "cli/private_folder.h"
 #include "cli/up/node_plan.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 #include "pgwire/scram.h"
 #include "runtime/socket.h"
 #include "server/config.h"
@@ -194,14 +194,14 @@ void write_shared_files(const InitOptions& options, const std::vector<Machine>& 
   for (const Machine& member : etcd_members(machines)) {
     const fs::path folder = options.folder / member.name / "etcd";
     make_private_folder(folder);
-    cluster::write_private_file(folder / "etcd.env",
-                                etcd_settings(options, member, etcd_members(machines)));
+    io::write_private_file(folder / "etcd.env",
+                           etcd_settings(options, member, etcd_members(machines)));
   }
   for (const Machine& machine : std::span(machines).subspan(1)) {
     first.host += machine.page_server ? "" : "," + machine.host;
   }
   first.tls->authority = fs::absolute(options.folder) / kIssuedFiles.authority;
-  cluster::write_private_file(
+  io::write_private_file(
       options.folder / "env",
       client_env(first, password) +
           "export PGTARGETSESSIONATTRS=read-write\nexport PGCONNECT_TIMEOUT=2\n");

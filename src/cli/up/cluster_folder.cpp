@@ -6,7 +6,7 @@
 #include <stdexcept>
 
 #include "cli/client_env.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 
 namespace baton::cli {
 
@@ -31,7 +31,7 @@ void ClusterFolder::write_env(const server::Config& node, const std::string& pas
   if (located.tls) {
     located.tls->authority = path_ / located.tls->authority;
   }
-  cluster::write_private_file(path_ / "env", client_env(located, password));
+  io::write_private_file(path_ / "env", client_env(located, password));
 }
 
 std::string ClusterFolder::read_password() const {

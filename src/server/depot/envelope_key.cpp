@@ -8,7 +8,7 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 
 namespace baton::server {
 
@@ -16,7 +16,7 @@ EnvelopeKey EnvelopeKey::read(const std::filesystem::path& file) try {
   if (file.empty()) {
     return {};
   }
-  const std::string text = cluster::read_private_file(file);
+  const std::string text = io::read_private_file(file);
   const auto digits = absl::StripAsciiWhitespace(absl::StripPrefix(text, "\xEF\xBB\xBF"));
   if (digits.size() != 2 * kSha256Bytes || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
     throw SqlError(sqlstate::kConfigFileError,

@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "base/error.h"
-#include "cluster/private_file.h"
 #include "io/disk.h"
+#include "io/private_file.h"
 
 namespace baton::server {
 namespace {
@@ -108,7 +108,7 @@ class FolderDepot final : public Depot {
     return std::make_unique<FolderWriter>(path_of(name));
   }
   void put(const std::string& name, std::string_view bytes) const override {
-    cluster::write_private_file(path_of(name), bytes);
+    io::write_private_file(path_of(name), bytes);
   }
 
   void put_with_folder(const std::string& name, std::string_view bytes) const override {
@@ -117,7 +117,7 @@ class FolderDepot final : public Depot {
       return put(name, bytes);
     }
     system_disk().create_folder(draft_of(folder));
-    cluster::write_private_file(draft_of(folder) / fs::path(name).filename(), bytes);
+    io::write_private_file(draft_of(folder) / fs::path(name).filename(), bytes);
     system_disk().rename(draft_of(folder), folder);
     system_disk().sync_folder(folder.parent_path());
   }

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/ids.h"
+#include "base/thread_mutex.h"
 #include "io/memory.h"
 
 namespace baton::sql::check {
@@ -45,8 +46,8 @@ class LeavesRead {
     return raw(page) < kMostPages && (word(bits, page) & bit(page)) != 0;
   }
 
-  static inline std::mutex mutex_;
-  static inline std::shared_ptr<LeavesRead> current_;  // Guarded by mutex_.
+  static inline ThreadMutex mutex_;
+  static inline std::shared_ptr<LeavesRead> current_ GUARDED_BY_LOCK(mutex_);
 
   const io::Mapping sound_{kMostPages / 8};
   const io::Mapping damaged_{kMostPages / 8};

@@ -1,4 +1,4 @@
-#include "cluster/private_file.h"
+#include "io/private_file.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 
-namespace baton::cluster {
+namespace baton::io {
 namespace {
 
 namespace fs = std::filesystem;
@@ -59,4 +59,4 @@ void write_private_file(const fs::path& file, std::string_view contents) {
   write_and_sync(draft.parent_path(), O_RDONLY | O_DIRECTORY, {});
 }
 
-}  // namespace baton::cluster
+}  // namespace baton::io
