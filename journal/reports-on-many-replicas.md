@@ -20,4 +20,4 @@ Nineteen seeds of the differential tests, with every possible aggregate spread o
 - A narrow range of a large table was spread, though there was nothing to cut.
 - The night's driver checks each replica by a sum, which the others then helped with. It now turns this off.
 
-It has not been run with TLS, with page servers, through a failover, or beside the night's floors.
+It has not been timed on replicas with cores of their own, nor beside the night's floors. `bench/time_reports.py --replicas 8` does the first.
