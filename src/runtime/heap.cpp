@@ -197,7 +197,7 @@ class Queue {
     const std::int64_t most = may_owe ? load.held_by_waiters : budget.load() / 4;
     const std::int64_t excused = is_small ? std::min(load.held_by_waiters, most) : 0;
     return claim.wanted <= room() + kReserveBytes + excused ||
-           claim.wanted + load.held <= kReserveBytes;
+           claim.wanted + std::max(load.held, claim.held) <= kReserveBytes;  // The load may be old.
   }
 
   Load measure(Deadline now) REQUIRES_LOCK(lock_) {

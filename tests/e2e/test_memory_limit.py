@@ -97,6 +97,16 @@ def test_triggers_that_nest_with_large_rows_are_refused(node):
     assert at_once(node, 1, insert) == {OUT_OF_MEMORY: 1}
 
 
+@pytest.mark.parametrize("count, size", [(200, 3_000_000), (2000, 300_000)])
+@pytest.mark.parametrize("value", ["first", "repeat('x', {})"], ids=["copied", "computed"])
+def test_variables_that_do_not_fit_together_are_refused(node, count, size, value):
+    declared = "".join(f"v{number} text := {value.format(size)};" for number in range(count))
+    node.psql(f"""CREATE FUNCTION hoard() RETURNS int LANGUAGE plpgsql AS $$
+                  DECLARE first text := repeat('x', {size}); {declared} BEGIN RETURN 1; END $$""")
+    assert at_once(node, 1, "SELECT hoard()") == {OUT_OF_MEMORY: 1}
+    assert at_once(node, 1, "SELECT length(body) FROM large") == {20000000: 1}
+
+
 def test_a_refused_message_leaves_the_session_usable(node):
     with contextlib.ExitStack() as stack, node.connect() as session:
         with pytest.raises(psycopg.errors.OutOfMemory):
