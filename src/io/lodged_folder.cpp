@@ -7,6 +7,7 @@
 
 #include <cstdio>
 
+#include "base/crypto.h"
 #include "base/error.h"
 #include "io/disk.h"
 
@@ -21,55 +22,72 @@ void throw_unless(bool succeeded, const char* what, const fs::path& path) {
   }
 }
 
-// Containers that share a home may all have one path.
-std::string lodged_name(const fs::path& folder) {
-  const std::string owner = fs::canonical(folder.parent_path());
+// How the names begin of the folders that were made for a link in `owner`.
+std::string mark_of(const fs::path& owner) {
+  const std::string path = fs::canonical(owner);
   struct stat status{};
-  throw_unless(stat(owner.c_str(), &status) == 0, "cannot look at", owner);
-  return fmt::format("{}-{:016x}", folder.filename().string(),
-                     XXH3_64bits_withSeed(owner.data(), owner.size(), status.st_ino));
+  throw_unless(stat(path.c_str(), &status) == 0, "cannot look at", path);
+  return fmt::format("{:016x}-", XXH3_64bits_withSeed(path.data(), path.size(), status.st_ino));
 }
 
-// `entry` is a folder or a link.
-void remove_with_own_files(const fs::path& entry, const std::string& own_name) {
+// Empty for a folder, and for a link that was copied from elsewhere.
+fs::path own_target(const fs::path& entry) {
   const fs::path target = fs::is_symlink(entry) ? fs::read_symlink(entry) : "";
+  return target.filename().string().starts_with(mark_of(entry.parent_path())) ? target : "";
+}
+
+void remove_with_own_files(const fs::path& entry) {
+  const fs::path target = own_target(entry);
   system_disk().remove(entry);
   system_disk().sync_folder(entry.parent_path());
-  if (target.filename() == own_name) {
+  if (!target.empty()) {
     system_disk().remove(target);
   }
 }
 
+// Leaves what was at `folder` at `spare`.
 void move_and_link(const fs::path& folder, const fs::path& target, const fs::path& spare) {
-  const bool exists = fs::exists(folder);
-  system_disk().remove(target);
+  fs::create_directory_symlink(target, spare);
   system_disk().create_folder(target);
-  if (exists) {
+  if (fs::exists(folder)) {
     spdlog::info("moving {} to {}", folder.string(), target.string());
     copy_files(folder, target);
-  } else {
-    system_disk().remove(folder);  // A link that led nowhere.
   }
-  fs::create_directory_symlink(target, spare);
   throw_unless(renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, folder.c_str(),
-                         exists ? RENAME_EXCHANGE : 0) == 0,
+                         fs::exists(fs::symlink_status(folder)) ? RENAME_EXCHANGE : 0) == 0,
                "cannot replace", folder);
   system_disk().sync_folder(folder.parent_path());
 }
 
 }  // namespace
 
+void find_lodged_folder(const fs::path& folder, const fs::path& home) try {
+  if (home.empty() || !fs::is_symlink(folder) || fs::exists(folder)) {
+    return;
+  }
+  if (const fs::path found = home / fs::read_symlink(folder).filename(); fs::exists(found)) {
+    const fs::path draft = fs::path(folder) += ".new";
+    system_disk().remove(draft);
+    fs::create_directory_symlink(fs::canonical(found), draft);
+    system_disk().rename(draft, folder);
+    system_disk().sync_folder(folder.parent_path());
+  }
+} catch (const fs::filesystem_error& error) {
+  throw SqlError(sqlstate::kIoError, "could not find \"{}\": {}", folder.string(), error.what());
+}
+
 void lodge_folder(const fs::path& folder, fs::path home) try {
   if (home.empty() && !fs::is_symlink(folder)) {
     return;
   }
   home = home.empty() ? fs::canonical(folder).parent_path() : fs::canonical(home);
-  const std::string name = lodged_name(folder);
   const fs::path spare = fs::path(folder) += ".old";
-  remove_with_own_files(spare, name);  // From a move that was cut short.
-  if (std::error_code missing; !fs::equivalent(folder, home / name, missing)) {
-    move_and_link(folder, home / name, spare);
-    remove_with_own_files(spare, name);
+  remove_with_own_files(spare);  // From a move that was cut short.
+  if (std::error_code none;
+      !fs::exists(folder) || !fs::equivalent(own_target(folder).parent_path(), home, none)) {
+    // The volumes of two containers may have one mark.
+    move_and_link(folder, home / (mark_of(folder.parent_path()) + random_hex(8)), spare);
+    remove_with_own_files(spare);
   }
 } catch (const fs::filesystem_error& error) {
   throw SqlError(sqlstate::kIoError, "could not move \"{}\": {}", folder.string(), error.what());
@@ -77,7 +95,7 @@ void lodge_folder(const fs::path& folder, fs::path home) try {
 
 void remove_lodged_folder(const fs::path& folder) try {
   if (fs::is_symlink(folder)) {
-    remove_with_own_files(folder, lodged_name(folder));
+    remove_with_own_files(folder);
   }
 } catch (const fs::filesystem_error& error) {
   throw SqlError(sqlstate::kIoError, "could not remove \"{}\": {}", folder.string(), error.what());

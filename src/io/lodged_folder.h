@@ -9,6 +9,8 @@
 
 namespace baton::io {
 
+// Mends a link that leads nowhere, if its folder is now in `home`.
+void find_lodged_folder(const std::filesystem::path& folder, const std::filesystem::path& home);
 // Moves `folder` into `home`, or creates it there. With no `home`, it stays on its device.
 void lodge_folder(const std::filesystem::path& folder, std::filesystem::path home);
 // Does nothing unless `folder` is a link.

@@ -74,6 +74,7 @@ Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(option
     throw SqlError(sqlstate::kObjectInUse, "data folder \"{}\" is in use by a running node",
                    options_.dir.string());
   }
+  io::find_lodged_folder(options_.dir / kLogDir, options_.log_home);
   if (purpose == Purpose::kOpen) {
     check_can_open();
     lodge_log();

@@ -77,3 +77,26 @@ def test_a_copy_of_the_folder_leaves_the_first_log_alone(device, standalone):
     standalone.start_node(0)
     standalone.wait_until_all_serve()
     assert standalone.rows("TABLE t") == [(1,)]
+
+
+def test_the_log_is_found_after_its_device_is_mounted_elsewhere(device, standalone):
+    (device / "before").mkdir()
+    restart(standalone, 0, device / "before")
+    standalone.psql("CREATE TABLE t AS SELECT 1 AS n")
+    standalone.kill(0)
+    set_log_dir(standalone, 0, (device / "before").rename(device / "after"))
+    standalone.start_node(0)
+    standalone.wait_until_all_serve()
+    assert standalone.rows("TABLE t") == [(1,)]
+
+
+def test_another_folder_with_the_same_path_and_inode_gets_a_log_of_its_own(device, standalone):
+    """As the volumes of two containers do."""
+    restart(standalone, 0, device)
+    standalone.kill(0)
+    (standalone.folder / "first").mkdir()
+    for entry in list((standalone.folder / "node0").iterdir()):
+        entry.rename(standalone.folder / "first" / entry.name)
+    standalone.start_node(0)
+    standalone.wait_until_all_serve()
+    assert len(list(device.iterdir())) == 2
