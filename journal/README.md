@@ -43,6 +43,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [queued-changes](queued-changes.md) | A page's few changes wait in memory and in a journal, so that the page is not written for each |
 | [asynchronous-reads](asynchronous-reads.md) | Workers read pages in batches from their own loops, through io_uring or AIO, with no threads for it |
 | [cpu-of-a-payment](cpu-of-a-payment.md) | Queues were the dear part of a miss. Prefetching and a profile-guided build gain little |
+| [rounds](rounds.md) | Writers that share their system calls cost up to a tenth less, and wait a little longer. Huge pages gain nothing |
 | [packed-leaves](packed-leaves.md) | A leaf is cached, read and changed in its stored form, and hot rows are cached apart |
 | [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored packed, in 512-byte sectors |
 | [purging](purging.md) | Large deletes, cleanup and rollback sort their keys, and change each leaf once |

@@ -49,9 +49,36 @@ So what is kept applies only to a worker whose last 64 requests all committed, a
 | As it was | 159 | 0.46; 0.82 |
 | Rounds of up to 600 µs | 155 | 0.34; 0.33 |
 | Those, with sockets every 150 µs, or 1,500 | 155, 162 | 0.37; 0.44 and 0.35; 0.30 |
-| **Those, with look-ahead's reads outside the disk's budget** (kept) | 151 | 0.18; 0.30 |
+| Those, with no limit from the disk's budget | 151 | 0.18; 0.30 |
 
-The budget had fallen to eight reads a worker, and the rest of a round then went one at a time as those ended.
+The budget had fallen to eight reads a worker, and the rest of a round then went one at a time as those ended. So look-ahead's reads no longer count
+towards it. That was a partly wrong reading of the last row: the switch also freed the merger, whose writes go singly and are among those calls. As kept, they are 0.30.
+
+## What rounds cost
+
+On another host, which was taking up to a core just before. With 256 clients that each wait for their reply, a longer wait shows as a lower rate.
+
+| Thousands a second; µs | First run | Second |
+|---|---|---|
+| Without rounds | 53.0; 112 | 45.7; 133 |
+| **Rounds** | 50.5; 100 | 40.1; 134 |
+| But a finished read wakes its worker | 49.4; 97 | |
+| But sockets every 150 µs | 49.4; 105 | |
+| Both of those | | 44.0; 124 |
+| With batches 1.2 or 1.6 ms apart | 48.0; 100 | 42.5; 122 |
+| With pinned workers | 49.5; 98 | |
+| Spinning six times as long for latches and mutexes | 47.7; 100 | |
+| With every saved commit woken by the log's thread, as before | 48.8; 100 | |
+
+Taken together, the variants with rounds use 5 to 11% less CPU and make 8% fewer commits, which is about half a millisecond each. They are kept because the
+night's rate is fixed and its primary is short of cores. Whether the wait comes from the rounds, or from syncs behind more reads, is not known.
+
+The last row shows no gain from letting each worker release its own commits, where the profile promised 1.5%. That is below what these runs can see.
+It is kept because the old way grows with the batch, on one thread. Longer spins cut yields and parks by two thirds, gained nothing, and are not kept.
+
+In turn with 0.3.0 ([figures](../docs/performance.md#writes-alone-beyond-memory)), the one quiet pair gave 1.61 times the rate and 0.66 of the CPU. That includes
+index inserts that read nothing. The other two pairs gave no gain. Their syncs took twice as long and their profile had the same shape, so we blame the host, but
+have not ruled out older data.
 
 ## Also tried
 
@@ -67,3 +94,9 @@ The budget had fallen to eight reads a worker, and the rest of a round then went
 | Only a payer's row in the pool, in place of its leaf | Not built | Reads are 1.09 to 1.17 since index inserts read nothing. By arithmetic, payees would gain what payers lose |
 
 Look-ahead now finds a plan's keys once, and reads only their parameters. That part of a profile went from 1.1% to 0.5%.
+
+## What is left
+
+The session, protocol and executor take roughly 38,000 instructions of a transaction, by callgrind. A
+separate path for prepared one-row changes might save a tenth of the CPU. It was not built, since it would repeat the rules of all three layers. Nothing else is
+worth more than 2%: following a queue's chunks, overlapping look-ahead's descents, decoding a row once for its read and its write, and merging in groups.
