@@ -262,7 +262,8 @@ void alter_relation(Edit& edit, const Locked& target, std::span<const alter::Act
   const auto run_through = [&](Pass last) {
     while (!agenda.actions.empty() && agenda.actions.begin()->first <= last) {
       const auto next = agenda.actions.extract(agenda.actions.begin());
-      Alteration(edit, agenda, {*edit.lock(target.table.oid), target.index}).run(next.mapped());
+      Alteration(edit, agenda, {edit.lock(target.table.oid).value(), target.index})
+          .run(next.mapped());
     }
   };
   run_through(Pass::kColumn);
@@ -277,7 +278,7 @@ void alter_partitions(Edit& edit, const Table& before, std::span<const alter::Ac
   const CatalogPtr newest = edit.catalog();
   const std::vector<alter::Action> inherited = inherited_actions(*newest, before, actions);
   for (const Oid oid : inherited.empty() ? std::vector<Oid>() : catalog::partitions_of(before)) {
-    const Table partition = *edit.lock(oid);
+    const Table partition = edit.lock(oid).value();
     alter_relation(edit, {partition}, inherited);
     if (partition.partitioning) {
       alter_partitions(edit, partition, inherited);
@@ -286,7 +287,7 @@ void alter_partitions(Edit& edit, const Table& before, std::span<const alter::Ac
 }
 
 void alter_partitioned_table(Edit& edit, const Table& before, const ast::AlterTable& statement) {
-  Table table = *edit.lock(before.oid);
+  Table table = edit.lock(before.oid).value();
   require_keys_within_partitions(table);
   if (!statement.name.only) {
     alter_partitions(edit, before, statement.actions);

@@ -38,7 +38,7 @@ std::string& comment_of(Locked& target, const ast::Comment& statement) {
 
 void comment(Edit& edit, const ast::Comment& statement) {
   if (statement.kind != ast::ObjectKind::kSchema) {
-    Locked target = *edit.lock(statement.name, false);
+    Locked target = edit.lock(statement.name, false).value();
     comment_of(target, statement) = statement.text;
     edit.save(target.table);
     return;

@@ -356,7 +356,7 @@ void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint
 }
 
 void revalidate(Edit& edit, const Table& child, const ForeignKey& key, bool regardless = false) {
-  require_matching_types(child, *edit.lock(key.parent), key);
+  require_matching_types(child, edit.lock(key.parent).value(), key);
   if (key.validated || regardless) {
     validate_foreign_key(edit, child, key);
   }
@@ -432,7 +432,7 @@ void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns col
 
 void revalidate_keys_to(Edit& edit, const Table& table, catalog::Columns columns, bool all_keys) {
   for (const Oid oid : table.referenced_by) {
-    const Table child = *edit.lock(oid);
+    const Table child = edit.lock(oid).value();
     for (const ForeignKey& key : child.foreign_keys) {
       if (key.parent == table.oid && catalog::overlap(key.parent_columns, columns)) {
         revalidate(edit, child, key, all_keys);

@@ -133,7 +133,7 @@ void alter_domain(Edit& edit, const ast::AlterDomain& statement) {
   std::set<Oid> users;
   lock_users(edit, domain.oid, users);
   for (const Oid oid : users) {
-    if (Table table = *edit.lock(oid); has_storage(table)) {
+    if (Table table = edit.lock(oid).value(); has_storage(table)) {
       if (validates) {
         edit.context().functions.host_as<exec::UpkeepHost>().run_as_owner(
             domain.oid, [&] { validate_domain(edit, domain.oid, table, users); });

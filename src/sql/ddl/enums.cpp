@@ -235,7 +235,7 @@ Table new_type(Edit& edit, const ast::QualifiedName& name, TableKind kind) {
 }
 
 bool alter_attribute(Edit& edit, Oid composite, const ast::alter::Action& action) {
-  Table type = *edit.lock(composite);
+  Table type = edit.lock(composite).value();
   if (const auto* dropped = std::get_if<ast::alter::DropColumn>(&action)) {
     if (!dropped->if_exists || type.find_column(dropped->column)) {
       Dropper(edit, dropped->cascade).drop_column(composite, require_column(type, dropped->column));

@@ -172,7 +172,7 @@ std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::Creat
 }
 
 void create_index(Edit& edit, const ast::CreateIndex& statement) {
-  Locked locked = *edit.lock(statement.table, false);
+  Locked locked = edit.lock(statement.table, false).value();
   require_kind(locked, locked.table.is_materialized() ? ast::ObjectKind::kMaterializedView
                                                       : ast::ObjectKind::kTable);
   Table& table = locked.table;

@@ -62,7 +62,7 @@ void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& t
 
 void inherit_foreign_key(Edit& edit, const Table& parent, const catalog::ForeignKey& model,
                          Oid oid) {
-  Table table = *edit.lock(oid);
+  Table table = edit.lock(oid).value();
   catalog::ForeignKey key = model;
   key.columns = positions_in(table, parent, model.columns);
   const auto rules_of = [](const catalog::ForeignKey& each) {
@@ -88,7 +88,7 @@ void inherit_foreign_key(Edit& edit, const Table& parent, const catalog::Foreign
   validate_foreign_key(edit, table, key);
   table.foreign_keys.push_back(key);
   edit.save(table);
-  if (Table referenced = *edit.lock(key.parent);
+  if (Table referenced = edit.lock(key.parent).value();
       std::ranges::count(referenced.referenced_by, oid) == 0) {
     referenced.referenced_by.push_back(oid);
     edit.save(referenced);
@@ -105,7 +105,7 @@ void update_validity(Edit& edit, Oid index) {
   };
   if (whole && !whole.index->readable &&
       std::ranges::all_of(catalog::partitions_of(*whole.table), has_part)) {
-    Table table = *edit.lock(whole.table->oid);
+    Table table = edit.lock(whole.table->oid).value();
     index_of(table, index).readable = true;
     edit.save(table);
     update_validity(edit, whole.index->inherits);
@@ -114,7 +114,7 @@ void update_validity(Edit& edit, Oid index) {
 
 // Keys come last, since one may refer to any partition's index.
 void inherit_all_but_keys(Edit& edit, Oid oid, bool is_new) {
-  Table table = *edit.lock(oid);
+  Table table = edit.lock(oid).value();
   const CatalogPtr newest = edit.catalog();
   const Table& parent = newest->table(table.partition_of);
   const auto summary = [&] {
@@ -243,7 +243,7 @@ void pass_down(Edit& edit, Oid table) {
 }
 
 void attach_index(Edit& edit, const Locked& parent, const ast::QualifiedName& name) {
-  Locked part = *edit.lock(name, false);
+  Locked part = edit.lock(name, false).value();
   require_kind(part, ast::ObjectKind::kIndex);
   const Index& model = *parent.table.find_index(parent.index);
   Index& index = index_of(part.table, part.index);

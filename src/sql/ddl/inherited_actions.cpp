@@ -153,7 +153,7 @@ void follow_key_timings(Edit& edit, Oid table) {
   const CatalogPtr newest = edit.catalog();
   const Table& parent = newest->table(table);
   for (const Oid oid : catalog::partitions_of(parent)) {
-    Table partition = *edit.lock(oid);
+    Table partition = edit.lock(oid).value();
     bool has_changed = false;
     for (catalog::ForeignKey& key : partition.foreign_keys) {
       const auto model =

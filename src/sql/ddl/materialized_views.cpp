@@ -149,7 +149,7 @@ std::optional<std::uint64_t> create_materialized_view(Edit& edit,
 }
 
 void refresh(Edit& edit, const ast::Refresh& statement) {
-  Locked target = *edit.lock(statement.view, false);
+  Locked target = edit.lock(statement.view, false).value();
   Table& view = target.table;
   if (target.index != catalog::kNoOid || !view.is_materialized()) {
     throw SqlError(sqlstate::kFeatureNotSupported, "\"{}\" is not a materialized view",

@@ -341,7 +341,7 @@ void attach_partition(Edit& edit, const ast::QualifiedName& parent_name, Oid oid
 }
 
 void unlist_partition(Edit& edit, const Table& partition) {
-  Table parent = *edit.lock(partition.partition_of);
+  Table parent = edit.lock(partition.partition_of).value();
   Partitioning& partitioning = *parent.partitioning;
   std::erase_if(partitioning.slots,
                 [&](const PartitionSlot& slot) { return slot.table == partition.oid; });
@@ -361,7 +361,7 @@ void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName&
                    R"(relation "{}" is not a partition of relation "{}")", named.name, parent.name);
   }
   edit.lock_family(named.oid);
-  Table partition = *edit.lock(named.oid);
+  Table partition = edit.lock(named.oid).value();
   unlist_partition(edit, partition);
   partition.partition_of = catalog::kNoOid;
   partition.bound = {};

@@ -249,7 +249,7 @@ void publish_new_table(Edit& edit, Table& table) {
 }
 
 void inherit_listings(Edit& edit, Oid oid) {
-  Table table = *edit.lock(oid);
+  Table table = edit.lock(oid).value();
   const auto publication_of = [](const Listing& each) { return each.publication.oid; };
   bool has_changed = std::erase_if(table.listings, [](const Listing& each) {
                        return each.oid == catalog::kNoOid;

@@ -96,7 +96,7 @@ std::size_t hash_of_routines(const Index& index, const catalog::Catalog& catalog
 }
 
 void reindex(Edit& edit, const ast::Reindex& statement) {
-  const Locked target = *edit.lock(statement.name, false);
+  const Locked target = edit.lock(statement.name, false).value();
   require_kind(target, statement.kind);
   rebuild(edit, target.table, [&](const Index& index) {
     return target.index == catalog::kNoOid || index.oid == target.index;

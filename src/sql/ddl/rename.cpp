@@ -131,7 +131,7 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
   table.columns[*position].name = to;
   save_new_column_names(edit, table, *before, renaming);
   for (const Oid oid : catalog::partitions_of(table)) {
-    Table partition = *edit.lock(oid);
+    Table partition = edit.lock(oid).value();
     rename_column(edit, partition, from, to);
   }
 }
@@ -149,7 +149,7 @@ void rename_constraint(Edit& edit, Table& table, const std::string& from, const 
   const bool is_check = std::ranges::count(table.checks, from, &catalog::Check::name) != 0;
   *name = to;
   for (const Oid oid : is_check ? catalog::partitions_of(table) : std::vector<Oid>()) {
-    Table partition = *edit.lock(oid);
+    Table partition = edit.lock(oid).value();
     rename_constraint(edit, partition, from, to);
     edit.save(partition);
   }
@@ -183,7 +183,7 @@ void move_to_schema(Edit& edit, Table table, Oid schema) {
   table.schema = schema;
   edit.save(table);
   for (const Oid sequence : lock_owned_sequences(edit, table.oid)) {
-    move_to_schema(edit, *edit.lock(sequence), schema);
+    move_to_schema(edit, edit.lock(sequence).value(), schema);
   }
 }
 

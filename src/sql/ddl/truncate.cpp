@@ -60,7 +60,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
       if (listed(oid)) {
         continue;
       }
-      const Table child = *edit.lock(oid);
+      const Table child = edit.lock(oid).value();
       if (!statement.cascade) {
         throw SqlError(sqlstate::kFeatureNotSupported,
                        "cannot truncate a table referenced in a foreign key constraint")
