@@ -224,6 +224,7 @@ TEST_P(Batch, OnlyAHurriedReadIsStartedInTheMiddleOfARound) {
 }
 
 TEST_P(Batch, UnhurriedReadsEndThoughNoBatchOfLogComes) {
+  fcntl(file_.descriptor(), F_SETFL, O_DIRECT);  // Or each would end as it starts.
   runtime::Watermark batch;
   runtime::Scheduler scheduler(1);
   for (int waiter = 0; waiter < 10; ++waiter) {
@@ -238,7 +239,11 @@ TEST_P(Batch, UnhurriedReadsEndThoughNoBatchOfLogComes) {
       runtime::begin_short_work();
     }
     const runtime::Unhurried unhurried(true);
-    expect_right_bytes(1);
+    for (const Request& request : some_reads(1)) {
+      Reads({request}, Need::kNow, [&](std::size_t, std::string_view bytes) {
+        EXPECT_TRUE(bytes == contents_.substr(request.offset, request.bytes));
+      }).wait(Interruptible::kNo);
+    }
     batch.advance(1);
   });
   batch.wait(1, kNever, Interruptible::kNo);
