@@ -90,13 +90,17 @@ class Reports:
     p99_ms: float
     cancelled: int
     p99_ms_by_kind: dict[str, float]
+    counts_by_ms: list[tuple[int, int]]  # Rounded up.
+    worst_replicas_p99_ms: float | None = None
 
 
 def report_figures(log: Log, start: float, end: float) -> Reports:
     """Only reports that overlap the run count, since theirs starts earlier and ends later."""
     done = log.succeeded()
     done = done.where((done.end >= start * MICRO) & (done.end - done.latency <= end * MICRO))
+    times, counts = np.unique(-(-done.latency // 1000), return_counts=True)
     return Reports(
+        counts_by_ms=list(zip(times.tolist(), counts.tolist())),
         per_second=int(np.count_nonzero(done.end <= end * MICRO)) / (end - start),
         p50_ms=milliseconds(done, 50), p99_ms=milliseconds(done, 99),
         cancelled=int(np.count_nonzero(log.latency < 0)),

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import psycopg
 
 from . import figures
@@ -105,13 +106,16 @@ class Part(Night):
 
 
 def merged_reports(parts: list[dict[str, Any] | None]) -> figures.Reports | None:
-    """Each percentile is the worst replica's, so it never understates."""
+    """The percentiles are of all reports, as on one machine. A kind's is the worst replica's."""
     found = [figures.Reports(**part) for part in parts if part]
     if not found:
         return None
+    counts = [(ms, count) for part in found for ms, count in part.counts_by_ms]
+    times = np.repeat([ms for ms, _ in counts], [count for _, count in counts])
     return figures.Reports(
         per_second=sum(part.per_second for part in found),
-        p50_ms=max(part.p50_ms for part in found), p99_ms=max(part.p99_ms for part in found),
+        p50_ms=figures.percentile(times, 50), p99_ms=figures.percentile(times, 99),
+        counts_by_ms=counts, worst_replicas_p99_ms=max(part.p99_ms for part in found),
         cancelled=sum(part.cancelled for part in found),
         p99_ms_by_kind={kind: max(part.p99_ms_by_kind[kind] for part in found)
                         for kind in found[0].p99_ms_by_kind})

@@ -133,6 +133,8 @@ def show_figures(outcome: Outcome) -> None:
     if reports := outcome.reports:
         show("Reports", f"{reports.per_second:,.0f}/s, p50 {reports.p50_ms:.1f} ms, p99 "
              f"{reports.p99_ms:.1f}, {reports.cancelled} cancelled")
+        if reports.worst_replicas_p99_ms:
+            show("", f"on the worst replica: p99 {reports.worst_replicas_p99_ms:.1f}")
         show("", "p99 by kind: "
              + ", ".join(f"{name} {ms:.1f}" for name, ms in reports.p99_ms_by_kind.items()))
     if lag := outcome.lag:

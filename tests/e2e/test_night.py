@@ -1,11 +1,15 @@
 """A small night through the real driver, which checks every answer."""
 
+import dataclasses
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
-from driver import recompute
+from driver import recompute, spread
+from driver.figures import report_figures
+from driver.pgbench import Log
 from driver.processes import ROOT
 
 ACCOUNTS = 20_000
@@ -80,3 +84,14 @@ def test_the_recomputation_notices_a_report_that_lacks_a_row(standalone, monkeyp
     sampler.start()
     sampler.stop()
     assert len(sampler.problems) == sampler.checked >= 4
+
+
+def test_reports_on_separate_machines_have_the_p99_that_one_machine_would_give():
+    def figures_of(milliseconds):
+        latency = np.array(milliseconds) * 1000
+        return report_figures(Log(latency, latency % 4, latency), 0, 1)
+
+    quick, slow = [1] * 980 + [40] * 10, [2] * 5 + [900] * 5
+    merged = spread.merged_reports([dataclasses.asdict(figures_of(part)) for part in (quick, slow)])
+    assert merged.p99_ms == figures_of(quick + slow).p99_ms == 40
+    assert merged.worst_replicas_p99_ms == 900
