@@ -210,6 +210,11 @@ const ColumnSample* Estimator::sample_of(const Expr& expr) {
 }
 
 std::optional<double> Estimator::distinct_values(const Expr& expr) {
+  if (const auto* call = expr.as<bound::Call>();
+      call != nullptr && call->function->kind == types::FunctionKind::kCast &&
+      types::is_integer(expr.args[0]->type.id) && expr.type.id != types::TypeId::kBool) {
+    return distinct_values(*expr.args[0]);
+  }
   const Facts* facts = facts_of(expr);
   if (facts == nullptr || facts->table == nullptr) {
     return facts != nullptr ? facts->distinct : std::nullopt;
@@ -277,7 +282,7 @@ double Estimator::fraction_before(const SortKey& key, ColumnId other) {
 std::optional<double> Estimator::values_joined_with(const Expr& key, const Expr& other) {
   const std::optional<double> all = distinct_values(key);
   const Facts* facts = facts_of(key);
-  if (!all || facts->table == nullptr || facts_of(other) == nullptr ||
+  if (!all || facts == nullptr || facts->table == nullptr || facts_of(other) == nullptr ||
       !is_unique(*facts->table, facts->position)) {
     return all;
   }
