@@ -76,9 +76,7 @@ def test_joins_partitions_parameters_and_settings_go_along(spread):
         GROUP BY 1, 2 ORDER BY 1, 2""", [20])
     assert assert_same_when_spread(
         session, "SELECT count(*) FROM days WHERE at >= '2030-01-03Z'") == [(9121,)]
-    # Of a short one, the session may run every share before the last replica is asked.
-    long = "SELECT max(md5(repeat(id::text, 200))) FROM payments"
-    wait_until(lambda: session.execute(long) and all(
+    wait_until(lambda: session.execute(TOTAL) and all(
         rows_read(cluster, other) for other in others(cluster, node)), "every replica has read")
     assert rows_read(cluster, cluster.primary()) == on_primary
 

@@ -40,15 +40,26 @@ std::optional<std::size_t> ShareBoard::find_free(std::size_t node) const {
   return best;
 }
 
+std::optional<std::size_t> ShareBoard::lend(std::size_t node) {
+  const std::optional<std::size_t> number = find_free(node);
+  if (number) {
+    slots_[*number] = {Progress::kLent, node, Clock::now()};
+  }
+  return number;
+}
+
+// Each gets its first share at once, or the session might take that before the fiber has started.
 void ShareBoard::ask_others(const OtherReplicas& replicas, ShareRequest request) {
   request_ = std::move(request);
   try {
     for (std::size_t node = 0; node < nodes_.size(); ++node) {
-      if (!nodes_[node].empty()) {
-        fibers_[node] = runtime::spawn_on(runtime::worker_number(),
-                                          [board = shared_from_this(), node, call = replicas.call] {
-                                            board->stand_for(node, call);
-                                          });
+      const std::optional<std::size_t> first = nodes_[node].empty() ? std::nullopt : lend(node);
+      if (first) {
+        fibers_[node] =
+            runtime::spawn_on(runtime::worker_number(),
+                              [board = shared_from_this(), node, first, call = replicas.call] {
+                                board->stand_for(node, *first, call);
+                              });
       }
     }
   } catch (const std::system_error& error) {
@@ -57,12 +68,12 @@ void ShareBoard::ask_others(const OtherReplicas& replicas, ShareRequest request)
   runtime::yield();
 }
 
-void ShareBoard::stand_for(std::size_t node,
+void ShareBoard::stand_for(std::size_t node, std::size_t first,
                            const std::function<OtherReplicas::Ask(const std::string&)>& call) {
   OtherReplicas::Ask ask;
-  while (const std::optional<std::size_t> number = fibers_[node] ? find_free(node) : std::nullopt) {
+  for (std::optional number = first; number && fibers_[node];
+       number = fibers_[node] ? lend(node) : std::nullopt) {
     Slot& slot = slots_[*number];
-    slot = {Progress::kLent, node, Clock::now()};
     Slot outcome;
     try {
       if (!ask) {

@@ -45,7 +45,8 @@ class ShareBoard : public std::enable_shared_from_this<ShareBoard> {
   };
 
   std::optional<std::size_t> find_free(std::size_t node) const;
-  void stand_for(std::size_t node,
+  std::optional<std::size_t> lend(std::size_t node);
+  void stand_for(std::size_t node, std::size_t first,
                  const std::function<OtherReplicas::Ask(const std::string&)>& call);
   void dismiss(std::size_t node);
 
