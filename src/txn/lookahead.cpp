@@ -71,7 +71,7 @@ void Lookahead::fetch_entry(std::size_t index) {
           ? nullptr
           : forest_.pool.address_if_cached(write.leaf);
   if (page == nullptr) {
-    return;
+    return warmer_.note_absent_leaf(write.version.tree, write.version.key);
   }
   const pages::RacyReads racy;
   const tree::NodeView node(page);

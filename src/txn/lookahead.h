@@ -12,13 +12,14 @@
 
 #include "log/record.h"
 #include "tree/forest.h"
+#include "tree/inner_warmer.h"
 #include "tree/write_record.h"
 
 namespace baton::txn {
 
 class Lookahead {
  public:
-  explicit Lookahead(tree::Forest& forest) : forest_(forest) {}
+  explicit Lookahead(tree::Forest& forest) : forest_(forest), warmer_(forest.pool) {}
 
   // The records must stay valid until the next call.
   void start(std::span<const log::Record> records);
@@ -36,6 +37,7 @@ class Lookahead {
   void fetch_pages();
 
   tree::Forest& forest_;
+  tree::InnerWarmer warmer_;
   std::span<const log::Record> records_;
   std::array<tree::WriteRecord, kDecodedRecords> decoded_{};
   std::array<std::string, kDecodedRecords> buffers_;
