@@ -71,8 +71,15 @@ Queue::Queue()
   }
 }
 
-// The kernel may still be filling buffers for batches that were given up.
+// The kernel may still be filling buffers for batches that were given up. The rest are given up
+// now, since their callbacks may use thread-local objects that are gone.
 Queue::~Queue() {
+  for (const Slot& slot : slots_) {
+    if (slot.batch) {
+      const std::scoped_lock lock(slot.batch->lock);
+      slot.batch->abandoned = true;
+    }
+  }
   while (in_flight() > without_device_.size()) {
     exchange(true);
   }
