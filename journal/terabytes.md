@@ -76,6 +76,10 @@ With 21 million accounts and 125 MB on a standalone node, 42 report sessions, 1,
 
 The writers' share is in both, and is larger in the first, which made fewer reports: about 5 reads against 1.
 
+Replay needs no inner node, so a voter without readers had none. It now follows every seventeenth write to an absent leaf down the cached nodes, and asks for the first that is
+missing. By arithmetic, 3 TB's are then in memory within a few minutes. What that gains after a failover has not been measured. Its reads could outlast the replay thread,
+whose end then ran their callbacks on thread-local objects that were gone; repeating the new test found that.
+
 ## Maps
 
 A checkpoint stored each changed page of a map twice, and 34 scattered writes change most of a slice's 32.

@@ -127,6 +127,12 @@ class BufferPool {
     return loader_.start(pages, io::Need::kSoon);
   }
   void wait(io::Reads& reads) { loader_.wait(reads, runtime::Interruptible::kYes); }
+  // For a page that was fetched for one use. It leaves at once, unless it is changed or busy.
+  void release(PageId page) {
+    if (Frame* frame = frames_.find(page)) {
+      evictor_.try_free(*frame);
+    }
+  }
   // Pages that readers have fetched and not yet reached. Too many would push each other out.
   std::atomic<std::size_t>& pages_ahead() { return pages_ahead_; }
 

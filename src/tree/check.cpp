@@ -1,5 +1,7 @@
 #include "tree/check.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <deque>
 #include <optional>
@@ -104,6 +106,13 @@ class Walk {
 
   void tell_of_reads(OnLeafRead on_read) { on_read_.emplace(on_read); }
 
+  // So that a check does not push out the pages that are in use.
+  void release_checked_leaves() {
+    for (const PageId page : std::exchange(checked_, {})) {
+      forest_.pool.release(page);
+    }
+  }
+
   // Returns where it was stopped, if that is within the range.
   std::optional<std::string> run(const Fences& range) {
     is_stopped_ = false;
@@ -148,7 +157,7 @@ class Walk {
   }
 
   // A damaged page does not come in this way.
-  void await(Batch& batch) const {
+  void await(Batch& batch) {
     forest_.pool.wait(batch.reads);
     pages::Holdings& store = forest_.pool.borrower().holdings();
     for (const PageId page : std::exchange(batch.pages, {})) {
@@ -163,6 +172,7 @@ class Walk {
         });
       }
       (*on_read_)(page, is_sound);
+      loaded_.insert(page);
     }
   }
 
@@ -222,6 +232,9 @@ class Walk {
           continue;
         }
         is_stopped_ = !visit_(node);
+        if (loaded_.erase(expected.page) > 0) {
+          checked_.push_back(expected.page);
+        }
       }
       path_.pop_back();
       if (steady) {
@@ -242,6 +255,9 @@ class Walk {
   bool is_stopped_ = false;
   std::optional<OnLeafRead> on_read_;
   Batch ahead_;
+  absl::flat_hash_set<PageId>
+      loaded_;  // By this walk. They move to the next once they are checked.
+  std::vector<PageId> checked_;
   std::optional<std::string> next_key_;  // Every node before it has been checked.
   std::deque<Copy> path_;                // Sound inner nodes, from the root down.
 };
@@ -261,6 +277,7 @@ void check_leaves(Forest& forest, TreeId tree, const Fences& range, ReportDamage
   for (std::optional<std::string> lower(range.lower); lower; count = 0) {
     std::optional<std::string> end = walk.run({*lower, range.upper});
     after({*lower, end ? std::optional<std::string_view>(end) : range.upper}, count);
+    walk.release_checked_leaves();
     lower = std::move(end);
   }
 }
