@@ -80,6 +80,9 @@ In turn with 0.3.0 ([figures](../docs/performance.md#writes-alone-beyond-memory)
 index inserts that read nothing. The other two pairs gave no gain. Their syncs took twice as long and their profile had the same shape, so we blame the host, but
 have not ruled out older data.
 
+Rounds at first also slowed a lone writer whose worker was running a long query, since its socket was looked at only every 600 µs. They now need a commit
+to be waiting. On a loaded Xeon, in twelve runs of each in turn, its insert went from 1.2 ms (0.9 to 3.1) to 0.8 (0.6 to 1.5, and once 8.8).
+
 ## Also tried
 
 | | µs, against 168 | Verdict |
@@ -94,6 +97,9 @@ have not ruled out older data.
 | Only a payer's row in the pool, in place of its leaf | Not built | Reads are 1.09 to 1.17 since index inserts read nothing. By arithmetic, payees would gain what payers lose |
 
 Look-ahead now finds a plan's keys once, and reads only their parameters. That part of a profile went from 1.1% to 0.5%.
+
+Three more were timed by the cycle counter on that Xeon, and are not kept. Prefetching a queue's newest chunk as its page is asked for moved 0.4 µs from the load to
+the asking. Looking all of a request's leaves up in one loop saved 0.2 µs, and a cheaper look at the stack 0.05 of its 0.8.
 
 ## What is left
 

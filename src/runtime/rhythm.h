@@ -15,8 +15,9 @@ namespace baton::runtime {
 
 class Rhythm {
  public:
-  bool all_commit() const { return streak_ == kLeastStreak; }
-  bool is_kept() const { return all_commit() && waiting_ >= kLeastWaiting; }
+  // A lone client sends its request while no commit waits.
+  bool allows_rounds() const { return streak_ == kLeastStreak && waiting_ > 0; }
+  bool is_kept() const { return allows_rounds() && waiting_ >= kLeastWaiting; }
 
   void note_request(bool waited_for_batch) {
     streak_ = waited_for_batch ? std::min(streak_ + 1, kLeastStreak) : 0;

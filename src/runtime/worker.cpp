@@ -112,14 +112,14 @@ void Worker::gather() {
   if (next == kRestOfRound || ready_.empty()) {
     return;
   }
-  if (now_ - last_poll_ >= (rhythm_.all_commit() ? kLongestRound : kPollInterval)) {
+  if (now_ - last_poll_ >= (rhythm_.allows_rounds() ? kLongestRound : kPollInterval)) {
     poll(0);
   }
   begin_round();
 }
 
 void Worker::begin_round() {
-  left_in_round_ = rhythm_.all_commit() ? ready_.count(Work::kFresh) : 0;
+  left_in_round_ = rhythm_.allows_rounds() ? ready_.count(Work::kFresh) : 0;
   round_ends_at_ = now_ + kLongestRound;
 }
 
