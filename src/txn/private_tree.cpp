@@ -196,7 +196,8 @@ std::size_t PrivateTree::insert_run(PrivatePages& pages, std::span<const Entry> 
   std::size_t done = 0;
   for (std::size_t least = 0; done < rising.size(); ++done) {
     const Entry& entry = rising[done];
-    const bool appends = done > 0 && least == leaf.count() && rising[done - 1].key < entry.key;
+    const bool appends =
+        done > 0 && least == leaf.count() && precedes(rising[done - 1].key, entry.key);
     const std::size_t slot = appends ? least : leaf.lower_bound(entry.key);
     if (slot < least || leaf.has(slot, entry.key) ||
         (path.upper != nullptr && entry.key >= *path.upper)) {

@@ -29,6 +29,7 @@ class Statement:
     # Otherwise either of two equal values will do, since a group may show 1.0 or 1.00.
     exact: bool = False
     check_rows: bool = True  # Off for a query that may have several right answers.
+    copied: str = ""  # The input of a COPY.
     only_for_postgres: bool = False  # Baton must be right without it.
 
     @staticmethod
@@ -100,6 +101,10 @@ def run(session: Session, statement: Statement) -> Outcome:
     described = connection.describe_prepared(b"")
     if statement.parameters is None:
         result = connection.exec_(sql)
+        if result.status == ExecStatus.COPY_IN:
+            connection.put_copy_data(statement.copied.encode())
+            connection.put_copy_end()
+            result, = iter(connection.get_result, None)
     else:
         result = connection.exec_prepared(b"", [text.encode() for text in statement.parameters])
     return failure(result) or Outcome(

@@ -8,6 +8,7 @@ from queries import Queries, column_names, table_source
 from routines import Round, start_definition
 from schemas import create_index, create_table
 
+SCHEMAS = ("generated", "pg_temp")
 BOUNDS = {
     "RANGE": ["FOR VALUES FROM (MINVALUE) TO (4)", "FOR VALUES FROM (9) TO (20)", "DEFAULT"],
     "LIST": ["FOR VALUES IN (1, 2, 3, 10)", "FOR VALUES IN (0, 7, 21)", "DEFAULT"],
@@ -41,6 +42,11 @@ def temporary(work: Round, queries: Queries) -> Iterator[Statement]:
             create_table(queries.random, table).replace("CREATE", "CREATE TEMP"),
             f"INSERT INTO {table.name} TABLE generated.{table.name}",
             create_index(queries.random, table)))
+    yield Statement.of(
+        f"DO $$ BEGIN EXECUTE format('DELETE FROM %I.{queries.random.choice(SCHEMAS)}.{table.name} "
+        "WHERE id < 3', current_database()); END $$")
+    yield Statement.of("SELECT relname, pg_is_other_temp_schema(relnamespace) FROM pg_class "
+                       "WHERE relpersistence = 't' AND relkind = 'r'")
     yield from work(queries)
     yield Statement.of("DISCARD TEMP")
 

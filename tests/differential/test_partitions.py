@@ -105,6 +105,60 @@ def test_histories_match(postgres: Session, standalone: Any, seed: int) -> None:
                 assert actual == expected, ";\n".join(script[:at + 1])
 
 
+WATCHED = """
+    CREATE TABLE known (n int PRIMARY KEY) PARTITION BY HASH (n);
+    CREATE TABLE even PARTITION OF known FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE odd PARTITION OF known FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    INSERT INTO known SELECT generate_series(0, 999);
+    ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES known ON DELETE CASCADE ON UPDATE CASCADE;
+    CREATE TABLE notes (name text, a int, b int, n int);
+    CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO notes SELECT TG_NAME, * FROM changed; RETURN NULL; END $$;
+    CREATE TRIGGER i AFTER INSERT ON t REFERENCING NEW TABLE AS changed EXECUTE FUNCTION note();
+    CREATE TRIGGER u AFTER UPDATE ON t REFERENCING NEW TABLE AS changed EXECUTE FUNCTION note();
+    CREATE TRIGGER o AFTER UPDATE ON t REFERENCING OLD TABLE AS changed EXECUTE FUNCTION note();
+    CREATE TRIGGER d AFTER DELETE ON t REFERENCING OLD TABLE AS changed EXECUTE FUNCTION note();
+    CREATE FUNCTION swap() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        SELECT NEW.b, NEW.a INTO NEW.a, NEW.b; RETURN NEW; END $$;
+    CREATE TRIGGER swap BEFORE UPDATE OF a ON t FOR EACH ROW WHEN (NEW.n % 2 = 0)
+        EXECUTE FUNCTION swap()"""
+
+
+def watched_step(history: History, number: int) -> list[Statement]:
+    pick = history.random.choice
+    rows = "".join(f"{history.value()},{history.value()},{number * 10 + i}\n" for i in range(2))
+    some = f"n % 11 = {number % 11}"
+    steps = pick([history.step(number)] * 5 + [
+        [f"DELETE FROM known WHERE {some} AND n < {number * 10}"],
+        [f"UPDATE known SET n = n + 1000 WHERE {some} AND n < {number * 10}"],
+        [f"UPDATE t SET a = {history.value()} WHERE {some} RETURNING *"],
+        [f"CREATE PUBLICATION p FOR TABLE {', '.join(history.random.sample(history.names, 2))} "
+         f"WITH (publish_via_partition_root = {pick(['on', 'off'])})",
+         "SELECT DISTINCT tablename FROM pg_publication_tables", "DROP PUBLICATION IF EXISTS p"]])
+    return [Statement("COPY t FROM STDIN (FORMAT csv, NULL 'NULL')", copied=rows),
+            *map(Statement, steps), Statement("DELETE FROM notes RETURNING *")]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_histories_with_keys_triggers_and_publications_match(
+        postgres: Session, standalone: Any, seed: int) -> None:
+    noted = 0
+    with standalone.connect() as baton:
+        for history in map(History, range(seed * 6, seed * 6 + 6)):
+            start = ("DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE t "
+                     f"(a int, b int, n int NOT NULL) PARTITION BY {history.keys['t']}; {WATCHED}")
+            for session in (postgres, baton):
+                session.execute(start)
+            script = [Statement(sql) for _ in range(8) for sql in history.add_partition()]
+            script += [each for number in range(60) for each in watched_step(history, number)
+                       if "force_parallel_mode" not in each.sql]
+            for at, statement in enumerate(script):
+                expected, actual = run(postgres, statement), run(baton, statement)
+                assert actual == expected, ";\n".join([start, *(s.sql for s in script[:at + 1])])
+                noted += len(actual.rows) * ("notes" in statement.sql)
+    assert noted > 100
+
+
 SCHEMA = """
     CREATE TABLE account (id int PRIMARY KEY) PARTITION BY HASH (id);
     CREATE TABLE even PARTITION OF account FOR VALUES WITH (MODULUS 2, REMAINDER 0);
