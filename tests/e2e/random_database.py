@@ -334,7 +334,7 @@ class HistoryOfEverything(HistoryWithPartitions, HistoryWithRoutines):
     def column(self):
         return self.pick([super().column()] * 4 + [
             "inet DEFAULT '::ffff:1.2.3.4/120'", "cidr DEFAULT '10.1/16'", "bit(3) DEFAULT B'101'",
-            "varbit DEFAULT ''", "uuid DEFAULT uuidv7()", self.relation()])
+            "varbit DEFAULT ''", "bool DEFAULT (uuidv7() IS NULL)", self.relation()])
 
     def create(self):
         new, text = f"{self.schema()}.{self.new_name()}", literal(self.pick(TEXTS))

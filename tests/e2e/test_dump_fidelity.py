@@ -112,6 +112,15 @@ def test_what_a_partition_has_of_its_own_comes_back(standalone, move):
         standalone.rows("CREATE TABLE u (key regclass) PARTITION BY RANGE (key)")
 
 
+def test_a_function_may_have_the_name_of_a_type_or_table(standalone, move):
+    standalone.psql("""
+        CREATE TABLE bank (id int); CREATE FUNCTION bank() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE DOMAIN code AS int DEFAULT bank(); CREATE TYPE tag AS (code code);
+        CREATE FUNCTION code(bank) RETURNS tag LANGUAGE sql AS 'SELECT NULL::tag';
+        CREATE TABLE t (code code, tag tag); INSERT INTO t VALUES (DEFAULT, '(2)')""")
+    assert_same(standalone, move())
+
+
 def test_values_at_their_limits_come_back(standalone, move):
     standalone.psql("""
         CREATE TABLE t AS SELECT interval '-2562047788:00:54.775807' - interval '1 us' AS least,

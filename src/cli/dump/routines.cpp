@@ -29,7 +29,7 @@ class RoutineReader {
              "SELECT nspname, relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n "
              "ON n.oid = relnamespace WHERE {} AND relkind IN ('r', 'p', 'v', 'm')",
              kIsUsersSchema))) {
-      late_.insert({row[0], row[1]});
+      late_.emplace(Object{row[0], row[1]}, Kind::kTypeOrRelation);
     }
     read_extensions();
     read_composites();
@@ -41,16 +41,38 @@ class RoutineReader {
   }
 
  private:
+  // A function may have the name of a type or table.
+  enum class Kind : bool { kTypeOrRelation, kRoutine };
+  using Name = std::pair<Object, Kind>;
   struct Definition {
-    Object object;
+    Name name;
     std::string sql;
     std::string heading;  // It has all that must exist first.
     bool is_placed = false;
   };
 
-  void add(const Object& object, std::string sql, std::string heading) {
-    by_name_.emplace(object, found_.size());
-    found_.push_back({object, std::move(sql), std::move(heading)});
+  void add(const Object& object, std::string sql, std::string heading,
+           Kind kind = Kind::kTypeOrRelation) {
+    by_name_.emplace(Name{object, kind}, found_.size());
+    found_.push_back({{object, kind}, std::move(sql), std::move(heading)});
+  }
+
+  static std::set<Name> names_in(const std::string& heading) {
+    std::set<Name> names;
+    for (const Object& relation : relations_named_by(heading)) {
+      names.emplace(relation, Kind::kTypeOrRelation);
+    }
+    const SqlText sql(heading);
+    for (std::size_t at = 0; at < sql.size(); ++at) {
+      if (sql[at + 1].is_symbol('.')) {
+        const bool is_of_aggregate =
+            at >= 2 && (sql[at - 2].is_word("sfunc") || sql[at - 2].is_word("finalfunc"));
+        names.emplace(
+            Object{sql[at].text, sql[at + 2].text},
+            is_of_aggregate || sql[at + 3].is_symbol('(') ? Kind::kRoutine : Kind::kTypeOrRelation);
+      }
+    }
+    return names;
   }
 
   // Puts it after all that it names.
@@ -59,19 +81,17 @@ class RoutineReader {
     if (std::exchange(definition.is_placed, true)) {
       return;
     }
-    std::set<Object> named = relations_named_by(definition.heading);
-    std::ranges::copy(qualified_names(definition.heading), std::inserter(named, named.end()));
     bool waits = false;
-    for (const Object& object : named) {
-      const auto [first, end] = by_name_.equal_range(object);
+    for (const Name& name : names_in(definition.heading)) {
+      const auto [first, end] = by_name_.equal_range(name);
       std::for_each(first, end, [&](const auto& each) { place(each.second); });
-      waits = waits || late_.contains(object);
+      waits = waits || late_.contains(name);
     }
     if (waits) {
-      late_.insert(definition.object);
+      late_.insert(definition.name);
     }
     (waits ? definitions_.views : definitions_.before_rows)
-        .push_back({definition.sql, {{definition.object.schema}}});
+        .push_back({definition.sql, {{definition.name.first.schema}}});
   }
 
   void read_domains() {
@@ -158,7 +178,7 @@ class RoutineReader {
       // A restore must not replace one that the target has.
       constexpr std::string_view kReplacing = "CREATE OR REPLACE";
       add({row[0], row[1]}, "CREATE" + printed(row[2], row[1]).substr(kReplacing.size()),
-          row[7] == "a" ? row[2] : row[3] + " " + row[4]);
+          row[7] == "a" ? row[2] : row[3] + " " + row[4], Kind::kRoutine);
       if (!row[6].empty()) {
         const std::string routine = fmt::format("ROUTINE {}.{}({})", quote_identifier(row[0]),
                                                 quote_identifier(row[1]), row[5]);
@@ -170,8 +190,8 @@ class RoutineReader {
   Connection& connection_;
   Definitions& definitions_;
   std::vector<Definition> found_;
-  std::multimap<Object, std::size_t> by_name_;
-  std::set<Object> late_;  // What does not exist until the tables do.
+  std::multimap<Name, std::size_t> by_name_;
+  std::set<Name> late_;  // What does not exist until the tables do.
 };
 
 }  // namespace
