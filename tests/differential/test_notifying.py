@@ -1,11 +1,11 @@
 """Seeded histories of LISTEN and NOTIFY bring a listener what PostgreSQL's do."""
 
+import select
 from random import Random
 from typing import Any
 
 import pytest
 from driver.cluster import Session
-from harness import wait_until
 from oracle import postgres_session
 from outcomes import Statement, run
 
@@ -35,7 +35,8 @@ def replies(session: Session, seed: int) -> list[object]:
     for _ in range(60):
         told += [(sql, run(session, Statement(sql)))
                  for sql in (*transaction(random), "NOTIFY mark")]
-        wait_until(has_mark, "the mark has come")
+        while not has_mark():
+            assert select.select([session.fileno()], [], [], 120)[0], "the mark never came"
     return told
 
 
