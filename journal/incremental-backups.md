@@ -104,3 +104,8 @@ not act, since it follows only syncs that a commit waits for, and the source was
 | Follow that replica's own syncs | A disk that is throttled by its bytes looks well until it stalls everyone |
 | One fixed rate | An idle cluster's backup would be several times slower for nothing |
 | **A fixed rate while the log is busy, and then no checkpoint** | An operator can work out both the cost and the time |
+
+With the first two changes, on another host, the same backup took 1.32 s and 1.4 s of the node's CPU, and its restore 1.12 s. Against `cp` that went from 0.42 to 0.73, and from 0.50 to 0.89. They were measured only together.
+The rate's gain is not measured: in both nights with it the host withheld 6 to 10 cores, and the p99 was seconds.
+
+Scattered pages still cost 3.6 times their share, or 38,000 pages a second. The cause is not traced. And 0.08 s goes on starting, a checkpoint and a dozen syncs, whatever the size.

@@ -71,3 +71,13 @@ With 2 million accounts and 96MB, three backlogs each. The rates are from the sa
 | **The same for 64 KiB, and for more only with more memory** | 1.6 to 1.7 | 47 to 51 | 13,400 to 14,800 |
 
 **Wrong guess:** that the second lost because it stopped looking ahead too soon. The clock was evicting the fetched pages before their turn, since a new page has no credit and a small pool's hand goes round fast.
+
+## The publisher is the limit
+
+On 32 cores, with 2 million accounts and two replicas each, Baton applied six backlogs at 1.9, 1.1, 3.5, 2.4, 1.3 and 1.2 times PostgreSQL's rate. In the three where that was measured, the publisher's sender used a whole core.
+It spent 26 to 41 µs on a transaction for Baton, and 21 to 23 for PostgreSQL. From a Baton publisher, on two loaded cores, the ratio was 2.8 and 3.2.
+
+A pause of 1 ms at each lull in a backlog, to spare commits and wake-ups, gave 1.6, 1.0 and 1.3. It was left out.
+
+A likely cause of that difference is that a slow subscriber's window is shut, so the sender makes no packet for each message. Forcing that, by a window of 128 KiB and pauses of 30 ms, was slower on two
+loaded cores: 35,000 to 52,000 a second against 57,000 to 76,000. `binary = true`, which spares the sender its printing, was not tried.
