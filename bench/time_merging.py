@@ -91,18 +91,18 @@ def main() -> int:
     memories = [memory_for(each * 2**30 * POOL_IN_MEMORY * share) for each in gigabytes]
     with contextlib.ExitStack() as cleanup:
         folder = options.folder or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        up = BatonUp(options.build / "baton", folder, 2 if own.replica else 0,
-                     ["--memory=1GB", *[f"--replica-memory={memories[0]}MB"] * own.replica])
+        up = BatonUp(options.build / "baton", folder, 2 if own.replica else 0, ["--memory=1GB"])
         up.start()
         cleanup.callback(up.stop)
         if not data.is_loaded(up.cluster(), options.accounts):
             data.load(up.cluster(), options.accounts, 4)
+            data.wait_for_replicas(up.cluster())
         rates = []
         for memory in memories:
-            if not own.replica:
-                up.stop()
-                up.options = [f"--memory={memory}MB"]
-                up.start()
+            # The primary too: its memory sets how many pages of old versions replay keeps open.
+            up.stop()
+            up.options = [f"--memory={memory}MB"]
+            up.start()
             data.wait_for_replicas(up.cluster())
             print(f"{options.accounts:,} accounts and {memory} MB; for each transaction:")
             rates.append([take_step(up, options, own.transactions) for _ in range(own.steps)][-1])

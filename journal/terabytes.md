@@ -35,8 +35,13 @@ The first runs seemed to miss by half. The benchmark had forgotten the 24 MB tha
 
 A synchronous replica at the second row (`--replica --accounts 4000000`) wrote 0.29 pages and took 60 to 67 µs of CPU for a transaction, at 4,000 a second.
 Four cores would make that 60,000 a second. But on a quiet machine (`--replica --transactions 600000 --steps 4`) it made 63,000, 53,000, 45,000 and 41,000, on only 1.4 cores.
-By then it read 0.13 pages a transaction beside the merger's, and replay waits for each of those. I take them for open pages of old versions, which the merger's
-loads had pushed out. So the merger now frees what it has loaded, and a small pool has twice as many helpers.
+By then it read 0.13 pages a transaction beside the merger's, and replay waits for each of those. I took them for open pages of old versions, which the merger's
+loads had pushed out. So the merger now frees what it has loaded, and a small pool has twice as many helpers. In a recovery of 1.3 million transactions, the two together
+cut pages written from 0.39 to 0.37, and left the CPU as it was.
+
+But the extra reads stayed, and their cause was the benchmark. Its primary kept 1 GB, and so opened about as many pages of old versions as the replica's whole cache could hold. At full size they take at
+most 16 MB. With both nodes in proportion, and 3.5 million accounts, reads fell from 0.53 to 0.32 and CPU from about 33 µs to 16. With 4 million, four steps of 600,000 made
+92,000, 86,000, 38,000 and 80,000 a second, on four cores of a busy machine. A replica of under 100 MB behind a large primary still pays for those reads.
 
 One thread merges until the queues are 93.5% full, and another joins at each further half percent. What the helpers gain was not measured by itself.
 
