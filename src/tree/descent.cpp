@@ -146,29 +146,20 @@ std::optional<Path> copy_node(Forest& forest, TreeId tree, const Target& target,
   return std::nullopt;
 }
 
-// Reads about `budget` nodes on each level, evenly spread, and no leaf but a root.
-double estimate_subtree(Forest& forest, PageId id, int budget) {
-  const auto copy = std::make_unique_for_overwrite<PageBuffer>();
-  for (bool whole = false; !whole;) {
-    const std::optional<pages::ReadGuard> page = read_unless_damaged(forest, id);
-    if (!page) {
-      return 1;
-    }
+// None for a leaf, or for a page that is damaged or has left the tree.
+std::vector<PageId> children_of(Forest& forest, TreeId tree, PageId id, int& level) {
+  std::vector<PageId> children;
+  while (const std::optional<pages::ReadGuard> page = read_unless_damaged(forest, id)) {
     const pages::RacyReads racy;
-    std::copy_n(page->data(), pages::kPageBytes, copy->bytes);
-    whole = page->valid();
+    const NodeView node(page->data());
+    level = node.tree() == tree ? node.level() : 0;
+    children.resize(level > 0 ? node.count() : 0);
+    std::ranges::generate(children, [&, slot = 0]() mutable { return node.child(slot++); });
+    if (page->valid()) {
+      return children;
+    }
   }
-  const NodeView node(copy->bytes);
-  if (node.level() <= 1) {
-    return 1 + (node.is_leaf() ? 0 : node.count());
-  }
-  const int samples = std::min(node.count(), budget);
-  double pages = 0;
-  for (int sample = 0; sample < samples; ++sample) {
-    const PageId child = node.child(sample * node.count() / samples);
-    pages += estimate_subtree(forest, child, budget / samples) * node.count() / samples;
-  }
-  return 1 + pages;
+  return {};
 }
 
 }  // namespace
@@ -352,9 +343,29 @@ std::vector<std::string> cut_range(Forest& forest, TreeId tree, std::string_view
   return cuts;
 }
 
+// Each level's width comes from the mean of a sample of the level above. If one path stood for a
+// whole subtree, a single wide node on it would be multiplied by all the levels above it.
 std::uint64_t estimate_pages(Forest& forest, TreeId tree) {
-  constexpr int kSampledNodes = 64;
-  return static_cast<std::uint64_t>(estimate_subtree(forest, root_of(tree), kSampledNodes));
+  constexpr std::size_t kSampledNodes = 64;
+  double width = 1;
+  double pages = 1;
+  for (std::vector<PageId> sample{root_of(tree)}; !sample.empty();) {
+    forest.pool.fetch(sample);
+    std::vector<PageId> below;
+    int highest = 0;
+    for (const PageId id : sample) {
+      int level = 0;
+      std::ranges::copy(children_of(forest, tree, id, level), std::back_inserter(below));
+      highest = std::max(highest, level);
+    }
+    width *= static_cast<double>(below.size()) / static_cast<double>(sample.size());
+    pages += width;
+    sample.resize(highest > 1 ? std::min(below.size(), kSampledNodes) : 0);
+    for (std::size_t each = 0; each < sample.size(); ++each) {
+      sample[each] = below[(2 * each + 1) * below.size() / (2 * sample.size())];
+    }
+  }
+  return static_cast<std::uint64_t>(pages);
 }
 
 void fetch_near(Forest& forest, TreeId tree, std::span<const double> fractions) {
