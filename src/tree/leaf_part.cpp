@@ -119,7 +119,8 @@ bool cut_part(const pages::ReadGuard& page, std::string_view key, std::string& p
   const pages::RacyReads racy;
   if (page.is_packed()) {
     const PackedLeafView leaf(page.packed(), page.data());
-    return LeafPart::cut(page, leaf, leaf.node().fences(), key, part);
+    return NodeView(page.packed()).is_leaf() &&
+           LeafPart::cut(page, leaf, leaf.node().fences(), key, part);
   }
   const NodeView node(page.data());
   return node.tree() != TreeId{} && node.is_leaf() && root_of(node.tree()) != page.id() &&
