@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -45,9 +46,8 @@ void remove_with_own_files(const fs::path& entry) {
   }
 }
 
-// Leaves what was at `folder` at `spare`.
-void move_and_link(const fs::path& folder, const fs::path& target, const fs::path& spare) {
-  fs::create_directory_symlink(target, spare);
+// `spare` is the target, or a link to it. It changes places with `folder`.
+void move_files(const fs::path& folder, const fs::path& target, const fs::path& spare) {
   system_disk().create_folder(target);
   if (fs::exists(folder)) {
     spdlog::info("moving {} to {}", folder.string(), target.string());
@@ -76,21 +76,38 @@ void find_lodged_folder(const fs::path& folder, const fs::path& home) try {
   throw SqlError(sqlstate::kIoError, "could not find \"{}\": {}", folder.string(), error.what());
 }
 
-void lodge_folder(const fs::path& folder, fs::path home) try {
-  if (home.empty() && !fs::is_symlink(folder)) {
-    return;
-  }
-  home = home.empty() ? fs::canonical(folder).parent_path() : fs::canonical(home);
+void lodge_folder(const fs::path& folder, const fs::path& home) try {
   const fs::path spare = fs::path(folder) += ".old";
-  remove_with_own_files(spare);  // From a move that was cut short.
-  if (std::error_code none;
-      !fs::exists(folder) || !fs::equivalent(own_target(folder).parent_path(), home, none)) {
-    // The volumes of two containers may have one mark.
-    move_and_link(folder, home / (mark_of(folder.parent_path()) + random_hex(8)), spare);
+  if (fs::exists(fs::symlink_status(spare))) {  // From a move that was cut short.
     remove_with_own_files(spare);
   }
+  if (std::error_code none;
+      home.empty()
+          ? !fs::is_symlink(folder)
+          : fs::exists(folder) && fs::equivalent(own_target(folder).parent_path(), home, none)) {
+    return;
+  }
+  fs::path target = spare;
+  if (!home.empty()) {
+    // The volumes of two containers may have one mark.
+    target = fs::canonical(home) / (mark_of(folder.parent_path()) + random_hex(8));
+    fs::create_directory_symlink(target, spare);
+  }
+  move_files(folder, target, spare);
+  remove_with_own_files(spare);
 } catch (const fs::filesystem_error& error) {
   throw SqlError(sqlstate::kIoError, "could not move \"{}\": {}", folder.string(), error.what());
+}
+
+runtime::Descriptor lock_lodged_folder(const fs::path& folder) {
+  std::error_code none;
+  runtime::Descriptor lock(fs::is_symlink(folder, none) ? open(folder.c_str(), O_RDONLY | O_CLOEXEC)
+                                                        : -1);
+  if (lock.get() >= 0 && flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw SqlError(sqlstate::kObjectInUse, "\"{}\" is in use by a running node",
+                   fs::read_symlink(folder, none).string());
+  }
+  return lock;
 }
 
 void remove_lodged_folder(const fs::path& folder) try {

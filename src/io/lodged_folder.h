@@ -7,13 +7,16 @@
 
 #include <filesystem>
 
+#include "runtime/descriptor.h"
+
 namespace baton::io {
 
 // Mends a link that leads nowhere, if its folder is now in `home`.
 void find_lodged_folder(const std::filesystem::path& folder, const std::filesystem::path& home);
-// Moves `folder` into `home`, or creates it there. With no `home`, it stays on its device.
-void lodge_folder(const std::filesystem::path& folder, std::filesystem::path home);
-// Does nothing unless `folder` is a link.
+// Moves `folder` into `home`, or creates it there. With no `home`, it becomes a plain folder again.
+void lodge_folder(const std::filesystem::path& folder, const std::filesystem::path& home);
+// These two do nothing unless `folder` is a link. The lock is against a clone of a whole volume.
+runtime::Descriptor lock_lodged_folder(const std::filesystem::path& folder);
 void remove_lodged_folder(const std::filesystem::path& folder);
 
 // Durably. `to` is created.

@@ -75,9 +75,12 @@ Folder::Folder(const StorageOptions& options, Purpose purpose) : options_(option
                    options_.dir.string());
   }
   io::find_lodged_folder(options_.dir / kLogDir, options_.log_home);
+  log_lock_ = io::lock_lodged_folder(options_.dir / kLogDir);
   if (purpose == Purpose::kOpen) {
     check_can_open();
     lodge_log();
+    log_lock_ = runtime::Descriptor();  // It may be another folder now.
+    log_lock_ = io::lock_lodged_folder(options_.dir / kLogDir);
   } else if (purpose == Purpose::kReplace) {
     empty();
   }

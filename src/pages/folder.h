@@ -14,6 +14,7 @@
 #include "pages/page_format.h"
 #include "pages/page_source.h"
 #include "pages/shards.h"
+#include "runtime/descriptor.h"
 
 namespace baton::pages {
 
@@ -88,6 +89,7 @@ class Folder {
 
   StorageOptions options_;
   std::unique_ptr<io::File> lock_;
+  runtime::Descriptor log_lock_;
 };
 
 }  // namespace baton::pages

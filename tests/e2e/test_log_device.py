@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from driver.processes import free_ports
 
 
 @pytest.fixture
@@ -31,11 +32,11 @@ def restart(cluster, node, home):
 def test_the_log_moves_with_commits_that_no_checkpoint_has(device, standalone):
     data = standalone.folder / "node0"
     standalone.psql("CREATE TABLE t (n int)")
-    for count, (home, expected) in enumerate([(device, device), (None, device), (data, data)], 1):
+    for count, home in enumerate([device, device, None], 1):
         standalone.psql("INSERT INTO t VALUES (1)")
         restart(standalone, 0, home)
         assert standalone.rows("SELECT count(*) FROM t") == [(count,)]
-        assert (data / "log").resolve().parent == expected.resolve()
+        assert (data / "log").resolve().parent == (home or data).resolve()
     assert list(device.iterdir()) == []
 
 
@@ -100,3 +101,15 @@ def test_another_folder_with_the_same_path_and_inode_gets_a_log_of_its_own(devic
     standalone.start_node(0)
     standalone.wait_until_all_serve()
     assert len(list(device.iterdir())) == 2
+
+
+def test_a_log_that_a_node_is_using_is_refused_to_another(device, standalone, baton):
+    restart(standalone, 0, device)
+    clone = standalone.folder / "clone"
+    (clone / "node0").mkdir(parents=True)
+    for name in ("node0.toml", "node0/identity", "node0/log"):
+        shutil.copy(standalone.folder / name, clone / name, follow_symlinks=False)
+    settings = clone / "node0.toml"
+    settings.write_text(re.sub(r"(?m)^port = .*", f"port = {free_ports(1)}", settings.read_text()))
+    refused = baton("serve", "--config", settings)
+    assert refused.returncode == 1 and "in use by a running node" in refused.stderr
