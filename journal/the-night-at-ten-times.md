@@ -78,6 +78,7 @@ It held its rate, and not its p99. One run each, with five pinned workers and th
 |---|---|---|---|---|
 | Fifty times at 20,000, at `13534cd3`. Eleven replicas' figures; stopped before `check.sql` had ended | 15, 41, 2,827, 18, 19, 27, 23, 31, 26, 28 | 36,000; 907 | | 382 |
 | Ten times at 30,000, at `f532245d` | 67, 88, 77, 117, 58, 94, 178, 229, 199, 215 | 36,500; 1,776 | 58 | 525 |
+| Fifty times again, with packed parents, rounds, a share of the disk for the dump and four reads in flight | 9.3, 11, 19, 11, 12, 14, 15, 14, 16, 13 | 43,100; 794 | 52 | 548 |
 
 - The backlog of 3 s came at about the time that merging began. Nothing was logged, and it is not traced.
 - At fifty times a report needed 9 reads at first and 33 by the eighth minute, as queued changes pushed the parents of leaves out of the cache.
