@@ -74,6 +74,11 @@ which `roles/maintenance.case` or `test_routines.py` showed:
 `ShapeCompiler` takes the owner's rights unless told otherwise, so new upkeep is safe by default. `OPEN` runs its query at once for the same
 reason: a lazy cursor would run with the rights of whoever fetched.
 
+## Memory
+
+Two hundred variables of 3 MB took a 128MB node to 801 MB. Asking for room at each copy stopped nested triggers, and did nothing for variables. The heap judged a statement
+that had the turn by what all tasks held when it first asked, so any number of steps under its 8 MB reserve passed. With that mended, the peak is 110 MB.
+
 ## Left
 
 SQL functions are not inlined. A deep recursion's stack is not counted in `memory`.

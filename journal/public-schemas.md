@@ -36,6 +36,7 @@ Fixed cases had passed, and 17 schemas had loaded. Generated triggers, calls and
 - `SET a[1] = ...`, transition tables of a partitioned table, and a view over a user's function with no alias were refused.
 - In a `MERGE`, PostgreSQL's `UPDATE OF` goes by all the actions' columns.
 - `CASCADE` stopped at a policy, and `pg_dump`'s scripts failed on a partitioned table's replica identity and on a check that names a later table.
+- A dump took a function for the type of the same name, and so put that type after a table that needed it.
 
 A check whose literal names its own table still cannot be in `CREATE TABLE`, where `pg_dump` puts it. `baton dump` carries it.
 
