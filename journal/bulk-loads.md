@@ -86,4 +86,8 @@ The log had 163 bytes for an account and its transfer, and the pages about 115. 
 | 14 | Entries were written 256 at a time, and a leaf of `transfers` has 200. So most leaves were logged twice | 4,096 at a time if they came in order, and a long load gathers that many |
 | 12 | A run filled its leaf, and the split moved the last rows on. They were logged three times | The run stops where the split would cut, and the next leaf starts empty |
 
+At full size, on seven streams, the load then took 415 s and the index 55, with 51 GB of log. That is one run, and not in turn with the 1,107 s.
+`accounts` took 310 of those seconds, which is slower for a row than with 110 million. Writers were slowed for the page servers, whose replay used only a quarter of a core,
+and the disk read 466 MB/s. So they had probably fallen behind the log that is in memory, and were fed from the disk.
+
 What is left is the same log on five nodes. A page server could leave out the records of shards that it lacks, which would save a sixth. It was not built, since it relays that log and recovers from it.

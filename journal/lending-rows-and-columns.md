@@ -86,3 +86,10 @@ One `bench/run_night.py --size 100gb --rate 20000` at `92e4f7ec`, on a quiet 32-
 indexing 156, with 68 GB of log and 20 cores idle. It made 22,400 reports a second at a p99 of 364 ms, dumped 550 MB/s, and lagged 39 ms.
 The writers' p99 was 5.3 and 5.1 ms in the last two minutes, but 1,813 in the first: they fell behind between 10 and 30 s. The cause was
 not traced. The primary used 235 µs a transaction.
+
+At `f976d88e` it ran again, sampled each second. **The backlog did not come back, and its cause is still unknown.** It had not shown with 110 million accounts either, with parts or without.
+One guess, that the page servers' caches fill then, was wrong: they missed nothing. But reports fell to 13,300 a second on 12.3 cores, and lag's p99 rose to 192 ms.
+That was not traced. The host took 0.9 cores on average. Also new were aggregates that spread over replicas, packed inner nodes, and a sender that pauses after a message instead of before it.
+
+Writes alone made 44,500 a second, at 152 µs of the primary's CPU each, and 46,000 with 110 million accounts before wake-ups were batched. So that change shows no gain.
+The workers ran on 5.6 of the eight cores and waited for one 1.8 s each second. A page server's lending took 0.3 cores.
