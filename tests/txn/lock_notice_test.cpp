@@ -12,6 +12,8 @@ namespace {
 // One worker runs them all, so they queue in order.
 TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
   constexpr int kWaiters = 300;
+  constexpr int kFarBack = 100;
+  const Deadline give_up = after(std::chrono::seconds(60));
   LockTable locks;
   runtime::Watermark queued;
   std::vector<int> turns_of_notice(kWaiters, -1);
@@ -29,7 +31,11 @@ TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
           locks.wait(locker, grant, {});
         }
         queued.wait(kWaiters, kNever, runtime::Interruptible::kNo);
-        runtime::sleep_for(std::chrono::microseconds(10));
+        // Holders run first, so one who was given notice may act on it only while a holder waits.
+        while (place + 1 >= kFarBack && place + 1 < kWaiters && turns_of_notice[place + 1] == -1 &&
+               Clock::now() < give_up) {
+          runtime::sleep_for(std::chrono::milliseconds(1));
+        }
         ++served;
         runtime::WakeBatch wakes;
         locks.release(locker, grant, wakes);
@@ -37,7 +43,7 @@ TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
     }
   }
   EXPECT_EQ(turns_of_notice[10], -1);
-  for (int place = 100; place < kWaiters; ++place) {
+  for (int place = kFarBack; place < kWaiters; ++place) {
     EXPECT_TRUE(turns_of_notice[place] > 0 && turns_of_notice[place] <= 40) << place;
   }
 }
