@@ -105,3 +105,8 @@ the new primary's machine was destroyed.
 
 That run had 4,820 schema changes, 22 failovers and 2,371,053 consumed commits, and ended with the
 consumer's tables equal to those of all four nodes.
+
+## Beside a crowd
+
+One run with `--crowd 10000 --pgbench-scale 30 --memory 32MB --nodes 4`, on 32 quiet cores, made 10,832 commits a second through eight faults in 31 s, outages
+included. It used packed leaves, queued changes, unread inserts and cached rows, and kept every promise. With page servers, ten faults have passed only at 2,156 a second.
