@@ -13,7 +13,6 @@ namespace {
 TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
   constexpr int kWaiters = 300;
   constexpr int kFarBack = 100;
-  const Deadline give_up = after(std::chrono::seconds(60));
   LockTable locks;
   runtime::Watermark queued;
   std::vector<int> turns_of_notice(kWaiters, -1);
@@ -32,8 +31,9 @@ TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
         }
         queued.wait(kWaiters, kNever, runtime::Interruptible::kNo);
         // Holders run first, so one who was given notice may act on it only while a holder waits.
-        while (place + 1 >= kFarBack && place + 1 < kWaiters && turns_of_notice[place + 1] == -1 &&
-               Clock::now() < give_up) {
+        for (int waits = 0; waits < 5 && place + 1 >= kFarBack && place + 1 < kWaiters &&
+                            turns_of_notice[place + 1] == -1;
+             ++waits) {
           runtime::sleep_for(std::chrono::milliseconds(1));
         }
         ++served;
