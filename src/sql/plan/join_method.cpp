@@ -82,7 +82,7 @@ class MethodFinder {
     return make_node(std::move(node));
   }
 
-  NodePtr lookup_join(const Node& inner) const {
+  [[gnu::noinline]] NodePtr lookup_join(const Node& inner) const {
     const TableScan& scan = *inner.as<TableScan>();
     const double lookups = scan.index->is_primary() ? 1 : 2;
     return make_node(

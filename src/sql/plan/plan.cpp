@@ -35,11 +35,28 @@ bool may_read_far(const Node& node) {
                                });
 }
 
+// Inlined CTEs nest in the planner's stack, so a chain that is too long for it is cut into runs.
+// The rows at each run's end are kept, as if it were MATERIALIZED.
+void plan_within_stack(Plan& plan, const txn::View& view) {
+  for (const std::size_t most_links : {SIZE_MAX, std::size_t{24}, std::size_t{0}}) {
+    try {
+      return Planner(plan, view, most_links).plan_statement();
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kStatementTooComplex || most_links == 0) {
+        throw;
+      }
+    }
+    plan.subqueries.clear();
+    plan.written_tables.clear();
+    plan.target_tables.clear();
+  }
+}
+
 PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> parameters,
                     const txn::View& view) {
   plan->statement.root =
       simplify(plan->statement.root, plan->catalog->functions(), plan->statement.arena, parameters);
-  Planner(*plan, view, plan->statistics).plan_statement();
+  plan_within_stack(*plan, view);
   plan->reveals = what_count_reveals(*plan);
   keep_calls_in_order(*plan);
   plan->is_large = is_worth_splitting(*plan);

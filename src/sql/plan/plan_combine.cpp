@@ -10,8 +10,8 @@ namespace {
 constexpr double kAssumedRecursionRounds = 10;
 
 // The query with its columns under other names.
-RelPtr renamed(const bound::Query& query, std::span<const ColumnId> names,
-               const bound::Statement& statement) {
+[[gnu::noinline]] RelPtr renamed(const bound::Query& query, std::span<const ColumnId> names,
+                                 const bound::Statement& statement) {
   bound::Compute compute{query.rel};
   for (std::size_t i = 0; i < names.size(); ++i) {
     compute.columns.push_back(
@@ -120,9 +120,15 @@ NodePtr Planner::plan_op(const bound::With& with, Request request) {
     bound::Usage usage = usage_of(*cte.query.rel);
     usage.read.add(cte.query.columns);
     const auto scans = std::ranges::count(readers.cte_scans, cte.id);
+    std::size_t links = 0;
+    for (const bound::CteId read : usage.cte_scans) {
+      const auto found = ctes_.find(read);
+      links = std::max(links, found != ctes_.end() ? found->second.links : 0);
+    }
     CteUse use{.definition = &cte,
-               .inlined = scans <= 1 && !usage.is_volatile &&
+               .inlined = scans <= 1 && !usage.is_volatile && links < most_links_ &&
                           cte.materialize != bound::Materialize::kAlways};
+    use.links = use.inlined ? links + 1 : 0;
     usage.is_volatile = false;
     use.varies = !usage.free().empty() || is_unrepeatable(usage);
     if (!use.inlined) {

@@ -361,7 +361,7 @@ class JoinSearch {
 
   // A semi join on equalities is an inner join with the right side's distinct keys, which can then
   // come first. Null if this relation cannot.
-  NodePtr distinct_keys(std::size_t input) {
+  [[gnu::noinline]] NodePtr distinct_keys(std::size_t input) {
     if (outer_[input].kind != JoinKind::kSemi || !inputs_[input].outer_references().empty()) {
       return nullptr;
     }
@@ -510,7 +510,7 @@ class JoinSearch {
     return needed;
   }
 
-  void apply_tests(const Partial& partial, std::vector<Partial>& next) {
+  [[gnu::noinline]] void apply_tests(const Partial& partial, std::vector<Partial>& next) {
     for (std::size_t i = 0; defers_tests_ && i < tests_.size(); ++i) {
       const Members members = partial.members | bit_of_test(i);
       if (members != partial.members && (tests_[i].members & ~members) == 0) {
@@ -523,8 +523,8 @@ class JoinSearch {
   }
 
   // After a left join, IS NULL mostly asks for the rows with no partner, which no sample has.
-  NodePtr with_unmatched_rows(NodePtr filtered, const Node& left, std::size_t input,
-                              Conditions tests) {
+  [[gnu::noinline]] NodePtr with_unmatched_rows(NodePtr filtered, const Node& left,
+                                                std::size_t input, Conditions tests) {
     const auto asks_for_padding = [&](const ExprPtr& test) {
       return test->as<bound::IsNull>() != nullptr &&
              inputs_[input].columns().contains(free_columns(*test));
@@ -615,7 +615,8 @@ class JoinSearch {
   double fraction_ = 1;
 };
 
-NodePtr plan_fixed_join(Planner& planner, const bound::Join& join, Request request) {
+[[gnu::noinline]] NodePtr plan_fixed_join(Planner& planner, const bound::Join& join,
+                                          Request request) {
   const ColumnSet left_columns = usage_of(*join.left).defined;
   const bound::Usage right_usage = usage_of(*join.right);
   Conditions conditions;
@@ -658,9 +659,9 @@ NodePtr Planner::plan_op(const bound::Join& join, Request request) {
       (simpler.kind != JoinKind::kInner && !may_move_outer_joins(simpler))) {
     return plan_fixed_join(*this, simpler, std::move(request));
   }
-  JoinSearch search(*this, simpler, request, false);
-  NodePtr early = search.run();
-  const double tests = search.cost_of_early_tests();
+  const auto search = std::make_unique<JoinSearch>(*this, simpler, request, false);
+  NodePtr early = search->run();
+  const double tests = search->cost_of_early_tests();
   if (tests < cost::kWorthASecondLook) {
     return early;
   }

@@ -366,9 +366,8 @@ NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
       estimator_.note_filtered(scan, rows->estimate.rows);
     }
     // Binding the checks takes time, and pays only where each table holds a range of the rows.
-    const ExprPtr allowed =
-        in_union_ ? conjunction(allowed_by_checks(*this, scan, request.filters)) : nullptr;
-    return allowed ? make_node(passing(Gate{allowed}, rows)) : rows;
+    return in_union_ ? gated(rows, conjunction(allowed_by_checks(*this, scan, request.filters)))
+                     : rows;
   }
   const double build = kVirtualTableRows * cost::kBatchedLookup;
   NodePtr node = make_node({VirtualScan{&scan},

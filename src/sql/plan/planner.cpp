@@ -40,6 +40,14 @@ ExprPtr true_once_evaluated(const ExprPtr& value) {
   return is_not_null(make_expr(bound::IsNull{}, kBool, {value}));
 }
 
+// A Node is large, and the planner's stack holds the frames of every operator above the current
+// one. So the commonest operators make theirs in calls that are not inlined.
+[[gnu::noinline]] NodePtr with_order(const NodePtr& node, const std::vector<SortKey>& order) {
+  Node renamed = *node;
+  renamed.order = order;
+  return make_node(std::move(renamed));
+}
+
 }  // namespace
 
 bool is_sorted_by(const Node& node, std::span<const SortKey> keys) {
@@ -55,7 +63,9 @@ ColumnSet columns_of(std::span<const SortKey> keys) {
   return columns;
 }
 
-NodePtr make_node(Node node) {
+NodePtr make_node(const Node& node) { return make_node(Node(node)); }
+
+NodePtr make_node(Node&& node) {
   node.estimate.rows = std::clamp(node.estimate.rows, 1.0, 1e30);
   return std::make_shared<const Node>(std::move(node));
 }
@@ -65,6 +75,10 @@ Node passing(Step step, NodePtr input, double row_cost) {
   node.estimate.total += node.estimate.rows * row_cost;
   node.inputs.push_back(std::move(input));
   return node;
+}
+
+[[gnu::noinline]] NodePtr gated(NodePtr input, ExprPtr condition) {
+  return condition ? make_node(passing(Gate{std::move(condition)}, std::move(input))) : input;
 }
 
 NodePtr sort(NodePtr input, std::vector<SortKey> keys, const ColumnSet& needed, double goal) {
@@ -396,7 +410,7 @@ NodePtr Planner::plan_hiding(const bound::Filter& filter, Request request) {
   request.needed.add(columns_of(above));
   request.goal /= estimator_.selectivity(above);
   NodePtr node = this->filter(plan_op(plain, std::move(request)), std::move(above), needed);
-  return first.empty() ? node : make_node(passing(Gate{conjunction(std::move(first))}, node));
+  return gated(std::move(node), conjunction(std::move(first)));
 }
 
 NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {
@@ -416,7 +430,7 @@ NodePtr Planner::plan_op(const bound::Filter& filter, Request request) {
   request.goal /= estimator_.selectivity(here);
   request.filters.insert(request.filters.begin(), conditions.begin(), conditions.end());
   NodePtr node = this->filter(plan(filter.input, std::move(request)), std::move(here), needed);
-  return once.empty() ? node : make_node(passing(Gate{all_of(std::move(once))}, std::move(node)));
+  return gated(std::move(node), all_of(std::move(once)));
 }
 
 NodePtr Planner::plan_op(const bound::Compute& compute, Request request) {
@@ -443,9 +457,7 @@ NodePtr Planner::plan_op(const bound::Compute& compute, Request request) {
   }
   NodePtr node = project(input, needed, computed);
   if (!input_order.empty() && input_order != request.order && is_sorted_by(*input, input_order)) {
-    Node renamed = *node;
-    renamed.order = request.order;
-    node = make_node(std::move(renamed));
+    node = with_order(node, request.order);
   }
   return filter(std::move(node), std::move(here), request.needed);
 }

@@ -32,8 +32,9 @@ ColumnSet columns_of(std::span<const SortKey> keys);
 
 class Planner {
  public:
-  Planner(Plan& plan, const txn::View& view, Statistics* statistics)
-      : plan_(plan), estimator_(plan, view, statistics) {}
+  // Of CTEs that each read the one before, no more than `most_links` are planned as one query.
+  Planner(Plan& plan, const txn::View& view, std::size_t most_links)
+      : plan_(plan), estimator_(plan, view, plan.statistics), most_links_(most_links) {}
 
   void plan_statement();
   NodePtr plan(const RelPtr& rel, Request request);
@@ -86,6 +87,7 @@ class Planner {
   struct CteUse {
     const bound::Cte* definition = nullptr;  // Null for a recursive query's last round.
     bool inlined = false;
+    std::size_t links = 0;  // Inlined ones, from this one down.
     bool varies = false;
     double rows = 10;
   };
@@ -152,6 +154,7 @@ class Planner {
 
   Plan& plan_;
   Estimator estimator_;
+  const std::size_t most_links_;
   StackLimit stack_;
   double expected_runs_ = 1;
   std::size_t subqueries_numbered_ = 0;
@@ -171,10 +174,14 @@ class Planner {
 // row_number, rank or dense_rank.
 bool is_rank(const bound::WindowCall& call);
 
-NodePtr make_node(Node node);
+NodePtr make_node(Node&& node);
+NodePtr make_node(const Node& node);
 
 // A node with its input's columns and order, which adds `row_cost` for each of its rows.
 Node passing(Step step, NodePtr input, double row_cost = 0);
+
+// The input itself if there is no condition.
+NodePtr gated(NodePtr input, ExprPtr condition);
 
 NodePtr sort(NodePtr input, std::vector<SortKey> keys, const ColumnSet& needed, double goal);
 

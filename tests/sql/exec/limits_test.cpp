@@ -35,6 +35,18 @@ TEST_F(PlanLimits, ThousandsOfSubqueriesInOneFilter) {
   EXPECT_EQ(answer(sql), "2");
 }
 
+TEST_F(PlanLimits, AChainOfCtesMayBeLongerThanThePlannersStack) {
+  for (const char* link :
+       {"SELECT x + 0 AS x FROM c{} WHERE x > 0", "SELECT id FROM t WHERE id IN (TABLE c{})",
+        "SELECT x FROM c{} JOIN t ON id = x GROUP BY x"}) {
+    std::string sql = "WITH c0 (x) AS (SELECT id FROM t)";
+    for (int i = 0; i < 120; ++i) {
+      sql += fmt::format(", c{} (x) AS ({})", i + 1, fmt::format(fmt::runtime(link), i));
+    }
+    EXPECT_EQ(answer(sql + " SELECT x FROM c120 WHERE x = 2"), "2") << link;
+  }
+}
+
 TEST_F(PlanLimits, AChainOfDeepCtesIsRefused) {
   for (const char* level : {"SELECT x + 0 AS x FROM ({}) s LIMIT 1", "SELECT ({}) AS x"}) {
     for (const char* keyword : {"", "MATERIALIZED"}) {
