@@ -415,10 +415,19 @@ double estimate_between(Forest& forest, TreeId tree, const Target& lower, const 
   const auto trace_to = [&](const Target& target) {
     return trace(forest, tree, [&](const NodeView& node) { return target.slot_in(node); });
   };
+  const Places low = trace_to(lower);
+  const Places high = trace_to(upper);
+  // Each run of a statement may measure its range. If that has two ends, and the cache is full,
+  // their leaves stand for the rest, since any others would be read one after another.
+  const bool ends_will_do = !lower.key.empty() && upper.side != Target::Side::kPastAll &&
+                            forest.pool.loader().lets_pages_pass();
   int paths_left = kMostSampledPaths;
   const auto estimate_slots = [&](const Target& target, int level, int first, int end) {
     if (level == 0 || first >= end) {
       return static_cast<double>(std::max(end - first, 0));
+    }
+    if (level == 1 && ends_will_do) {
+      return (low[0].count + high[0].count + 1) / 2.0 * (end - first);
     }
     const int paths = std::clamp(paths_left / 2, 1, end - first);
     paths_left -= paths;
@@ -440,8 +449,6 @@ double estimate_between(Forest& forest, TreeId tree, const Target& lower, const 
     return total / paths * (end - first);
   };
 
-  const Places low = trace_to(lower);
-  const Places high = trace_to(upper);
   double entries = 0;
   bool have_parted = false;
   for (int level = std::min<int>(low.size(), high.size()) - 1; level >= 0; --level) {

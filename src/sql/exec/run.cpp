@@ -1,5 +1,7 @@
 #include "sql/exec/run.h"
 
+#include <map>
+#include <tuple>
 #include <utility>
 
 #include "runtime/heap.h"
@@ -48,11 +50,21 @@ bool Run::may_split(const plan::Plan& plan, const Context& context) {
 
 void Run::split() {
   constexpr std::string_view kDataExceptions = "22";
+  // Both passes ask, and a count may have to wait for leaves.
+  std::map<std::tuple<TreeId, std::string, std::optional<std::string>>, double> counted;
   const auto count_entries = [&](const plan::TableScan& scan) {
     try {
       KeyRanges ranges(scan, state_);
-      ranges.start();
-      return ranges.advance() ? state_.view().estimate_entries(scan.tree(), ranges.range()) : 0;
+      if (ranges.start(); !ranges.advance()) {
+        return 0.0;
+      }
+      const txn::KeyRange range = ranges.range();
+      const auto [known, is_new] = counted.try_emplace(
+          {scan.tree(), std::string(range.lower), std::optional<std::string>(range.upper)});
+      if (is_new) {
+        known->second = state_.view().estimate_entries(scan.tree(), range);
+      }
+      return known->second;
     } catch (const SqlError& error) {
       if (!error.state.code.starts_with(kDataExceptions)) {
         throw;
