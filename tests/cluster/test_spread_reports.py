@@ -117,6 +117,29 @@ def test_a_share_is_redone_if_its_replica_is_paused_or_gone(spread):
     assert assert_same_when_spread(session, TOTAL) == total
 
 
+def test_busy_replicas_take_no_shares(start_cluster):
+    cluster = start_cluster(replicas=2, options=["--replica-workers=1"])
+    cluster.psql("CREATE TABLE payments AS SELECT generate_series(1, 30000) AS id; "
+                 "CREATE TABLE fees AS SELECT generate_series(1, 400) AS id")
+    cluster.wait_for_replicas()
+    replicas = [node for node in range(3) if node != cluster.primary()]
+
+    def has_help(session):
+        before = [rows_read(cluster, node) for node in replicas]
+        count = session.execute("SELECT count(*) FROM payments p JOIN fees f ON p.id > f.id")
+        assert count.fetchall() == [(30000 * 400 - 200 * 401,)]
+        return before != [rows_read(cluster, node) for node in replicas]
+
+    with cluster.connect() as session:
+        with contextlib.ExitStack() as loads:
+            for node in replicas:
+                load = loads.enter_context(contextlib.closing(cluster.connect(node)))
+                load.pgconn.send_query(b"DO $$ BEGIN LOOP END LOOP; END $$")
+                loads.callback(load.cancel)
+            wait_until(lambda: not has_help(session), "the busy replicas are left alone")
+        wait_until(lambda: has_help(session), "the idle replicas help")
+
+
 def test_a_cancel_reaches_the_shares(spread):
     cluster, node, session = spread
     assert_same_when_spread(session, TOTAL)

@@ -11,6 +11,7 @@ constexpr std::size_t kMostReaders = 64;
 constexpr Duration kReadersRefreshInterval = std::chrono::seconds(2);
 constexpr Duration kReadersAnswerLimit = std::chrono::milliseconds(200);
 constexpr Duration kShareSilenceLimit = std::chrono::seconds(2);
+constexpr Duration kRestAfterRefusal = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -67,7 +68,9 @@ std::vector<std::string> ShareCalls::list(std::size_t most) {
   std::vector<std::string> names{own};
   const ThreadLock lock(mutex_);
   for (const Member& reader : readers_) {
-    if (names.size() <= most && reader.name != primary_) {
+    const auto rest = left_out_until_.find(reader.name);
+    if (names.size() <= most && reader.name != primary_ &&
+        (rest == left_out_until_.end() || Clock::now() >= rest->second->load())) {
       names.push_back(reader.name);
     }
   }
@@ -81,19 +84,26 @@ absl::AnyInvocable<std::string(std::string_view)> ShareCalls::call(const std::st
   const auto found = std::ranges::find(readers_, name, &Member::name);
   const std::optional<Member> known =
       found != readers_.end() ? std::optional(*found) : std::nullopt;
+  const auto rest =
+      left_out_until_.try_emplace(name, std::make_shared<std::atomic<Deadline>>()).first->second;
   lock.unlock();
   // The query, and then the node, may end during any wait from here on.
   const replication::Secret secret = peers_.secret();
   replication::Channel channel = Peers::connect(known ? *known : peers_.find(name));
   channel.set_interruptible(runtime::Interruptible::kYes);
   place_call(channel, secret, {.purpose = Purpose::kShares, .to = name}, after(kShareSilenceLimit));
-  return [line = std::move(channel)](std::string_view request) mutable {
-    line.send(request, after(kShareSilenceLimit));
-    std::string_view answer;
-    while (answer.empty()) {
-      answer = line.receive(after(kShareSilenceLimit));
+  return [line = std::move(channel), rest](std::string_view request) mutable {
+    try {
+      line.send(request, after(kShareSilenceLimit));
+      std::string_view answer;
+      while (answer.empty()) {
+        answer = line.receive(after(kShareSilenceLimit));
+      }
+      return std::string(answer.substr(1));
+    } catch (const runtime::NetworkError&) {
+      *rest = after(kRestAfterRefusal);
+      throw;
     }
-    return std::string(answer.substr(1));
   };
 }
 

@@ -2,11 +2,14 @@
 //
 // The caller sends one request at a time. Each gets any number of empty messages, which show
 // whether the caller is still there, and then a byte and the answer. A node that cannot run the
-// share hangs up.
+// share hangs up, and is then left out of every query for a second.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
 
+#include <atomic>
+#include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +45,9 @@ class ShareCalls {
   std::size_t failed_refreshes_ GUARDED_BY_LOCK(mutex_) = 0;
   Deadline next_refresh_ GUARDED_BY_LOCK(mutex_);
   std::vector<Member> readers_ GUARDED_BY_LOCK(mutex_);
+  // By name. Each is shared with calls, which may outlive this.
+  std::map<std::string, std::shared_ptr<std::atomic<Deadline>>> left_out_until_
+      GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::cluster

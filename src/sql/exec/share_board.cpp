@@ -17,9 +17,10 @@ constexpr Duration kLeastPatienceWithShare = std::chrono::milliseconds(50);
 
 }  // namespace
 
-ShareBoard::ShareBoard(std::vector<Share> shares, std::vector<std::string> nodes)
+ShareBoard::ShareBoard(std::vector<Share> shares, std::vector<std::string> nodes, bool joins_shares)
     : shares_(std::move(shares)),
       nodes_(std::move(nodes)),
+      joins_shares_(joins_shares),
       slots_(shares_.size()),
       fibers_(nodes_.size()) {}
 
@@ -95,18 +96,30 @@ void ShareBoard::stand_for(std::size_t node, std::size_t first,
   fibers_[node].reset();
 }
 
+ShareBoard::Turn ShareBoard::give(std::size_t number) {
+  Slot slot = std::exchange(slots_[number], {Progress::kGiven});
+  if (slot.progress == Progress::kAnswered) {
+    return {number, std::move(slot.answer)};
+  }
+  std::size_t last = number;
+  if (joins_shares_ && std::ranges::count(fibers_, nullptr) == std::ssize(fibers_)) {
+    while (number > 0 && slots_[number - 1].progress == Progress::kFree) {
+      slots_[--number].progress = Progress::kGiven;
+    }
+    while (last + 1 < slots_.size() && slots_[last + 1].progress == Progress::kFree) {
+      slots_[++last].progress = Progress::kGiven;
+    }
+  }
+  own_start_ = Clock::now();
+  return {.number = number,
+          .to_run = {shares_[number].first_scan, shares_[number].lower, shares_[last].last_scan,
+                     shares_[last].upper}};
+}
+
 std::optional<ShareBoard::Turn> ShareBoard::next() {
   if (const std::optional<Deadline> start = std::exchange(own_start_, std::nullopt)) {
     longest_share_ = std::max(longest_share_, Clock::now() - *start);
   }
-  const auto give = [this](std::size_t number) {
-    Slot slot = std::exchange(slots_[number], {Progress::kGiven});
-    if (slot.progress == Progress::kAnswered) {
-      return Turn{number, std::move(slot.answer)};
-    }
-    own_start_ = Clock::now();
-    return Turn{number};
-  };
   const std::size_t own_node = std::ranges::find(nodes_, "") - nodes_.begin();
   for (;; session_->check_interrupt()) {
     if (const auto answered = std::ranges::find(slots_, Progress::kAnswered, &Slot::progress);

@@ -23,15 +23,16 @@ class ShareBoard : public std::enable_shared_from_this<ShareBoard> {
   struct Turn {
     std::size_t number;
     std::optional<std::string> answer;
+    Share to_run;  // If there is none. It may take in the shares after this one.
   };
 
-  // `nodes` is as OtherReplicas::list gives them.
-  ShareBoard(std::vector<Share> shares, std::vector<std::string> nodes);
+  // `nodes` is as OtherReplicas::list gives them. With `joins_shares`, a session that is left alone
+  // runs neighbouring shares as one, and so builds no join's table for each.
+  ShareBoard(std::vector<Share> shares, std::vector<std::string> nodes, bool joins_shares);
 
   void ask_others(const OtherReplicas& replicas, ShareRequest request);
   // None once all have been given. It may wait, and obeys interrupts.
   std::optional<Turn> next();
-  const Share& share(std::size_t number) const { return shares_[number]; }
   // Has the replicas stop. Their fibers may keep the board for a moment more.
   void close() noexcept;
 
@@ -49,9 +50,11 @@ class ShareBoard : public std::enable_shared_from_this<ShareBoard> {
   void stand_for(std::size_t node, std::size_t first,
                  const std::function<OtherReplicas::Ask(const std::string&)>& call);
   void dismiss(std::size_t node);
+  Turn give(std::size_t number);
 
   const std::vector<Share> shares_;
   const std::vector<std::string> nodes_;
+  const bool joins_shares_;
   const std::shared_ptr<runtime::Task> session_ = runtime::Task::current().shared_from_this();
   ShareRequest request_;
   std::vector<Slot> slots_;

@@ -149,6 +149,10 @@ std::string ShareRequest::encode() const {
   return bytes;
 }
 
+bool ShareRequest::is_forced() const {
+  return std::ranges::count(settings, Settings::value_type("debug_parallel_query", "on")) != 0;
+}
+
 ShareRequest ShareRequest::decode(std::string_view bytes) {
   ByteReader in(bytes);
   const auto text = [&] { return std::string(in.sized()); };

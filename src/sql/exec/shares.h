@@ -33,6 +33,7 @@ struct ShareRequest {
   static std::optional<ShareRequest> make(const plan::Node& root, Settings settings, State& state);
   static ShareRequest decode(std::string_view bytes);
   std::string encode() const;
+  bool is_forced() const;  // By debug_parallel_query.
 
   // Gives its packed rows. The context's view and settings must be the ones that it names.
   std::string answer(Context context) const;

@@ -46,7 +46,8 @@ class Spread final : public Operator {
         nodes.size() == 1 ? 1 : std::min(step_.most_shares / nodes.size(), kSharesForEachNode);
     std::vector<Share> shares = cut_into_shares(*step_.portable, rounds * nodes.size(), state_);
     rows_.reset(shares.size());
-    const auto board = std::make_shared<ShareBoard>(std::move(shares), std::move(nodes));
+    const auto board = std::make_shared<ShareBoard>(std::move(shares), std::move(nodes),
+                                                    !context.parallelism.forced);
     const absl::Cleanup ends = [&] {
       context.share = nullptr;
       board->close();
@@ -58,7 +59,7 @@ class Spread final : public Operator {
       if (turn->answer) {
         add_answer(turn->number, *turn->answer);
       } else {
-        context.share = &board->share(turn->number);
+        context.share = &turn->to_run;
         for (input().open(); const Batch batch = input().next(kBatchRows);) {
           add(turn->number, batch);
         }
