@@ -16,7 +16,7 @@ A needless handover ends every session at the worst moment, and the successor is
 | A trial: hold new statements for up to 300 ms, and stay if it gets quick | Kept, for a load that has crept just past the limit |
 | No trial if the traffic has fallen to a third | Kept, since a device that has lost its bandwidth is quick when it is idle |
 
-These were argued and then tried in the simulation, whose measurements are made up. No real capped disk or full link has been tried.
+These were argued and then tried in the simulation, whose measurements are made up. No real capped disk has been tried.
 A machine that was slow from the start of its term stays, so an operator can still put the primary at a distant site.
 
 ## The one that stayed
@@ -27,6 +27,21 @@ repeat it. Reading found two ways for it to happen, and the simulation then show
 - One quick sample, or one slow second of a voter's, lets a primary pass its trial, and the next came a minute later. The pause now starts at 4 s and doubles.
 - A load that rose just before the disk slowed, or after, counted as overload for ever. But the voters write the same log and pages, so what their
   disks carry is no excuse. Their beacons now say how much that is. A link has no such measure, since a primary's always carries more.
+
+## A slow link under a rising load
+
+So a link that slowed as the load rose was taken for a full one, for as long as the load lasted.
+
+| Option | Outcome |
+|---|---|
+| The interface's stated speed | Rejected. Virtual ones give none, and the narrow place may be further on |
+| Count whatever it has carried, even while slow, as its capacity | Rejected. It helps while the load goes on rising, but one step up looks just like a full link |
+| Give a busy link the trial too | Not enough. A dump goes on through it, and would be ended by a handover |
+| **The same, and count it only if the traffic fell meanwhile** | Kept. A primary now reads its network's counts ten times a second |
+
+A disk gets no such trial, since checkpoints and merges keep it busy and the kernel counts writes when they are queued. Nor does a link while the disk is overloaded too.
+
+With a network namespace for each node, the load rose from 200 to 11,000 payments a second just as the primary's messages began to take 15 ms longer. It handed over after 6 s.
 
 The handover is a switchover, which the Spin model already lets begin at any moment. So the model did not change.
 

@@ -37,22 +37,25 @@ Traffic network_bytes_so_far() {
 
 }  // namespace
 
-void TrafficMeter::Gauge::note(Traffic new_total, Duration elapsed) {
-  const auto per_second = [&](std::uint64_t now, std::uint64_t before) -> std::uint64_t {
-    return (now - std::min(now, before)) * 1000 / (elapsed / 1ms);
-  };
-  rate = {per_second(new_total.in, total.in), per_second(new_total.out, total.out)};
-  total = new_total;
+Traffic TrafficMeter::Gauge::read(Traffic (*bytes_so_far)(), Duration period) {
+  if (const Duration elapsed = Clock::now() - measured; elapsed >= period) {
+    const auto per_second = [&](std::uint64_t now, std::uint64_t before) -> std::uint64_t {
+      return (now - std::min(now, before)) * 1000 / (elapsed / 1ms);
+    };
+    const Traffic new_total = bytes_so_far();
+    rate = {per_second(new_total.in, total.in), per_second(new_total.out, total.out)};
+    total = new_total;
+    measured += elapsed;
+  }
+  return rate;
 }
 
 void TrafficMeter::add_facts(Facts& facts) {
-  if (const Deadline now = Clock::now(); now >= measured_ + 1s) {
-    disk_.note(disk_bytes_so_far(), now - measured_);
-    network_.note(network_bytes_so_far(), now - measured_);
-    measured_ = now;
+  facts.disk_traffic = disk_.read(disk_bytes_so_far, 1s);
+  facts.network_traffic = network_.read(network_bytes_so_far, 1s);
+  if (facts.open) {
+    facts.network_just_now = network_just_now_.read(network_bytes_so_far, 100ms);
   }
-  facts.disk_traffic = disk_.rate;
-  facts.network_traffic = network_.rate;
 }
 
 }  // namespace baton::cluster

@@ -8,20 +8,21 @@ namespace baton::cluster {
 // the kernel gives none, they seem idle. Not thread-safe.
 class TrafficMeter {
  public:
-  // Measures anew once a second.
   void add_facts(Facts& facts);
 
  private:
   struct Gauge {
-    void note(Traffic new_total, Duration elapsed);
+    // Measures anew once in a period.
+    Traffic read(Traffic (*bytes_so_far)(), Duration period);
 
+    Deadline measured{};
     Traffic total;
     Traffic rate;
   };
 
-  Deadline measured_{};
   Gauge disk_;
   Gauge network_;
+  Gauge network_just_now_;
 };
 
 }  // namespace baton::cluster

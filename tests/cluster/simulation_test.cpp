@@ -103,6 +103,7 @@ class Storm {
         each.sync_time = leads && world_.chance(0.5) ? 5ms : 300us;
         each.link_delay = leads && world_.chance(0.5) ? 5ms : 200us;
       }
+      world_.traffic += world_.traffic / 3;
     }
     switch (world_.random() % 19) {
       case 0:

@@ -53,6 +53,12 @@ TEST_F(SlowPrimary, HandsOverUnderARisingLoadThatItsVotersCarryToo) {
   expect_one_handover();
 }
 
+TEST_F(SlowPrimary, HandsOverIfItsLinkSlowsJustAsTheLoadRises) {
+  first->link_delay *= 10;
+  world.traffic *= 2;
+  expect_one_handover();
+}
+
 TEST_F(SlowPrimary, HandsOverSoonAfterPassingATrialByLuck) {
   first->sync_time *= 10;
   ASSERT_TRUE(world.run_until([this] { return world.primary() == nullptr; }, 8s));
@@ -85,6 +91,19 @@ TEST_F(SlowPrimary, StaysThroughAnHourOfOverloadAndHoldsNoStatementBack) {
   world.queueing = 50ms;
   world.traffic *= 2;
   EXPECT_FALSE(world.run_until([this] { return world.primary() != first; }, 1h));
+}
+
+TEST_F(SlowPrimary, StaysThroughAnHourInWhichStatementsFillItsLink) {
+  world.link_queueing = 50ms;
+  world.traffic *= 2;
+  expect_none_in(1h);
+}
+
+TEST_F(SlowPrimary, StaysWhileADumpFillsItsLink) {
+  world.link_queueing = 50ms;
+  world.traffic *= 2;
+  world.dumping = true;
+  expect_none_in(5min);
 }
 
 TEST_F(SlowPrimary, StaysIfItsLoadIsJustPastItsLimit) {

@@ -25,6 +25,10 @@ bool is_well_over(std::uint64_t bytes, std::uint64_t most) {
   return bytes > most + most / 4 + kSlightTraffic;
 }
 
+bool is_well_over(Traffic traffic, Traffic most) {
+  return is_well_over(traffic.in, most.in) || is_well_over(traffic.out, most.out);
+}
+
 Traffic most_of(Traffic a, Traffic b) { return {std::max(a.in, b.in), std::max(a.out, b.out)}; }
 
 }  // namespace
@@ -54,20 +58,20 @@ void SlowWatch::Voters::add(Duration its_time, Traffic its_traffic) {
   traffic = most_of(traffic, its_traffic);
 }
 
-void SlowWatch::step(std::optional<Duration> sample, Traffic traffic, const Voters& voters,
+void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Voters& voters,
                      Duration awake) {
+  const Traffic bearable = most_of(most_, voters.traffic);
   if (sample && !is_much_slower(*sample, voters.time)) {
     slow_seconds_ = 0;
     trial_began_.reset();
-    is_slow_ = false;
+    is_slow_ = is_overloaded_ = false;
   } else if (trial_began_ && awake >= *trial_began_ + kTrialLength) {
     trial_began_.reset();
-    is_slow_ = true;
+    is_slow_ = !load.just_now || !is_well_over(*load.just_now, bearable);
   }
   if (own_.step(sample, awake) && voters.time != Duration::zero()) {
-    is_much_slower(own_.value(), voters.time)
-        ? note_slow_second(traffic, most_of(most_, voters.traffic), awake)
-        : note_quick_second(traffic);
+    is_much_slower(own_.value(), voters.time) ? note_slow_second(load, bearable, awake)
+                                              : note_quick_second(load.last_second);
   }
 }
 
@@ -78,10 +82,11 @@ void SlowWatch::note_quick_second(Traffic traffic) {
 }
 
 // A busy second takes only one off the count, since a checkpoint can make one.
-void SlowWatch::note_slow_second(Traffic traffic, Traffic bearable, Duration awake) {
-  const bool is_busy =
-      is_well_over(traffic.in, bearable.in) || is_well_over(traffic.out, bearable.out);
-  slow_seconds_ = std::clamp(slow_seconds_ + (is_busy ? -1 : 1), 0, kSlowSeconds);
+void SlowWatch::note_slow_second(const Load& load, Traffic bearable, Duration awake) {
+  const Traffic traffic = load.last_second;
+  is_overloaded_ = is_well_over(traffic, bearable);
+  const bool is_excused = is_overloaded_ && !load.just_now;
+  slow_seconds_ = std::clamp(slow_seconds_ + (is_excused ? -1 : 1), 0, kSlowSeconds);
   if (!usual_ || is_slow_ || slow_seconds_ < kSlowSeconds) {
     return;
   }

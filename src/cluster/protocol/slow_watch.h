@@ -4,10 +4,9 @@
 // Overload makes them slow too, and a successor would fare no better. Three things tell them apart:
 //
 // - Only each second's quickest sync or round trip counts. A busy device still has some quick ones.
-// - One that carries more than it ever did while it was quick, or than a voter's does, is
-// overloaded.
-// - One that carries about as much may be just past its limit. So new statements are held back for
-//   a moment, and it is let off as soon as it is quick again.
+// - One that carries more than it ever did while it was quick, or than a voter's does, is busy.
+// - New statements are held back for a moment, and it is let off as soon as it is quick again. Such
+//   a trial proves nothing if it stays busy, as during a dump.
 #pragma once
 
 #include <optional>
@@ -42,14 +41,20 @@ class SlowWatch {
     Traffic traffic;
   };
 
-  void step(std::optional<Duration> sample, Traffic traffic, const Voters& voters, Duration awake);
+  struct Load {
+    Traffic last_second;
+    std::optional<Traffic> just_now;  // Without this, a busy one gets no trial.
+  };
+
+  void step(std::optional<Duration> sample, const Load& load, const Voters& voters, Duration awake);
 
   bool holds_statements() const { return trial_began_.has_value(); }
   bool is_slow() const { return is_slow_; }
+  bool is_overloaded() const { return is_overloaded_; }
 
  private:
   void note_quick_second(Traffic traffic);
-  void note_slow_second(Traffic traffic, Traffic bearable, Duration awake);
+  void note_slow_second(const Load& load, Traffic bearable, Duration awake);
 
   Quickest own_;
   std::optional<Traffic> usual_;  // Of late, while it was quick.
@@ -59,6 +64,7 @@ class SlowWatch {
   Duration next_trial_{};
   Duration between_trials_{};
   bool is_slow_ = false;
+  bool is_overloaded_ = false;
 };
 
 }  // namespace baton::cluster

@@ -121,8 +121,12 @@ void Tenure::watch_speed(const Facts& facts, Duration awake) {
     links.add(its.round_trip);
   }
   if (facts.open) {
-    disk_.step(facts.quickest_sync, facts.disk_traffic, disks, awake);
-    link_.step(round_trip_to_a_replica(facts, record_), facts.network_traffic, links, awake);
+    disk_.step(facts.quickest_sync, {facts.disk_traffic, {}}, disks, awake);
+    // If the load is too much for the disk as well, a trial would only hold clients up.
+    const auto just_now =
+        disk_.is_overloaded() ? std::nullopt : std::optional(facts.network_just_now);
+    link_.step(round_trip_to_a_replica(facts, record_), {facts.network_traffic, just_now}, links,
+               awake);
   }
 }
 

@@ -185,6 +185,7 @@ struct Facts {
   // On a voter, in the last second.
   Traffic disk_traffic;
   Traffic network_traffic;
+  Traffic network_just_now;  // On a primary, in the last tenth of one.
 };
 
 // What the node must do. All but `duty` takes effect before the beacon is sent, and before the

@@ -138,6 +138,8 @@ class World {
   std::uint64_t traffic = 20 << 20;  // Each way, on the primary's disk and link.
   std::uint64_t replicas_traffic = 0;
   Duration queueing{};        // Added to its times while it takes statements.
+  Duration link_queueing{};   // The same, but only to its round trips.
+  bool dumping = false;       // Its link then stays as busy while it takes none.
   bool skipping_ids = false;  // The primary then wants a greater lead every two seconds.
   std::uint64_t beacons = 0;
 
