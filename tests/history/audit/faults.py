@@ -60,6 +60,9 @@ class Nemesis:
             self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in roles
                             for fault in (self.isolate, self.cut_one_way)}
             whole += [self.cut_one_link, self.split_at_random, self.isolate_two_primaries]
+        if isinstance(lab.network, Namespaces) and lab.zones:
+            self.faults |= {f"cut_off_zone_of_{role}": partial(self.cut_off_zone_of, role)
+                            for role in ("primary", "sync")}
         if isinstance(lab.disks, LoopDisks):
             self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in roles
                             for fault in (self.power_loss, self.hang_disk, self.fill_disk,
@@ -409,6 +412,17 @@ class Nemesis:
     def isolate(self, role: str) -> None:
         with self.apart([self.one(role)]):
             self.linger(1.5, 6)
+
+    def cut_off_zone_of(self, role: str) -> None:
+        """It comes back before or after its vote has gone elsewhere, and must have one again."""
+        def is_spread() -> bool:
+            self.learn_roles(self.lab.status())
+            return sorted(zones[voter] for voter in self.voters()) == sorted(set(zones.values()))
+
+        zones, victim = self.lab.zones, self.one(role)
+        with self.apart([name for name in zones if zones[name] == zones[victim]]):
+            self.linger(6, VOTER_REPLACED_SECONDS + 8)
+        self.wait_for(is_spread, "the voters stayed in two zones")
 
     def cut_one_way(self, role: str) -> None:
         side = [self.one(role)]

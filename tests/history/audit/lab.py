@@ -44,7 +44,8 @@ def ports_needed(nodes: int) -> int:
 
 class Lab:
     def __init__(self, program: Path, folder: Path, nodes: list[str], servers: list[str], port: int,
-                 network: Loopback, disks: Folders, journal: Journal, page_copies: int):
+                 network: Loopback, disks: Folders, journal: Journal, page_copies: int,
+                 has_zones: bool = False):
         self.program = program
         self.folder = folder
         self.network = network
@@ -54,6 +55,8 @@ class Lab:
         self.page_copies = page_copies if servers else 0
         self.nodes = nodes + servers
         self.ports = {name: port + 2 * place for place, name in enumerate(self.nodes + ETCD)}
+        self.zones = {name: f"zone{place % len(ETCD)}"
+                      for place, name in enumerate(ETCD + self.nodes) if has_zones}
         self.spare_port = port + 2 * len(self.ports)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         os.environ.update(PGUSER="baton", PGDATABASE="baton", PGPASSWORD=secrets.token_hex(16))
@@ -73,7 +76,7 @@ class Lab:
                     "host": self.network.address(name), "port": self.ports[name],
                     "peer_port": self.ports[name] + 1, "workers": 3,
                     "password_verifier": self.verifier, "page_server": name in self.servers,
-                    **sizes}
+                    **({"zone": self.zones[name]} if self.zones else {}), **sizes}
             path = self.folder / f"{name}.toml"
             path.touch(0o600)
             path.write_text(f"{toml(node)}{security}\n[cluster]\n{toml(cluster)}")

@@ -1,8 +1,10 @@
 """Records a history and checks it. The exit status is 1 if a promise was broken."""
 
 import argparse
+import bisect
 import contextlib
 import fnmatch
+import itertools
 import math
 import time
 from collections import Counter
@@ -16,7 +18,7 @@ from .disks import Folders, LoopDisks
 from .faults import Nemesis
 from .lab import ETCD, Lab, node_names
 from .network import Loopback, Namespaces
-from .records import Fault, Journal
+from .records import Fault, History, Journal
 
 ROOT = Path(__file__).resolve().parents[3]
 BREACHES_SHOWN = 5
@@ -61,6 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
     local.add_argument("--partitions", action="store_true",
                        help="give each process a network namespace; needs root and nftables")
+    local.add_argument("--zones", action="store_true", help="three, each with a member of etcd")
     local.add_argument("--disks", action="store_true",
                        help="give each node a disk that can be made to fail; needs root")
     record.add_argument("--hosts", type=lambda text: text.split(","), required=True,
@@ -105,7 +108,7 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
         sizes["retention"] = options.retention
         journal.add(Fault("small_retention", 0, math.inf, may_end_snapshots=True))
     lab = Lab(options.baton.absolute(), folder, nodes, servers, options.port, network, disks,
-              journal, options.page_copies)
+              journal, options.page_copies, options.zones)
     lab.write_settings(sizes, options.tls)
     load = load_for(options, [lab.endpoint(name) for name in nodes])
     nemesis = Nemesis(lab, options.seed)
@@ -146,12 +149,24 @@ def run_record(options: argparse.Namespace, journal: Journal) -> bool:
     return report([options.out])
 
 
+def describe_pauses(history: History) -> str:
+    commits = sorted(operation.end for operation in history.operations
+                     if (operation.kind, operation.outcome) == ("write", "ok"))
+    longest: dict[str, float] = {}
+    for fault in history.faults:
+        first, last = (bisect.bisect(commits, moment) for moment in (fault.start, fault.end))
+        for before, after in itertools.pairwise(commits[max(first - 1, 0):last + 1]):
+            longest[fault.name] = max(after - before, longest.get(fault.name, 0))
+    return ", ".join(f"{name} {seconds:.1f}" for name, seconds in sorted(longest.items()))
+
+
 def report(folders: list[Path]) -> bool:
     counts: Counter[str] = Counter()
     verdicts = []
     for folder in folders:
         history = records.load(folder)
         counts += checker.tally(history)
+        print(f"Most seconds between two recorded commits: {describe_pauses(history)}")
         for promise, breaches in checker.check(history).items():
             verdicts.append(f"BROKEN in {folder}, {len(breaches)} times: {promise}")
             verdicts += [f"    {breach}" for breach in breaches[:BREACHES_SHOWN]]
