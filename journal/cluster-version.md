@@ -22,6 +22,14 @@ The command looks at every member first, but safety does not rest on that, since
 simulation raise the version without looking. Spin searches 1.4 million states in all four scenarios, and catches an old node that goes on and an election that forgets the
 version.
 
+## Why an upgrade at peak seemed to hang
+
+`bench/run_peak.py --rate 70000 --cases upgrade` ran out of time, and had printed nothing. A node takes no checkpoint as it stops, so each of the 21 restarts
+replayed up to a turn of log, and then what had been written meanwhile. At 8,000 a second, a restart's time grew with the log, from 0.5 to 1.5 s in 26 s.
+
+A checkpoint at every stop was rejected: with a large cache, systemd would kill the node half way, and a voter would be away for all of it. A `CHECKPOINT` before the
+stop does the same work while the node still serves.
+
 ## Testing against a release that does not exist
 
 | Option | Cost |

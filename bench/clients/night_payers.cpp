@@ -278,7 +278,7 @@ int main(int argc, char** argv) {
                 .threads = std::stoi(argv[5]),
                 .nodes = {argv + 6, argv + argc},
                 .next_number = std::stoull(argv[3])};
-  const int each = std::stoi(argv[4]) / shared.threads;
+  const int each = (std::stoi(argv[4]) + shared.threads - 1) / shared.threads;
   for (int node = 0; node < std::ssize(shared.nodes); ++node) {
     std::thread(watch, std::ref(shared), node).detach();  // One may wait on a frozen node for ever.
   }

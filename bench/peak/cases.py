@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import psutil
 import psycopg
 from driver.cluster import Node, value_of
-from driver.processes import RunError, run
+from driver.processes import RunError
 
 from .lab import Lab, Status, wait_until
 
@@ -26,10 +26,11 @@ class Timing:
     figures: str = ""
 
     def __str__(self) -> str:
-        return f"{self.figures:<40}  {self.remark}"
+        return f"{self.figures:<{len(HEADING)}}  {self.remark}"
 
 
-HEADING = "".join(f"{name:>10}" for name in ("p99, ms", "gap, s", "rate back", "p99 back"))
+HEADING = "".join(f"{name:>10}"
+                  for name in ("p99, ms", "gap, s", "rate back", "p99 back", "last p99"))
 
 
 @contextlib.contextmanager
@@ -47,7 +48,8 @@ def timed(lab: Lab, sessions: int = FEW_SESSIONS) -> Iterator[Timing]:
     target = max(lab.options.p99_ms / 1000, 1.5 * before)
     timing.figures = (f"{before * 1000:10.1f}{record.longest_gap(start, end):10.2f}"
                       f"{record.seconds_until_rate(0.9 * rate, start, end):10.2f}"
-                      f"{record.seconds_until_p99(target, start, end):10.2f}")
+                      f"{record.seconds_until_p99(target, start, end):10.2f}"
+                      f"{record.p99(end - 3, end) * 1000:10.1f}")
 
 
 def address(node: Status) -> Node:
@@ -157,10 +159,10 @@ def slow_relay(lab: Lab) -> Timing:
           lab.cluster.connect(address(leaf)) as reader, timed(lab) as timing):
         lab.slow.slow_down(relay, link_ms=100)
         lagged = 0.0
-        while (elapsed := time.monotonic() - timing.start) < 15:
+        while time.monotonic() < timing.start + 15:
             position = value_of(primary, "SELECT pg_current_wal_lsn()")
             if seconds_for(lambda: reader.execute(f"WAIT FOR LSN '{position}'")) > 0.1:
-                lagged = elapsed
+                lagged = time.monotonic() - timing.start
             time.sleep(0.05)
         lab.slow.slow_down(relay)
         timing.remark = f"its child lagged until {lagged:.1f} s"
@@ -174,7 +176,7 @@ def lost_pages(lab: Lab) -> Timing:
 
     victim, shards = lab.with_role("pages")[0], count_shards()
     for node in lab.cluster.nodes[:3]:  # Or it would replay the log from its start.
-        run(lab.cluster.psql(node, "-c", "CHECKPOINT"), env=lab.cluster.environment)
+        lab.checkpoint(node)
     with lab.paying(FEW_SESSIONS) as payers:
         payers.offer(-1, lab.options.load_seconds + WARM_UP_SECONDS)
         start = time.monotonic()
@@ -204,10 +206,12 @@ def lost_zone(role: str) -> Callable[[Lab], Timing]:
 
 
 def upgrade(lab: Lab) -> Timing:
-    """Up, back and up again, one node at a time. Then the version is raised."""
+    """Up, back and up again, as docs/upgrades.md says. Then the version is raised."""
     with timed(lab) as timing:
         for program in "baton-next", "baton", "baton-next":
             for node in sorted(lab.up.status(), key=lambda node: bool(node["role"] == "primary")):
+                if node["role"] != "pages":
+                    lab.checkpoint(address(node))
                 if node["name"] == lab.primary()["name"]:
                     lab.baton("switchover")
                 lab.end(node, signal.SIGTERM)

@@ -5,6 +5,7 @@ import base64
 import contextlib
 import hashlib
 import hmac
+import logging
 import os
 import signal
 import subprocess
@@ -21,7 +22,7 @@ import psutil
 from driver import data
 from driver.answers import check_every_node
 from driver.baton import BatonUp
-from driver.cluster import USE_NO_OTHER_NODE
+from driver.cluster import USE_NO_OTHER_NODE, Node
 from driver.pgbench import report_arguments
 from driver.processes import NIGHT, RunError, format_cores, on_cores, run, started
 from driver.slow_machine import SlowMachine
@@ -40,6 +41,7 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
         if time.monotonic() > deadline:
             raise RunError(f"gave up waiting until {what}")
         time.sleep(0.1)
+    logging.info("waited %.1f s until %s", time.monotonic() - deadline + PATIENCE_SECONDS, what)
 
 
 def quick_verifier(password: str) -> str:
@@ -94,7 +96,9 @@ class Lab:
         for number, zone in enumerate(zones):
             file = self.up.folder / f"node{number}.toml"
             rest = [line for line in file.read_text().splitlines() if "workers" not in line]
-            file.write_text("\n".join([f"zone = '{zone}'", f"workers = {workers}", *rest, ""]))
+            file.write_text("\n".join([f"zone = '{zone}'", f"workers = {workers}",
+                                       f"max_connections = {self.options.sessions + 1000}",
+                                       *rest, ""]))
         with mock.patch.dict(os.environ, self.slow.environment):
             self.up.start()
 
@@ -108,6 +112,10 @@ class Lab:
         """Tries until it works, as an operator would while a voter catches up."""
         wait_until(lambda: subprocess.run([self.up.program, command, "--dir", self.up.folder],
                                           capture_output=True).returncode == 0, command)
+
+    def checkpoint(self, node: Node) -> None:
+        run(self.cluster.psql(node, "-c", "CHECKPOINT"), env=self.cluster.environment)
+        logging.info("%s took a checkpoint", node)
 
     def end(self, node: Status, how: signal.Signals) -> None:
         process = psutil.Process(node["pid"])
@@ -173,6 +181,7 @@ class Lab:
             assert process.stdout is not None
             if process.stdout.readline() != "ready\n":
                 raise RunError("the payers did not log in")
+            logging.info("%d payers have logged in", sessions)
             payers = Payers(process)
             with self.reporting():
                 yield payers
@@ -182,6 +191,7 @@ class Lab:
         self.check(payers.record, f"FROM transfers WHERE id > {last_id}")
 
     def check(self, record: Record, new_rows: str) -> None:
+        logging.info("checking %s", record)
         self.wait_until_all_serve()
         cluster = self.up.cluster()
         data.wait_for_replicas(cluster)

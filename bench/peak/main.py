@@ -1,12 +1,14 @@
 """Time overload, faults, slow machines and an upgrade under the night's writes and reports.
 
 Each line has p99 before the fault, the longest gap between two commits, and the seconds from the
-fault until nine tenths of the rate, and p99, are back for 3 s. Every request is recorded. After
-each case, every node must have each acknowledged payment once, no refused one, and balanced books.
+fault until nine tenths of the rate, and p99, are back for 3 s. Last comes p99 in the case's last
+3 s. Every request is recorded. After each case, every node must have each acknowledged payment
+once, no refused one, and balanced books.
 """
 
 import argparse
 import contextlib
+import logging
 import resource
 import shutil
 import sys
@@ -25,7 +27,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--page-servers", action="store_true", help="three, with two copies")
     parser.add_argument("--rate", type=int, default=30_000, help="about half of the capacity")
     parser.add_argument("--report-rate", type=int, default=4_000)
-    parser.add_argument("--sessions", type=int, default=9_990,
+    parser.add_argument("--sessions", type=int, default=10_000,
                         help="in the overload, the stall and the failover")
     parser.add_argument("--accounts", type=int, default=1_000_000)
     parser.add_argument("--memory", default="2GB", help="of each node")
@@ -35,11 +37,14 @@ def parse_options() -> argparse.Namespace:
                         help="before each fault")
     parser.add_argument("--overload-seconds", type=float, default=10)
     parser.add_argument("--build", type=Path, default=ROOT / "build")
+    parser.add_argument("--verbose", action="store_true", help="say what it is doing")
     return parser.parse_args()
 
 
 def main() -> int:
     options = parse_options()
+    logging.basicConfig(format="%(relativeCreated)7d ms  %(message)s",
+                        level=logging.INFO if options.verbose else logging.WARNING)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     cases = options.cases or [name for name in CASES if options.page_servers or "pages" not in name]

@@ -30,6 +30,11 @@ class Record:
         self.ends = np.ascontiguousarray(committed["end"])
         self.latencies = self.ends - committed["due"]
 
+    def __str__(self) -> str:
+        seconds = np.unique(np.floor(self.ends))
+        return (f"{len(self.requests):,} requests, with these p99s by the second: "
+                + " ".join(f"{self.p99(at, at + 1) * 1000:.0f}" for at in seconds))
+
     def between(self, start: float, end: float) -> slice:
         return slice(*np.searchsorted(self.ends, [start, end]))
 
