@@ -112,6 +112,7 @@ thread_local Inflated inflated;
 struct PackedNode::Cells {
   std::array<std::uint16_t, kMostRows> key_bytes, payload_bytes, key_at, payload_at;
   std::array<Number, kMostRows> ends;
+  std::array<TailRead, kMostRows> tails;
 };
 
 PackedNode::Cells& PackedNode::scratch_cells() {
@@ -205,7 +206,8 @@ bool PackedNode::read_tail(int slot, char* to, std::size_t bytes, const char* li
 
 bool PackedNode::read_tails(std::span<const TailRead> reads, const char* limit) const {
   expect_tails(reads.size());
-  if (!has_symbols_ || 4 * std::ssize(reads) < rows_) {
+  const bool are_plain = layout_.tail_form == TailForm::kPlain;
+  if (!(has_symbols_ || are_plain) || 4 * std::ssize(reads) < rows_) {
     return std::ranges::all_of(reads, [&](const TailRead& read) {
       return read.bytes == 0 || read_tail(read.slot, read.to, read.bytes, limit);
     });
@@ -214,6 +216,13 @@ bool PackedNode::read_tails(std::span<const TailRead> reads, const char* limit) 
   std::ranges::fill(starts, 0);
   layout_.tail_ends.add_to(starts.subspan(1), page_, rows_, 0, 0);
   const std::string_view tails = bytes(layout_.tails_at, layout_.tails_end);
+  if (are_plain) {
+    return std::ranges::all_of(reads, [=](const TailRead read) {
+      const std::string_view rest = tails.substr(std::min(starts[read.slot], tails.size()));
+      copy_short(read.to, rest.data(), std::min<std::size_t>(read.bytes, rest.size()), limit);
+      return read.bytes <= rest.size();
+    });
+  }
   return with_wide_vectors([=, this] {
     constexpr std::size_t kBytesAhead = 8 * kCacheLineBytes;
     bool are_whole = true;
@@ -456,53 +465,60 @@ bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) co
 }
 
 // The tails become plain, and end with what is wanted. Each is put so far back that its unwanted
-// front lies over those before it.
-bool PackedNode::trim_tails(const Wanted& wanted, std::span<Number> ends,
-                            std::string& tails) const {
+// front lies over those before it. Gives their length.
+std::optional<std::size_t> PackedNode::trim_tails(const Wanted& wanted, std::span<Number> ends,
+                                                  std::span<char> tails) const {
   Cells& cells = scratch_cells();
   measure(0, rows_, &wanted, cells);
   const std::size_t head = layout_.payload_head;
+  thread_local const auto decoded = std::make_unique_for_overwrite<char[]>(2 * kPageBytes);
+  const std::span reads = std::span(cells.tails).first(rows_);
+  std::size_t decoded_bytes = 0;
+  for (int row = 0; row < rows_; ++row) {
+    const auto bytes = static_cast<std::uint32_t>(cells.key_bytes[row] - layout_.key_head +
+                                                  cells.payload_bytes[row] - head);
+    reads[row] = {&decoded[std::min(decoded_bytes, kPageBytes)], bytes, row};
+    decoded_bytes += bytes;
+  }
+  if (decoded_bytes == 0) {
+    return 0;
+  }
+  if (decoded_bytes > kPageBytes || !read_tails(reads, &decoded[2 * kPageBytes - 1])) {
+    return std::nullopt;
+  }
   const std::span starts = std::span(cells.ends).first(rows_);
   std::ranges::fill(starts, 0);
-  if (wanted.start_at != 0 && wanted.start_at < wanted.end_at &&
+  if (wanted.start_at != 0 && wanted.start_at < wanted.end_at && !keys_have_tails() &&
       Stamp::kLongBytes + wanted.fixed_end <= head) {
     read_column({false, Stamp::kLongBytes + wanted.start_at, sizeof(Wanted::kEndMask)}, 0, starts);
   }
-  thread_local const auto decoded = std::make_unique_for_overwrite<char[]>(2 * kPageBytes);
-  const std::size_t most = layout_.tails_end - layout_.symbols_at;
-  tails.resize(most + kPaddingBytes);
-  expect_tails(wanted.end_at != 0 ? rows_ : 0);
   std::size_t used = 0;
-  for (int row = 0; row < rows_; ++row) {
-    const std::size_t of_key = cells.key_bytes[row] - layout_.key_head;
-    const std::size_t bytes = of_key + cells.payload_bytes[row] - head;
-    if (bytes == 0) {
-      continue;
-    }
-    const std::size_t start = std::max(Stamp::kLongBytes + (starts[row] & Wanted::kEndMask), head);
-    const std::size_t unwanted = of_key != 0 ? 0 : std::min(start - head, bytes);
+  Number* end = &ends.back();  // Only where a tail starts is ever read.
+  for (const TailRead read : reads) {
+    const std::size_t start =
+        std::max(Stamp::kLongBytes + (starts[read.slot] & Wanted::kEndMask), head);
+    const std::size_t unwanted = std::min<std::size_t>(start - head, read.bytes);
     const std::size_t place = std::max(used, unwanted) - unwanted;
-    used = place + bytes;
-    if (used > most || !read_tail(row, decoded.get(), bytes, &decoded[2 * kPageBytes - 1])) {
-      return false;
-    }
-    copy_short(&tails[place + unwanted], &decoded[unwanted], bytes - unwanted, &tails.back() + 1);
-    ends[row == 0 ? rows_ - 1 : row - 1] = place;  // Only where a tail starts is ever read.
+    used = place + read.bytes;
+    copy_short(&tails[place + unwanted], read.to + unwanted, read.bytes - unwanted,
+               tails.data() + tails.size());
+    *std::exchange(end, &ends[read.slot]) = place;
   }
-  tails.resize(used);
-  return true;
+  return std::cmp_less_equal(used, layout_.tails_end - layout_.symbols_at) ? std::optional(used)
+                                                                           : std::nullopt;
 }
 
 bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
   struct Parts {
     std::vector<Number> tail_ends;
     std::vector<Field> fields;
-    std::string tails;
+    std::vector<char> tails = std::vector<char>(kPageBytes + kPaddingBytes);
   };
   thread_local Parts parts;
   auto& [tail_ends, fields, tails] = parts;
   tail_ends.assign(rows_, 0);
-  if (!fits(wanted) || !trim_tails(wanted, tail_ends, tails)) {
+  const auto tail_bytes = fits(wanted) ? trim_tails(wanted, tail_ends, tails) : std::nullopt;
+  if (!tail_bytes) {
     return false;
   }
   fields.clear();
@@ -530,7 +546,7 @@ bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
   layout.tail_ends = BitColumn::write(tail_ends, out);
   layout.tail_ends.offset = ends_at;
   layout.symbols_at = layout.tails_at = here();
-  out += tails;
+  out.append(tails.data(), *tail_bytes);
   layout.tails_end = here();
   layout.fields = fields.size();
   layout.tail_form = TailForm::kPlain;

@@ -184,7 +184,8 @@ class PackedNode : NodeView {
   void add_field(const Field& field, int slot, char* part) const;
   bool lay_out(int slot, char* key, std::size_t key_bytes, std::size_t payload_bytes,
                const char* limit) const;
-  bool trim_tails(const Wanted& wanted, std::span<std::uint64_t> ends, std::string& tails) const;
+  std::optional<std::size_t> trim_tails(const Wanted& wanted, std::span<std::uint64_t> ends,
+                                        std::span<char> tails) const;
   void measure(int first, int end, const Wanted* wanted, Cells& cells) const;
 
   const Header header_;  // The bytes may have any alignment.
