@@ -154,8 +154,8 @@ void Borrower::expect(std::span<const Sought> pages) {
   }
 }
 
-bool Borrower::prefers_excerpt(PageId page) {
-  return frames_.find(page) == nullptr && holdings_.lacks(page) && !recent_misses_.note(page);
+bool Borrower::can_take_excerpt(PageId page) {
+  return frames_.find(page) == nullptr && holdings_.lacks(page);
 }
 
 void Borrower::ask_for_excerpts(std::span<const std::shared_ptr<Loan>> loans) {

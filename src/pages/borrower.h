@@ -85,8 +85,9 @@ class Borrower {
   bool takes_excerpts() const {
     return keeps_nothing_ && frames_.free_count() <= frames_.capacity() / 8;
   }
-  bool prefers_excerpt(PageId page);
-  // For loans that have their wish and pages, each of which prefers_excerpt() has chosen. They will
+  bool prefers_excerpt(PageId page) { return can_take_excerpt(page) && !recent_misses_.note(page); }
+  bool can_take_excerpt(PageId page);
+  // For loans that have their wish and pages, each of which can_take_excerpt() allowed. They will
   // reflect all that this node had written or replayed by then. Never waits.
   void ask_for_excerpts(std::span<const std::shared_ptr<Loan>> loans);
   // Until the loan is answered, and this node has replayed all that it reflects. Throws as

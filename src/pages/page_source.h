@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/spin_lock.h"
 #include "log/log.h"
+#include "pages/shards.h"
 #include "runtime/sync.h"
 
 namespace baton::pages {
@@ -44,6 +45,10 @@ class LogPoints {
 // One request for a page, or for excerpts of a few (tree/excerpt.h), and its answer.
 struct Loan {
   static constexpr std::size_t kMostPages = 16;
+
+  bool can_add(PageId other) const {
+    return shard_of(other) == shard_of(page) && 1 + more_pages.size() < kMostPages;
+  }
 
   PageId page{};
   std::string wish;                // Empty for the page itself.

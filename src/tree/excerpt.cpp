@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 
@@ -20,7 +21,10 @@ enum class ExcerptKind : std::uint8_t {
   kEntry,      // The payload follows.
   kLeaf,       // A sized overlay follows, and then a packed node.
   kWholeLeaf,  // One that cannot be packed.
+  kVersions,
 };
+
+enum class WishKind : std::uint8_t { kLeaf, kEntry, kVersions };
 
 struct ExcerptFrame {
   std::uint32_t bytes;
@@ -88,6 +92,19 @@ bool write_entry(const pages::ReadGuard& leaf, std::string_view key, std::string
   return lookup != Lookup::kLeafChanged;
 }
 
+bool write_versions(const pages::ReadGuard& page, std::span<const VersionAddress> addresses,
+                    std::string& lent) {
+  const pages::RacyReads racy;
+  ByteWriter out(lent);
+  out.fixed(ExcerptKind::kVersions);
+  for (const VersionAddress address : addresses) {
+    if (version_page_id(page_number_of(address)) == page.id() && !page.is_packed()) {
+      out.sized(VersionStore::encoded_at(page.data(), address));
+    }
+  }
+  return page.valid();
+}
+
 // A pending change must move neither the end of what is wanted nor its start.
 bool can_be_trimmed(const PackedLeafView& leaf, const Wanted& wanted, TxnId seen_below) {
   return leaf.can_be_narrowed(wanted, seen_below) &&
@@ -134,9 +151,13 @@ bool write_leaf(const pages::ReadGuard& leaf, const Wish& wish, std::string& len
 std::string Wish::encode() const {
   std::string bytes;
   ByteWriter out(bytes);
-  out.varint(tree).fixed(key.has_value());
+  out.varint(tree).varint(key                ? WishKind::kEntry
+                          : versions.empty() ? WishKind::kLeaf
+                                             : WishKind::kVersions);
   if (key) {
     out.bytes(*key);
+  } else if (!versions.empty()) {
+    std::ranges::for_each(versions, [&](VersionAddress address) { out.varint(address); });
   } else if (wanted) {
     out.varint(seen_below).fixed(wanted->has_stamps).sized(wanted->lead).fixed(wanted->bytes);
     out.varint(wanted->fixed_end).varint(wanted->start_at).varint(wanted->end_at);
@@ -148,8 +169,12 @@ std::string Wish::encode() const {
 Wish Wish::decode(std::string_view bytes) {
   ByteReader in(bytes);
   Wish wish{.tree = in.varint<TreeId>()};
-  if (in.varint<bool>()) {
+  if (const auto kind = in.varint<WishKind>(); kind == WishKind::kEntry) {
     wish.key = in.rest();
+  } else if (kind == WishKind::kVersions) {
+    while (!in.done()) {
+      wish.versions.push_back(in.varint<VersionAddress>());
+    }
   } else if (!in.done()) {
     wish.seen_below = in.varint<TxnId>();
     Wanted& wanted = wish.wanted.emplace();
@@ -171,9 +196,12 @@ std::optional<Lsn> append_excerpt(const pages::ReadGuard& page, const Wish& wish
   {
     const pages::RacyReads racy;
     position = pages::page_lsn(page.data());
-    has_it = has_what_is_wished(page, wish);
+    has_it = wish.versions.empty() && has_what_is_wished(page, wish);
   }
   const bool is_done = append_framed(page.id(), lent, [&] {
+    if (!wish.versions.empty()) {
+      return write_versions(page, wish.versions, lent);
+    }
     if (!has_it) {
       ByteWriter(lent).fixed(ExcerptKind::kNone);
       return page.valid();
@@ -255,6 +283,11 @@ bool copy_needed(std::string_view excerpt, const Target& target, const Need& nee
   const std::string_view packed = in.rest();
   return PackedNode::is_sound(packed) && lies_within(target, PackedNode(packed.data()).fences()) &&
          copy_needed(packed.data(), overlay.data(), need, copy);
+}
+
+std::string_view versions_in(std::string_view excerpt) {
+  ByteReader in(excerpt);
+  return in.fixed<ExcerptKind>() == ExcerptKind::kVersions ? in.rest() : "";
 }
 
 }  // namespace baton::tree

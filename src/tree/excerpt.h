@@ -1,5 +1,6 @@
 // An excerpt is what one reader needs of a leaf that another node or the disk has: one entry, or
-// the columns that a scan wants. It never enters the pool, so replay need not know of it.
+// the columns that a scan wants. Of a page of versions, it is a few of those. It never enters the
+// pool, so replay need not know of it.
 //
 // It is good for the reasons that a reader's own copy of a leaf is. It shows the leaf at some
 // moment since the reader's snapshot was taken, and its stamps lead back from there. The page may
@@ -12,6 +13,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "pages/buffer_pool.h"
 #include "tree/descent.h"
@@ -25,6 +27,7 @@ struct Wish {
   std::optional<std::string_view> key;  // Only this entry.
   std::optional<Wanted> wanted;         // With the next, as in Need.
   TxnId seen_below{};
+  std::vector<VersionAddress> versions;  // Only these, if there are any.
 
   std::string encode() const;
   static Wish decode(std::string_view bytes);
@@ -48,5 +51,7 @@ Excerpts await_excerpts(pages::Borrower& borrower, pages::Loan& loan);
 Lookup copy_entry(std::string_view excerpt, Stamp& stamp, std::string& value);
 bool copy_needed(std::string_view excerpt, const Target& target, const Need& need,
                  PageBuffer& copy);
+// Each is sized, in the wish's order. Empty if the page could not be read.
+std::string_view versions_in(std::string_view excerpt);
 
 }  // namespace baton::tree

@@ -43,11 +43,6 @@ struct ScanLoans::Run {
     return excerpts[place];
   }
 
-  bool can_take(PageId page) const {
-    return pages::shard_of(page) == pages::shard_of(loan->page) &&
-           1 + loan->more_pages.size() < pages::Loan::kMostPages;
-  }
-
   pages::BufferPool& pool;
   std::size_t leaves = 0;
   std::shared_ptr<pages::Loan> loan;
@@ -152,7 +147,7 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
       for_pool.push_back(leaf->page);
       continue;
     }
-    if (run && run->can_take(leaf->page)) {
+    if (run && run->loan->can_add(leaf->page)) {
       run->loan->more_pages.push_back(leaf->page);
     } else {
       run = std::make_shared<Run>(pool);

@@ -153,6 +153,11 @@ void VersionStore::put(char* page, VersionAddress address, const Version& versio
   store(page + kSummaryOffset, summary);
 }
 
+std::string_view VersionStore::encoded_at(const char* page, VersionAddress address) {
+  const char* at = page + offset_of(address);
+  return {at + sizeof(Length), load<Length>(at) % kPageBytes};
+}
+
 std::optional<Version> VersionStore::read(VersionAddress address, std::string& buffer,
                                           Source source) const {
   const VersionPageNumber number = page_number_of(address);
@@ -160,10 +165,7 @@ std::optional<Version> VersionStore::read(VersionAddress address, std::string& b
       (source == Source::kMemory && !pool_.read_if_cached(version_page_id(number)))) {
     return std::nullopt;
   }
-  read_consistently(pool_, number, [&](const char* page) {
-    const char* at = page + offset_of(address);
-    buffer.assign(at + sizeof(Length), load<Length>(at) % kPageBytes);
-  });
+  read_consistently(pool_, number, [&](const char* page) { buffer = encoded_at(page, address); });
   return buffer.empty() ? std::nullopt : std::optional(Version::decode(buffer));
 }
 

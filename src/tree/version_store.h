@@ -101,6 +101,8 @@ class VersionStore {
                                                  std::string_view encoded);
   static void put(char* page, VersionAddress address, const Version& version,
                   std::string_view encoded);
+  // The page may be changing. Empty if it has no version there.
+  static std::string_view encoded_at(const char* page, VersionAddress address);
 
   // The result points into `buffer`. None if the version was dropped, or would need the disk.
   enum class Source : bool { kMemory, kAnywhere };

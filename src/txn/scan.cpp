@@ -1,5 +1,7 @@
 #include "txn/scan.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -15,6 +17,8 @@ namespace {
 constexpr std::size_t kLeavesPerJump = 32;
 // A shorter run of leaves that show nothing is not worth remembering.
 constexpr std::size_t kLeavesInGap = 16;
+// The walks of so many leaves share their round trips to page servers.
+constexpr std::size_t kLeavesWalkedTogether = 16;
 
 }  // namespace
 
@@ -63,6 +67,9 @@ std::span<const Entry> Scan::next(std::size_t limit) {
     }
     empty_leaves_ += whole_leaf ? 1 : 0;
     collect(limit);
+    if (!walks_.empty()) {
+      find_old_versions(limit);
+    }
     if (whole_leaf && entries_.empty() && notes_dead_leaves_ && !is_excerpt_) {
       note_if_dead();
     }
@@ -171,9 +178,10 @@ void Scan::collect(std::size_t limit) {
   const tree::NodeView leaf(leaf_->bytes);
   const TxnId xmin = view_->pin().snapshot().xmin();
   const int step = forward() ? 1 : -1;
-  entries_.resize(std::min<std::size_t>(limit, slots_left_));
-  Entry* out = entries_.data();
-  const Entry* const full = out + entries_.size();
+  const std::size_t earlier = entries_.size();
+  entries_.resize(std::min(limit, earlier + slots_left_));
+  Entry* out = entries_.data() + earlier;
+  const Entry* const full = entries_.data() + entries_.size();
   int slot = slot_;
   for (const int stop = slot + step * slots_left_; slot != stop && out != full; slot += step) {
     const std::string_view payload = leaf.payload(slot);
@@ -182,14 +190,27 @@ void Scan::collect(std::size_t limit) {
     if (stamp.writer < xmin || sees(stamp)) [[likely]] {
       out += stamp.deleted() ? 0 : 1;
     } else if (stamp.previous != tree::VersionAddress{}) {
-      walks_.push_back({out++, stamp});
+      walks_.push_back({static_cast<std::size_t>(out++ - entries_.data()), stamp});
     }
   }
   entries_.resize(out - entries_.data());
   slots_left_ -= (slot - slot_) * step;
   slot_ = slot;
-  if (!walks_.empty()) {
-    find_old_versions();
+}
+
+void Scan::collect_more_leaves(std::size_t limit) {
+  const absl::Cleanup accepts_columns = [this, columns = std::exchange(columns_, nullptr)] {
+    columns_ = columns;
+  };
+  for (std::size_t leaves = 1, kept = 0;
+       leaves < kLeavesWalkedTogether && entries_.size() < limit && more_leaves_; ++leaves) {
+    for (Entry& entry : std::span(entries_).subspan(std::exchange(kept, entries_.size()))) {
+      entry = {old_values_.copy(entry.key), old_values_.copy(entry.value)};
+    }
+    if (!load_next_leaf()) {
+      break;
+    }
+    collect(limit);
   }
 }
 
@@ -200,7 +221,7 @@ void Scan::fetch_versions() const {
     const tree::VersionAddress address = view_->first_read(walk.stamp);
     forest.versions.prefetch(address);
     if (const PageId page = tree::version_page_id(tree::page_number_of(address));
-        !forest.pool.is_cached(page)) {
+        !version_loans_ && !forest.pool.is_cached(page)) {
       absent.push_back(page);
     }
   }
@@ -208,22 +229,44 @@ void Scan::fetch_versions() const {
 }
 
 // Takes one step along every chain at a time, so that their cache misses and disk reads overlap.
-void Scan::find_old_versions() {
-  while (!walks_.empty()) {
-    fetch_versions();
-    auto kept = walks_.begin();
-    for (Walk& walk : walks_) {
-      value_ = walk.entry->value;
-      view_->step_back(walk.stamp, value_, true);
-      walk.entry->value = old_values_.copy(value_);
-      const bool seen = view_->sees(walk.stamp);
-      if (!seen && walk.stamp.previous != tree::VersionAddress{}) {
-        *kept++ = walk;
-      } else if (!seen || walk.stamp.deleted()) {
-        *walk.entry = {};
-      }
+void Scan::step_walks() {
+  fetch_versions();
+  auto kept = walks_.begin();
+  for (Walk& walk : walks_) {
+    Entry& entry = entries_[walk.entry];
+    value_ = entry.value;
+    if (!view_->step_back(walk.stamp, value_, true, version_loans_.get())) {
+      *kept++ = walk;
+      continue;
     }
-    walks_.erase(kept, walks_.end());
+    entry.value = old_values_.copy(value_);
+    const bool seen = view_->sees(walk.stamp);
+    if (!seen && walk.stamp.previous != tree::VersionAddress{}) {
+      *kept++ = walk;
+    } else if (!seen || walk.stamp.deleted()) {
+      entry = {};
+    }
+  }
+  walks_.erase(kept, walks_.end());
+}
+
+void Scan::find_old_versions(std::size_t limit) {
+  tree::Forest& forest = view_->core_->forest;
+  if (!version_loans_ && forest.pool.borrower().takes_excerpts()) {
+    version_loans_ = std::make_unique<tree::VersionLoans>(forest, tree_);
+  }
+  if (version_loans_) {
+    version_loans_->clear();
+    if (!std::ranges::all_of(walks_, [this](const Walk& walk) {
+          return version_loans_->is_at_hand(view_->first_read(walk.stamp));
+        })) {
+      collect_more_leaves(limit);
+    }
+  }
+  for (step_walks(); !walks_.empty(); step_walks()) {
+    if (version_loans_) {
+      version_loans_->fetch();
+    }
   }
   std::erase_if(entries_, [](const Entry& entry) { return entry.key.data() == nullptr; });
 }

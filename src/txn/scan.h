@@ -11,6 +11,7 @@
 #include "tree/descent.h"
 #include "tree/read_ahead.h"
 #include "tree/scan_loans.h"
+#include "tree/version_loans.h"
 #include "txn/private_scan.h"
 #include "txn/types.h"
 #include "txn/view.h"
@@ -52,14 +53,14 @@ class Scan {
     return is_settled_ ? std::optional(entries_given_) : std::nullopt;
   }
 
-  // Up to `limit` further entries, and at most one leaf's. Empty only at the end. They are valid
+  // Up to `limit` further entries, from one leaf or a few. Empty only at the end. They are valid
   // until the next call. Includes a yield point.
   std::span<const Entry> next(std::size_t limit);
 
  private:
   // An entry whose newest version the view does not see, and how far back its value now is.
   struct Walk {
-    Entry* entry;
+    std::size_t entry;
     tree::Stamp stamp;
   };
 
@@ -71,8 +72,10 @@ class Scan {
   bool load_short_range();
   void collect(std::size_t limit);
   bool sees(const tree::Stamp& stamp);
-  void find_old_versions();
+  void find_old_versions(std::size_t limit);
+  void step_walks();
   void fetch_versions() const;
+  void collect_more_leaves(std::size_t limit);
   void note_if_dead();
   void pass_empty_leaf();
 
@@ -107,6 +110,7 @@ class Scan {
   PrivateScan private_scan_;
   std::vector<Entry> entries_;
   std::vector<Walk> walks_;
+  std::unique_ptr<tree::VersionLoans> version_loans_;
   Arena old_values_;
   std::string value_;
 };

@@ -1,5 +1,6 @@
 #include "txn/view.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <ranges>
@@ -11,6 +12,7 @@
 #include "tree/delta.h"
 #include "tree/descent.h"
 #include "tree/row_loans.h"
+#include "tree/version_loans.h"
 #include "txn/core.h"
 #include "txn/private_trees.h"
 #include "txn/undo_debts.h"
@@ -62,7 +64,8 @@ bool View::may_use_base(const Stamp& stamp) const {
          raw(stamp.writer) >= raw(snapshot().horizon()) + core_->options.old_snapshot_transactions;
 }
 
-void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
+bool View::step_back(Stamp& stamp, std::string& value, bool may_skip,
+                     tree::VersionLoans* loans) const {
   if (may_skip && stamp.depth % 4 == 3) {  // A walk can be long, and a short one never looks.
     runtime::yield_point();
   }
@@ -73,10 +76,16 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
   // A walk can wait for the disk, so the buffer is borrowed rather than shared between fibers.
   thread_local std::string spare;
   std::string buffer = std::move(spare);
+  const absl::Cleanup gives_back = [&] { spare = std::move(buffer); };
+  const auto must_wait = [loans](tree::VersionAddress address) {
+    return loans != nullptr && !loans->is_at_hand(address);
+  };
   const auto read = [&](tree::VersionAddress address, bool is_needed) {
     schedule_point("view.before_version");
+    const std::string_view lent = loans != nullptr ? loans->find(address) : "";
     std::optional<tree::Version> version =
-        read_version_or_copy(core_->forest, stamp.writer, address, buffer);
+        lent.empty() ? read_version_or_copy(core_->forest, stamp.writer, address, buffer)
+                     : tree::Version::decode(lent);
     pin().check();
     if (is_needed && !version && snapshot().is_stranded(stamp.writer)) {
       throw left_by_stranded(stamp.writer);
@@ -88,9 +97,15 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
 
   std::optional<tree::Version> version;
   if (may_skip && may_use_base(stamp)) {
+    if (must_wait(stamp.base.address)) {
+      return false;
+    }
     log::is_undamaged([&] { version = read(stamp.base.address, false); });
   }
   if (!version || !is_unseen(version->writer)) {
+    if (must_wait(stamp.previous)) {
+      return false;
+    }
     version = read(stamp.previous, true);
   }
   // That is not so of the transaction's own, which it may see though it misses those before them.
@@ -102,11 +117,14 @@ void View::step_back(Stamp& stamp, std::string& value, bool may_skip) const {
     if (link == farthest_first.end()) {
       break;
     }
+    if (must_wait(link->address)) {
+      return false;
+    }
     version = read(link->address, true);
   }
   tree::apply_delta(version->delta, value);
   stamp = *version->replaced;
-  spare = std::move(buffer);
+  return true;
 }
 
 bool View::resolve(Stamp stamp, std::string& value) const {

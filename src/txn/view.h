@@ -18,6 +18,10 @@
 #include "txn/pins.h"
 #include "txn/types.h"
 
+namespace baton::tree {
+class VersionLoans;
+}  // namespace baton::tree
+
 namespace baton::txn {
 
 struct Core;
@@ -93,8 +97,10 @@ class [[nodiscard]] View {
   tree::VersionAddress first_read(const tree::Stamp& stamp) const {
     return may_use_base(stamp) ? stamp.base.address : stamp.previous;
   }
-  // One step of such a walk. The stamp must have a previous version.
-  void step_back(tree::Stamp& stamp, std::string& value, bool may_skip) const;
+  // One step of such a walk. The stamp must have a previous version. Returns false, having changed
+  // nothing, if `loans` must fetch one first.
+  bool step_back(tree::Stamp& stamp, std::string& value, bool may_skip,
+                 tree::VersionLoans* loans = nullptr) const;
 
   const PrivateTree& private_tree(TreeId tree) const;
 

@@ -237,6 +237,40 @@ TEST_F(Excerpts, AScanThatPausedThroughAnOutageGoesOn) {
   EXPECT_EQ(rows, kRows);
 }
 
+TEST_F(Excerpts, AnOldScanBorrowsOnlyItsVersionsAndManyAtOnce) {
+  Client exporter(primary(), tree_, Isolation::kRepeatableRead);
+  const std::string token = exporter.export_token();
+  const Rows expected = exporter.rows();
+  for (std::uint64_t round = 0; round < 3; ++round) {
+    Client client(primary(), tree_);
+    for (std::uint64_t step = 0; step < 4 * kRows; ++step) {
+      const std::uint64_t row = step % 4 == 0 ? (step / 4 * 77 + round) % kRows : 5;
+      ASSERT_EQ(client.set(key_of(row, kPadding), std::to_string(step + round)), Outcome::kDone);
+    }
+    client.commit();
+  }
+  catch_up();
+  ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    restart_replica();
+    fill_pool();
+    Client reader(replica(), tree_, Isolation::kRepeatableRead);
+    reader.import_snapshot(token);
+    const View view = reader.begin_statement(Intent::kRead);
+    const std::uint64_t trips_before = lender_.round_trips();
+    Scan scan(view, tree_, {}, direction);
+    Rows rows;
+    for (auto entries = scan.next(kRows); !entries.empty(); entries = scan.next(kRows)) {
+      for (const Entry& entry : entries) {
+        ASSERT_TRUE(rows.emplace(entry.key, entry.value).second);
+      }
+    }
+    EXPECT_EQ(rows, expected);
+    EXPECT_LT(pages(), 40U);
+    EXPECT_LT(lender_.round_trips() - trips_before, 60U);
+  }
+}
+
 TEST_F(Excerpts, FuzzedOnesGiveTheRightRowsOrAnError) {
   const Rows expected = primary_rows();
   int refused = 0;

@@ -38,6 +38,7 @@ class Lender final : public pages::PageSource {
     }
     asked_.advance(asked_.value() + 1);
   }
+  std::uint64_t round_trips() const { return asked_.value(); }
   Lsn oldest_needed_log() const override { return needed_log; }
   Lsn pace_limit() const override { return Lsn{UINT64_MAX}; }
 
