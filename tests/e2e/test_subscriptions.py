@@ -163,11 +163,8 @@ def test_both_sides_are_compared_while_payments_go_on(standalone, publisher):
 def copy_held_half_way(subscriber, publisher):
     publisher.psql(LEDGER + MANY + PUBLISH)
     subscriber.psql(LEDGER + """
-        CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END';
-        CREATE TRIGGER hold BEFORE INSERT ON t FOR EACH ROW WHEN (NEW.id = 129999)
-          EXECUTE FUNCTION hold();
-        ALTER TABLE t ENABLE REPLICA TRIGGER hold""")
+        ALTER TABLE t
+          ADD CHECK (CASE id WHEN 129999 THEN pg_advisory_xact_lock(1)::text = '' END)""")
     with contextlib.closing(subscriber.connect()) as holder:
         holder.execute("SELECT pg_advisory_lock(1)")
         subscribe(subscriber, publisher)
@@ -230,6 +227,27 @@ def test_a_drop_leaves_no_half_of_a_copy(standalone, postgres):
     with copy_held_half_way(standalone, postgres):
         standalone.psql("DROP SUBSCRIPTION s; INSERT INTO t VALUES (-1)")
     assert standalone.rows(IDS) == [([-1],)]
+
+
+@pytest.mark.parametrize("poster", [
+    """CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN PERFORM public.post(NEW.id); RETURN NEW; END';
+       CREATE TRIGGER fire BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fire();
+       ALTER TABLE t ENABLE ALWAYS TRIGGER fire""",
+    "CREATE DOMAIN posting AS int CHECK (post(VALUE)); ALTER TABLE t ALTER id TYPE posting"],
+    ids=["trigger", "domain"])
+def test_a_copy_that_starts_again_writes_elsewhere_only_once(standalone, postgres, poster):
+    postgres.psql(TABLE + MANY + PUBLISH)
+    standalone.psql(f"""{TABLE} CREATE TABLE posted (id int);
+        CREATE FUNCTION post(id int) RETURNS bool LANGUAGE plpgsql AS
+          'BEGIN IF id % 10000 = 0 THEN INSERT INTO public.posted VALUES (id); END IF;
+           RETURN true; END';
+        {poster}; ALTER TABLE t ADD CONSTRAINT obstacle CHECK (id <> 129999)""")
+    subscribe(standalone, postgres)
+    await_error(standalone, "23514")
+    standalone.psql("ALTER TABLE t DROP CONSTRAINT obstacle")
+    catch_up(standalone, postgres)
+    assert standalone.rows("SELECT count(*), count(DISTINCT id) FROM posted") == [(13, 13)]
 
 
 def test_a_copy_keeps_the_rows_that_were_there(standalone, postgres):

@@ -3,6 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
+#include "catalog/named_objects.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
@@ -23,39 +26,70 @@ void change_filling(SubscriberSession& session, absl::FunctionRef<void(std::vect
   catalog::write_shape(env.catalogs, changed);
 }
 
-// False if it has rows or partitions.
+// By a trigger, default or check, also of a column's type. Then emptying the table would not undo
+// its copy. A stable function may call one that writes.
+bool may_write_elsewhere(catalog::CatalogPtr catalog, Oid oid) {
+  catalog = for_replica_writes(std::move(catalog), oid);
+  catalog::Table table = catalog->table(oid);
+  table.row_security.policies.clear();
+  std::set<Oid> seen{oid};
+  for (std::vector<Oid> left = catalog::objects_used_by(table); !left.empty();) {
+    const Oid used = left.back();
+    left.pop_back();
+    if (const catalog::Routine* routine = catalog->find_routine(used);
+        routine != nullptr && routine->volatility != 'i') {
+      return true;
+    }
+    if (const catalog::Table* type = catalog->find_table(used);
+        type != nullptr && seen.insert(used).second) {
+      std::ranges::copy(catalog::objects_used_by(*type), std::back_inserter(left));
+    }
+  }
+  return !table.triggers.empty();
+}
+
+// False if it must be copied in one transaction.
 bool start_filling(SubscriberSession& session, Oid oid) {
   session.begin();
   const ddl::Context context = ddl_context(session.env());
   const std::optional<catalog::Table> table = ddl::Edit(context).lock(oid);
-  bool is_empty = table && !table->partitioning;
-  if (is_empty) {
+  bool may_fill = table && !table->partitioning &&
+                  !may_write_elsewhere(session.env().catalogs.newest_catalog(), oid);
+  if (may_fill) {
     const txn::View view = session.env().transaction.newest_view();
-    is_empty = txn::Scan(view, table->tree, {}, txn::Direction::kForward).next(1).empty();
+    may_fill = txn::Scan(view, table->tree, {}, txn::Direction::kForward).next(1).empty();
   }
   session.commit([&] {
-    if (is_empty) {
+    if (may_fill) {
       change_filling(session, [&](std::vector<Oid>& filling) { filling.push_back(oid); });
     }
   });
-  return is_empty;
+  return may_fill;
 }
 
+struct TableCopy {
+  Oid oid = catalog::kNoOid;
+  stream::RemoteTable remote;
+  bool is_filling = false;
+  std::atomic<std::size_t> ranges_left = 0;
+};
+
 // Inserts what the publisher's COPY gives.
-void load_rows(SubscriberSession& session, Oid oid, const stream::RemoteTable& remote,
-               stream::Publisher& publisher) {
+void load_rows(SubscriberSession& session, const TableCopy& copy, stream::Publisher& publisher) {
+  const Oid oid = copy.oid;
   Environment& env = session.env();
   catalog::CatalogPtr catalog;
   plan::PlanPtr plan;
   std::vector<catalog::ColumnPosition> positions;
   const txn::View view = open_statement(env, nullptr, [&](const txn::View& candidate) -> auto& {
     catalog = env.catalogs.catalog(candidate);
-    if (catalog->find_table(oid) == nullptr) {
-      throw catalog::outdated_shape(remote.name);
+    if (catalog->find_table(oid) == nullptr ||
+        (copy.is_filling && may_write_elsewhere(catalog, oid))) {
+      throw catalog::outdated_shape(copy.remote.name);
     }
     const catalog::CatalogPtr adapted = for_replica_writes(catalog, oid);
     const catalog::Table& table = adapted->table(oid);
-    positions = positions_of(*adapted, table, remote);
+    positions = positions_of(*adapted, table, copy.remote);
     plan = plan::make_plan(bind_copy_from(table, positions, env.bind_context(adapted)), adapted,
                            candidate);
     return *plan;
@@ -72,13 +106,6 @@ void load_rows(SubscriberSession& session, Oid oid, const stream::RemoteTable& r
   }
 }
 
-struct TableCopy {
-  Oid oid = catalog::kNoOid;
-  stream::RemoteTable remote;
-  bool is_filling = false;
-  std::atomic<std::size_t> ranges_left = 0;
-};
-
 void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
                       const stream::SnapshotSlot& slot, TableCopy& table,
                       const std::string& range) {
@@ -89,7 +116,7 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
   try {
     stream::start_reading(publisher, table.remote, slot.snapshot, range);
     session.begin();
-    session.work_on(table.oid, [&] { load_rows(session, table.oid, table.remote, publisher); });
+    session.work_on(table.oid, [&] { load_rows(session, table, publisher); });
     publisher.query("COMMIT");
   } catch (SqlError& error) {
     error.context += (error.context.empty() ? "" : "\n") + work;
