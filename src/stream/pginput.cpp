@@ -124,8 +124,8 @@ Message decode_message(std::string_view bytes) {
   Message message;
   switch (in.letter()) {
     case 'B':
-      message = Begin{in.number<Lsn>()};
-      in.bytes(sizeof(std::int64_t) + sizeof(std::uint32_t));  // Its time and ID.
+      message = Begin{in.number<Lsn>(), in.number<std::int64_t>()};
+      in.bytes(sizeof(std::uint32_t));  // Its ID.
       break;
     case 'C':
       in.letter();  // Unused flags.

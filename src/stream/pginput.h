@@ -24,6 +24,7 @@ struct Frame {
 
 struct Begin {
   Lsn commit{};  // Where its commit record starts. Errors and SKIP name a transaction by this.
+  std::int64_t time = 0;  // Of that commit.
 };
 
 struct End {

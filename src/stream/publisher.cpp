@@ -124,6 +124,8 @@ Publisher::Publisher(Route route)
 
 int Publisher::major_version() const { return PQserverVersion(connection_.get()) / 10'000; }
 
+int Publisher::socket() const { return PQsocket(connection_.get()); }
+
 void Publisher::throw_lost() const {
   throw SqlError(sqlstate::kConnectionFailure, "lost the connection to the publisher: {}",
                  readable_message(PQerrorMessage(connection_.get())));
@@ -133,12 +135,11 @@ bool Publisher::take_input(Deadline deadline) {
   static constexpr runtime::WaitEvent kWait{"Client", "LibPQWalReceiverReceive"};
   const runtime::Waiting waiting(kWait);
   const int unsent = PQflush(connection_.get());
-  if (unsent < 0 || PQsocket(connection_.get()) < 0) {
+  if (unsent < 0 || socket() < 0) {
     throw_lost();
   }
   const bool is_in_time =
-      Clock::now() < deadline &&
-      runtime::await_foreign_socket(PQsocket(connection_.get()), unsent != 0, deadline);
+      Clock::now() < deadline && runtime::await_foreign_socket(socket(), unsent != 0, deadline);
   if (input_.watch([&] { return PQconsumeInput(connection_.get()); }) == 0) {
     throw_lost();
   }

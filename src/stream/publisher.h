@@ -35,6 +35,7 @@ class Publisher {
 
   bool is_baton() const { return is_baton_; }
   int major_version() const;
+  int socket() const;
 
   // Gives the rows of the last statement, or starts a COPY or a stream.
   std::vector<Row> query(const std::string& sql, std::size_t columns = 0);

@@ -34,6 +34,7 @@ void Applier::take(const input::Begin& begin) {
   session_.begin();
   open_.emplace(env_.block);
   commit_ = begin.commit;
+  commit_time_ = begin.time;
   is_skipping_ = commit_ < progress_.applied;
   if (commit_ == session_.subscription().skipped && !std::exchange(is_skipping_, true)) {
     spdlog::warn("subscription \"{}\" skips the transaction finished at {}",

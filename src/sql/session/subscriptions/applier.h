@@ -28,6 +28,8 @@ class Applier {
   ForeseenKeys take_foreseen() { return {schema_version_, std::exchange(foreseen_, {})}; }
 
   bool is_in_transaction() const { return open_.has_value(); }
+  // Of the transaction that began last.
+  std::int64_t commit_time() const { return commit_time_; }
   bool has_unsaved_changes() const { return env_.block.is_active(); }
   bool has_unsaved_position() const { return progress_.passed != saved_.passed; }
   // Between transactions.
@@ -69,6 +71,7 @@ class Applier {
   bool has_own_trees_ = false;  // A rollback would free them at once.
   std::optional<TransactionBlock::Subtransaction> open_;
   Lsn commit_{};  // Of the open transaction.
+  std::int64_t commit_time_ = 0;
   bool is_skipping_ = false;
   std::vector<txn::KeyInTree> foreseen_;
 };

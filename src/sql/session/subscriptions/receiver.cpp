@@ -1,8 +1,11 @@
 #include "sql/session/subscriptions/receiver.h"
 
+#include <absl/numeric/int128.h>
+
 #include <deque>
 
 #include "runtime/heap.h"
+#include "stream/trickle.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -13,6 +16,9 @@ constexpr std::size_t kBytesInAStretch = 32 << 10;
 constexpr std::size_t kWorkspaceForEachStretch = 16 << 20;
 // While changes keep coming. Local writers may wait this long for a row.
 constexpr Duration kLongestBatch = 20ms;
+// A stream that is so far behind its commits is left unread for this long whenever it trickles.
+constexpr std::chrono::microseconds kBacklog = 200ms;
+constexpr Duration kGathering = 20ms;
 // For a position with no change before it, which costs a commit all the same.
 constexpr Duration kPauseBetweenIdleSaves = 250ms;
 constexpr Duration kPauseBetweenReports = 2s;
@@ -26,7 +32,15 @@ class Receiver {
   [[noreturn]] void run() {
     for (;;) {
       const bool has_work = !applier_.is_in_transaction() && applier_.has_unsaved_changes();
-      read_ahead(has_work ? Deadline() : after(kPauseBetweenIdleSaves));
+      if (stretches_.empty() && Clock::now() < gathers_until_) {
+        runtime::sleep_for(gathers_until_ - Clock::now(), runtime::Interruptible::kYes);
+      }
+      if (Clock::now() >= gathers_until_) {
+        read_ahead(has_work ? Deadline() : after(kPauseBetweenIdleSaves));
+        if (is_drained_ && is_behind_ && trickle_.has_trickled()) {
+          gathers_until_ = after(kGathering);
+        }
+      }
       if (!stretches_.empty()) {
         take(stretches_.front());
         stretches_.pop_front();
@@ -123,9 +137,11 @@ class Receiver {
     if (frame.message.empty()) {
       applier_.pass(frame.sent_through);
       owes_report_ |= frame.wants_reply;
+      is_behind_ = false;
       return;
     }
     applier_.take(frame.message);
+    is_behind_ = absl::int128(frame.time) - applier_.commit_time() > kBacklog.count();
     pace_.step(kStepsForAMessage);
     if (!applier_.is_in_transaction() && applier_.has_unsaved_changes() &&
         Clock::now() > saved_at_ + kLongestBatch) {
@@ -167,6 +183,9 @@ class Receiver {
   SubscriberSession& session_;
   stream::Publisher& publisher_;
   Applier& applier_;
+  stream::TrickleWatch trickle_{publisher_};
+  bool is_behind_ = false;
+  Deadline gathers_until_{};
   runtime::Pace pace_;
   txn::Store& store_ = session_.env().engine.store;
   // A small pool would evict what is fetched further ahead before it is used.
