@@ -181,7 +181,7 @@ class Night:
                 writer_arguments(self.options, self.rate), self.options.writer_cores))
         if self.purger:
             self.purger.start(self.options.seconds)
-        backups = self.options.back_up_to and start_backups(self.options, end)
+        backups = self.options.back_up_to and start_backups(self.cluster, self.options, end)
         time.sleep(SETTLING_SECONDS)
         if self.lag:
             self.lag.tell()

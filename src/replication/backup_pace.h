@@ -14,6 +14,8 @@ class BackupPace {
   // The cluster is busy if it logs so much in this time, as 3,000 payments a second do.
   static constexpr Duration kLook = std::chrono::milliseconds(60);
   static constexpr std::uint64_t kBusyBytes = 30 << 10;
+  // A log that stops for less may be waiting for the very disk that the backup reads.
+  static constexpr Duration kLongestStall = std::chrono::seconds(5);
 
   BackupPace(std::uint64_t bytes_per_second, Lsn saved, Deadline now)
       : bytes_per_second_(std::max<std::uint64_t>(bytes_per_second, 1)),
@@ -23,7 +25,7 @@ class BackupPace {
   bool is_busy(Lsn saved, Deadline now) {
     const std::uint64_t looks = (now - seen_at_) / kLook;
     if (saved > seen_ + kBusyBytes * std::max<std::uint64_t>(looks, 1)) {
-      busy_until_ = now + std::chrono::seconds(1);
+      busy_until_ = now + kLongestStall;
     }
     if (looks > 0) {
       seen_ = saved;

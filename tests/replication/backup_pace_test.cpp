@@ -22,7 +22,7 @@ double seconds_of_a_backup(std::uint64_t logged_each_ms, std::int64_t for_ms = I
 TEST(BackupPace, HoldsABackupToItsRateOnlyWhileTheClusterIsBusy) {
   EXPECT_NEAR(seconds_of_a_backup(7000), 20, 0.2);
   EXPECT_NEAR(seconds_of_a_backup(100), 1, 0.01);
-  EXPECT_NEAR(seconds_of_a_backup(7000, 5000), 6.7, 0.2);
+  EXPECT_NEAR(seconds_of_a_backup(7000, 5000), 10.5, 0.2);
 }
 
 }  // namespace
