@@ -18,8 +18,20 @@ Lsn position_of(const PageFormat* format, const StoredPage& page) {
       !unpack_intact_page(format, page.id, page.extent, page.bytes, whole.data())) {
     return Lsn{UINT64_MAX};
   }
-  return std::max(page_lsn(packed.size() < kPageHeaderBytes ? whole.data() : packed.data()),
-                  last_position(page.queue));
+  return page_lsn(packed.size() < kPageHeaderBytes ? whole.data() : packed.data());
+}
+
+void write_changes_after(Lsn since, PageId page, std::string_view queue, std::string& body) {
+  std::string later;
+  for (ByteReader from(queue); !from.done();) {
+    const auto position = from.varint<Lsn>();
+    if (const std::string_view change = from.sized(); position > since) {
+      add_change(position, change, later);
+    }
+  }
+  if (!later.empty()) {
+    write_stored_page({.id = page, .queue = later}, body);
+  }
 }
 
 }  // namespace
@@ -45,51 +57,84 @@ bool BackupPages::begin_slice() {
   if (page) {
     const PageId first = slice_start(*page);
     next_slice_ = slice_end(first);
-    unread_ = store.list_in_file_order(first);
-    started_ = 0;
-    std::string bits(pages_in_slice(first) / 8, '\0');
-    const std::shared_ptr<Slice> slice = store.locate(*page).slice;
-    std::erase_if(unread_, [&](const Slice::Stored& each) {
-      if (!covers(selection_.shards, each.page)) {
-        return true;
-      }
-      bits[(raw(each.page) - raw(first)) / 8] |= static_cast<char>(1U << raw(each.page) % 8);
-      return slice && slice->is_settled(each.page, selection_.since);
+    slice_ = store.locate(*page).slice;
+    unseen_ = slice_ ? slice_->list_stored() : std::vector<Slice::Stored>();
+    std::erase_if(unseen_, [&](const Slice::Stored& each) {
+      return each.page < *page || !covers(selection_.shards, each.page);
     });
-    ByteWriter(slice_).varint(first).bytes(bits);
+    std::string bits(pages_in_slice(first) / 8, '\0');
+    for (const Slice::Stored& each : unseen_) {
+      bits[(raw(each.page) - raw(first)) / 8] |= static_cast<char>(1U << raw(each.page) % 8);
+    }
+    ByteWriter(listing_).varint(first).bytes(bits);
   }
   require_shards();
   return page.has_value();
 }
 
 std::optional<PageBatch> BackupPages::next() {
-  if (slice_.empty() && !begin_slice()) {
-    return std::nullopt;
-  }
   const unsigned depth = io::DiskBudget::of_this_node().depth(io::Rank::kPatient, Clock::now());
-  while (reading_.size() < std::min(depth, kMostBackupReaders) && started_ < unread_.size()) {
-    start_reading();
+  while (reading_.size() < std::min(depth, kMostBackupReaders) && start_batch()) {
   }
   if (reading_.size() == 0) {
-    return PageBatch{PageBatch::Kind::kSlice, given_ = std::exchange(slice_, {})};
+    return std::nullopt;
   }
-  given_ = reading_.take();
+  auto [kind, body] = reading_.take();
   require_shards();
-  return PageBatch{PageBatch::Kind::kPages, given_};
+  return PageBatch{kind, given_ = std::move(body)};
+}
+
+bool BackupPages::start_batch() {
+  if (listing_.empty() && !begin_slice()) {
+    return false;
+  }
+  const auto add_ready = [&](PageBatch::Kind kind, std::string body) {
+    if (!body.empty()) {
+      reading_.add([batch = Batch(kind, std::move(body))]() mutable { return std::move(batch); });
+    }
+  };
+  if (!unseen_.empty()) {
+    add_ready(PageBatch::Kind::kPages, gather_changes());
+  } else if (!unread_.empty()) {
+    start_reading();
+  } else {
+    add_ready(PageBatch::Kind::kSlice, std::exchange(listing_, {}));
+  }
+  return true;
+}
+
+std::string BackupPages::gather_changes() {
+  std::string body;
+  for (std::string queue; !unseen_.empty() && body.size() < kUsualCopyChunkBytes / 2;
+       unseen_.pop_back()) {
+    const PageId page = unseen_.back().page;
+    if (selection_.since != Lsn{} && slice_->copy_queue_if_settled(page, selection_.since, queue) &&
+        !QueueFiles::chain_of(page, queue)) {
+      write_changes_after(selection_.since, page, queue, body);
+    } else {
+      unread_.push_back(unseen_.back());
+    }
+  }
+  if (unseen_.empty()) {
+    std::ranges::sort(unread_, std::greater(),
+                      [](const Slice::Stored& each) { return each.extent.offset(); });
+  }
+  bytes_read_ += body.size();
+  return body;
 }
 
 void BackupPages::start_reading() {
   constexpr std::size_t kMostPages = 1024;
   std::vector<PageId> pages;
   std::size_t bytes = 0;
-  for (; started_ < unread_.size() && bytes < kUsualCopyChunkBytes / 2 && pages.size() < kMostPages;
-       ++started_) {
-    pages.push_back(unread_[started_].page);
-    bytes += unread_[started_].extent.bytes();
+  for (; !unread_.empty() && bytes < kUsualCopyChunkBytes / 2 && pages.size() < kMostPages;
+       unread_.pop_back()) {
+    pages.push_back(unread_.back().page);
+    bytes += unread_.back().extent.bytes();
   }
   bytes_read_ += bytes;
   reading_.add([this, pages = std::move(pages), body = std::exchange(given_, {})]() mutable {
-    return read(pages, std::move(body));
+    return Batch(PageBatch::Kind::kPages, read(pages, std::move(body)));
   });
 }
 
@@ -101,17 +146,19 @@ std::string BackupPages::read(std::span<const PageId> pages, std::string body) {
   body.reserve(kUsualCopyChunkBytes * 3 / 4);
   std::vector<PageId> one_by_one;
   const auto add = [&](const StoredPage& page) {
+    if (!page.queue.empty() && body.size() > kUsualCopyChunkBytes) {
+      return one_by_one.push_back(page.id);
+    }
     const Lsn position = position_of(store.format(), page);
     const bool is_on_every_node = !page.bytes.empty() && !is_version_page(page.id);
     if (position > selection_.since || selection_.since == Lsn{} || !is_on_every_node) {
-      if (!page.queue.empty() && body.size() > kUsualCopyChunkBytes) {
-        return one_by_one.push_back(page.id);
-      }
       write_stored_page(page, body);
+    } else {
+      write_changes_after(selection_.since, page.id, page.queue, body);
     }
     if (const auto slice = store.locate(page.id).slice;
         slice && position <= selection_.redo && is_on_every_node) {
-      slice->settle(page.id, page.extent, page.queue, position);
+      slice->settle(page.id, page.extent, position);
     }
   };
   std::ranges::copy(read_neighbours(store, pages, add), std::back_inserter(one_by_one));

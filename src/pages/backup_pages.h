@@ -1,8 +1,9 @@
 // Reads a live node's stored pages for a backup: those of some shards, and of them only the ones
 // that have changed since a position. It blocks, so use it from a plain thread.
 //
-// Each page is at least as new as the node's last checkpoint. Its position decides whether it is
-// given, and Slice::is_settled() only spares reading it to find that out.
+// Each page is at least as new as the node's last checkpoint. If it has not been written since
+// that position, only its queued changes are given. Slice::settle() spares reading it to find that
+// out.
 #pragma once
 
 #include "base/work_line.h"
@@ -21,7 +22,7 @@ struct PageSelection {
 // Backups store these.
 struct PageBatch {
   enum class Kind : std::uint8_t {
-    kPages = 1,  // As write_stored_page() gives them.
+    kPages = 1,  // As write_stored_page() gives them. Changes alone have an absent extent.
     kSlice = 2,  // After a slice's pages: its first, and a bit for each that exists, given or not.
   };
   Kind kind;
@@ -38,7 +39,11 @@ class BackupPages {
   std::size_t take_bytes_read() { return std::exchange(bytes_read_, 0); }
 
  private:
+  using Batch = std::pair<PageBatch::Kind, std::string>;
+
   bool begin_slice();
+  bool start_batch();
+  std::string gather_changes();
   void start_reading();
   std::string read(std::span<const PageId> pages, std::string body);
   void require_shards() const;
@@ -46,12 +51,13 @@ class BackupPages {
   Storage& storage_;
   const PageSelection selection_;
   PageId next_slice_ = selection_.from;
-  std::string slice_;  // The body that will end the present one.
-  std::string given_;  // Its memory is used again, since fresh pages cost more than filling them.
-  std::vector<Slice::Stored> unread_;
-  std::size_t started_ = 0;
+  std::shared_ptr<Slice> slice_;
+  std::string listing_;  // The body that will end that one.
+  std::string given_;    // Its memory is used again, since fresh pages cost more than filling them.
+  std::vector<Slice::Stored> unseen_;
+  std::vector<Slice::Stored> unread_;  // Those of them that were not settled.
   std::size_t bytes_read_ = 0;
-  WorkLine<std::string> reading_;
+  WorkLine<Batch> reading_;
 };
 
 }  // namespace baton::pages

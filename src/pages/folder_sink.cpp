@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "pages/changes.h"
 #include "pages/holdings.h"
 #include "runtime/thread.h"
 
@@ -33,6 +34,11 @@ std::string decompress_log(std::string_view packed) {
   }
   bytes.resize(length);
   return bytes;
+}
+
+bool has_queued_enough(const Folder& folder, const ChunkPool& queue_memory) {
+  return static_cast<double>(queue_memory.used_bytes()) >=
+         kCopiedQueuesShare * static_cast<double>(folder.pool_bytes());
 }
 
 }  // namespace
@@ -245,8 +251,7 @@ void FolderSink::write_pages(std::string_view items) {
 void store_copied_pages(const Folder& folder, LocalStore& store, const ChunkPool& queue_memory,
                         std::span<const StoredPage> copied) {
   const PageFormat* format = store.format();
-  const bool merges = static_cast<double>(queue_memory.used_bytes()) >=
-                      kCopiedQueuesShare * static_cast<double>(folder.pool_bytes());
+  const bool merges = has_queued_enough(folder, queue_memory);
   thread_local PackedPages pages;
   pages.clear();
   std::vector<StoredPage> queued;
@@ -267,6 +272,27 @@ void store_copied_pages(const Folder& folder, LocalStore& store, const ChunkPool
       throw_bad_chunk();
     }
   }
+}
+
+// A page that is not there is freed before the log's end, and any later use makes it afresh.
+void store_copied_changes(const Folder& folder, LocalStore& store, const ChunkPool& queue_memory,
+                          std::span<const StoredPage> changed) {
+  PackedPages merged;
+  for (const StoredPage& page : changed) {
+    if (store.locate(page.id).extent.sectors == 0 ||
+        (!has_queued_enough(folder, queue_memory) && store.queue_anyway(page.id, page.queue))) {
+      continue;
+    }
+    alignas(kCacheLineBytes) std::array<char, kPageBytes> whole;
+    store.read(page.id, whole.data());
+    apply_changes(store.format(), page.queue, whole.data());
+    merged.add(store.format(), page.id, whole.data());
+    if (merged.bytes.size() >= kUsualCopyChunkBytes) {
+      store.write(merged);
+      merged.clear();
+    }
+  }
+  store.write(merged);
 }
 
 void FolderSink::commit() {

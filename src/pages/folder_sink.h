@@ -29,6 +29,9 @@ struct CopyProgress {
 // Writes pages that have come from elsewhere, with their queues. Thread-safe.
 void store_copied_pages(const Folder& folder, LocalStore& store, const ChunkPool& queue_memory,
                         std::span<const StoredPage> copied);
+// Adds to what stored pages have queued. Thread-safe for different pages.
+void store_copied_changes(const Folder& folder, LocalStore& store, const ChunkPool& queue_memory,
+                          std::span<const StoredPage> changed);
 
 class FolderSink {
  public:

@@ -127,7 +127,6 @@ template <typename Choose>
 void Slice::queue_unsaved_if(const Choose& choose) {
   for (const Unsaved& each : unsaved_) {
     if (choose(each) && map_[index_of(each.page)].sectors > 0) {
-      unsettle(index_of(each.page));
       const bool is_queued = queues_.add(index_of(each.page), each.list, ChunkPool::Force::kYes);
       CHECK(is_queued, "page {} has too many changes", raw(each.page));
       has_new_changes_ = true;
@@ -149,7 +148,6 @@ std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
                                         ChunkPool::Force force) {
   const std::size_t index = index_of(page);
   const std::scoped_lock lock(mutex_);
-  unsettle(index);
   queue_unsaved_if([page](const Unsaved& each) { return each.page == page; });  // They are older.
   if (was_recovered(index, last_position(list))) {
     return 0;
@@ -161,27 +159,31 @@ std::optional<std::size_t> Slice::queue(PageId page, std::string_view list,
   return queues_.bytes(index);
 }
 
-void Slice::settle(PageId page, Extent extent, std::string_view queue, Lsn position) {
+void Slice::settle(PageId page, Extent extent, Lsn position) {
   const std::size_t index = index_of(page);
-  std::string found;
   const std::scoped_lock lock(mutex_);
-  queues_.copy(index, found);
-  if (index < map_.size() && map_[index] == extent && found == queue) {
+  if (index < map_.size() && map_[index] == extent) {
     settled_.resize(pages_in_slice(first_));
     settled_[index] = true;
     settled_through_ = std::max(settled_through_, position);
   }
 }
 
-void Slice::unsettle(std::size_t index) {
+void Slice::drop_queue(std::size_t index) {
+  queues_.clear(index);
   if (!settled_.empty()) {
     settled_[index] = false;
   }
 }
 
-bool Slice::is_settled(PageId page, Lsn position) const {
+bool Slice::copy_queue_if_settled(PageId page, Lsn position, std::string& list) const {
   const std::scoped_lock lock(mutex_);
-  return !settled_.empty() && settled_[index_of(page)] && settled_through_ <= position;
+  if (settled_.empty() || !settled_[index_of(page)] || settled_through_ > position) {
+    return false;
+  }
+  list.clear();
+  queues_.copy(index_of(page), list);
+  return true;
 }
 
 void Slice::replace_queue(PageId page, Extent extent, std::string_view old, std::string_view list) {
@@ -223,7 +225,6 @@ void Slice::remap(std::size_t index, Extent extent) {
     map_.grow_to((map_page + 1) * kEntriesPerMapPage);
     map_page_changed_.resize(map_page + 1);
   }
-  unsettle(index);
   const Extent old = std::exchange(map_[index], extent);
   file_.with_blocks([&](BlockAllocator& blocks) { blocks.free(old); });
   stored_pages_ += (extent.sectors > 0 ? 1 : 0) - (old.sectors > 0 ? 1 : 0);
@@ -236,7 +237,7 @@ void Slice::write(std::span<const PageId> pages, std::span<Extent> extents, cons
   for (std::size_t each = 0; each < pages.size(); ++each) {
     sectors_to_move_ += kMostMovedForOneWritten * extents[each].sectors;
     remap(index_of(pages[each]), extents[each]);
-    queues_.clear(index_of(pages[each]));
+    drop_queue(index_of(pages[each]));
   }
   most_live_blocks_ = std::max(most_live_blocks_, file_.count_live());
 }
@@ -244,7 +245,7 @@ void Slice::write(std::span<const PageId> pages, std::span<Extent> extents, cons
 void Slice::erase(PageId page) {
   const std::scoped_lock lock(mutex_);
   remap(index_of(page), {});
-  queues_.clear(index_of(page));
+  drop_queue(index_of(page));
 }
 
 void Slice::spoil(PageId page) {
@@ -254,7 +255,7 @@ void Slice::spoil(PageId page) {
   }
   ++map_[index_of(page)].checksum;
   note_remapped(index_of(page));
-  queues_.clear(index_of(page));
+  drop_queue(index_of(page));
 }
 
 }  // namespace baton::pages

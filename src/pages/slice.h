@@ -89,11 +89,11 @@ class Slice {
   void erase(PageId page);
   void spoil(PageId page);
 
-  // A backup notes each page that it has read, with its position, so that the next need not read
-  // it. Any change to the page forgets that, and so does a restart.
-  void settle(PageId page, Extent extent, std::string_view queue, Lsn position);
-  // Whether it is known to have no change after the position.
-  bool is_settled(PageId page, Lsn position) const;
+  // A backup notes each page that it has read, with its position before its queue, so that the next
+  // need not read it. Writing the page forgets that, and so does a restart.
+  void settle(PageId page, Extent extent, Lsn position);
+  // If the queue is known to have all the page's changes after the position, it replaces `list`.
+  bool copy_queue_if_settled(PageId page, Lsn position, std::string& list) const;
 
   struct Queued {
     std::uint64_t bytes = 0;
@@ -166,7 +166,7 @@ class Slice {
   void note_remapped(std::size_t index) REQUIRES_LOCK(mutex_);
   bool was_recovered(std::size_t index, Lsn position) const REQUIRES_SHARED_LOCK(mutex_);
   void remap(std::size_t index, Extent extent) REQUIRES_LOCK(mutex_);
-  void unsettle(std::size_t index) REQUIRES_LOCK(mutex_);
+  void drop_queue(std::size_t index) REQUIRES_LOCK(mutex_);  // Whenever the page is replaced.
   bool has_lost_many_pages() const REQUIRES_SHARED_LOCK(mutex_);
   bool has_gaps() const REQUIRES_SHARED_LOCK(mutex_);
   bool has_moved_enough() const REQUIRES_LOCK(mutex_);

@@ -60,6 +60,23 @@ def test_only_changed_pages_are_stored_whichever_node_gives_them(cluster, vault,
     assert len(list(vault.folder.glob("parts/*"))) == 1
 
 
+@pytest.mark.sanitize
+def test_pages_with_few_changes_are_stored_as_those_alone(start_cluster, vault, restore):
+    cluster = start_cluster(memory="64MB")
+    cluster.psql(f"{filler(60_000)}; ALTER TABLE filler ADD n serial, ADD paid int DEFAULT 0")
+    cluster.wait_for_replicas()
+    wait_until(lambda: size(take(vault, cluster, "--node=node1")[1]) < 1e6, "cleanup is done")
+    for number, node in enumerate([1, 2, 1, 2]):
+        cluster.psql(f"UPDATE filler SET paid = paid * 10 + {number + 1} WHERE n % 30 = 0")
+        cluster.wait_for_replicas()
+        _, files = take(vault, cluster, f"--node=node{node}")
+        assert size(files) < 10e6  # Those 2,000 pages have 30 MB.
+    restored = restore()
+    assert restored.rows("SELECT paid, count(*) FROM filler GROUP BY 1 ORDER BY 1") == [
+        (0, 58_000), (1234, 2000)]
+    restored.run(restored.program, "check")
+
+
 def test_a_chain_under_load_and_beyond_memory_restores(start_cluster, vault, restore):
     node = start_cluster(replicas=0, memory="64MB")
     node.load_night(150_000)

@@ -36,9 +36,10 @@ void unpack_pages(const server::Vault& vault, const server::BackupManifest& back
   pages::write_shard_list(folder, shards);
   pages::LocalStore store(folder, queue_memory, tally);
   store.prepare();
-  server::read_page_layers(vault, backup, shards, backup_jobs(), [&](auto copied) {
-    pages::store_copied_pages(folder, store, queue_memory, copied);
-  });
+  server::read_page_layers(
+      vault, backup, shards, backup_jobs(),
+      [&](auto copied) { pages::store_copied_pages(folder, store, queue_memory, copied); },
+      [&](auto changed) { pages::store_copied_changes(folder, store, queue_memory, changed); });
   store.commit(checkpoint, [] { return true; });
 }
 

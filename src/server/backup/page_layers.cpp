@@ -1,6 +1,7 @@
 #include "server/backup/page_layers.h"
 
 #include "base/parallel.h"
+#include "pages/changes.h"
 #include "pages/copy_chunks.h"
 #include "server/backup/backup_parts.h"
 
@@ -12,6 +13,7 @@ using pages::StoredPage;
 
 struct PartContents {
   std::vector<StoredPage> pages;
+  std::vector<StoredPage> changes;
   std::vector<ByteReader> listings;
 };
 
@@ -29,7 +31,9 @@ PartContents decode_part(std::string_view part, ShardSet shards) {
             !pages::is_intact(page.id, page.extent, page.bytes)) {
           pages::throw_bad_chunk();
         }
-        contents.pages.push_back(page);
+        const bool has_only_changes =
+            page.extent.is_absent() && pages::last_position(page.queue) != Lsn{};
+        (has_only_changes ? contents.changes : contents.pages).push_back(page);
       }
     }
   }
@@ -37,16 +41,36 @@ PartContents decode_part(std::string_view part, ShardSet shards) {
 }
 
 void for_each_part(const Vault& vault, const PageLayer& layer, ShardSet shards, std::size_t jobs,
-                   absl::FunctionRef<void(PartContents)> visit) {
+                   absl::FunctionRef<void(std::uint64_t number, PartContents)> visit) {
   std::vector<std::string> buffers(jobs);  // Fresh memory costs more than decompressing into it.
   for (const PartRun& run : layer.runs) {
     run_tasks(jobs, (run.shards & shards) == ShardSet::kNone ? 0 : run.count,
               [&](std::size_t worker, std::size_t number) {
                 std::string& part = buffers[worker];
                 part = vault.read_part(layer.copy, run.first + number, std::move(part));
-                visit(decode_part(part, shards));
+                visit(run.first + number, decode_part(part, shards));
               });
   }
+}
+
+// They are read again when their turn comes, since all layers' might not fit in memory.
+struct LayerChanges {
+  std::string copy;
+  std::vector<std::uint64_t> parts;
+  PageSet wanted;  // The pages that come from older layers.
+};
+
+void read_changes(const Vault& vault, LayerChanges& layer, ShardSet shards, std::size_t jobs,
+                  TakePages take) {
+  std::mutex mutex;
+  run_tasks(jobs, layer.parts.size(), [&](std::size_t /*worker*/, std::size_t index) {
+    const std::string part = vault.read_part(layer.copy, layer.parts[index], {});
+    std::vector<StoredPage> changes = decode_part(part, shards).changes;
+    std::unique_lock lock(mutex);
+    std::erase_if(changes, [&](const StoredPage& page) { return !layer.wanted.remove(page.id); });
+    lock.unlock();
+    take(changes);
+  });
 }
 
 void require_none_missing(const Vault& vault, const PageSet& missing, ShardSet shards) {
@@ -118,15 +142,20 @@ std::optional<PageId> PageSet::first_in(ShardSet shards) const {
 }
 
 void read_page_layers(const Vault& vault, const BackupManifest& manifest, ShardSet shards,
-                      std::size_t jobs, absl::FunctionRef<void(std::span<const StoredPage>)> take) {
+                      std::size_t jobs, TakePages take, TakePages take_changes) {
+  std::deque<LayerChanges> oldest_first;
   std::mutex mutex;  // Guards the sets.
   PageSet taken;
   PageSet missing;
   for (const PageLayer& layer : manifest.layers) {
     const bool is_own = &layer == &manifest.layers.front();
     PageSet listed;
-    for_each_part(vault, layer, shards, jobs, [&](PartContents part) {
+    std::vector<std::uint64_t> with_changes;
+    for_each_part(vault, layer, shards, jobs, [&](std::uint64_t number, PartContents part) {
       std::unique_lock lock(mutex);
+      if (!part.changes.empty()) {
+        with_changes.push_back(number);
+      }
       for (const ByteReader listing : part.listings) {
         listed.add_slice(listing);
       }
@@ -145,26 +174,33 @@ void read_page_layers(const Vault& vault, const BackupManifest& manifest, ShardS
     if (!missing.first_in(shards)) {
       break;
     }
+    if (!with_changes.empty()) {
+      oldest_first.push_front({layer.copy, std::move(with_changes), missing});
+    }
   }
   require_none_missing(vault, missing, shards);
+  for (LayerChanges& layer : oldest_first) {
+    read_changes(vault, layer, shards, jobs, take_changes);
+  }
 }
 
 const BackupChecker::Contents& BackupChecker::contents_of(const PageLayer& layer) {
   if (!layers_.contains(layer.copy)) {
     std::mutex mutex;
     Contents contents;
-    for_each_part(vault_, layer, ShardSet::kAll, jobs_, [&](const PartContents& part) {
-      if (stop_.stop_requested()) {
-        throw SqlError(sqlstate::kAdminShutdown, "the node is stopping");
-      }
-      const std::scoped_lock lock(mutex);
-      for (const ByteReader listing : part.listings) {
-        contents.listed.add_slice(listing);
-      }
-      for (const StoredPage& page : part.pages) {
-        contents.stored.add(page.id);
-      }
-    });
+    for_each_part(vault_, layer, ShardSet::kAll, jobs_,
+                  [&](std::uint64_t /*number*/, const PartContents& part) {
+                    if (stop_.stop_requested()) {
+                      throw SqlError(sqlstate::kAdminShutdown, "the node is stopping");
+                    }
+                    const std::scoped_lock lock(mutex);
+                    for (const ByteReader listing : part.listings) {
+                      contents.listed.add_slice(listing);
+                    }
+                    for (const StoredPage& page : part.pages) {
+                      contents.stored.add(page.id);
+                    }
+                  });
     layers_.emplace(layer.copy, std::move(contents));
   }
   return layers_.at(layer.copy);

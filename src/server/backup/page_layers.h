@@ -1,6 +1,7 @@
 // Puts a backup's pages together from its layers. Its own layer says which pages exist, and each is
-// taken from the newest layer that has it. One that an older layer does not list was free then, and
-// is unchanged since, so it is left out. Any other that none has is damage.
+// taken from the newest layer that has it, with the changes that newer ones have for it. One that
+// an older layer does not list was free then, and is unused since, so it is left out. Any other
+// that none has is damage.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -28,10 +29,11 @@ class PageSet {
 
 SqlError missing_page(const Vault& vault, PageId page);
 
-// Gives each page of those shards once, from several threads at once.
+// Gives each page of those shards once, and then the changes, a layer at a time from the oldest on.
+// It calls from several threads at once.
+using TakePages = absl::FunctionRef<void(std::span<const pages::StoredPage>)>;
 void read_page_layers(const Vault& vault, const BackupManifest& manifest, pages::ShardSet shards,
-                      std::size_t jobs,
-                      absl::FunctionRef<void(std::span<const pages::StoredPage>)> take);
+                      std::size_t jobs, TakePages take, TakePages take_changes);
 
 // Reads backups through, and a layer that several share only once.
 class BackupChecker {
