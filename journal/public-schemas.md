@@ -38,7 +38,18 @@ Fixed cases had passed, and 17 schemas had loaded. Generated triggers, calls and
 - `CASCADE` stopped at a policy, and `pg_dump`'s scripts failed on a partitioned table's replica identity and on a check that names a later table.
 - A dump took a function for the type of the same name, and so put that type after a table that needed it.
 
-A check whose literal names its own table still cannot be in `CREATE TABLE`, where `pg_dump` puts it. `baton dump` carries it.
+Some generators were then narrowed until they passed. Widening them again, and trying more seeds, gave these:
+
+| Difference | Cause | Done |
+|---|---|---|
+| `pg_dump`'s script failed on a check that names its own table | The table had no shape until its checks were bound | `CREATE TABLE` saves its name first if an expression has a string |
+| A composite literal outside its domain was accepted if no row reached it | It is read as the query runs | It is also read as the query is bound |
+| `'[1,5)' @> 3` was accepted | Each kind of range has operators of its own, so the bound chose one | 42725 |
+| A new relation lacked the length of a `COALESCE` that constants decide | PostgreSQL takes the type from the plan | So does `CREATE TABLE AS`. For materialized views PostgreSQL 18 does not, and a dump would lose it, so the test now has 15 make them as 18 does |
+| 42501 in place of 23502 | Two rows were bad, and the servers met them in different orders | The test has PostgreSQL skip rows, and Baton's error must be one that it then gives |
+| Grants did not survive `pg_dump` | They did. It omits an owner's default rights, and needs grantors who can still grant | The test has grants again |
+
+A partition key was in none of the lists of what a table uses, so its function could be dropped, or replaced by one that hid rows from pruning.
 
 ## Running them
 

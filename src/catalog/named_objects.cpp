@@ -86,6 +86,9 @@ std::vector<Oid> objects_used_by(const Table& table) {
   for (const Index& index : table.indexes) {
     std::ranges::copy(objects_used_by(index), std::back_inserter(uses));
   }
+  if (table.partitioning) {
+    std::ranges::copy(objects_used_by(table.partitioning->key), std::back_inserter(uses));
+  }
   for (const Policy& policy : table.row_security.policies) {
     std::ranges::copy(objects_used_by(policy), std::back_inserter(uses));
   }
@@ -107,6 +110,9 @@ std::vector<std::string_view> stored_texts(const Table& table) {
   add(table.indexes, &Index::predicate_sql);
   for (const Index& index : table.indexes) {
     add(index.parts, &IndexPart::expression_sql);
+  }
+  if (table.partitioning) {
+    add(table.partitioning->key.parts, &IndexPart::expression_sql);
   }
   for (const Policy& policy : table.row_security.policies) {
     texts.insert(texts.end(), {policy.of_old_rows.query, policy.of_new_rows.query});

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "types/absent.h"
 #include "types/cast.h"
+#include "types/range.h"
 #include "types/registry.h"
 
 namespace baton::types {
@@ -202,6 +203,12 @@ bool has_absent_overload(std::string_view name, Args args, bool is_operator) {
          });
 }
 
+// In PostgreSQL several kinds of range can have one type of bound, so a bound does not imply one.
+bool guesses_range(const Function& op, Args args) {
+  return args.size() == 2 && is_range(op.params[0]) != is_range(op.params[1]) &&
+         args[is_range(op.params[0]) ? 0 : 1] == kUnknown;
+}
+
 [[noreturn]] void throw_unresolved(std::string_view name, Args args, bool is_operator,
                                    bool ambiguous) {
   const std::string_view kind = is_operator ? "operator" : "function";
@@ -233,7 +240,7 @@ Resolution resolve(std::span<const Function* const> overloads, std::string_view 
   if (candidates.empty() && has_absent_overload(name, args, is_operator)) {
     throw unsupported(fmt::format("{} {}", kind, describe_call(name, args, is_operator)));
   }
-  if (candidates.size() != 1) {
+  if (candidates.size() != 1 || (is_operator && guesses_range(*candidates[0], args))) {
     throw_unresolved(name, args, is_operator, !candidates.empty());
   }
   const Function& function = *candidates[0];

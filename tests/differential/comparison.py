@@ -1,6 +1,7 @@
 """Runs one seed of a workload on Baton and on PostgreSQL."""
 
 from dataclasses import dataclass, field, fields
+from itertools import count
 from random import Random
 
 from driver.cluster import Session
@@ -41,6 +42,33 @@ class Report:
     differences: list[Difference] = field(default_factory=list)
 
 
+ROW_REFUSALS = {"23502", "42501"}
+SKIP_ROWS = """
+    CREATE FUNCTION skip_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN CASE WHEN
+        set_config('rows.left', (current_setting('rows.left')::int - 1)::text, true)::int < 0
+        THEN new END; END $$;
+    DO $$ DECLARE name regclass; BEGIN
+        FOR name IN SELECT oid FROM pg_class WHERE relrowsecurity LOOP
+            EXECUTE format('CREATE TRIGGER a_skip BEFORE INSERT OR UPDATE ON %s '
+                           || 'FOR EACH ROW EXECUTE FUNCTION skip_rows()', name);
+        END LOOP; END $$"""
+
+
+def errors_of_later_rows(postgres: Session, statement: Statement) -> set[str]:
+    """A change stops at its first bad row, and no order of rows is promised. This gives the error
+    that each other row would have got, by skipping more and more of them."""
+    errors: set[str] = set()
+    with postgres.transaction(force_rollback=True):
+        (role,), = postgres.execute("SELECT current_user")
+        postgres.execute(f"SET LOCAL ROLE NONE; {SKIP_ROWS}; SET LOCAL ROLE {role}; SAVEPOINT s")
+        for skipped in count(1):
+            postgres.execute(f"ROLLBACK TO s; SET LOCAL \"rows.left\" = {skipped}")
+            if (error := run(postgres, statement).sqlstate) not in ROW_REFUSALS or skipped > 2000:
+                break
+            errors.add(error)
+    return errors
+
+
 def compare(workload: Workload, seed: int, postgres: Session, baton: Session) -> Report:
     random = Random(seed)
     tables, schema = make_schema(random, workload.row_counts)
@@ -62,6 +90,9 @@ def compare(workload: Workload, seed: int, postgres: Session, baton: Session) ->
                 raise ConnectionError(f"seed {seed}: {statement.sql}") from error
             report.queries += bool(expected.columns)
             report.answered += bool(expected.rows and actual.rows)
+            if ({expected.sqlstate, actual.sqlstate} == ROW_REFUSALS
+                    and actual.sqlstate in errors_of_later_rows(postgres, statement)):
+                continue
             if expected != actual:
                 report.differences.append(Difference(statement, expected, actual))
                 if expected.tag != actual.tag and not statement.sql.startswith(("SELECT", "(")):

@@ -58,7 +58,11 @@ def materialized_views(changes: Round, queries: Queries) -> Iterator[Statement]:
     kinds, pick = queries.kinds(), queries.random.choice
     values = [Value(f"m.{name}", kind) for name, kind in zip(column_names(kinds), kinds)]
     data = ["", "", "", "WITH NO DATA"]
-    yield Statement.of(f"CREATE MATERIALIZED VIEW m AS {queries.query(kinds, ()).sql} {pick(data)}")
+    create, option = f"CREATE MATERIALIZED VIEW m AS {queries.query(kinds, ()).sql}", pick(data)
+    yield Statement.of(f"{create} {option}")
+    if not option:  # Version 15's planner can add a length to a type. Baton follows 18's.
+        yield Statement(f"DO $m$ BEGIN DROP MATERIALIZED VIEW m; {create} WITH NO DATA; "
+                        "REFRESH MATERIALIZED VIEW m; END $m$", only_for_postgres=True)
     yield Statement.of("CREATE INDEX ON m (c0)")
     for _ in range(2):
         yield from changes(queries)

@@ -25,10 +25,9 @@ def document(random: Random, depth: int) -> object:
 
 
 def cells(random: Random) -> dict[str, str]:
-    """A leg fits its domain. Baton refuses one that does not only if a row needs it."""
     pick, number = random.choice, random.randrange
     return {
-        "n": str(number(10)), "leg": f"'({pick('dc')},{pick(['', number(9)])})'::leg",
+        "n": str(number(10)), "leg": f"'({pick('dc')},{pick(['', number(10)])})'::leg",
         "host": pick([f"'10.{number(2)}.0.{number(3)}/{pick([8, 16, 32])}'", f"'::{number(3)}'"]),
         "flags": f"B'{number(16):04b}'",
         "tags": f"ARRAY[{', '.join(random.sample([*'1234', 'NULL'], number(3)))}]::int[]",

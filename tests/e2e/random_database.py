@@ -334,7 +334,8 @@ class HistoryOfEverything(HistoryWithPartitions, HistoryWithRoutines):
     def column(self):
         return self.pick([super().column()] * 4 + [
             "inet DEFAULT '::ffff:1.2.3.4/120'", "cidr DEFAULT '10.1/16'", "bit(3) DEFAULT B'101'",
-            "varbit DEFAULT ''", "bool DEFAULT (uuidv7() IS NULL)", self.relation()])
+            "varbit DEFAULT ''", self.relation(),
+            f"uuid DEFAULT least(uuidv7(), '{1:032}')"])
 
     def create(self):
         new, text = f"{self.schema()}.{self.new_name()}", literal(self.pick(TEXTS))
@@ -407,7 +408,9 @@ FACTS = [
     "::text FROM pg_namespace",
     "SELECT oid::regclass::text, relkind, pg_get_userbyid(relowner), reloptions, "
     "relreplident IN ('d', 'f'), relreplident = 'f' FROM pg_class WHERE oid >= 16384",
-    "SELECT oid::regclass::text, unnest(relacl)::text FROM pg_class WHERE oid >= 16384",
+    "SELECT oid::regclass::text, unnest(coalesce(relacl, acldefault("
+    "CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::\"char\", relowner)))::text "
+    "FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'S')",
     "SELECT attrelid::regclass::text, attname, unnest(attacl)::text FROM pg_attribute "
     "WHERE attrelid >= 16384 AND NOT attisdropped",
     "SELECT attrelid::regclass::text, attname, format_type(atttypid, atttypmod), attnotnull, "

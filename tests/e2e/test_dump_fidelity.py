@@ -56,14 +56,10 @@ def test_every_kind_of_object_comes_back(standalone, start_cluster, tmp_path, se
 
 
 class HistoryForPgDump(HistoryOfEverything):
-    """Without what pg_dump does not carry: some grantors, an identity's own type, comments on
-    inherited constraints, and an identity whose index is gone. It also puts checks inside CREATE
-    TABLE, where Baton does not let a literal name the table itself."""
+    """Without what pg_dump does not carry: an identity's own type, comments on inherited
+    constraints, and an identity whose index is gone."""
 
-    LEFT_OUT = re.compile("AS bigint$|COMMENT ON CONSTRAINT|USING INDEX|::regclass IS NOT NULL")
-
-    def grant(self):
-        return self.insert()
+    LEFT_OUT = re.compile("AS bigint$|COMMENT ON CONSTRAINT|USING INDEX")
 
     def change(self):
         return self.insert() if self.LEFT_OUT.search(sql := super().change()) else sql
@@ -81,6 +77,12 @@ def test_every_kind_of_object_survives_pg_dump(standalone, start_cluster, tmp_pa
             CREATE TABLE part PARTITION OF z DEFAULT;
             ALTER TABLE z REPLICA IDENTITY USING INDEX z_pkey;
             CREATE TABLE a (r regclass CHECK (r <> 'z'::regclass))""")
+        # pg_dump repeats a grant as its grantor, who must reach the table and be no superuser.
+        session.execute("""DO $$ DECLARE step text; BEGIN FOR step IN
+            SELECT DISTINCT format('ALTER ROLE %s NOSUPERUSER; GRANT USAGE ON SCHEMA %s TO %1$s',
+                                   grantor::regrole, relnamespace::regnamespace)
+            FROM pg_class c JOIN pg_attribute ON attrelid = c.oid, aclexplode(relacl || attacl)
+            WHERE grantor <> relowner LOOP EXECUTE step; END LOOP; END $$""")
     script, target = tmp_path / "dump.sql", start_cluster(replicas=0)
     standalone.run("pg_dumpall", "--roles-only", "--no-role-passwords", "-l", "baton", "-f", script)
     target.run("psql", "-f", script)

@@ -92,6 +92,13 @@ ExprPtr read_enum(Binder& binder, const ExprPtr& literal, std::string_view text,
   return make_expr(bound::Constant{value}, type);
 }
 
+// Refuses a bad one even if no row will need it.
+void check_row_literal(const Binder& binder, const bound::Constant& literal, Type type) {
+  if (!literal.is_stored && binder.session.host != nullptr) {
+    read_in_session(binder, literal, type);
+  }
+}
+
 ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   const Value written = literal->as<bound::Constant>()->value;
   if (written.is_null()) {
@@ -105,6 +112,7 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     return read_enum(binder, literal, text, type);
   }
   if (types::holds_rows(type.id)) {  // Its fields are read by the catalog that it runs with.
+    check_row_literal(binder, *literal->as<bound::Constant>(), type);
     const ExprPtr kept = make_expr(literal->node, TypeId::kText);
     return apply_cast(*types::find_cast(kept->type, type, CastContext::kExplicit), kept, type);
   }

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/schedule_point.h"
+#include "sql/bound/walk.h"
 #include "sql/ddl/column_changes.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
@@ -20,7 +21,9 @@
 #include "sql/ddl/table_data.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/readable.h"
+#include "sql/parse/print.h"
 #include "sql/plan/plan.h"
+#include "sql/plan/simplify.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -64,6 +67,47 @@ bool has_columns(const bound::Statement& query, std::span<const bound::OutputCol
   return std::ranges::equal(query.output, columns, [](const auto& a, const auto& b) {
     return a.name == b.name && a.type == b.type;
   });
+}
+
+bool has_string(const ast::ExprPtr& expr) {
+  return expr && to_sql(*expr).find('\'') != std::string::npos;
+}
+
+// A string in one of its expressions may turn out to be its own name, as a regclass.
+bool may_name_itself(const ast::CreateTable& table) {
+  return std::ranges::any_of(table.columns, has_string, &ast::ColumnDefinition::default_value) ||
+         std::ranges::any_of(table.columns, has_string, &ast::ColumnDefinition::generated) ||
+         std::ranges::any_of(constraints_as_written(table), has_string, &ast::Constraint::check);
+}
+
+const bound::ExprPtr* find_computation(const bound::Rel& rel, bound::ColumnId column) {
+  if (const auto* compute = rel.as<bound::Compute>()) {
+    for (const auto& [id, expr] : compute->columns) {
+      if (id == column) {
+        return &expr;
+      }
+    }
+  }
+  const bound::ExprPtr* found = nullptr;
+  bound::for_each_input(rel, [&](const bound::RelPtr& input) {
+    found = found != nullptr ? found : find_computation(*input, column);
+  });
+  return found;
+}
+
+// PostgreSQL types a table that it fills at once by the plan. So if constants decide a CASE or a
+// COALESCE, the column gets the length or precision of the branch that is left.
+void take_decided_modifiers(const bound::Statement& query, const catalog::Catalog& catalog,
+                            Table& table) {
+  Arena arena;
+  for (std::size_t i = 0; i < query.output.size(); ++i) {
+    types::Type& type = table.columns[i].type;
+    const bound::ExprPtr* expr =
+        type.typmod < 0 ? find_computation(*query.root, query.output[i].id) : nullptr;
+    if (expr != nullptr && ((*expr)->as<bound::Case>() || (*expr)->as<bound::Coalesce>())) {
+      type.typmod = plan::simplify(*expr, catalog.functions(), arena)->type.typmod;
+    }
+  }
 }
 
 // The sources are not locked, so they may have changed since the table took its `columns` from
@@ -130,6 +174,9 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
     expanded.table.columns = partition_columns(*edit.catalog(), *parent, statement.columns);
   }
   edit.confirm_names();  // Before the new table can hide one of its sources.
+  if (may_name_itself(expanded.table)) {
+    edit.save(*table);
+  }
   for (const ast::ColumnDefinition& column : expanded.table.columns) {
     define_column(edit, *table, column);
   }
@@ -204,6 +251,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
     edit.save(*table);
     return std::nullopt;
   }
+  take_decided_modifiers(query, *catalog, *table);
   // Until it is filled the table has a name that no query can spell, so that it cannot hide one
   // of its own sources that lies later in the search path.
   const std::string name = std::exchange(table->name, catalog::kHiddenNamePrefix + table->name);

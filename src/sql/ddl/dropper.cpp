@@ -21,6 +21,22 @@ namespace baton::sql::ddl {
 
 using catalog::ForeignKey;
 
+namespace {
+
+bool is_of_type(const Column& column, Oid type) {
+  return types::object_of(column.type.id) == type || types::object_of(column.type.domain) == type;
+}
+
+bool is_partitioned_by(const Table& table, Oid object) {
+  return table.partitioning &&
+         (std::ranges::count(catalog::objects_used_by(table.partitioning->key), object) != 0 ||
+          std::ranges::any_of(table.partitioning->key.uses, [&](ColumnPosition position) {
+            return is_of_type(table.columns[position], object);
+          }));
+}
+
+}  // namespace
+
 void Dropper::cascade_to(Oid owner, const std::string& dependent, const std::string& subject) {
   if (doomed_.contains(owner)) {
     return;
@@ -134,6 +150,10 @@ void Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
   const std::optional<Table> before = edit_.lock(table);
   if (!before) {
     return;
+  }
+  if (is_partitioned_by(*before, object)) {
+    cascade_to(table, describe(*before), subject);
+    return drop_relation(table);
   }
   const auto depends = [&](const std::vector<Oid>& uses, const std::string& part) {
     const bool found = std::ranges::count(uses, object) != 0;

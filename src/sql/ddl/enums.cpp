@@ -175,11 +175,18 @@ void require_fit_for_column(const catalog::Catalog& catalog, const Table& table,
   }
 }
 
-bool is_in_a_relation(const catalog::Catalog& catalog, Oid type) {
+bool are_fields_relied_on(const catalog::Catalog& catalog, Oid type) {
   return std::ranges::any_of(catalog.users_of(type), [&](Oid oid) {
+    if (const catalog::Routine* routine = catalog.find_routine(oid)) {
+      return std::ranges::any_of(routine->parameters, [&](const catalog::RoutineParameter& each) {
+        const bool has_fields = each.default_sql.find('(') != std::string::npos;  // NULL has none.
+        return has_fields && (types::object_of(each.type.id) == type ||
+                              std::ranges::count(catalog::objects_in(each.default_sql), type) != 0);
+      });
+    }
     const Table* user = catalog.find_table(oid);
     return user != nullptr &&
-           (user->kind != TableKind::kComposite || is_in_a_relation(catalog, oid));
+           (user->kind != TableKind::kComposite || are_fields_relied_on(catalog, oid));
   });
 }
 
@@ -349,8 +356,8 @@ void rely_on_objects(Edit& edit, const Table& table) {
   };
   if (saved != nullptr && table.kind == TableKind::kComposite &&
       !std::ranges::equal(saved->columns, table.columns, is_same_field) &&
-      is_in_a_relation(*before, table.oid)) {
-    throw unsupported("changing the fields of a type that a table or view uses");
+      are_fields_relied_on(*before, table.oid)) {
+    throw unsupported("changing the fields of a type that a table, view or default uses");
   }
   rely_on_objects(edit, catalog::objects_used_by(table),
                   saved != nullptr ? catalog::objects_used_by(*saved) : std::vector<Oid>());

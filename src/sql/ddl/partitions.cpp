@@ -196,7 +196,15 @@ void require_rows_belong(Edit& edit, const Table& parent, const Table& partition
   }
 }
 
-// Its bounds have narrowed, which its own writers learn from the new revisions.
+// Their writers learn from the new revisions that other rows belong in them now.
+void revise_family(Edit& edit, Oid top) {
+  const CatalogPtr newest = edit.catalog();
+  for (const Table* each : catalog::family_of(*newest, newest->table(top))) {
+    Table shape = *each;
+    edit.save(shape);
+  }
+}
+
 void narrow_default(Edit& edit, const Table& parent) {
   const Oid fallback = parent.partitioning->default_partition;
   edit.lock_family(fallback);
@@ -206,11 +214,7 @@ void narrow_default(Edit& edit, const Table& parent) {
         "updated partition constraint for default partition \"{}\" would be violated by some row",
         edit.catalog()->table(fallback).name);
   }
-  const CatalogPtr newest = edit.catalog();
-  for (const Table* each : catalog::family_of(*newest, newest->table(fallback))) {
-    Table shape = *each;
-    edit.save(shape);
-  }
+  revise_family(edit, fallback);
 }
 
 void require_attachable(const catalog::Catalog& catalog, const Table& parent,
@@ -225,6 +229,15 @@ void require_attachable(const catalog::Catalog& catalog, const Table& parent,
 }
 
 }  // namespace
+
+void validate_partitions(Edit& edit, const Table& table) {
+  edit.lock_family(table.oid);
+  const CatalogPtr newest = edit.catalog();
+  for (const Oid partition : catalog::partitions_of(table)) {
+    require_rows_belong(edit, table, newest->table(partition));
+  }
+  revise_family(edit, table.oid);
+}
 
 void require_partitioned(const Table& table) {
   if (!table.partitioning) {

@@ -6,6 +6,7 @@
 
 #include "catalog/named_objects.h"
 #include "runtime/task.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_data.h"
 
@@ -116,18 +117,25 @@ void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed) {
     const std::vector<Oid> uses = catalog::objects_used_by(index);
     return std::ranges::find_first_of(uses, reached) != uses.end();
   };
+  const auto has_reached_key = [&](const Table& table) {
+    return table.partitioning && is_reached(table.partitioning->key);
+  };
   std::set<Oid> tables;
   const CatalogPtr newest = edit.catalog();
   for (const Oid routine : reached) {
     std::ranges::copy_if(
         newest->users_of(routine), std::inserter(tables, tables.end()), [&](Oid user) {
           const Table* table = newest->find_table(user);
-          return table != nullptr && std::ranges::any_of(table->indexes, is_reached);
+          return table != nullptr &&
+                 (has_reached_key(*table) || std::ranges::any_of(table->indexes, is_reached));
         });
   }
   for (const Oid oid : tables) {
     if (std::optional<Table> table = edit.lock(oid)) {
-      rebuild(edit, *std::move(table), is_reached);
+      rebuild(edit, *table, is_reached);
+      if (has_reached_key(*table)) {
+        validate_partitions(edit, *table);
+      }
     }
   }
 }
