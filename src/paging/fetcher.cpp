@@ -21,6 +21,7 @@ constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
 // A copy whose last report is further behind a question than this is asked last.
 constexpr std::uint64_t kFarBehindBytes = 16 << 20;
 constexpr std::size_t kMostRemembered = 4096;
+constexpr int kAsksWithoutCrowd = 16;
 
 SqlError damaged(PageId page) {
   return SqlError(sqlstate::kDataCorrupted, "page {} is damaged on every node within reach",
@@ -126,6 +127,7 @@ bool Fetcher::is_idle() const {
 void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
   const Deadline now = Clock::now();
   std::unique_lock lock(mutex_);
+  note_asker(runtime::Task::current());
   for (const auto& loan : loans) {
     dispatch(std::make_shared<Job>(Job{loan, now, now}), now);
   }
@@ -137,10 +139,21 @@ void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
   }
 }
 
+// A few tasks that ask again and again each wait for their last answer, so a pause gathers nothing.
+void Fetcher::note_asker(const runtime::Task& task) {
+  if (std::ranges::count(last_askers_, &task) == 0) {
+    std::shift_right(last_askers_.begin(), last_askers_.end(), 1);
+    last_askers_.front() = &task;
+    asks_by_those_ = 0;
+  }
+  asks_by_those_ = std::min(asks_by_those_ + 1, kAsksWithoutCrowd);
+}
+
 void Fetcher::flush() {
   const auto has_earlier = [](const auto& peer) { return peer->unanswered.size() > peer->unsent; };
-  const auto asker =
-      std::ranges::any_of(peers_, has_earlier) ? Line::Asker::kInCompany : Line::Asker::kAlone;
+  const auto asker = asks_by_those_ < kAsksWithoutCrowd && std::ranges::any_of(peers_, has_earlier)
+                         ? Line::Asker::kInCompany
+                         : Line::Asker::kAlone;
   for (const auto& peer : peers_) {
     if (std::exchange(peer->unsent, 0) > 0) {
       peer->line->flush(asker);

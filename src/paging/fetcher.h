@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <map>
@@ -23,6 +24,7 @@
 #include "pages/page_source.h"
 #include "paging/line.h"
 #include "paging/sighting.h"
+#include "runtime/task.h"
 
 namespace baton::paging {
 
@@ -58,6 +60,7 @@ class Fetcher final : public pages::PageSource {
   struct Peer;
 
   // These need mutex_. Questions that are dispatched leave together, at flush().
+  void note_asker(const runtime::Task& task);
   void flush();
   void dispatch(const std::shared_ptr<Job>& job, Deadline now);
   bool is_damaged_everywhere(const Job& job) const;
@@ -80,6 +83,8 @@ class Fetcher final : public pages::PageSource {
   mutable SpinningMutex mutex_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::uint64_t tickets_ = 0;
+  std::array<const runtime::Task*, 8> last_askers_{};  // Only to compare.
+  int asks_by_those_ = 0;
   std::set<PageId> damaged_;  // Some of those whose last loan failed with XX001.
   std::multimap<Deadline, std::shared_ptr<Job>> timers_;  // Each unanswered job, once.
   Deadline next_timer_ = kNever;                          // When the timers' thread will wake.

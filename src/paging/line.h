@@ -34,7 +34,7 @@ class Line {
 
   // Call only between `heard` and `broke`. The question may not leave until flush().
   void ask(const Question& question);
-  // After a message in company, questions gather for a moment. One reader alone never waits.
+  // After a message in company, questions gather for a moment. A few readers alone never wait.
   enum class Asker : bool { kAlone, kInCompany };
   void flush(Asker asker);
 
