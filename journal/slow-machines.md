@@ -37,11 +37,13 @@ So a link that slowed as the load rose was taken for a full one, for as long as 
 | The interface's stated speed | Rejected. Virtual ones give none, and the narrow place may be further on |
 | Count whatever it has carried, even while slow, as its capacity | Rejected. It helps while the load goes on rising, but one step up looks just like a full link |
 | Give a busy link the trial too | Not enough. A dump goes on through it, and would be ended by a handover |
-| **The same, and count it only if the traffic fell meanwhile** | Kept. A primary now reads its network's counts ten times a second |
+| The same, and count it only if the traffic is no longer above the most that it has carried while quick | Passed the simulation. On a real link capped at 24 Mbit/s, 2,000 sessions caused a handover in two minutes. Our reading: a full link has quick seconds too, so that most soon is its capacity, and the replies under way can take the whole 300 ms to drain |
+| **Count the 300 ms from when the traffic has fallen to half of that**, and give up if it has not in 400 ms | Kept. A primary now reads its network's counts ten times a second |
 
 A disk gets no such trial, since checkpoints and merges keep it busy and the kernel counts writes when they are queued. Nor does a link while the disk is overloaded too.
 
-With a network namespace for each node, the load rose from 200 to 11,000 payments a second just as the primary's messages began to take 15 ms longer. It handed over after 6 s.
+With a network namespace for each node, the load rose from 200 to 11,000 payments a second just as the primary's messages began to take 15 ms longer. It handed over after 6 s, where it had
+stayed for all 40 s before.
 
 The handover is a switchover, which the Spin model already lets begin at any moment. So the model did not change.
 

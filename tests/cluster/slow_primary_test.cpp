@@ -106,6 +106,17 @@ TEST_F(SlowPrimary, StaysWhileADumpFillsItsLink) {
   expect_none_in(5min);
 }
 
+TEST_F(SlowPrimary, StaysIfItsLinkIsFullAtItsUsualTrafficAndSlowToDrain) {
+  world.link_queueing = 50ms;
+  for (Duration draining = 0ms; draining < 1s; draining += 90ms) {
+    world.dumping = true;
+    ASSERT_TRUE(world.run_until([this] { return world.primary() == nullptr; }, 2min));
+    world.run_for(draining);
+    world.dumping = false;
+    expect_none_in(2s);
+  }
+}
+
 TEST_F(SlowPrimary, StaysIfItsLoadIsJustPastItsLimit) {
   world.queueing = 50ms;
   expect_none_in(5min);

@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 constexpr int kSlowFactor = 5;
 constexpr Duration kLeastSlowdown = 1500us;  // Less is not worth ending every session for.
 constexpr int kSlowSeconds = 5;
-constexpr Duration kTrialLength = 300ms;
+constexpr Duration kTrialLength = 300ms;  // Longer than TCP takes to send a lost beacon again.
+constexpr Duration kLongestToCalmDown = 400ms;
 // One may be passed by luck, as when a voter falters just then. So the pause starts short.
 constexpr Duration kLeastBetweenTrials = 4s;
 constexpr Duration kMostBetweenTrials = 1min;
@@ -27,6 +28,11 @@ bool is_well_over(std::uint64_t bytes, std::uint64_t most) {
 
 bool is_well_over(Traffic traffic, Traffic most) {
   return is_well_over(traffic.in, most.in) || is_well_over(traffic.out, most.out);
+}
+
+bool is_calm(Traffic traffic, Traffic capacity) {
+  return traffic.in <= std::max(capacity.in / 2, kSlightTraffic) &&
+         traffic.out <= std::max(capacity.out / 2, kSlightTraffic);
 }
 
 Traffic most_of(Traffic a, Traffic b) { return {std::max(a.in, b.in), std::max(a.out, b.out)}; }
@@ -60,18 +66,27 @@ void SlowWatch::Voters::add(Duration its_time, Traffic its_traffic) {
 
 void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Voters& voters,
                      Duration awake) {
-  const Traffic bearable = most_of(most_, voters.traffic);
   if (sample && !is_much_slower(*sample, voters.time)) {
     slow_seconds_ = 0;
-    trial_began_.reset();
+    trial_.reset();
     is_slow_ = is_overloaded_ = false;
-  } else if (trial_began_ && awake >= *trial_began_ + kTrialLength) {
-    trial_began_.reset();
-    is_slow_ = !load.just_now || !is_well_over(*load.just_now, bearable);
+  } else if (trial_) {
+    go_on_with_trial(load, awake);
   }
   if (own_.step(sample, awake) && voters.time != Duration::zero()) {
-    is_much_slower(own_.value(), voters.time) ? note_slow_second(load, bearable, awake)
-                                              : note_quick_second(load.last_second);
+    is_much_slower(own_.value(), voters.time)
+        ? note_slow_second(load, most_of(most_, voters.traffic), awake)
+        : note_quick_second(load.last_second);
+  }
+}
+
+void SlowWatch::go_on_with_trial(const Load& load, Duration awake) {
+  if (load.just_now && !is_calm(*load.just_now, trial_->capacity)) {
+    trial_->calm_since = awake;
+  }
+  is_slow_ = awake >= trial_->calm_since + kTrialLength;
+  if (is_slow_ || trial_->calm_since >= trial_->began + kLongestToCalmDown) {
+    trial_.reset();
   }
 }
 
@@ -94,7 +109,7 @@ void SlowWatch::note_slow_second(const Load& load, Traffic bearable, Duration aw
   if (3 * (traffic.in + traffic.out) + kSlightTraffic < usual_->in + usual_->out) {
     is_slow_ = true;
   } else if (awake >= next_trial_) {
-    trial_began_ = awake;
+    trial_ = {.began = awake, .capacity = most_of(most_, traffic)};
     const bool is_first = awake > next_trial_ + kMostBetweenTrials;
     between_trials_ =
         std::clamp(is_first ? 0s : 2 * between_trials_, kLeastBetweenTrials, kMostBetweenTrials);

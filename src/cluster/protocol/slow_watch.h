@@ -6,7 +6,7 @@
 // - Only each second's quickest sync or round trip counts. A busy device still has some quick ones.
 // - One that carries more than it ever did while it was quick, or than a voter's does, is busy.
 // - New statements are held back for a moment, and it is let off as soon as it is quick again. Such
-//   a trial proves nothing if it stays busy, as during a dump.
+//   a trial proves nothing until its traffic has fallen, which a backlog or a dump can prevent.
 #pragma once
 
 #include <optional>
@@ -43,16 +43,23 @@ class SlowWatch {
 
   struct Load {
     Traffic last_second;
-    std::optional<Traffic> just_now;  // Without this, a busy one gets no trial.
+    std::optional<Traffic> just_now;  // Without this, only one that is not busy is tried.
   };
 
   void step(std::optional<Duration> sample, const Load& load, const Voters& voters, Duration awake);
 
-  bool holds_statements() const { return trial_began_.has_value(); }
+  bool holds_statements() const { return trial_.has_value(); }
   bool is_slow() const { return is_slow_; }
   bool is_overloaded() const { return is_overloaded_; }
 
  private:
+  struct Trial {
+    Duration began;
+    Traffic capacity;  // At least.
+    Duration calm_since = began;
+  };
+
+  void go_on_with_trial(const Load& load, Duration awake);
   void note_quick_second(Traffic traffic);
   void note_slow_second(const Load& load, Traffic bearable, Duration awake);
 
@@ -60,7 +67,7 @@ class SlowWatch {
   std::optional<Traffic> usual_;  // Of late, while it was quick.
   Traffic most_;                  // The highest that this has been.
   int slow_seconds_ = 0;
-  std::optional<Duration> trial_began_;
+  std::optional<Trial> trial_;
   Duration next_trial_{};
   Duration between_trials_{};
   bool is_slow_ = false;
