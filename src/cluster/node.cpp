@@ -80,9 +80,9 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
       membership_(options.cluster, folder_, memory_, peers_, password_, receipts_),
       etcd_watch_(options.cluster),
       pages_(options.cluster, peers_),
-      steward_(options.store, folder_, memory_, receipts_, door, peers_, pages_,
-               {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
-  door.show_replicas([this] { return steward_.replicas(); });
+      role_runner_(options.store, folder_, memory_, receipts_, door, peers_, pages_,
+                   {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
+  door.show_replicas([this] { return role_runner_.replicas(); });
   folder_.publish_peer_port(listener.port());
   acceptor_.emplace(
       std::move(listener), options.cluster.secret,
@@ -97,7 +97,7 @@ Node::~Node() {
   registrar_.request_stop();
   driver_ = {};
   canvasser_ = {};
-  steward_.stop();
+  role_runner_.stop();
   acceptor_.reset();
   registrar_ = {};
   const ThreadLock lock(mutex_);
@@ -123,7 +123,7 @@ NodeStatus Node::status() {
     status.unprotected = status.unprotected.empty() ? etcd_watch_.problem() : status.unprotected;
     status.record_went_back = protocol_.record_went_back();
   }
-  steward_.describe(status);
+  role_runner_.describe(status);
   door_.describe(status);
   return status;
 }
@@ -140,7 +140,7 @@ void Node::drive(const std::stop_token& stop) {
   ThreadLock lock(mutex_);
   while (!stop.stop_requested()) {
     step_due_ = false;
-    Facts facts = steward_.facts();
+    Facts facts = role_runner_.facts();
     for (Link& link : links_) {
       link.add_round_trip(facts);
     }
@@ -151,7 +151,8 @@ void Node::drive(const std::stop_token& stop) {
     const bool joined = protocol_.record().revision != 0;
     epoch_ = protocol_.record().epoch;
     peers_.learn(protocol_.holders());
-    steward_.obey(orders, protocol_.record(), joined ? protocol_.obstacle() : registry_problem_);
+    role_runner_.obey(orders, protocol_.record(),
+                      joined ? protocol_.obstacle() : registry_problem_);
     if (joined) {
       log_changes(protocol_.record(), protocol_.stance(), protocol_.obstacle());
     }
@@ -187,13 +188,13 @@ void Node::canvass_others(const Names& voters) {
   tell([&]() REQUIRES_LOCK(mutex_) { protocol_.on_findings(findings); });
 }
 
-Testimony Node::testify() {
-  Testimony testimony = steward_.testify();
-  testimony.name = peers_.self().name;
-  testimony.cluster_id = folder_.cluster_id();
+KnownPast Node::tell_past() {
+  KnownPast known_past = role_runner_.tell_past();
+  known_past.name = peers_.self().name;
+  known_past.cluster_id = folder_.cluster_id();
   const ThreadLock lock(mutex_);
-  testimony.record = protocol_.known();
-  return testimony;
+  known_past.record = protocol_.known();
+  return known_past;
 }
 
 void Node::send(const Beacon& beacon) {
@@ -302,30 +303,31 @@ void Node::converse(const Call& call, replication::Channel& channel) {
     case Purpose::kPages:
       return replication::converse_on_thread(channel, [&] { pages_.serve(channel); });
     case Purpose::kSlot:
-      return request_threads_.converse(channel, [&] { steward_.answer_about_slot(channel); });
+      return request_threads_.converse(channel, [&] { role_runner_.answer_about_slot(channel); });
     case Purpose::kLog:
-      return request_threads_.converse(channel, [&] { steward_.answer_about_log(channel); });
+      return request_threads_.converse(channel, [&] { role_runner_.answer_about_log(channel); });
     case Purpose::kRescue:
-      return request_threads_.converse(channel, [&] { steward_.donate(channel); });
+      return request_threads_.converse(channel, [&] { role_runner_.donate(channel); });
     case Purpose::kShares:
       return ShareCalls::serve(channel, door_);
     case Purpose::kReaders:
       return answer_call(channel, [&] { return json(share_calls_.readers_near(call.from)); });
-    case Purpose::kTestify:
-      return answer_call(channel, [&] { return json(testify()); });
+    case Purpose::kKnownPast:
+      return answer_call(channel, [&] { return json(tell_past()); });
     case Purpose::kFetch:
       return answer_call(channel, [&] {
-        steward_.fetch_from(call.names.at(0), call.may_copy);
+        role_runner_.fetch_from(call.names.at(0), call.may_copy);
         return json();
       });
     case Purpose::kBackup:
-      return replication::converse_on_thread(channel, [&] { steward_.send_backup(channel); });
+      return replication::converse_on_thread(channel, [&] { role_runner_.send_backup(channel); });
     case Purpose::kStatus:
       return status_threads_.converse(
           channel, [&] { answer_call(channel, [&] { return json(status()); }); });
     case Purpose::kInventory:
-      return status_threads_.converse(
-          channel, [&] { answer_call(channel, [&] { return json(steward_.take_inventory()); }); });
+      return status_threads_.converse(channel, [&] {
+        answer_call(channel, [&] { return json(role_runner_.take_inventory()); });
+      });
     case Purpose::kSwitchover:
       return answer_call(channel, [&] {
         std::string target;
@@ -354,7 +356,7 @@ void Node::feed(const Call& call, replication::Channel& channel) {
   if (call.votes && !votes) {
     return;
   }
-  const auto work = [&] { steward_.feed(call.from, call.epoch, channel); };
+  const auto work = [&] { role_runner_.feed(call.from, call.epoch, channel); };
   votes ? replication::converse_on_thread(channel, work)
         : follower_threads_.converse(channel, work);
 }

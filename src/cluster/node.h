@@ -21,7 +21,7 @@
 #include "cluster/protocol/protocol.h"
 #include "cluster/recovery/memory.h"
 #include "cluster/roles/page_service.h"
-#include "cluster/roles/steward.h"
+#include "cluster/roles/role_runner.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
 #include "cluster/traffic_meter.h"
@@ -69,7 +69,7 @@ class Node {
   RegistryState consult_registry(const RegistryRequest& request, bool hurry);
 
   void canvass_others(const Names& voters);
-  Testimony testify();
+  KnownPast tell_past();
 
   void answer(replication::Channel& channel);
   void converse(const Call& call, replication::Channel& channel);
@@ -84,7 +84,7 @@ class Node {
   ShareCalls share_calls_{peers_};
   ReceiptBook receipts_;
 
-  ThreadMutex mutex_;  // Taken before the steward's.
+  ThreadMutex mutex_;  // Taken before the role runner's.
   Protocol protocol_ GUARDED_BY_LOCK(mutex_);
   std::string registry_problem_ GUARDED_BY_LOCK(mutex_);
   bool step_due_ GUARDED_BY_LOCK(mutex_) = false;
@@ -112,7 +112,7 @@ class Node {
 
   EtcdWatch etcd_watch_;
   PageService pages_;
-  Steward steward_;
+  RoleRunner role_runner_;
   // The relay tree seats at most half as many here. The others only ask for a place, and leave.
   replication::ThreadQuota follower_threads_{32};
   replication::ThreadQuota request_threads_{4};

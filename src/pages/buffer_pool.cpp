@@ -215,24 +215,24 @@ bool BufferPool::defer(PageId page, Lsn position, std::string_view change) {
   list.clear();
   add_change(position, change, list);
   return frames_.if_absent(page, [&] {
-    evictor_.absent_room().set(page, 0);
+    evictor_.absent_space().set(page, 0);
     return store_.queue_if_kept(page, list);
   });
 }
 
-AbsentRoom::Reservation BufferPool::reserve_unread(PageId page, std::size_t bytes, Lsn saved) {
-  AbsentRoom::Reservation reservation;
+AbsentSpace::Reservation BufferPool::reserve_unread(PageId page, std::size_t bytes, Lsn saved) {
+  AbsentSpace::Reservation reservation;
   frames_.if_absent(page, [&] {
     if (chunks_.fullness() < kQueuesNearlyFull && room_if_absent(page) >= bytes && !lacks(page) &&
         local_.can_hold_unsaved(page, saved)) {
-      reservation = evictor_.absent_room().reserve(page, bytes);
+      reservation = evictor_.absent_space().reserve(page, bytes);
     }
     return true;
   });
   return reservation;
 }
 
-void BufferPool::change_unread(PageId page, AbsentRoom::Reservation reservation, Lsn position,
+void BufferPool::change_unread(PageId page, AbsentSpace::Reservation reservation, Lsn position,
                                std::string_view change) {
   std::string list;
   add_change(position, change, list);

@@ -90,10 +90,10 @@ class BufferPool {
   // fails unless that is absent and has the room. Then it logs the change, and hands it over.
   bool has_evicted() const { return evictor_.has_evicted(); }
   std::size_t room_if_absent(PageId page) const {
-    return store_.keeping() == Keeping::kEverything ? evictor_.absent_room().of(page) : 0;
+    return store_.keeping() == Keeping::kEverything ? evictor_.absent_space().of(page) : 0;
   }
-  AbsentRoom::Reservation reserve_unread(PageId page, std::size_t bytes, Lsn saved);
-  void change_unread(PageId page, AbsentRoom::Reservation reservation, Lsn position,
+  AbsentSpace::Reservation reserve_unread(PageId page, std::size_t bytes, Lsn saved);
+  void change_unread(PageId page, AbsentSpace::Reservation reservation, Lsn position,
                      std::string_view change);
   // For replay on a node with no peers, after a failed read. The list (changes.h) waits beside the
   // page, as with Holdings::keep_missed(). Returns false if the caller should read it again.

@@ -212,7 +212,7 @@ void Evictor::evict_or_wait() {
 
 // The use that brought the page in earns nothing, whether it reads, changes or fills it.
 void Evictor::welcome(Frame& frame) const {
-  absent_room_.set(frame.page.load(std::memory_order_relaxed), 0);
+  absent_space_.set(frame.page.load(std::memory_order_relaxed), 0);
   frame.lists_changes.store(has_evicted() || frames_.used() > kFramesInLargePool,
                             std::memory_order_relaxed);
   frame.uses.store(0, std::memory_order_relaxed);
@@ -231,7 +231,7 @@ bool Evictor::try_free(Frame& frame) {
   if (freed) {
     if (const PageFormat* format = frames_.format();
         format != nullptr && format->room != nullptr && !is_version_page(frame.page.load())) {
-      absent_room_.set(frame.page.load(), format->room(frame.bytes.data()));
+      absent_space_.set(frame.page.load(), format->room(frame.bytes.data()));
     }
     frames_.remove(frame);
   }

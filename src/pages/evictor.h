@@ -14,7 +14,7 @@
 
 #include "io/background.h"
 #include "log/log.h"
-#include "pages/absent_room.h"
+#include "pages/absent_space.h"
 #include "pages/forms.h"
 #include "pages/frames.h"
 #include "pages/merge_offers.h"
@@ -60,7 +60,7 @@ class Evictor {
   void allow_spilling() { may_spill_.store(true); }
   bool has_spilled() const { return spilled_.load(); }
   bool has_evicted() const { return has_evicted_.load(std::memory_order_relaxed); }
-  AbsentRoom& absent_room() const { return absent_room_; }
+  AbsentSpace& absent_space() const { return absent_space_; }
 
  private:
   struct Sweeper {
@@ -85,7 +85,7 @@ class Evictor {
   Tally& tally_;
   Forms forms_;
   MergeOffers offers_;
-  mutable AbsentRoom absent_room_;
+  mutable AbsentSpace absent_space_;
   const std::size_t reserve_;  // Free frames to keep.
   std::atomic<bool> has_evicted_ = false;
   alignas(kCacheLineBytes) std::atomic<std::size_t> hand_ = 0;

@@ -119,7 +119,7 @@ void Loader::wait(io::Reads& reads, runtime::Interruptible interruptible) {
 
 Frame* Loader::load(PageId page, Form form, runtime::Interruptible interruptible) {
   io::LongWait long_wait;
-  for (runtime::Backoff backoff; evictor_.absent_room().is_reserved(page); backoff.pause()) {
+  for (runtime::Backoff backoff; evictor_.absent_space().is_reserved(page); backoff.pause()) {
     if (interruptible == runtime::Interruptible::kYes) {
       long_wait.check_interrupt();
     }
@@ -153,7 +153,7 @@ bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view 
   tally_.bytes_read += packed.size();
   const bool is_whole = is_intact(page, extent, packed);
   if ((!is_whole && on_damage == OnDamage::kGiveUp) || !frames_.insert(frame, page) ||
-      evictor_.absent_room().is_reserved(page)) {
+      evictor_.absent_space().is_reserved(page)) {
     return false;
   }
   evictor_.welcome(frame);

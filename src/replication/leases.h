@@ -39,7 +39,7 @@ class Leases {
  private:
   struct Lease {
     Deadline until;
-    Stamp stamp;
+    StandingOrder stamp;
     Lsn replayed{};
     Deadline replay_moved{};  // Or had nothing to do.
   };

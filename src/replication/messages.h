@@ -70,17 +70,17 @@ struct Answer {
 };
 
 // Orders one replica's standings, which overtake each other when their path changes.
-struct Stamp {
+struct StandingOrder {
   std::uint64_t placement = 0;
   std::uint64_t sequence = 0;
 
-  auto operator<=>(const Stamp&) const = default;
+  auto operator<=>(const StandingOrder&) const = default;
 };
 
 // What one replica tells the primary. Relays pass it on unchanged, or drop it for a newer one.
 struct Standing {
   std::string name;
-  Stamp stamp;
+  StandingOrder stamp;
   TxnId xmin{};
   std::uint64_t ticket = 0;  // If not zero, it waits for a Confirmation of `xmin`.
   Lsn oldest{};              // Of the log that it keeps.

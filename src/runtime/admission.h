@@ -1,5 +1,5 @@
 // Lets a request begin only when its worker can get on with it, so that overload becomes a cheap
-// and fair wait before any lock or memory is taken. waiting_room.h has the rules.
+// and fair wait before any lock or memory is taken. admission_queue.h has the rules.
 #pragma once
 
 namespace baton::runtime {

@@ -35,7 +35,7 @@ bool Fiber::resume() {
 
 void Fiber::block(Deadline deadline) {
   worker_->wake_by(*this, deadline);
-  const WaitingRoom::Parked parked(worker_->waiting_room(), *this);
+  const AdmissionQueue::Parked parked(worker_->admission_queue(), *this);
   suspend();
 }
 

@@ -72,7 +72,7 @@ class Fiber final : public Task,
   Deadline timer = kNever;
   Deadline admitted_at{};      // Its last request.
   int left_in_turn = 0;        // Requests.
-  std::uint64_t tried_in = 0;  // The shortage in which it was let in on trial (waiting_room.h).
+  std::uint64_t tried_in = 0;  // The shortage in which it was let in on trial (admission_queue.h).
 
  private:
   // So many cheap requests make up for a costly one. One alone changes nothing.

@@ -86,8 +86,8 @@ void Worker::run() {
     if (!ready_.has_urgent()) {
       gather();
     }
-    if (!waiting_room_.is_empty()) [[unlikely]] {
-      waiting_room_.let_in(now_);
+    if (!admission_queue_.is_empty()) [[unlikely]] {
+      admission_queue_.let_in(now_);
     }
     if (ready_.empty()) {
       sleep();
@@ -270,7 +270,7 @@ void Worker::sleep() {
   }
   asleep_.store(true);
   if (inbox_.load() == nullptr) {
-    rhythm_.is_kept() ? nap() : poll(waiting_room_.is_empty() ? -1 : kWaitingRoomMilliseconds);
+    rhythm_.is_kept() ? nap() : poll(admission_queue_.is_empty() ? -1 : kWaitingRoomMilliseconds);
   }
   asleep_.store(false, std::memory_order_relaxed);
 }

@@ -14,12 +14,12 @@
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
+#include "runtime/admission_queue.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
 #include "runtime/poller.h"
 #include "runtime/rhythm.h"
 #include "runtime/run_queue.h"
-#include "runtime/waiting_room.h"
 
 namespace baton::runtime {
 
@@ -71,7 +71,7 @@ class Worker {
   int attach(Poller& poller);
 
   Rhythm& rhythm() { return rhythm_; }
-  WaitingRoom& waiting_room() { return waiting_room_; }
+  AdmissionQueue& admission_queue() { return admission_queue_; }
   Deadline now() const { return now_; }
 
  private:
@@ -97,7 +97,7 @@ class Worker {
   const Descriptor doorbell_;
   const Descriptor alarm_;
   RunQueue ready_;
-  WaitingRoom waiting_room_{ready_};
+  AdmissionQueue admission_queue_{ready_};
   Rhythm rhythm_;
   Poller* poller_ = nullptr;
   boost::intrusive::multiset<Fiber, boost::intrusive::compare<EarlierTimer>> timers_;

@@ -33,11 +33,11 @@ NodeStatus status_of(const Config& config, const Member& node) {
   return down;
 }
 
-cluster::Registry registry_of(const Config& config) {
+cluster::EtcdRegistry registry_of(const Config& config) {
   if (!config.cluster) {
     throw refusal("{} is a standalone node, not part of a cluster", config.name);
   }
-  cluster::Registry registry(*config.cluster);
+  cluster::EtcdRegistry registry(*config.cluster);
   registry.set_persistence(kPersistence);
   return registry;
 }

@@ -23,7 +23,7 @@ SqlError refusal(fmt::format_string<Args...> format, Args&&... args) {
 nlohmann::json ask(const Config& config, const cluster::Member& node, cluster::Call call);
 cluster::NodeStatus status_of(const Config& config, const cluster::Member& node);
 
-cluster::Registry registry_of(const Config& config);
+cluster::EtcdRegistry registry_of(const Config& config);
 // Nodes enrol even in an etcd that has no record, and can then say what they are waiting for.
 enum class Need : bool { kMembers, kRecord };
 cluster::RegistryContents read_registry(const Config& config, Need need = Need::kRecord);

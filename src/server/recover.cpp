@@ -9,7 +9,7 @@
 
 #include "cluster/folder.h"
 #include "cluster/protocol/quorum.h"
-#include "cluster/recovery/testimony.h"
+#include "cluster/recovery/known_past.h"
 #include "server/admin.h"
 #include "server/admin_calls.h"
 #include "txn/id_jumps.h"
@@ -18,10 +18,10 @@ namespace baton::server {
 namespace {
 
 using cluster::contains;
+using cluster::KnownPast;
 using cluster::Names;
 using cluster::Purpose;
 using cluster::RegistryContents;
-using cluster::Testimony;
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 50ms;
@@ -31,11 +31,11 @@ constexpr Duration kElectionLimit = 10s;
 constexpr Duration kAftermath = 5s;
 
 // Of every running node, once each has opened its log.
-std::vector<Testimony> hear_all(const Config& config, const std::string& cluster_id) {
+std::vector<KnownPast> hear_all(const Config& config, const std::string& cluster_id) {
   for (const Deadline end = after(kOpeningLimit);; std::this_thread::sleep_for(kPollInterval)) {
-    std::vector<Testimony> nodes =
+    std::vector<KnownPast> nodes =
         cluster::canvass(members_of(registry_of(config).read()), cluster_id, peer_secret(config));
-    const auto opening = std::ranges::find_if(nodes, &Testimony::opening);
+    const auto opening = std::ranges::find_if(nodes, &KnownPast::opening);
     if (opening == nodes.end()) {
       return nodes;
     }
@@ -45,8 +45,8 @@ std::vector<Testimony> hear_all(const Config& config, const std::string& cluster
   }
 }
 
-const Testimony* find(const std::vector<Testimony>& nodes, const std::string& name) {
-  const auto found = std::ranges::find(nodes, name, &Testimony::name);
+const KnownPast* find(const std::vector<KnownPast>& nodes, const std::string& name) {
+  const auto found = std::ranges::find(nodes, name, &KnownPast::name);
   return found == nodes.end() ? nullptr : &*found;
 }
 
@@ -55,11 +55,11 @@ const Testimony* find(const std::vector<Testimony>& nodes, const std::string& na
 // A node that is down may have known later epochs. The step is random, since it may also have known
 // the result of an earlier try. It may have known of a skip of transaction IDs too, so those go
 // past the calendar's.
-cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<Testimony>& nodes,
+cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<KnownPast>& nodes,
                              const Names& voters) {
   Epoch last = last_used(in_etcd);
   std::uint64_t lead = in_etcd.id_lead;
-  for (const Testimony& node : nodes) {
+  for (const KnownPast& node : nodes) {
     last = std::max({last, last_used(node.record), node.tip().epoch});
     lead = std::max(lead, node.record.id_lead);
   }
@@ -72,9 +72,9 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<T
 }
 
 void require_last_voters(const Config& config, const Names& named,
-                         const std::vector<Testimony>& nodes) {
-  const Testimony* newest = nullptr;
-  for (const Testimony& node : nodes) {
+                         const std::vector<KnownPast>& nodes) {
+  const KnownPast* newest = nullptr;
+  for (const KnownPast& node : nodes) {
     if (node.record.revision != 0 &&
         (newest == nullptr || is_behind(newest->record, node.record))) {
       newest = &node;
@@ -104,7 +104,7 @@ void recreate_record(const Config& config, const Names& voters, const cluster::R
         "etcd has lost the record of cluster \"{}\", and {} is new: use a node that has data",
         config.cluster->name, config.data_dir.string());
   }
-  std::vector<Testimony> nodes = hear_all(config, id);
+  std::vector<KnownPast> nodes = hear_all(config, id);
   const auto has_enrolled = [&](const std::string& name) { return find(nodes, name) != nullptr; };
   for (const Deadline end = after(kEnrolmentLimit);
        !std::ranges::all_of(voters, has_enrolled) && Clock::now() < end;) {
@@ -219,7 +219,7 @@ class Recovery {
     if (!contains(disks, voters_.front().name)) {
       disks.push_back(voters_.front().name);
     }
-    for (const Testimony& voter : voters_) {
+    for (const KnownPast& voter : voters_) {
       if (tell(voter.name, disks) != Reply::kGone) {
         told_.push_back(voter.name);
       } else if (contains(disks, voter.name)) {
@@ -302,20 +302,20 @@ class Recovery {
   void hear() {
     nodes_ = hear_all(config_, contents_.cluster_id);
     contents_.members = read_registry(config_).members;  // Some may have enrolled meanwhile.
-    std::ranges::stable_sort(nodes_, std::greater(), &Testimony::saved_tip);
+    std::ranges::stable_sort(nodes_, std::greater(), &KnownPast::saved_tip);
     voters_ = nodes_;
-    std::erase_if(voters_, [&](const Testimony& node) {
+    std::erase_if(voters_, [&](const KnownPast& node) {
       return !contains(contents_.state.record.voters, node.name);
     });
-    std::ranges::stable_sort(voters_, std::greater(), &Testimony::tip);
+    std::ranges::stable_sort(voters_, std::greater(), &KnownPast::tip);
   }
 
-  const Testimony& first_of(const Names& donors) const { return *find(nodes_, donors.front()); }
+  const KnownPast& first_of(const Names& donors) const { return *find(nodes_, donors.front()); }
 
   // Those with saved log that the best voter lacks, the furthest first.
   Names ahead() const {
     Names names;
-    for (const Testimony& node : nodes_) {
+    for (const KnownPast& node : nodes_) {
       if (node.goes_beyond(voters_.front().history)) {
         names.push_back(node.name);
       }
@@ -323,7 +323,7 @@ class Recovery {
     return names;
   }
 
-  // By value, since hear() replaces the testimonies.
+  // By value, since hear() replaces the known pasts.
   void fetch(std::string voter, std::string donor, bool may_copy) {
     fmt::print(stderr, "{} has saved commits that the voters lack; {} is taking {}\n", donor, voter,
                may_copy ? "a copy of its data" : "its log");
@@ -341,19 +341,19 @@ class Recovery {
 
   const Config& config_;
   RegistryContents contents_;
-  std::vector<Testimony> nodes_;   // The furthest saved log first.
-  std::vector<Testimony> voters_;  // Those of them that vote, the best log first.
+  std::vector<KnownPast> nodes_;   // The furthest saved log first.
+  std::vector<KnownPast> voters_;  // Those of them that vote, the best log first.
   bool has_fetched_ = false;
   Names told_;  // That disks are vouched for.
 };
 
 void list_other_histories(const Config& config, const std::string& primary) {
   const RegistryContents contents = read_registry(config);
-  const std::vector<Testimony> nodes =
+  const std::vector<KnownPast> nodes =
       cluster::canvass(members_of(contents), contents.cluster_id, peer_secret(config));
-  const Testimony* chosen = find(nodes, primary);
+  const KnownPast* chosen = find(nodes, primary);
   for (const auto& [name, member] : contents.members) {
-    const Testimony* node = find(nodes, name);
+    const KnownPast* node = find(nodes, name);
     if (node == nullptr) {
       fmt::print(stderr, "{} is down, and keeps any later commits that it has\n", name);
     } else if (chosen != nullptr && node != chosen && node->goes_beyond(chosen->history) &&

@@ -19,7 +19,7 @@ class UnreadLeaf {
 
  private:
   UnreadLeaf(Forest& forest, pages::WriteGuard parent, PageId leaf,
-             pages::AbsentRoom::Reservation reservation, const Entry& entry)
+             pages::AbsentSpace::Reservation reservation, const Entry& entry)
       : forest_(&forest),
         parent_(std::move(parent)),
         leaf_(leaf),
@@ -29,7 +29,7 @@ class UnreadLeaf {
   Forest* forest_;
   pages::WriteGuard parent_;
   PageId leaf_;
-  pages::AbsentRoom::Reservation reservation_;
+  pages::AbsentSpace::Reservation reservation_;
   Entry entry_;
 };
 

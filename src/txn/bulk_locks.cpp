@@ -29,7 +29,7 @@ void BulkLocks::release_from(Set& set, std::uint64_t number, std::uint64_t next,
   if (!set.keys.has_from(number)) {
     return;
   }
-  locks_.leave_legacy_everywhere(set.holder, set.mode);
+  locks_.leave_dependencies_everywhere(set.holder, set.mode);
   set.keys.forget(number, next);
   const std::scoped_lock guard(lock_);
   for (const Grant& grant : std::exchange(set.entered, {})) {
@@ -38,7 +38,7 @@ void BulkLocks::release_from(Set& set, std::uint64_t number, std::uint64_t next,
 }
 
 void BulkLocks::close(Set& set, runtime::WakeBatch& wakes) {
-  locks_.leave_legacy_everywhere(set.holder, set.mode);
+  locks_.leave_dependencies_everywhere(set.holder, set.mode);
   std::list<Set> closed;
   {
     const std::scoped_lock guard(lock_);

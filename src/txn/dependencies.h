@@ -32,7 +32,7 @@ struct Dependencies {
 };
 
 // What the holders of a lock depended on when they let it go. Thread-safe.
-class Legacy {
+class LeftDependencies {
  public:
   void leave(const Dependencies& holder) { Dependencies::raise(position_, holder.contents); }
   void pass_to(Dependencies& heir) { heir.add(Reveals::kContents, std::atomic_ref(position_)); }

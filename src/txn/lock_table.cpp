@@ -216,13 +216,13 @@ Lock& LockTable::find_or_add(Shard& shard, const LockName& name) {
 LockTable::Result LockTable::request(Locker& locker, const Request& request, Grant& grant) {
   Shard& shard = shard_of(request.name);
   if (request.will_stamp && shard.count == 0) {
-    shard.pass_legacy_to(locker, request.mode);
+    shard.pass_dependencies_to(locker, request.mode);
     return Result::kNotNeeded;
   }
   runtime::WakeBatch wakes;
   const std::scoped_lock guard(shard.lock);
   if (request.will_stamp && !shard.locks.contains(request.name)) {
-    shard.pass_legacy_to(locker, request.mode);
+    shard.pass_dependencies_to(locker, request.mode);
     return Result::kNotNeeded;
   }
   Lock& lock = find_or_add(shard, request.name);
@@ -238,7 +238,7 @@ LockTable::Result LockTable::request(Locker& locker, const Request& request, Gra
   if (!is_used && (has_it || lock.is_held_against(locker, request.mode) ||
                    !lock.is_awaited_against(request.mode, place))) {
     lock.add_holder(locker, request.mode, &runtime::Task::current());
-    shard.pass_legacy_to(locker, request.mode);
+    shard.pass_dependencies_to(locker, request.mode);
     return Result::kGranted;
   }
   if (!request.may_wait) {
@@ -314,13 +314,13 @@ void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& 
   Lock& lock = *grant.lock;
   const std::scoped_lock guard(lock.shard.lock);
   lock.holders.erase(lock.find_holder(locker, grant.mode));
-  lock.shard.legacy_of(grant.mode).leave(locker.dependencies);
+  lock.shard.left_by(grant.mode).leave(locker.dependencies);
   settle(lock, wakes);
 }
 
-void LockTable::leave_legacy_everywhere(const Locker& holder, LockMode mode) {
+void LockTable::leave_dependencies_everywhere(const Locker& holder, LockMode mode) {
   for (Shard& shard : shards_) {
-    shard.legacy_of(mode).leave(holder.dependencies);
+    shard.left_by(mode).leave(holder.dependencies);
   }
 }
 
@@ -334,7 +334,7 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
     }
     if (!lock.is_used_against(locker, grant.mode)) {
       lock.find_holder(locker, grant.mode)->offered = false;
-      lock.shard.pass_legacy_to(locker, grant.mode);
+      lock.shard.pass_dependencies_to(locker, grant.mode);
       return true;
     }
     const bool is_held_asleep = lock.has_sleeper_against(locker, grant.mode);

@@ -126,7 +126,7 @@ class LockTable {
 
   void release(Locker& locker, const Grant& grant, runtime::WakeBatch& wakes);
   // Call before letting go of locks that were held by other means, and that are not known by name.
-  void leave_legacy_everywhere(const Locker& holder, LockMode mode);
+  void leave_dependencies_everywhere(const Locker& holder, LockMode mode);
 
   // For people to look at: it is not of one instant.
   std::vector<LockWait> list_waits();
@@ -135,15 +135,16 @@ class LockTable {
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
     std::atomic<std::size_t> count = 0;
-    Legacy of_weak_modes;  // Of key shares and tables' writers: many, and in the way of few.
-    Legacy of_others;
+    LeftDependencies
+        of_weak_modes;  // Of key shares and tables' writers: many, and in the way of few.
+    LeftDependencies of_others;
     absl::flat_hash_map<LockName, std::unique_ptr<Lock>> locks;
 
-    Legacy& legacy_of(LockMode mode) {
+    LeftDependencies& left_by(LockMode mode) {
       return mode == LockMode::kKeyShare || mode == LockMode::kTableWrite ? of_weak_modes
                                                                           : of_others;
     }
-    void pass_legacy_to(Locker& locker, LockMode mode) {
+    void pass_dependencies_to(Locker& locker, LockMode mode) {
       of_others.pass_to(locker.dependencies);
       if (conflict(mode, LockMode::kKeyShare) || mode >= LockMode::kTableShare) {
         of_weak_modes.pass_to(locker.dependencies);

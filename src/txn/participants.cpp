@@ -165,7 +165,7 @@ bool Participants::lock_table(Participant& participant, std::uint64_t table, Tab
       return true;
     }
     if (mode == TableLock::kWrite && exclusives.requests == 0) {
-      exclusives.legacy.pass_to(participant.locker.dependencies);
+      exclusives.left.pass_to(participant.locker.dependencies);
       participant.tables.push_back({table, mode});
       return true;
     }
@@ -204,7 +204,7 @@ void Participants::release_tables(Participant& participant, std::size_t kept,
       locks_.release(participant.locker, *held.grant, wakes);
     }
     if (bars_writers(held.mode)) {
-      exclusives_of(held.table).legacy.leave(participant.locker.dependencies);
+      exclusives_of(held.table).left.leave(participant.locker.dependencies);
     }
     count_request(held.table, held.mode, -1);
   }

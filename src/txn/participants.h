@@ -90,7 +90,7 @@ class Participants {
   // table.
   struct Exclusives {
     std::atomic<int> requests = 0;  // Held or awaited.
-    Legacy legacy;
+    LeftDependencies left;
   };
 
   Shard& shard_of(TxnId id) { return shards_[raw(id) % shards_.size()]; }

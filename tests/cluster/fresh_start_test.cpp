@@ -15,7 +15,7 @@ Inventory voter_with(log::History durable) {
 }
 
 TEST(FreshStart, ALogIsGivenUpOnlyIfTwoVotersHaveAllOfIt) {
-  const Testimony own{.history = {{kFirst}, Lsn{9000}}, .saved = Lsn{8000}};
+  const KnownPast own{.history = {{kFirst}, Lsn{9000}}, .saved = Lsn{8000}};
   const Inventory level = voter_with(own.history);
   const auto suffices = [&](const Inventory& second) {
     return is_log_on_two_voters(own, {level, second});

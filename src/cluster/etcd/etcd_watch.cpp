@@ -20,7 +20,7 @@ bool works(Settings settings, const json& member) {
   settings.etcd = member.value("clientURLs", Names{});
   std::erase_if(settings.etcd, [](const std::string& url) { return !Endpoint::parse(url); });
   try {
-    Registry(settings).read_key("id");
+    EtcdRegistry(settings).read_key("id");
     return true;
   } catch (const RegistryError&) {
     return false;

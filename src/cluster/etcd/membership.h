@@ -44,7 +44,7 @@ class Membership {
   Peers& peers_;
   SharedPassword& password_;
   ReceiptBook& receipts_;
-  Registry registry_;
+  EtcdRegistry registry_;
   Roster roster_;
   Serial serial_ = 0;       // Once this process has held its name.
   std::string generation_;  // Once it has joined.

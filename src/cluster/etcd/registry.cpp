@@ -95,27 +95,27 @@ json as_stored(const Record& record) {
 
 }  // namespace
 
-Registry::Registry(const Settings& settings)
+EtcdRegistry::EtcdRegistry(const Settings& settings)
     : settings_(settings),
       prefix_(fmt::format("/baton/{}/", settings.name)),
       client_(settings.etcd, settings.etcd_tls) {}
 
-RegistryContents Registry::read() { return transact({}, {}); }
+RegistryContents EtcdRegistry::read() { return transact({}, {}); }
 
-RegistryContents Registry::read_all_members() {
+RegistryContents EtcdRegistry::read_all_members() {
   const absl::Cleanup narrows = [this, name = std::exchange(narrowed_to_, {})] { narrow(name); };
   return read();
 }
 
-RegistryContents Registry::add_founder(const std::string& name) {
+RegistryContents EtcdRegistry::add_founder(const std::string& name) {
   return transact({{std::string(kFounders) + name, true}}, {{"record", 0}});
 }
 
-RegistryContents Registry::set_objector(const std::string& name, std::uint64_t revision) {
+RegistryContents EtcdRegistry::set_objector(const std::string& name, std::uint64_t revision) {
   return transact({{"objector", name.empty() ? json() : json(name)}}, {{"record", revision}});
 }
 
-RegistryContents Registry::create() {
+RegistryContents EtcdRegistry::create() {
   const Names& voters = settings_.first_voters;
   return found(random_hex(16),
                {.primary = voters.front(), .voters = voters, .version = kThisRelease.newest}, {},
@@ -123,13 +123,13 @@ RegistryContents Registry::create() {
 }
 
 // The note says only that the cluster has opened before, so that an empty disk counts as one.
-RegistryContents Registry::recreate(const std::string& cluster_id, const Record& record,
-                                    std::uint64_t revision) {
+RegistryContents EtcdRegistry::recreate(const std::string& cluster_id, const Record& record,
+                                        std::uint64_t revision) {
   return found(cluster_id, record, {.epoch = Epoch{1}}, {{"record", revision}});
 }
 
-RegistryContents Registry::found(const std::string& cluster_id, const Record& record, Tip note,
-                                 const Revisions& expected) {
+RegistryContents EtcdRegistry::found(const std::string& cluster_id, const Record& record, Tip note,
+                                     const Revisions& expected) {
   Writes writes = {
       {"id", cluster_id}, {"generation", random_hex(16)}, {"record", as_stored(record)},
       {"note", note},     {"placement", nullptr},         {"objector", nullptr}};
@@ -139,20 +139,21 @@ RegistryContents Registry::found(const std::string& cluster_id, const Record& re
   return transact(writes, expected);
 }
 
-RegistryContents Registry::enrol(const Member& member, std::uint64_t revision) {
+RegistryContents EtcdRegistry::enrol(const Member& member, std::uint64_t revision) {
   const std::string key = std::string(kMembers) + member.name;
   return transact({{key, member}, {"enrolment", random_hex(8)}}, {{key, revision}});
 }
 
-RegistryContents Registry::strike_off(const std::string& name) {
+RegistryContents EtcdRegistry::strike_off(const std::string& name) {
   return transact({{std::string(kMembers) + name, nullptr}}, {});
 }
 
-RegistryContents Registry::set_password(const std::string& sealed) {
+RegistryContents EtcdRegistry::set_password(const std::string& sealed) {
   return transact({{"password", sealed}}, {});
 }
 
-RegistryContents Registry::perform(const RegistryRequest& request, const std::string& generation) {
+RegistryContents EtcdRegistry::perform(const RegistryRequest& request,
+                                       const std::string& generation) {
   Writes writes;
   Revisions expected = {{"record", request.revision}};
   if (request.record) {
@@ -165,8 +166,8 @@ RegistryContents Registry::perform(const RegistryRequest& request, const std::st
   return transact(writes, expected, generation);
 }
 
-RegistryContents Registry::transact(const Writes& writes, const Revisions& expected,
-                                    const std::string& generation) {
+RegistryContents EtcdRegistry::transact(const Writes& writes, const Revisions& expected,
+                                        const std::string& generation) {
   const auto key = [&](const std::string& name) { return absl::Base64Escape(prefix_ + name); };
   json body = {{"failure", reads()}};
   for (const auto& [name, revision] : expected) {
@@ -197,7 +198,7 @@ RegistryContents Registry::transact(const Writes& writes, const Revisions& expec
   }
 }
 
-json Registry::reads() const {
+json EtcdRegistry::reads() const {
   const std::string members = prefix_ + std::string(kMembers);
   json reads = json::array({range(members, past(members), true)});
   if (narrowed_to_.empty()) {
@@ -214,7 +215,8 @@ json Registry::reads() const {
   return reads;
 }
 
-Registry::Entry Registry::swap_key(const std::string& name, const std::optional<Entry>& change) {
+EtcdRegistry::Entry EtcdRegistry::swap_key(const std::string& name,
+                                           const std::optional<Entry>& change) {
   const std::string key = absl::Base64Escape(prefix_ + name);
   const json read = {{"request_range", {{"key", key}}}};
   json body = {{"failure", json::array({read})}};

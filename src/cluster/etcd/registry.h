@@ -44,7 +44,7 @@ struct Member {
 struct RegistryContents {
   std::string cluster_id;  // Empty if the cluster has not been created.
   RegistryState state;
-  std::map<std::string, Member> members;  // Only some, after Registry::narrow().
+  std::map<std::string, Member> members;  // Only some, after EtcdRegistry::narrow().
   std::size_t member_count = 0;
   std::map<std::string, std::uint64_t> enrolled_at;  // The revision of each of those.
   std::string last_enrolment;
@@ -54,9 +54,9 @@ struct RegistryContents {
 };
 
 // Each call is one etcd transaction that is safe to repeat, and returns what etcd holds after it.
-class Registry {
+class EtcdRegistry {
  public:
-  explicit Registry(const Settings& settings);
+  explicit EtcdRegistry(const Settings& settings);
 
   // From now on, of the members only `name` and the voters are read.
   void narrow(std::string name) { narrowed_to_ = std::move(name); }

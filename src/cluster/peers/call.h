@@ -26,7 +26,7 @@ enum class Purpose : std::uint8_t {
   kStatus,
   kSwitchover,
   kVouch,
-  kTestify,    // Voters ask this too.
+  kKnownPast,  // Voters ask this too.
   kFetch,      // Starts a rescue.
   kBackup,     // The answer is that of replication/backup.h.
   kInventory,  // Of fresh_start.h. Only nodes ask this.

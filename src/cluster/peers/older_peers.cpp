@@ -45,7 +45,7 @@ void require_no_older_peer(const Settings& settings, const std::string& name,
   for (const Deadline end = after(15s); Clock::now() < end; std::this_thread::sleep_for(200ms)) {
     std::vector<Member> others;
     try {
-      for (const auto& [other, member] : Registry(settings).read().members) {
+      for (const auto& [other, member] : EtcdRegistry(settings).read().members) {
         if (other != name) {
           others.push_back(member);
         }

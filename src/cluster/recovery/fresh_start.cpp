@@ -42,7 +42,7 @@ bool is_copy_smaller(const Inventory& own, std::uint64_t room,
 }
 
 // A better log has every commit that this node may have helped to save.
-bool is_log_on_two_voters(const Testimony& own, const std::vector<Inventory>& peers) {
+bool is_log_on_two_voters(const KnownPast& own, const std::vector<Inventory>& peers) {
   return std::ranges::count_if(peers, [&](const Inventory& peer) {
            return peer.sound && !peer.page_server &&
                   Tip{peer.durable.last_epoch(), peer.durable.end} >= own.tip() &&
@@ -62,9 +62,9 @@ bool are_shards_on_two_others(pages::ShardSet own, const std::vector<Inventory>&
   return own - twice == pages::ShardSet::kNone;
 }
 
-FreshStart::FreshStart(Desk& desk, StoreKeeper& keeper, Following& following, Peers& peers,
-                       PageService& pages)
-    : desk_(desk),
+FreshStart::FreshStart(RoleState& role_state, StoreKeeper& keeper, Following& following,
+                       Peers& peers, PageService& pages)
+    : role_state_(role_state),
       keeper_(keeper),
       following_(following),
       peers_(peers),
@@ -83,10 +83,10 @@ Inventory FreshStart::take_inventory() {
     const pages::Holdings& holdings = store.storage().holdings();
     inventory.shards = inventory.page_server ? holdings.held() : pages::ShardSet::kNone;
     const bool is_damaged = keeper_.is_damaged() || !holdings.lost_pages().empty();
-    const DeskLock lock(desk_);
+    const RoleLock lock(role_state_);
     inventory.sound =
-        desk_.trusted && !is_damaged && !keeper_.storage_options().disk->is_out_of_room();
-    inventory.leads = desk_.duty.lead;
+        role_state_.trusted && !is_damaged && !keeper_.storage_options().disk->is_out_of_room();
+    inventory.leads = role_state_.duty.lead;
     const Lsn durable = log.durable();
     inventory.durable = log.history().before(durable);
   });
@@ -124,8 +124,8 @@ bool FreshStart::has_readers() {
 }
 
 std::vector<Inventory> FreshStart::ask_peers() {
-  DeskLock lock(desk_);
-  const Names voters = desk_.voters;
+  RoleLock lock(role_state_);
+  const Names voters = role_state_.voters;
   lock.unlock();
   std::vector<Member> asked = peers_.find_others(peers_.other_members());
   std::erase_if(asked, [&](const Member& peer) {
@@ -156,14 +156,15 @@ void FreshStart::consider() {
   keeper_.with_store([&](txn::Store& store) {
     spared = pages_.may_discard(&store, PageService::Holders::kLevel) ? &store : nullptr;
   });
-  desk_.update([&]() REQUIRES_DESK {
-    const auto may_give_up = [&]() REQUIRES_DESK {
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
+    const auto may_give_up = [&]() REQUIRES_ROLE_LOCK {
       return keeper_.store() == nullptr
                  ? pages::inspect_folder(folder) == pages::FolderState::kPartialCopy
-                 : keeper_.store() == spared && is_log_on_two_voters(following_.testify(), peers);
+                 : keeper_.store() == spared && is_log_on_two_voters(following_.tell_past(), peers);
     };
-    if (desk_.stopping || desk_.duty.follow.empty() || desk_.orders->duty.follow.empty() ||
-        !folder.disk->is_out_of_room() || !may_give_up()) {
+    if (role_state_.stopping || role_state_.duty.follow.empty() ||
+        role_state_.orders->duty.follow.empty() || !folder.disk->is_out_of_room() ||
+        !may_give_up()) {
       return;
     }
     following_.hang_up();

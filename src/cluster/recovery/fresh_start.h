@@ -10,8 +10,8 @@
 #include <thread>
 #include <vector>
 
-#include "cluster/roles/desk.h"
 #include "cluster/roles/following.h"
+#include "cluster/roles/role_state.h"
 #include "cluster/roles/store_keeper.h"
 #include "pages/shards.h"
 
@@ -35,13 +35,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inventory, sound, leads, page_server, durable
 // Whether a node that has `own`, and `room` bytes with an empty folder, would do better with a
 // copy.
 bool is_copy_smaller(const Inventory& own, std::uint64_t room, const std::vector<Inventory>& peers);
-bool is_log_on_two_voters(const Testimony& own, const std::vector<Inventory>& peers);
+bool is_log_on_two_voters(const KnownPast& own, const std::vector<Inventory>& peers);
 bool are_shards_on_two_others(pages::ShardSet own, const std::vector<Inventory>& peers);
 
-// Has a thread of its own, since the steward's may be waiting for room.
+// Has a thread of its own, since the role runner's may be waiting for room.
 class FreshStart {
  public:
-  FreshStart(Desk& desk, StoreKeeper& keeper, Following& following, Peers& peers,
+  FreshStart(RoleState& role_state, StoreKeeper& keeper, Following& following, Peers& peers,
              PageService& pages);
 
   // For any thread.
@@ -53,7 +53,7 @@ class FreshStart {
   std::vector<Inventory> ask_peers();
   void consider();
 
-  Desk& desk_;
+  RoleState& role_state_;
   StoreKeeper& keeper_;
   Following& following_;
   Peers& peers_;

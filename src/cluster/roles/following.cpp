@@ -23,20 +23,20 @@ constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
 }  // namespace
 
 void Following::follow(const Duty& duty) {
-  desk_.update([&]() REQUIRES_DESK { desk_.duty = duty; });
+  role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.duty = duty; });
   const absl::Cleanup ends = [this] {
     keeper_.stop_relaying();
-    desk_.update([&]() REQUIRES_DESK { errand_.reset(); });
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { errand_.reset(); });
   };
   const auto turn = [this] {
-    const DeskLock lock(desk_);
-    return contains(desk_.voters, peers_.self().name)
+    const RoleLock lock(role_state_);
+    return contains(role_state_.voters, peers_.self().name)
                ? Duration::zero()
                : pause_for_rate(peers_.member_count(), kCallsPerSecond);
   };
   Duration retry = kFirstRetry;
   std::string last_problem;
-  for (Duration pause = turn(); !desk_.wait_for_change(duty, pause);) {
+  for (Duration pause = turn(); !role_state_.wait_for_change(duty, pause);) {
     pause = {};
     run_errand();
     const Deadline began = Clock::now();
@@ -59,21 +59,21 @@ void Following::follow(const Duty& duty) {
     retry = std::min(lasted ? kFirstRetry : retry * 3 / 2, kLongestRetry);
     const bool in_turn = !connected_ || retry == kLongestRetry;
     pause = std::max({pause, retry, in_turn ? turn() : Duration::zero()});
-    desk_.update([&]() REQUIRES_DESK { connected_ = false; });
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = false; });
   }
 }
 
-Testimony Following::testify() const {
-  Testimony testimony{.fetching = errand_.has_value()};
+KnownPast Following::tell_past() const {
+  KnownPast known_past{.fetching = errand_.has_value()};
   if (txn::Store* store = keeper_.store()) {
-    testimony.saved = store->log().saved();
-    testimony.history = store->log().history();
+    known_past.saved = store->log().saved();
+    known_past.history = store->log().history();
   }
-  return testimony;
+  return known_past;
 }
 
 void Following::run_errand() {
-  DeskLock lock(desk_);
+  RoleLock lock(role_state_);
   const std::optional<Errand> errand = errand_;
   lock.unlock();
   if (!errand) {
@@ -81,11 +81,11 @@ void Following::run_errand() {
   }
   spdlog::warn("taking the saved log that {} has", errand->donor);
   try {
-    call(desk_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
+    call(role_state_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
       receive_donation(keeper_, errand->may_copy, channel, [&] {
-        desk_.update([&]() REQUIRES_DESK {
-          desk_.distrust();
-          desk_.rescued = true;
+        role_state_.update([&]() REQUIRES_ROLE_LOCK {
+          role_state_.distrust();
+          role_state_.rescued = true;
         });
       });
     });
@@ -93,15 +93,15 @@ void Following::run_errand() {
     spdlog::error("cannot take log from {}: {}", errand->donor, error.what());
   }
   keeper_.open();
-  desk_.update([&]() REQUIRES_DESK { errand_.reset(); });
+  role_state_.update([&]() REQUIRES_ROLE_LOCK { errand_.reset(); });
 }
 
 void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json& history) {
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
   }
-  DeskLock lock(desk_);
-  const Testimony own = testify();
+  RoleLock lock(role_state_);
+  const KnownPast own = tell_past();
   lock.unlock();
   const log::History theirs = history;
   const bool differs = differs_in_ == duty.epoch;
@@ -143,9 +143,9 @@ Answer Following::ask_primary(const Duty& duty, Channel& channel) {
 // A node that keeps no pages copies only a checkpoint and the little log after it. A voter keeps
 // its log for its vote, and a replica that is answering keeps its sessions.
 bool Following::copying_is_quicker(const Answer& place) {
-  const DeskLock lock(desk_);
+  const RoleLock lock(role_state_);
   return keeper_.storage_options().keeping == pages::Keeping::kNothing && keeper_.store() &&
-         !place.copy && !keeper_.readable() && !contains(desk_.voters, peers_.self().name) &&
+         !place.copy && !keeper_.readable() && !contains(role_state_.voters, peers_.self().name) &&
          place.appended > keeper_.store()->log().appended() + kMostLogInsteadOfCopy;
 }
 
@@ -165,7 +165,7 @@ Duration Following::follow_once(const Duty& duty) {
   call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
     require_all_saved_log_in(duty, greeting(channel));
     place = ask_primary(duty, channel);
-    desk_.update([&]() REQUIRES_DESK { connected_ = true; });
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = true; });
     if (copying_is_quicker(place)) {
       asks_for_copy_ = true;
       place = {};
@@ -189,18 +189,18 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
                      const std::function<void(Channel&)>& converse) {
   Channel channel = Peers::connect(peer);
   const absl::Cleanup forgets_channel = [this] {
-    desk_.update([&]() REQUIRES_DESK {
+    role_state_.update([&]() REQUIRES_ROLE_LOCK {
       upstream_ = nullptr;
       upstream_name_.clear();
       copy_progress_.clear();
     });
   };
   bool votes = false;
-  desk_.update([&]() REQUIRES_DESK {
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
     // The primary refuses a false voter so that it gains no trust. One that has it needs its log.
-    votes = contains(desk_.voters, peers_.self().name) && !desk_.trusted;
+    votes = contains(role_state_.voters, peers_.self().name) && !role_state_.trusted;
     upstream_ = &channel;
-    if (desk_.supersedes(duty)) {
+    if (role_state_.supersedes(duty)) {
       channel.shutdown();
     }
   });
@@ -211,14 +211,14 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
 // `answer` is from the node at the other end of `channel`, and `place` from the primary. So what it
 // takes to catch up is the primary's word, however stale a relay may be.
 void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
-  desk_.update([&]() REQUIRES_DESK { upstream_name_ = from; });
+  role_state_.update([&]() REQUIRES_ROLE_LOCK { upstream_name_ = from; });
   while (answer.copy) {
-    desk_.update([&]() REQUIRES_DESK { desk_.distrust(); });
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.distrust(); });
     if (pages::inspect_folder(keeper_.storage_options()) == pages::FolderState::kWhole &&
         !pages_.may_discard(keeper_.store())) {
-      desk_.update([&]() REQUIRES_DESK { keeps_only_copy_ = true; });
-      desk_.wait_for_change(desk_.duty, 1s);
-      desk_.update([&]() REQUIRES_DESK { connected_ = false; });
+      role_state_.update([&]() REQUIRES_ROLE_LOCK { keeps_only_copy_ = true; });
+      role_state_.wait_for_change(role_state_.duty, 1s);
+      role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = false; });
       throw runtime::NetworkError(
           "this node cannot go on from its own log, and keeps its pages until other page servers "
           "that have them are up");
@@ -232,7 +232,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
       const pages::Folder emptied(keeper_.storage_options(), pages::Folder::Purpose::kReplace);
     }
     const auto show = [this](std::string text) {
-      const DeskLock lock(desk_);
+      const RoleLock lock(role_state_);
       copy_progress_ = std::move(text);
     };
     replication::receive_copy(
@@ -248,13 +248,13 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
                              : replication::request_copy(channel, place.guest);
     place.appended = std::max(place.appended, answer.appended);
   }
-  desk_.update([&]() REQUIRES_DESK { keeps_only_copy_ = false; });
+  role_state_.update([&]() REQUIRES_ROLE_LOCK { keeps_only_copy_ = false; });
   replication::Relay& relay = keeper_.relay();
-  spdlog::info("following {} in epoch {}", from, raw(desk_.duty.epoch));
+  spdlog::info("following {} in epoch {}", from, raw(role_state_.duty.epoch));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
-    desk_.update([&]() REQUIRES_DESK {
-      desk_.trusted = true;
-      desk_.rescued = false;
+    role_state_.update([&]() REQUIRES_ROLE_LOCK {
+      role_state_.trusted = true;
+      role_state_.rescued = false;
       keeper_.set_readable_at(place.appended);
     });
   });

@@ -1,7 +1,7 @@
-// The steward's work as a replica: asking the primary for a place, and taking log or a copy there.
-// A node never erases saved log that the primary lacks. If `baton recover` has given that up, it
-// sets its data aside, and otherwise takes no log.
-// A page server gives its folder up only while it can see its shards on other servers.
+// The role runner's work as a replica: asking the primary for a place, and taking log or a copy
+// there. A node never erases saved log that the primary lacks. If `baton recover` has given that
+// up, it sets its data aside, and otherwise takes no log. A page server gives its folder up only
+// while it can see its shards on other servers.
 #pragma once
 
 #include <functional>
@@ -10,38 +10,39 @@
 
 #include "cluster/folder.h"
 #include "cluster/peers/peers.h"
-#include "cluster/recovery/testimony.h"
-#include "cluster/roles/desk.h"
+#include "cluster/recovery/known_past.h"
 #include "cluster/roles/page_service.h"
+#include "cluster/roles/role_state.h"
 #include "cluster/roles/store_keeper.h"
 
 namespace baton::cluster {
 
 class Following {
  public:
-  Following(Desk& desk, StoreKeeper& keeper, Folder& folder, Peers& peers, PageService& pages)
-      : desk_(desk), keeper_(keeper), folder_(folder), peers_(peers), pages_(pages) {}
+  Following(RoleState& role_state, StoreKeeper& keeper, Folder& folder, Peers& peers,
+            PageService& pages)
+      : role_state_(role_state), keeper_(keeper), folder_(folder), peers_(peers), pages_(pages) {}
 
-  // On the steward's thread, until the duty ends.
+  // On the role runner's thread, until the duty ends.
   void follow(const Duty& duty);
 
   // After hang_up(), it asks for a place again if the duty stands.
-  void hang_up() REQUIRES_DESK;
-  bool connected() const REQUIRES_DESK { return connected_; }
+  void hang_up() REQUIRES_ROLE_LOCK;
+  bool connected() const REQUIRES_ROLE_LOCK { return connected_; }
   // Empty unless it is taking log.
-  const std::string& upstream() const REQUIRES_DESK { return upstream_name_; }
+  const std::string& upstream() const REQUIRES_ROLE_LOCK { return upstream_name_; }
   // Empty unless it is taking a copy.
-  std::string copy_progress() const REQUIRES_DESK { return copy_progress_; }
+  std::string copy_progress() const REQUIRES_ROLE_LOCK { return copy_progress_; }
   // It has been told to copy, and may not.
-  bool keeps_only_copy() const REQUIRES_DESK { return keeps_only_copy_; }
+  bool keeps_only_copy() const REQUIRES_ROLE_LOCK { return keeps_only_copy_; }
   // It has saved log that the primary lacks.
-  bool stranded() const REQUIRES_DESK { return stranded_; }
+  bool stranded() const REQUIRES_ROLE_LOCK { return stranded_; }
   // Has it take that node's saved log, between two tries at following.
-  void fetch_from(const std::string& donor, bool may_copy) REQUIRES_DESK {
+  void fetch_from(const std::string& donor, bool may_copy) REQUIRES_ROLE_LOCK {
     errand_ = {donor, may_copy};
   }
   // All that concerns the log.
-  Testimony testify() const REQUIRES_DESK;
+  KnownPast tell_past() const REQUIRES_ROLE_LOCK;
 
  private:
   struct Errand {
@@ -60,7 +61,7 @@ class Following {
   void take_log(replication::Channel& channel, const std::string& from, replication::Answer answer,
                 replication::Answer place);
 
-  Desk& desk_;
+  RoleState& role_state_;
   StoreKeeper& keeper_;
   Folder& folder_;
   Peers& peers_;
@@ -69,12 +70,12 @@ class Following {
   std::optional<Epoch> differs_in_;  // The primary of that epoch has another log.
   std::optional<Tip> given_up_;      // The end of its log, if that must be set aside before a copy.
 
-  replication::Channel* upstream_ GUARDED_BY_DESK = nullptr;
-  std::string upstream_name_ GUARDED_BY_DESK;
-  std::string copy_progress_ GUARDED_BY_DESK;
-  bool stranded_ GUARDED_BY_DESK = false;
-  std::optional<Errand> errand_ GUARDED_BY_DESK;
-  // The steward's thread alone writes these, under the desk's lock.
+  replication::Channel* upstream_ GUARDED_BY_ROLE_LOCK = nullptr;
+  std::string upstream_name_ GUARDED_BY_ROLE_LOCK;
+  std::string copy_progress_ GUARDED_BY_ROLE_LOCK;
+  bool stranded_ GUARDED_BY_ROLE_LOCK = false;
+  std::optional<Errand> errand_ GUARDED_BY_ROLE_LOCK;
+  // The role runner's thread alone writes these, under the role lock.
   bool connected_ = false;
   bool keeps_only_copy_ = false;
 };

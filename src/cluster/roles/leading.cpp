@@ -35,44 +35,45 @@ void Leading::lead(const Duty& duty) {
   log.flush();
   auto past = log::Log::Past::kWhole;
   ClusterVersion version{};
-  desk_.update([&]() REQUIRES_DESK {
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
     version = version_;
-    past = vouched_epoch_ == duty.epoch || desk_.rescued ? log::Log::Past::kInDoubt : past;
+    past = vouched_epoch_ == duty.epoch || role_state_.rescued ? log::Log::Past::kInDoubt : past;
   });
   log.raise_version(version);
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
   Names expected = peers_.other_members();
-  desk_.update([&]() REQUIRES_DESK {
-    lapsed_ = desk_.orders->lapsed;
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
+    lapsed_ = role_state_.orders->lapsed;
     std::erase_if(expected, [this](const std::string& name) { return contains(lapsed_, name); });
   });
   auto feed = std::make_shared<replication::Feed>(*keeper_.store(), expected);
   feed->set_members(peers_.other_members());
-  desk_.update([&]() REQUIRES_DESK {
-    feed->set_replacing_damaged(desk_.orders->replace_damaged);
-    feed->set_voters(desk_.orders->counted, desk_.orders->fed, desk_.voters);
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
+    feed->set_replacing_damaged(role_state_.orders->replace_damaged);
+    feed->set_voters(role_state_.orders->counted, role_state_.orders->fed, role_state_.voters);
     keeper_.set_feed(feed);
     keeper_.store()->core().order.set_noted_lead(id_lead_);
-    desk_.duty = duty;
-    desk_.trusted = true;
-    desk_.rescued = false;
+    role_state_.duty = duty;
+    role_state_.trusted = true;
+    role_state_.rescued = false;
   });
   const Confirmer confirmer(keeper_.store()->core().read_lease, peers_, duty.epoch, [&] {
-    const DeskLock lock(desk_);
-    return desk_.supersedes(duty) ? Names{} : desk_.orders->counted;
+    const RoleLock lock(role_state_);
+    return role_state_.supersedes(duty) ? Names{} : role_state_.orders->counted;
   });
   // promote() would wait for this too, but could not be called off.
   while (!keeper_.store()->wait_published(first, after(20ms))) {
-    if (desk_.wait_for_change(duty, {})) {
+    if (role_state_.wait_for_change(duty, {})) {
       return;
     }
   }
   keeper_.store()->promote();
   keeper_.follower().stop_confirming();
-  desk_.update([&]() REQUIRES_DESK { keeper_.set_writable(); });
+  role_state_.update([&]() REQUIRES_ROLE_LOCK { keeper_.set_writable(); });
   spdlog::info("open for writes in epoch {}", raw(duty.epoch));
   // A replica that returns takes no client while it is on the list.
-  for (Deadline last = Clock::now(); !desk_.wait_for_change(duty, lapsed_.empty() ? 1s : 100ms);) {
+  for (Deadline last = Clock::now();
+       !role_state_.wait_for_change(duty, lapsed_.empty() ? 1s : 100ms);) {
     const Deadline now = Clock::now();
     // This node was paused or its clock jumped, so the silence is not the replicas'.
     if (const Duration gap = now - std::exchange(last, now); gap > 3s) {
@@ -82,7 +83,7 @@ void Leading::lead(const Duty& duty) {
     feed->set_members(lapsed);
     feed->expire_leases(now);
     std::erase_if(lapsed, [&](const std::string& name) { return feed->has_lease(name); });
-    desk_.update([&]() REQUIRES_DESK { lapsed_ = std::move(lapsed); });
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { lapsed_ = std::move(lapsed); });
   }
 }
 

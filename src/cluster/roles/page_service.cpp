@@ -218,7 +218,7 @@ void PageService::watch(const std::stop_token& stop) {
     ThreadLock lock(mutex_);  // Until then, the folder may prove to be another cluster's.
     changed_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return belongs_; });
   }
-  Registry registry(settings_);
+  EtcdRegistry registry(settings_);
   for (Duration step{}; pause(stop, step);) {
     try {
       step = follow_placement(registry);
@@ -250,16 +250,16 @@ void PageService::call_voters(const std::stop_token& stop) {
 }
 
 // Returns how long to wait before the next look.
-Duration PageService::follow_placement(Registry& registry) {
-  const auto parse = [](const Registry::Entry& entry) {
+Duration PageService::follow_placement(EtcdRegistry& registry) {
+  const auto parse = [](const EtcdRegistry::Entry& entry) {
     return entry.revision == 0 ? paging::Placement{}
                                : nlohmann::json::parse(entry.value).get<paging::Placement>();
   };
-  const Registry::Entry entry = registry.read_key(kPlacementKey);
+  const EtcdRegistry::Entry entry = registry.read_key(kPlacementKey);
   paging::Placement next = parse(entry);
   if (const paging::Placement revised = revise(next); revised != next) {
-    next =
-        parse(registry.swap_key(kPlacementKey, Registry::Entry{to_text(revised), entry.revision}));
+    next = parse(
+        registry.swap_key(kPlacementKey, EtcdRegistry::Entry{to_text(revised), entry.revision}));
   }
   std::vector<paging::Contact> contacts;
   for (const paging::Server& server : next.servers) {

@@ -57,7 +57,7 @@ class PageService {
   // The thread that keeps lines to the right nodes, and talks to etcd.
   void watch(const std::stop_token& stop);
   void call_voters(const std::stop_token& stop);
-  Duration follow_placement(Registry& registry);
+  Duration follow_placement(EtcdRegistry& registry);
   paging::Placement revise(const paging::Placement& placement);
 
   // The thread that works on the store.

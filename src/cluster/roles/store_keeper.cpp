@@ -11,11 +11,11 @@
 
 namespace baton::cluster {
 
-StoreKeeper::StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder,
+StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folder& folder,
                          ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
                          std::function<void()> on_damage)
     : options_(std::move(options)),
-      desk_(desk),
+      role_state_(role_state),
       folder_(folder),
       receipts_(receipts),
       door_(door),
@@ -55,13 +55,13 @@ void StoreKeeper::open() {
     note_damage();
   }
   kept_pages_ = {};  // A folder that has not opened may be replaced.
-  desk_.update([&]() REQUIRES_DESK {
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
     open_failure_ = failure;
     store_ = std::move(store);
     if (store_) {
       kept_log_ = store_->log().take_first_hold();
     } else {
-      desk_.distrust();
+      role_state_.distrust();
     }
   });
 }
@@ -70,17 +70,18 @@ void StoreKeeper::close() {
   stop_relaying();
   std::unique_ptr<txn::Store> store;
   std::shared_ptr<replication::Feed> feed;
-  desk_.update([&]() REQUIRES_DESK {
+  role_state_.update([&]() REQUIRES_ROLE_LOCK {
     kept_log_.reset();
     damage_before_.reset();
-    if (feed_ && !desk_.stopping && !folder_.damaged()) {
+    if (feed_ && !role_state_.stopping && !folder_.damaged()) {
       store_->storage().keep_pages_in(kept_pages_);
     }
     store = std::move(store_);
     feed = std::move(feed_);
     readable_at_.reset();
     readable_ = writable_ = false;
-    refusal_ = desk_.stopping ? "this node is shutting down" : "this node is reopening its data";
+    refusal_ =
+        role_state_.stopping ? "this node is shutting down" : "this node is reopening its data";
     door_.refuse(*refusal_);
   });
   if (store) {
@@ -109,7 +110,7 @@ void StoreKeeper::set_stranded(bool stranded) {
 
 void StoreKeeper::stop_relaying() {
   std::shared_ptr<replication::Relay> relay;
-  desk_.update([&]() REQUIRES_DESK { relay = std::move(relay_); });
+  role_state_.update([&]() REQUIRES_ROLE_LOCK { relay = std::move(relay_); });
   if (relay) {
     relay->close();
   }
@@ -119,7 +120,7 @@ replication::Relay& StoreKeeper::relay() {
   if (!relay_) {
     auto relay = std::make_shared<replication::Relay>(*store_, peers_.self().name,
                                                       [this] { follower_->hurry(); });
-    desk_.update([&]() REQUIRES_DESK { relay_ = std::move(relay); });
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { relay_ = std::move(relay); });
   }
   return *relay_;
 }
@@ -153,7 +154,7 @@ void StoreKeeper::add_facts(Facts& facts) {
   }
   if (feed_) {
     facts.followers = feed_->followers();
-    peers_.place(desk_.voters, facts);
+    peers_.place(role_state_.voters, facts);
   }
 }
 
@@ -223,10 +224,12 @@ void StoreKeeper::keep_log_from(Lsn from) {
 
 void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_notes) {
   const std::scoped_lock keeps_store(describing_);
-  DeskLock lock(desk_);
-  status.trusted = desk_.trusted && store_;  // One that is reopening its data can take no part yet.
-  // The protocol leads before the steward's thread has heard of it, let alone promoted the store.
-  const bool promoting = (desk_.duty.lead || status.role == "primary") && !writable_;
+  RoleLock lock(role_state_);
+  status.trusted =
+      role_state_.trusted && store_;  // One that is reopening its data can take no part yet.
+  // The protocol leads before the role runner's thread has heard of it, let alone promoted the
+  // store.
+  const bool promoting = (role_state_.duty.lead || status.role == "primary") && !writable_;
   status.serving = !refusal_ && !promoting;
   status.current = relay_ && relay_->hears_primary() && Clock::now() < replay_moved_ + kStallLimit;
   status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
@@ -243,7 +246,7 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
 }
 
 Door::Replicas StoreKeeper::replicas() {
-  DeskLock lock(desk_);
+  RoleLock lock(role_state_);
   const auto feed = feed_;
   lock.unlock();
   Door::Replicas replicas = feed ? feed->replicas() : Door::Replicas();
@@ -254,9 +257,9 @@ Door::Replicas StoreKeeper::replicas() {
 }
 
 void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel& channel) {
-  DeskLock lock(desk_);
-  const auto feed = desk_.duty.epoch == epoch ? feed_ : nullptr;
-  const auto relay = desk_.duty.epoch == epoch ? relay_ : nullptr;
+  RoleLock lock(role_state_);
+  const auto feed = role_state_.duty.epoch == epoch ? feed_ : nullptr;
+  const auto relay = role_state_.duty.epoch == epoch ? relay_ : nullptr;
   lock.unlock();
   if (feed) {
     feed->serve({follower.name,
@@ -271,7 +274,7 @@ void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel
 }
 
 void StoreKeeper::send_backup(replication::Channel& channel) {
-  DeskLock lock(desk_);
+  RoleLock lock(role_state_);
   const auto [feed, relay] = std::pair(feed_, relay_);
   lock.unlock();
   if (feed) {
@@ -284,7 +287,7 @@ void StoreKeeper::send_backup(replication::Channel& channel) {
 void StoreKeeper::answer_about_slot(replication::Channel& channel) {
   const std::string request(channel.receive(after(replication::kPatience)));
   const std::scoped_lock keeps_store(describing_);
-  DeskLock lock(desk_);
+  RoleLock lock(role_state_);
   txn::Store* store = writable_ ? store_.get() : nullptr;
   lock.unlock();
   channel.send(store != nullptr ? store->slots().answer(request) : "",
@@ -294,7 +297,7 @@ void StoreKeeper::answer_about_slot(replication::Channel& channel) {
 void StoreKeeper::answer_about_log(replication::Channel& channel) {
   const std::string request(channel.receive(after(replication::kPatience)));
   const std::scoped_lock keeps_store(describing_);
-  DeskLock lock(desk_);
+  RoleLock lock(role_state_);
   txn::Store* store = store_.get();
   lock.unlock();
   const std::string records = store != nullptr ? lend_log(store->log(), request) : "";
@@ -306,7 +309,7 @@ void StoreKeeper::answer_about_log(replication::Channel& channel) {
 
 void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
   const std::scoped_lock keeps_store(lending_);
-  DeskLock lock(desk_);
+  RoleLock lock(role_state_);
   txn::Store* store = store_.get();
   lock.unlock();
   if (store != nullptr) {
@@ -315,8 +318,8 @@ void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
 }
 
 std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {
-  DeskLock lock(desk_);
-  const std::string primary = desk_.duty.follow;
+  RoleLock lock(role_state_);
+  const std::string primary = role_state_.duty.follow;
   lock.unlock();
   return ask_about_slot(peers_, primary, request);
 }
@@ -329,13 +332,13 @@ void StoreKeeper::note_damage() {
   }
   spdlog::error("this node's data is damaged, and will be replaced with a copy of a peer's");
   folder_.set_damaged(true);
-  const DeskLock lock(desk_);
+  const RoleLock lock(role_state_);
   on_damage_();
 }
 
 std::string StoreKeeper::mend_log(Lsn from, const log::History& history) {
-  DeskLock lock(desk_);
-  const Names voters = folder_.stranded() ? Names{} : desk_.voters;
+  RoleLock lock(role_state_);
+  const Names voters = folder_.stranded() ? Names{} : role_state_.voters;
   lock.unlock();
   std::string records = borrow_log(peers_, voters, from, history);
   note_damage();

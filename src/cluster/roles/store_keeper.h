@@ -18,8 +18,8 @@
 #include "cluster/folder.h"
 #include "cluster/peers/peers.h"
 #include "cluster/recovery/receipt.h"
-#include "cluster/roles/desk.h"
 #include "cluster/roles/page_service.h"
+#include "cluster/roles/role_state.h"
 #include "cluster/status.h"
 #include "replication/feed.h"
 #include "replication/follower.h"
@@ -29,13 +29,14 @@ namespace baton::cluster {
 
 class StoreKeeper {
  public:
-  // `on_damage` is called with the desk's lock, when the folder is marked to be replaced.
-  StoreKeeper(txn::StoreOptions options, Desk& desk, Folder& folder, ReceiptBook& receipts,
-              Door& door, Peers& peers, PageService& pages, std::function<void()> on_damage);
+  // `on_damage` is called with the role lock, when the folder is marked to be replaced.
+  StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folder& folder,
+              ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
+              std::function<void()> on_damage);
 
   const pages::StorageOptions& storage_options() const { return options_.storage; }
 
-  // For the steward's thread. The store is null while it is closed, or if it does not open.
+  // For the role runner's thread. The store is null while it is closed, or if it does not open.
   void open();
   // One that has led cannot go back to being a follower, but leaves its cache to the next.
   void close();
@@ -53,17 +54,19 @@ class StoreKeeper {
   replication::Relay& relay();
   void stop_relaying();
 
-  void set_feed(std::shared_ptr<replication::Feed> feed) REQUIRES_DESK { feed_ = std::move(feed); }
-  void set_writable() REQUIRES_DESK { writable_ = true; }
-  void set_readable_at(Lsn position) REQUIRES_DESK { readable_at_ = position; }
+  void set_feed(std::shared_ptr<replication::Feed> feed) REQUIRES_ROLE_LOCK {
+    feed_ = std::move(feed);
+  }
+  void set_writable() REQUIRES_ROLE_LOCK { writable_ = true; }
+  void set_readable_at(Lsn position) REQUIRES_ROLE_LOCK { readable_at_ = position; }
   bool is_damaged() const { return folder_.damaged(); }
-  bool readable() const REQUIRES_DESK { return readable_; }
-  void add_facts(Facts& facts) REQUIRES_DESK;
+  bool readable() const REQUIRES_ROLE_LOCK { return readable_; }
+  void add_facts(Facts& facts) REQUIRES_ROLE_LOCK;
   // `obstacle` is what clients are told if they are refused.
-  void mind_door(bool serve, const std::string& obstacle) REQUIRES_DESK;
-  void obey(const Orders& orders, const Names& voters) REQUIRES_DESK;
+  void mind_door(bool serve, const std::string& obstacle) REQUIRES_ROLE_LOCK;
+  void obey(const Orders& orders, const Names& voters) REQUIRES_ROLE_LOCK;
 
-  // These are for any thread. `add_notes` is called with the desk's lock.
+  // These are for any thread. `add_notes` is called with the role lock.
   void describe(NodeStatus& status, const std::function<void()>& add_notes);
   Door::Replicas replicas();
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
@@ -74,15 +77,15 @@ class StoreKeeper {
   void with_store(const std::function<void(txn::Store&)>& work);
 
  private:
-  void keep_log_from(Lsn from) REQUIRES_DESK;
+  void keep_log_from(Lsn from) REQUIRES_ROLE_LOCK;
   void note_damage();
-  bool checkpoint_past_damage() REQUIRES_DESK;
+  bool checkpoint_past_damage() REQUIRES_ROLE_LOCK;
   std::string mend_log(Lsn from, const log::History& history);
   std::string ask_primary_about_slot(const std::string& request);
 
   pages::KeptPages kept_pages_;
   txn::StoreOptions options_;
-  Desk& desk_;
+  RoleState& role_state_;
   Folder& folder_;
   ReceiptBook& receipts_;
   Door& door_;
@@ -91,26 +94,26 @@ class StoreKeeper {
   const std::function<void()> on_damage_;
   std::atomic<bool> has_new_damage_ = false;
 
-  // Held by calls that may wait for the store, and so must not hold the desk's lock. The store
+  // Held by calls that may wait for the store, and so must not hold the role lock. The store
   // outlives that.
   std::mutex describing_;
   std::mutex lending_;  // The same for long work, which must not hold up a status.
 
-  // The steward's thread alone writes these, under the desk's lock.
+  // The role runner's thread alone writes these, under the role lock.
   std::unique_ptr<txn::Store> store_;
   std::unique_ptr<replication::Follower> follower_;
   std::shared_ptr<replication::Feed> feed_;
   std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
   std::string open_failure_;
 
-  std::optional<log::Hold> kept_log_ GUARDED_BY_DESK;
-  std::optional<Lsn> damage_before_ GUARDED_BY_DESK;  // Until a checkpoint has reached it.
-  Lsn last_replayed_ GUARDED_BY_DESK{};
-  Deadline replay_moved_ GUARDED_BY_DESK{};  // Or had nothing to do.
-  std::optional<Lsn> readable_at_ GUARDED_BY_DESK;
-  bool readable_ GUARDED_BY_DESK = false;
-  bool writable_ GUARDED_BY_DESK = false;
-  std::optional<std::string> refusal_ GUARDED_BY_DESK = "";  // Nothing while the door is open.
+  std::optional<log::Hold> kept_log_ GUARDED_BY_ROLE_LOCK;
+  std::optional<Lsn> damage_before_ GUARDED_BY_ROLE_LOCK;  // Until a checkpoint has reached it.
+  Lsn last_replayed_ GUARDED_BY_ROLE_LOCK{};
+  Deadline replay_moved_ GUARDED_BY_ROLE_LOCK{};  // Or had nothing to do.
+  std::optional<Lsn> readable_at_ GUARDED_BY_ROLE_LOCK;
+  bool readable_ GUARDED_BY_ROLE_LOCK = false;
+  bool writable_ GUARDED_BY_ROLE_LOCK = false;
+  std::optional<std::string> refusal_ GUARDED_BY_ROLE_LOCK = "";  // Nothing while the door is open.
 };
 
 }  // namespace baton::cluster

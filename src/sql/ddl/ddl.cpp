@@ -9,7 +9,7 @@
 #include "runtime/task.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bound/walk.h"
-#include "sql/ddl/catalog_room.h"
+#include "sql/ddl/catalog_memory.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/domains.h"
@@ -59,7 +59,7 @@ std::string tag(std::string_view verb, ast::RoutineKind kind) {
 }
 
 std::string run(Edit& edit, const ast::Ddl& statement) {
-  const CatalogRoom room(edit.context(), CatalogRoom::For::kObjects);
+  const CatalogMemory room(edit.context(), CatalogMemory::For::kObjects);
   if (runs_own_transactions(statement) && std::holds_alternative<ast::CreateIndex>(statement)) {
     room.require();  // Afterwards it will have committed.
   }

@@ -1,5 +1,5 @@
-// The simulation's stand-in for cluster::Steward, replication::Feed and replication::Follower. It
-// keeps the contracts in protocol/types.h, and otherwise is as late and uneven as it may be.
+// The simulation's stand-in for cluster::RoleRunner, replication::Feed and replication::Follower.
+// It keeps the contracts in protocol/types.h, and otherwise is as late and uneven as it may be.
 #include <algorithm>
 
 #include "cluster/simulation/world.h"
@@ -73,7 +73,7 @@ ClusterVersion World::version_of(const Records& log) const {
   return log.empty() ? kFirstClusterVersion : versions_.at(log.back());
 }
 
-Witness World::testimony_of(const Machine& machine) {
+Witness World::known_past_of(const Machine& machine) {
   const std::size_t saved = machine.process->saved;
   return {machine.process->protocol.known(),
           Tip{saved == 0 ? Epoch{} : machine.log[saved - 1], position(saved)}};

@@ -196,7 +196,7 @@ void World::canvass(Machine& voter) {
     }
     if (other.process && now >= other.paused_until &&
         !cuts.contains({voter.address, other.address})) {
-      findings.witnesses.push_back(testimony_of(other));
+      findings.witnesses.push_back(known_past_of(other));
     } else {
       findings.all_answered = false;
     }

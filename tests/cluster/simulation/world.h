@@ -175,10 +175,10 @@ class World {
   void canvass(Machine& voter);
   void check_reads(Machine& reader);
 
-  // The model of the steward and of replication, in streams.cpp.
+  // The model of the role runner and of replication, in streams.cpp.
   Facts facts(const Machine& machine) const;
   ClusterVersion version_of(const Records& log) const;
-  static Witness testimony_of(const Machine& machine);
+  static Witness known_past_of(const Machine& machine);
   void check_voters();
   void do_duty(Machine& machine);
   void take_up_duty(Machine& machine);

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "sql/bound/walk.h"
-#include "sql/ddl/catalog_room.h"
+#include "sql/ddl/catalog_memory.h"
 #include "sql/roles/statements.h"
 #include "sql/session/commands/commands.h"
 
@@ -48,7 +48,7 @@ void start(Environment& env, Portal& portal, const ast::AccessControl& statement
   env.block.mark_as_queried();
   const ddl::Context context = ddl_context(env);
   ddl::Edit edit(context);
-  const ddl::CatalogRoom room(context, ddl::CatalogRoom::For::kRights);
+  const ddl::CatalogMemory room(context, ddl::CatalogMemory::For::kRights);
   std::visit(bound::Overloaded{
                  [&](const ast::AlterRoleSetting& each) {
                    roles::change_settings(edit, each, [&](std::vector<std::string>& settings) {

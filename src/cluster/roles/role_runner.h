@@ -1,8 +1,8 @@
 // Keeps one node's store, and carries out the protocol's orders on it: following a primary,
 // leading, and opening or closing the door to clients. Thread-safe.
 //
-// Slow work, such as opening, copying and promoting the store, runs on the steward's own thread, so
-// that the protocol keeps talking meanwhile.
+// Slow work, such as opening, copying and promoting the store, runs on the role runner's own
+// thread, so that the protocol keeps talking meanwhile.
 #pragma once
 
 #include <functional>
@@ -11,14 +11,14 @@
 
 #include "cluster/recovery/fresh_start.h"
 #include "cluster/recovery/memory.h"
-#include "cluster/roles/desk.h"
 #include "cluster/roles/following.h"
 #include "cluster/roles/leading.h"
+#include "cluster/roles/role_state.h"
 #include "cluster/roles/store_keeper.h"
 
 namespace baton::cluster {
 
-class Steward {
+class RoleRunner {
  public:
   struct Callbacks {
     std::function<void()> facts_changed;
@@ -26,9 +26,9 @@ class Steward {
   };
 
   // Touches the data folder only once it has orders.
-  Steward(txn::StoreOptions options, Folder& folder, Memory& memory, ReceiptBook& receipts,
-          Door& door, Peers& peers, PageService& pages, Callbacks callbacks);
-  ~Steward();
+  RoleRunner(txn::StoreOptions options, Folder& folder, Memory& memory, ReceiptBook& receipts,
+             Door& door, Peers& peers, PageService& pages, Callbacks callbacks);
+  ~RoleRunner();
 
   // Ends every session and stream, and closes the store.
   void stop();
@@ -40,7 +40,7 @@ class Steward {
   void describe(NodeStatus& status);
 
   // All that concerns the log.
-  Testimony testify();
+  KnownPast tell_past();
   Inventory take_inventory() { return fresh_start_.take_inventory(); }
 
   // Empty unless this node leads.
@@ -65,8 +65,8 @@ class Steward {
   Memory& memory_;
   ReceiptBook& receipts_;
   const std::function<void(const std::string&)> failed_;
-  Desk desk_;
-  Record record_ GUARDED_BY_DESK;
+  RoleState role_state_;
+  Record record_ GUARDED_BY_ROLE_LOCK;
   StoreKeeper keeper_;
   Following following_;
   Leading leading_;

@@ -19,7 +19,7 @@
 
 namespace baton::pages {
 
-class AbsentRoom {
+class AbsentSpace {
   using Units = std::atomic<std::uint8_t>;
   struct Release {
     void operator()(Units* units) const { units->store(left, std::memory_order_release); }

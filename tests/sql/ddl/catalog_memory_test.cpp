@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::int64_t kHeapBytes = 32 << 20;
 
-class CatalogRoom : public testing::Test {
+class CatalogMemory : public testing::Test {
  protected:
   std::string state_of(const std::string& sql) {
     client_.send(sql);
@@ -31,12 +31,12 @@ class CatalogRoom : public testing::Test {
   CaseSession client_{server_.conninfo()};
 };
 
-TEST_F(CatalogRoom, ASmallCatalogGrowsWhileQueriesFillTheHeap) {
+TEST_F(CatalogMemory, ASmallCatalogGrowsWhileQueriesFillTheHeap) {
   EXPECT_EQ(state_with_a_full_heap("CREATE TABLE t (id int)"), "");
   EXPECT_EQ(state_with_a_full_heap("CREATE ROLE clerk"), "");
 }
 
-TEST_F(CatalogRoom, ALargeOneDoesNot) {
+TEST_F(CatalogMemory, ALargeOneDoesNot) {
   ASSERT_EQ(state_of("CREATE TABLE large (note text)"), "");
   ASSERT_EQ(state_of("COMMENT ON TABLE large IS '" + std::string(kHeapBytes / 8, 'x') + "'"), "");
   EXPECT_EQ(state_with_a_full_heap("CREATE TABLE t (id int)"), "53200");

@@ -1,4 +1,4 @@
-#include "cluster/recovery/testimony.h"
+#include "cluster/recovery/known_past.h"
 
 #include <gtest/gtest.h>
 
@@ -11,18 +11,18 @@ using log::kLogStart;
 constexpr EpochStart kFirstEpoch{Epoch{1}, kLogStart};
 constexpr EpochStart kNext{Epoch{2}, kLogStart + 100};
 
-TEST(Testimony, ATailThatARecoveryCutOffMayHaveBeenSaved) {
-  const Testimony crashed{.history = {{kFirstEpoch}, kLogStart + 150}, .saved = kLogStart + 50};
+TEST(KnownPast, ATailThatARecoveryCutOffMayHaveBeenSaved) {
+  const KnownPast crashed{.history = {{kFirstEpoch}, kLogStart + 150}, .saved = kLogStart + 50};
   const log::History failed_over{{kFirstEpoch, kNext}, kLogStart + 200};
   const log::History recovered{{kFirstEpoch, kNext}, kLogStart + 200, {kNext}};
   EXPECT_FALSE(crashed.was_given_up_by(failed_over));
   EXPECT_TRUE(crashed.was_given_up_by(recovered));
-  const Testimony behind{.history = {{kFirstEpoch}, kLogStart + 100}, .saved = kLogStart + 50};
+  const KnownPast behind{.history = {{kFirstEpoch}, kLogStart + 100}, .saved = kLogStart + 50};
   EXPECT_FALSE(behind.was_given_up_by(recovered));
 }
 
-TEST(Testimony, ATailFromAfterTheRecoveryIsAnOrdinaryOne) {
-  const Testimony deposed{.history = {{kFirstEpoch, kNext}, kLogStart + 300, {kNext}},
+TEST(KnownPast, ATailFromAfterTheRecoveryIsAnOrdinaryOne) {
+  const KnownPast deposed{.history = {{kFirstEpoch, kNext}, kLogStart + 300, {kNext}},
                           .saved = kLogStart + 200};
   const log::History successor{
       {kFirstEpoch, kNext, {Epoch{3}, kLogStart + 250}}, kLogStart + 400, {kNext}};

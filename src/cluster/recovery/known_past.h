@@ -13,7 +13,7 @@
 
 namespace baton::cluster {
 
-struct Testimony {
+struct KnownPast {
   std::string name;
   std::string cluster_id;
   Record record;
@@ -30,13 +30,13 @@ struct Testimony {
   bool was_given_up_by(const log::History& log) const;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Testimony, name, cluster_id, record, opening, fetching, history,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownPast, name, cluster_id, record, opening, fetching, history,
                                    saved)
 
 // Asks many at once. Leaves out those that do not answer in time, or belong to another cluster.
-std::vector<Testimony> canvass(const std::vector<Member>& members, const std::string& cluster_id,
+std::vector<KnownPast> canvass(const std::vector<Member>& members, const std::string& cluster_id,
                                const replication::Secret& secret);
 
-Findings findings_of(const std::vector<Testimony>& testimonies, std::size_t asked);
+Findings findings_of(const std::vector<KnownPast>& known_pasts, std::size_t asked);
 
 }  // namespace baton::cluster

@@ -1,4 +1,4 @@
-#include "runtime/waiting_room.h"
+#include "runtime/admission_queue.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -21,13 +21,13 @@ constexpr std::uint64_t kMostStepsUnserved = 64;
 
 }  // namespace
 
-std::int64_t WaitingRoom::most_held_bytes(std::size_t workers) {
+std::int64_t AdmissionQueue::most_held_bytes(std::size_t workers) {
   constexpr std::size_t kOnAnyNode = 32 << 20;
   return static_cast<std::int64_t>(std::max(heap::share_of_a_worker(), kOnAnyNode / workers));
 }
 
 // Large statements are the heap's business, and so is whoever waits for it.
-WaitingRoom::Parked::Parked(WaitingRoom& room, const Fiber& fiber) : room_(room) {
+AdmissionQueue::Parked::Parked(AdmissionQueue& room, const Fiber& fiber) : room_(room) {
   constexpr std::int64_t kMostOfAShortRequest = 256 << 10;
   const WaitEvent* event = fiber.wait_slot.load(std::memory_order_relaxed);
   const WaitEvent wait = event != nullptr ? *event : WaitEvent{};
@@ -43,12 +43,12 @@ WaitingRoom::Parked::Parked(WaitingRoom& room, const Fiber& fiber) : room_(room)
   room_.held_bytes_ += bytes_;
 }
 
-bool WaitingRoom::is_used_up() const {
+bool AdmissionQueue::is_used_up() const {
   return reading_ >= kMostReading ||
          (heap::is_tight() && held_bytes_ > most_held_bytes(Worker::current()->siblings.size()));
 }
 
-bool WaitingRoom::try_pass(Fiber& fiber, Deadline now) {
+bool AdmissionQueue::try_pass(Fiber& fiber, Deadline now) {
   const Work kind = fiber.kind();
   if (is_used_up()) [[unlikely]] {
     if (fiber.tried_in != shortage_) {
@@ -64,7 +64,7 @@ bool WaitingRoom::try_pass(Fiber& fiber, Deadline now) {
   return true;
 }
 
-void WaitingRoom::wait(Fiber& fiber, Deadline now) {
+void AdmissionQueue::wait(Fiber& fiber, Deadline now) {
   Waiter waiter{.fiber = fiber,
                 .kind = fiber.kind(),
                 .rank = std::max(fiber.admitted_at, now - kLongestHeadStart)};
@@ -78,21 +78,21 @@ void WaitingRoom::wait(Fiber& fiber, Deadline now) {
   }
 }
 
-void WaitingRoom::remove(Waiter& waiter) {
+void AdmissionQueue::remove(Waiter& waiter) {
   if (std::exchange(waiter.is_waiting, false)) {
     line_of(waiter.kind).erase(Line::s_iterator_to(waiter));
     by_arrival_.erase(by_arrival_.iterator_to(waiter));
   }
 }
 
-void WaitingRoom::admit(Waiter& waiter, Deadline now) {
+void AdmissionQueue::admit(Waiter& waiter, Deadline now) {
   remove(waiter);
   last_admitted_ = waiter.fiber.admitted_at = now;
   waiter.fiber.left_in_turn = kRequestsInTurn - 1;
   waiter.fiber.unpark();
 }
 
-void WaitingRoom::let_in(Deadline now) {
+void AdmissionQueue::let_in(Deadline now) {
   if (is_used_up()) {
     return try_one(now);
   }
@@ -110,7 +110,7 @@ void WaitingRoom::let_in(Deadline now) {
 // What is under way may be stuck, behind a forgotten transaction or a page server that is away. So
 // now and then a session is let in all the same, and goes on freely unless it gets stuck too. The
 // newest request gets every other turn, since whoever comes to put things right is among the last.
-void WaitingRoom::try_one(Deadline now) {
+void AdmissionQueue::try_one(Deadline now) {
   constexpr Duration kFirstPause = std::chrono::milliseconds(50);
   constexpr int kMostDoublings = 3;
   if (now >= last_admitted_ + kFirstPause * (1 << std::min(trials_ / 4, kMostDoublings))) {
@@ -122,12 +122,13 @@ void WaitingRoom::try_one(Deadline now) {
 
 bool try_admission() {
   Fiber* fiber = Fiber::running();
-  return fiber == nullptr || fiber->worker().waiting_room().try_pass(*fiber, fiber->worker().now());
+  return fiber == nullptr ||
+         fiber->worker().admission_queue().try_pass(*fiber, fiber->worker().now());
 }
 
 void await_admission() {
   if (Fiber* fiber = Fiber::running()) {
-    fiber->worker().waiting_room().wait(*fiber, fiber->worker().now());
+    fiber->worker().admission_queue().wait(*fiber, fiber->worker().now());
   }
 }
 

@@ -1,4 +1,4 @@
-#include "cluster/roles/desk.h"
+#include "cluster/roles/role_state.h"
 
 #include <gtest/gtest.h>
 
@@ -8,13 +8,13 @@ namespace baton::cluster {
 namespace {
 
 // Its first orders are to follow nobody in epoch zero, which an empty duty would seem to have done.
-TEST(Desk, TheFirstVoterOfANewRecordDoesNotVoteBeforeItsStoreHasOpened) {
-  const Desk desk("n0", {});
+TEST(RoleState, TheFirstVoterOfANewRecordDoesNotVoteBeforeItsStoreHasOpened) {
+  const RoleState role_state("n0", {});
   const Deadline now = Clock::now();
   Protocol protocol("n0", Incarnation{1}, now);
   const Record record{.revision = 1, .primary = "n0", .voters = {"n0", "n1", "n2"}};
   protocol.on_registry(RegistryState{.record = record}, now);
-  const Orders orders = protocol.step({.duty = desk.duty}, now);
+  const Orders orders = protocol.step({.duty = role_state.duty}, now);
   EXPECT_FALSE(orders.beacon.value().fenced);
   EXPECT_TRUE(protocol.step({.duty = orders.duty}, now).beacon.value().fenced);
 }

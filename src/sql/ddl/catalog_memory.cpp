@@ -1,11 +1,11 @@
-#include "sql/ddl/catalog_room.h"
+#include "sql/ddl/catalog_memory.h"
 
 #include "runtime/heap.h"
 #include "runtime/heap_sizes.h"
 
 namespace baton::sql::ddl {
 
-CatalogRoom::CatalogRoom(const Context& context, For purpose)
+CatalogMemory::CatalogMemory(const Context& context, For purpose)
     : session_(context.session),
       is_restoring_(context.is_restoring),
       share_(runtime::heap::share_of_the_catalog() / 8 *
@@ -17,12 +17,12 @@ CatalogRoom::CatalogRoom(const Context& context, For purpose)
 
 // What other transactions have added, or old versions still hold, shows only in the whole heap.
 // Beside a small catalog, a full heap is the work of queries, and in a restore of its loads.
-bool CatalogRoom::is_full(std::size_t bytes) const {
+bool CatalogMemory::is_full(std::size_t bytes) const {
   const runtime::heap::Usage heap = runtime::heap::usage();
   return bytes > share_ || (!is_restoring_ && bytes > share_ / 4 && heap.used > heap.limit);
 }
 
-void CatalogRoom::require() const {
+void CatalogMemory::require() const {
   if (full_at_ && is_full(*full_at_)) {
     throw SqlError(sqlstate::kOutOfMemory, "out of memory for definitions")
         .with_detail(fmt::format("Tables, roles and other objects take {} bytes. They may take {}, "
@@ -32,7 +32,7 @@ void CatalogRoom::require() const {
   }
 }
 
-void CatalogRoom::require_if_grown() const {
+void CatalogMemory::require_if_grown() const {
   if (full_at_ && session_.newest_catalog()->bytes() > *full_at_) {
     require();
   }

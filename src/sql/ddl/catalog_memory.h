@@ -11,12 +11,12 @@
 namespace baton::sql::ddl {
 
 // Make one before a statement that changes the catalog.
-class CatalogRoom {
+class CatalogMemory {
  public:
   // Roles and privileges have a little more, so that they can be managed when tables have filled
   // it.
   enum class For : bool { kObjects, kRights };
-  CatalogRoom(const Context& context, For purpose);
+  CatalogMemory(const Context& context, For purpose);
 
   // These throw 53200 if it was full: at once, or if the statement has added to it.
   void require() const;

@@ -22,14 +22,14 @@
 
 namespace baton::runtime {
 
-class WaitingRoom {
+class AdmissionQueue {
  public:
   // A longer run queue adds no throughput, and only delays the requests that hold locks.
   static constexpr std::size_t kMostReady = 64;
   static constexpr int kMostReading = 64;
   static constexpr int kRequestsInTurn = 4;
 
-  explicit WaitingRoom(const RunQueue& ready) : ready_(ready) {}
+  explicit AdmissionQueue(const RunQueue& ready) : ready_(ready) {}
 
   // What the waits of short requests may hold, once the heap is tight.
   static std::int64_t most_held_bytes(std::size_t workers);
@@ -41,7 +41,7 @@ class WaitingRoom {
   // Counts what the running fiber holds and waits for, from when it parks until it runs again.
   class [[nodiscard]] Parked {
    public:
-    Parked(WaitingRoom& room, const Fiber& fiber);
+    Parked(AdmissionQueue& room, const Fiber& fiber);
     Parked(const Parked&) = delete;
     Parked& operator=(const Parked&) = delete;
     ~Parked() {
@@ -50,7 +50,7 @@ class WaitingRoom {
     }
 
    private:
-    WaitingRoom& room_;
+    AdmissionQueue& room_;
     int reads_ = 0;
     std::int64_t bytes_ = 0;
   };

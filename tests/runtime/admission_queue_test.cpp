@@ -1,4 +1,4 @@
-#include "runtime/waiting_room.h"
+#include "runtime/admission_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -57,8 +57,8 @@ TEST_F(Admission, WaitsForALockShutNobodyOutWhileThereIsMemory) {
 }
 
 TEST_F(Admission, ReadsInFlightHoldANewRequestBackButNotForEver) {
-  while_stuck(WaitingRoom::kMostReading - 1, kReading, 0, [] { EXPECT_TRUE(try_admission()); });
-  while_stuck(WaitingRoom::kMostReading, kReading, 0, [] {
+  while_stuck(AdmissionQueue::kMostReading - 1, kReading, 0, [] { EXPECT_TRUE(try_admission()); });
+  while_stuck(AdmissionQueue::kMostReading, kReading, 0, [] {
     ASSERT_FALSE(try_admission());
     await_admission();
     EXPECT_TRUE(try_admission()) << "a session that does not get stuck goes on freely";
@@ -68,7 +68,7 @@ TEST_F(Admission, ReadsInFlightHoldANewRequestBackButNotForEver) {
 TEST_F(Admission, SoDoesTheMemoryOfRequestsThatAreUnderWay) {
   constexpr std::int64_t kEach = 128 << 10;
   const test::HeapLimit limit(32 << 20);
-  const auto most = static_cast<int>(WaitingRoom::most_held_bytes(1) / kEach);
+  const auto most = static_cast<int>(AdmissionQueue::most_held_bytes(1) / kEach);
   while_stuck(most, kLocked, kEach, [] { EXPECT_TRUE(try_admission()); });
   while_stuck(most + 1, kLocked, kEach, [] {
     ASSERT_FALSE(try_admission());
@@ -77,7 +77,7 @@ TEST_F(Admission, SoDoesTheMemoryOfRequestsThatAreUnderWay) {
 }
 
 TEST_F(Admission, ACancelGivesThePlaceUp) {
-  while_stuck(WaitingRoom::kMostReading, kReading, 0, [] {
+  while_stuck(AdmissionQueue::kMostReading, kReading, 0, [] {
     Task::current().interrupt({sqlstate::kQueryCanceled, "cancelled"});
     EXPECT_THROW(await_admission(), SqlError);
     await_admission();
@@ -88,14 +88,14 @@ TEST_F(Admission, ATurnIsAFewRequestsInQuickSuccession) {
   Scheduler scheduler(1);
   scheduler.spawn([&] {
     await_admission();
-    for (std::size_t others = 0; others < WaitingRoom::kMostReady; ++others) {
+    for (std::size_t others = 0; others < AdmissionQueue::kMostReady; ++others) {
       scheduler.spawn([] {});
     }
     Fiber& fiber = *Fiber::running();
-    WaitingRoom& room = fiber.worker().waiting_room();
+    AdmissionQueue& room = fiber.worker().admission_queue();
     const Deadline now = fiber.admitted_at;
     EXPECT_FALSE(room.try_pass(fiber, now + std::chrono::seconds(1)));
-    for (int request = 1; request < WaitingRoom::kRequestsInTurn; ++request) {
+    for (int request = 1; request < AdmissionQueue::kRequestsInTurn; ++request) {
       EXPECT_TRUE(room.try_pass(fiber, now));
     }
     EXPECT_FALSE(room.try_pass(fiber, now));
@@ -111,7 +111,7 @@ TEST_F(Admission, ANewSessionPassesACrowdOfBusyOnes) {
   // On a clock that stands still. After five quiet seconds, a busy session would count as new.
   const auto begin_request = [now = Clock::now()] {
     Fiber& fiber = *Fiber::running();
-    if (WaitingRoom& room = fiber.worker().waiting_room(); !room.try_pass(fiber, now)) {
+    if (AdmissionQueue& room = fiber.worker().admission_queue(); !room.try_pass(fiber, now)) {
       room.wait(fiber, now);
     }
   };
