@@ -4,8 +4,10 @@
 
 #include "catalog/change_notes.h"
 #include "catalog/domains.h"
+#include "catalog/named_objects.h"
 #include "catalog/newer_shape.h"
 #include "catalog/partitions.h"
+#include "catalog/routine_reach.h"
 #include "catalog/shape_rows.h"
 
 namespace baton::catalog {
@@ -164,7 +166,13 @@ void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog
         domains_of(outdated.columns[column].type, catalog),
         [&](const Table* domain) { return has_same_definition(*domain, newest); });
   };
-  if (!shape || !std::ranges::all_of(outdated.live_columns(), has_same_domains)) {
+  // Its indexes may have been rebuilt for bodies that the snapshot does not have.
+  const auto has_same_routines = [&] {
+    const std::vector<Oid> used = objects_used_by(*shape);
+    return hash_of_routines(catalog, used) == hash_of_routines(newest, used);
+  };
+  if (!shape || !has_same_routines() ||
+      !std::ranges::all_of(outdated.live_columns(), has_same_domains)) {
     throw outdated_shape(outdated.name);
   }
   adopted_[outdated.oid] = {std::move(shape), newest.table(outdated.oid).revision};

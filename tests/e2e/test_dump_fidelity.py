@@ -76,6 +76,9 @@ def test_every_kind_of_object_survives_pg_dump(standalone, start_cluster, tmp_pa
             CREATE TABLE z (id int PRIMARY KEY) PARTITION BY LIST (id);
             CREATE TABLE part PARTITION OF z DEFAULT;
             ALTER TABLE z REPLICA IDENTITY USING INDEX z_pkey;
+            CREATE FUNCTION z() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+            CREATE TRIGGER z AFTER INSERT ON z FOR EACH ROW EXECUTE FUNCTION z();
+            ALTER TABLE part DISABLE TRIGGER z;
             CREATE TABLE a (r regclass CHECK (r <> 'z'::regclass))""")
         # pg_dump repeats a grant as its grantor, who must reach the table and be no superuser.
         session.execute("""DO $$ DECLARE step text; BEGIN FOR step IN

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/bound/routine_call.h"
+
 namespace baton::sql::binding {
 namespace {
 
@@ -33,8 +35,8 @@ class Comparer {
     if (const auto* subquery = left->as<bound::Subquery>(); subquery && subquery->wording != 0) {
       return true;  // The text includes its test.
     }
-    return std::ranges::equal(left->args, right->args,
-                              [this](const ExprPtr& a, const ExprPtr& b) { return same(a, b); });
+    return bound::have_same_operands(
+        *left, *right, [this](const ExprPtr& a, const ExprPtr& b) { return same(a, b); });
   }
 
  private:

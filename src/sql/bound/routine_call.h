@@ -4,6 +4,8 @@
 // returns any record, one of NULLs with the fields that its caller expects. The rest are its own.
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 
 #include "catalog/shape.h"
@@ -32,6 +34,17 @@ inline catalog::Oid called_routine(const Expr& expr) {
   return call != nullptr && call->function->name.starts_with(catalog::kHiddenNamePrefix)
              ? static_cast<catalog::Oid>(expr.args[0]->as<Constant>()->value.as_int())
              : catalog::kNoOid;
+}
+
+// Whether two expressions of one kind have the same operands. A call in an index is the same as one
+// in a query, though only the second has kRoutineIsNamed.
+template <typename Same>
+bool have_same_operands(const Expr& left, const Expr& right, const Same& same) {
+  const catalog::Oid routine = called_routine(left);
+  const std::size_t first = routine != catalog::kNoOid ? 1 : 0;
+  return routine == called_routine(right) &&
+         std::ranges::equal(std::span(left.args).subspan(first),
+                            std::span(right.args).subspan(first), same);
 }
 
 }  // namespace baton::sql::bound

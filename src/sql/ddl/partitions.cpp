@@ -8,6 +8,7 @@
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/publications.h"
+#include "sql/ddl/reindex.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/triggers.h"
 #include "sql/exec/row_expression.h"
@@ -170,6 +171,7 @@ void list_partition(const catalog::Catalog& catalog, Partitioning& partitioning,
 
 // Whether all the rows under `member` belong there, by the bounds that `parent` is to have.
 bool rows_belong(Edit& edit, const Table& parent, Oid member) {
+  hold_routines_of(edit, parent.partitioning->key);
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   const txn::View view = edit.transaction().newest_view();
@@ -279,6 +281,7 @@ Partitioning define_partitioning(Edit& edit, const Table& table, const ast::Part
           fmt::format("partitioning by the hash of type {}", types::format_type(part.type.id)));
     }
   }
+  hold_routines_of(edit, partitioning.key);
   return partitioning;
 }
 

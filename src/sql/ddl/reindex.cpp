@@ -1,11 +1,10 @@
 #include "sql/ddl/reindex.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
+#include <set>
 
 #include "catalog/named_objects.h"
-#include "runtime/task.h"
+#include "catalog/routine_reach.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_data.h"
@@ -35,65 +34,22 @@ void rebuild(Edit& edit, Table table, absl::FunctionRef<bool(const Index&)> is_w
   }
 }
 
-bool has_word(std::string_view text, std::string_view word) {
-  const auto is_boundary = [&](std::size_t at) {
-    return at >= text.size() || (!absl::ascii_isalnum(text[at]) && text[at] != '_');
-  };
-  for (std::size_t at = text.find(word); at != std::string_view::npos;
-       at = text.find(word, at + 1)) {
-    if (is_boundary(at - 1) && is_boundary(at + word.size())) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// The routine itself, and all that may call it.
-std::vector<const catalog::Routine*> callers_of(const catalog::Catalog& catalog, Oid changed) {
-  std::vector<const catalog::Routine*> found{catalog.find_routine(changed)};
-  std::vector<std::pair<const catalog::Routine*, std::string>> others;
-  for (const catalog::Routine& routine : catalog.routines()) {
-    if (routine.oid != changed) {
-      others.emplace_back(&routine, absl::AsciiStrToLower(routine.body));
-    }
-  }
-  for (std::size_t next = 0; next < found.size(); ++next, runtime::yield_point()) {
-    const std::string name = absl::AsciiStrToLower(found[next]->name);
-    const Oid oid = found[next]->oid;
-    std::erase_if(others, [&](const auto& other) {
-      const bool calls = has_word(other.second, name) ||
-                         std::ranges::count(catalog::objects_used_by(*other.first), oid) != 0;
-      if (calls) {
-        found.push_back(other.first);
-      }
-      return calls;
-    });
-  }
-  return found;
-}
-
 }  // namespace
 
-std::size_t hash_of_routines(const Index& index, const catalog::Catalog& catalog) {
-  std::vector<Oid> reached = catalog::objects_used_by(index);
-  std::size_t hash = 0;
-  for (std::size_t next = 0; next < reached.size(); ++next, runtime::yield_point()) {
-    const catalog::Routine* caller = catalog.find_routine(reached[next]);
-    if (caller == nullptr) {
-      continue;
-    }
-    hash += absl::HashOf(caller->oid, caller->body, caller->settings, caller->strict);
-    const std::string body = absl::AsciiStrToLower(caller->body);
-    const std::vector<Oid> used = catalog::objects_used_by(*caller);
-    for (const catalog::Routine& other : catalog.routines()) {
-      if (std::ranges::count(reached, other.oid) == 0 &&
-          (has_word(body, absl::AsciiStrToLower(other.name)) ||
-           std::ranges::count(used, other.oid) != 0)) {
-        reached.push_back(other.oid);
+// A routine that it waits for may come to call others.
+void hold_routines_of(Edit& edit, const Index& index) {
+  std::set<Oid> held;
+  for (bool has_all = !catalog::calls_routines(index); !std::exchange(has_all, true);) {
+    const CatalogPtr newest = edit.catalog();
+    for (const catalog::Routine* routine :
+         catalog::routines_reached(*newest, catalog::objects_used_by(index))) {
+      require_in_snapshot(edit, *routine);
+      if (held.insert(routine->oid).second) {
+        edit.hold(routine->oid);
+        has_all = false;
       }
     }
   }
-  return hash;
 }
 
 void reindex(Edit& edit, const ast::Reindex& statement) {
@@ -108,7 +64,7 @@ void reindex(Edit& edit, const ast::Reindex& statement) {
 void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed) {
   const CatalogPtr before = edit.catalog();
   std::vector<Oid> reached;
-  for (const catalog::Routine* caller : callers_of(*before, changed.oid)) {
+  for (const catalog::Routine* caller : catalog::callers_of(*before, changed.oid)) {
     if (caller->volatility == 'i' || !before->users_of(caller->oid).empty()) {
       lock_routine(edit, reached.emplace_back(caller->oid));
     }
@@ -136,6 +92,15 @@ void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed) {
       if (has_reached_key(*table)) {
         validate_partitions(edit, *table);
       }
+    }
+  }
+}
+
+void rebuild_indexes_after_loss_of(Edit& edit, const catalog::Routine& gone) {
+  const CatalogPtr newest = edit.catalog();
+  for (const catalog::Routine& other : newest->routines()) {
+    if (other.name == gone.name && other.schema == gone.schema) {
+      return rebuild_indexes_reaching(edit, other);
     }
   }
 }

@@ -7,11 +7,13 @@ namespace baton::sql::ddl {
 
 void reindex(Edit& edit, const ast::Reindex& statement);
 
-// Call once the routine is saved. Bodies are text, so it follows any body that has the name as a
-// word.
+// Call once the routine is saved. It also checks the rows under a partition key that reaches it.
 void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed);
+// Call once a routine has been dropped or renamed, since its callers may now find an overload.
+void rebuild_indexes_after_loss_of(Edit& edit, const catalog::Routine& gone);
 
-// Of all that decides the results of the routines that it may call, found likewise.
-std::size_t hash_of_routines(const Index& index, const catalog::Catalog& catalog);
+// Call before computing the entries of an index or a partition key. It keeps all the routines that
+// those may call from changing, and throws 40001 if a fixed snapshot has older ones.
+void hold_routines_of(Edit& edit, const Index& index);
 
 }  // namespace baton::sql::ddl

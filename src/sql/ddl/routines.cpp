@@ -344,15 +344,18 @@ void alter_routine(Edit& edit, const ast::AlterRoutine& statement) {
   if (!gives_same_results(*old, routine)) {
     rebuild_indexes_reaching(edit, routine);
   }
+  if (old->name != routine.name) {
+    rebuild_indexes_after_loss_of(edit, *old);
+  }
 }
 
 void drop_routines(Edit& edit, const ast::DropRoutine& statement) {
   Dropper dropper(edit, statement.cascade);
-  std::vector<Oid> targets;
+  std::vector<Routine> targets;
   for (const ast::RoutineName& name : statement.names) {
     try {
       if (const auto routine = lock_named(edit, name, Demand::kOwnershipOfItOrSchema)) {
-        dropper.doom(targets.emplace_back(routine->oid));
+        dropper.doom(targets.emplace_back(*routine).oid);
         continue;
       }
       throw no_such_routine(name, *edit.catalog(), edit.context().facts.search_path());
@@ -364,8 +367,11 @@ void drop_routines(Edit& edit, const ast::DropRoutine& statement) {
       edit.skip_or_throw(statement.if_exists, error);
     }
   }
-  for (const Oid oid : targets) {
-    dropper.drop_routine(oid);
+  for (const Routine& routine : targets) {
+    dropper.drop_routine(routine.oid);
+  }
+  for (const Routine& routine : targets) {
+    rebuild_indexes_after_loss_of(edit, routine);
   }
 }
 

@@ -15,6 +15,7 @@
 #include "catalog/violations.h"
 #include "runtime/task.h"
 #include "sql/ddl/orphan_search.h"
+#include "sql/ddl/reindex.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/shared_scan.h"
 #include "sql/exec/crew.h"
@@ -436,6 +437,7 @@ void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
 }
 
 void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index) {
+  hold_routines_of(edit, index);
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   const SharedScan scan(

@@ -1,7 +1,8 @@
 #include "sql/ddl/temporary_meanings.h"
 
 #include "catalog/named_objects.h"
-#include "sql/ddl/reindex.h"
+#include "catalog/routine_reach.h"
+#include "sql/ddl/edit.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -48,7 +49,8 @@ void visit_meanings(const Table& table, const catalog::Catalog& catalog, Meaning
   }
   for (const Index& index : table.indexes) {
     if (catalog::calls_routines(index)) {
-      visit(absl::HashOf(index.oid, index.tree), hash_of_routines(index, catalog),
+      visit(absl::HashOf(index.oid, index.tree),
+            catalog::hash_of_routines(catalog, catalog::objects_used_by(index)),
             "Run REINDEX TABLE on it.");
     }
   }

@@ -323,8 +323,14 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
     for (const catalog::Index& index : table->indexes) {
       add_uses(kClassTable, index.oid, catalog::objects_used_by(index));
     }
+    if (table->partitioning) {
+      add_uses(kClassTable, table->oid, catalog::objects_used_by(table->partitioning->key));
+    }
     for (const catalog::Trigger& trigger : table->triggers) {
       add(kTriggerTable, trigger.oid, 'a', kClassTable, table->oid);
+      if (trigger.inherits != catalog::kNoOid) {
+        add(kTriggerTable, trigger.oid, 'P', kTriggerTable, trigger.inherits);
+      }
       add_uses(kTriggerTable, trigger.oid, catalog::objects_used_by(trigger));
     }
   }
