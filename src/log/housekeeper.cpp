@@ -59,7 +59,7 @@ void Housekeeper::release_before(Lsn recovery_start) {
 
 void Housekeeper::on_durable(Lsn position) {
   const Lsn segment = segments_.segment_start(position);
-  if (last_segment_.exchange(segment) != segment) {
+  if (last_segment_.exchange(segment) != segment || position >= next_fill_.load()) {
     doorbell_.ring();
   }
 }
@@ -119,6 +119,9 @@ void Housekeeper::run() {
 
     const bool wants_prepared = syncs_are_awaited_.load() && last_segment_.load() != opened_in;
     if (!wants_prepared || !prepare_ahead(end)) {
+      const bool is_preparing =
+          segments_.is_preparing() || (mirror_ != nullptr && mirror_->segments().is_preparing());
+      next_fill_ = is_preparing ? end + Segments::kFillStepBytes : Lsn{UINT64_MAX};
       doorbell_.wait_until(next_note);
     }
   }

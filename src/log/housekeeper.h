@@ -69,6 +69,7 @@ class Housekeeper {
 
   std::atomic<Lsn> recovery_start_{};
   std::atomic<Lsn> last_segment_{};
+  std::atomic<Lsn> next_fill_{Lsn{UINT64_MAX}};
   std::atomic<bool> syncs_are_awaited_ = false;
   std::atomic<bool> overgrown_ = false;
   std::atomic<bool> stopping_ = false;

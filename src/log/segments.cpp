@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "io/memory.h"
 #include "io/waiting_disk.h"
 #include "log/file_format.h"
 
@@ -21,9 +20,7 @@ constexpr const char* kUnwantedSuffix = ".old";
 constexpr std::size_t kPreparedAhead = 2;
 constexpr std::size_t kMostAhead = 12;
 
-// Filling a new file is paced, because a commit's sync waits for whatever the disk has queued.
-constexpr std::size_t kFillStepBytes = 256 << 10;
-constexpr auto kFillPause = std::chrono::microseconds(500);
+constexpr auto kFillPause = std::chrono::microseconds(200);
 
 }  // namespace
 
@@ -254,20 +251,35 @@ void Segments::shed_spares(Lsn end, Lsn files_end) {
 
 // It must not wait for room, which perhaps only recycling by the same thread can give.
 bool Segments::prepare_ahead(Lsn end) {
-  return count_ahead(end) < (disk_.allows(io::DiskUse::kSlack) ? kPreparedAhead : 1) &&
-         io::try_without_waiting([&] { fill_ahead(end); });
+  bool finished = false;
+  if (draft_ || count_ahead(end) < (disk_.allows(io::DiskUse::kSlack) ? kPreparedAhead : 1)) {
+    io::try_without_waiting([&] { finished = fill_ahead(end); });
+  }
+  return finished;
 }
 
-void Segments::fill_ahead(Lsn end) {
+bool Segments::fill_ahead(Lsn end) {
   const Path draft = dir_ / "prepared.new";
-  const auto file = create_draft(draft);
-  const io::Mapping zeros(kFillStepBytes);
-  for (std::uint64_t done = 0; done < bytes_; done += kFillStepBytes) {
-    file->write(io::kBlockBytes + done, zeros.first(std::min(kFillStepBytes, bytes_ - done)));
+  std::unique_ptr<io::File> file = std::move(draft_);
+  if (!file || !disk_.exists(draft)) {
+    filled_bytes_ = 0;
+    file = create_draft(draft);
+  }
+  const bool has_time = count_ahead(end) > 0 && disk_.allows(io::DiskUse::kSpares);
+  const std::uint64_t due =
+      has_time ? std::min(bytes_, (end - segment_start(end)) / 4 * 5) : bytes_;
+  for (; filled_bytes_ < due; filled_bytes_ += kFillStepBytes) {
+    file->write(io::kBlockBytes + filled_bytes_,
+                zeros_.first(std::min(kFillStepBytes, bytes_ - filled_bytes_)));
     std::this_thread::sleep_for(kFillPause);
+  }
+  if (filled_bytes_ < bytes_) {
+    draft_ = std::move(file);
+    return false;
   }
   file->sync();
   install_ahead(draft, end);
+  return true;
 }
 
 }  // namespace baton::log

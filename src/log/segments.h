@@ -22,6 +22,7 @@
 #include "base/ids.h"
 #include "base/thread_mutex.h"
 #include "io/disk.h"
+#include "io/memory.h"
 #include "io/remover.h"
 
 namespace baton::log {
@@ -69,8 +70,12 @@ class Segments {
   void recycle_before(Lsn oldest, Lsn end);
   // If room is tight, removes all but a few of the files ahead. None before `files_end` goes.
   void shed_spares(Lsn end, Lsn files_end);
-  // Makes one file if few lie ahead of `end`. Returns whether it did.
+  // Works on one more file if few lie ahead of `end`. Returns whether it finished one. While one
+  // is ready, the next is filled only a little faster than the log grows.
   bool prepare_ahead(Lsn end);
+  bool is_preparing() const { return draft_ != nullptr; }
+  // A commit's sync waits for whatever the disk has queued.
+  static constexpr std::uint64_t kFillStepBytes = 128 << 10;
 
  private:
   using Path = std::filesystem::path;
@@ -83,7 +88,7 @@ class Segments {
   void for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) const;
   bool read_from_twin(Lsn position, std::span<char> block) const;
   std::size_t count_ahead(Lsn end) const;
-  void fill_ahead(Lsn end);
+  bool fill_ahead(Lsn end);
   void install_ahead(const Path& file, Lsn end);
 
   io::Disk& disk_;
@@ -101,6 +106,10 @@ class Segments {
 
   std::unique_ptr<io::File> writing_;
   Lsn writing_start_{};
+
+  const io::Mapping zeros_{kFillStepBytes};
+  std::unique_ptr<io::File> draft_;
+  std::uint64_t filled_bytes_ = 0;
 
   io::Remover remover_;
 };
