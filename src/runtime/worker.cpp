@@ -19,6 +19,7 @@ namespace {
 // How long a busy worker goes without looking at its sockets.
 constexpr Duration kPollInterval = std::chrono::microseconds(150);
 constexpr Duration kLongestRound = std::chrono::microseconds(600);
+constexpr Duration kLongestUnseenBeforeNap = std::chrono::microseconds(60);
 // More time than this between yield points mostly means that the system gave the core to another
 // thread, which must not make a request look costly, or yield while it holds a hot lock.
 constexpr Duration kLongestStep = std::chrono::microseconds(100);
@@ -260,6 +261,10 @@ int attach_to_worker(Poller& poller) {
 }
 
 void Worker::sleep() {
+  // Requests that came during the round can still make the next batch.
+  if (rhythm_.is_kept() && now_ - last_poll_ > kLongestUnseenBeforeNap) {
+    return poll(0);
+  }
   if (alarm_at_ <= now_) {
     alarm_at_ = kNever;
   }
