@@ -1,5 +1,7 @@
 """`baton up`, `serve` and `status`, as an operator uses them."""
 
+import contextlib
+import os
 import socket
 import stat
 
@@ -79,6 +81,22 @@ def test_nodes_run_on_the_cores_that_they_are_given(start_cluster):
                             options=[f"--primary-cores={first}", f"--replica-cores={last}"])
     pinned = [psutil.Process(node["pid"]).cpu_affinity() for node in cluster.status()]
     assert pinned == [[first], [last]]
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_the_primarys_workers_are_pinned_only_on_cores_of_its_own(start_cluster, shared):
+    cores = psutil.Process().cpu_affinity()
+    if len(cores) < 3:
+        pytest.skip("needs three cores")
+    cluster = start_cluster(replicas=1, options=[f"--primary-cores={cores[0]},{cores[1]}",
+                                                 f"--replica-cores={cores[1 if shared else 2]}"])
+    threads = psutil.Process(cluster.status()[0]["pid"]).threads()
+    alone = set()
+    for thread in threads:
+        with contextlib.suppress(ProcessLookupError):
+            allowed = os.sched_getaffinity(thread.id)
+            alone |= allowed if len(allowed) == 1 else set()
+    assert alone == (set() if shared else set(cores[:2]))
 
 
 def test_replicas_get_parts_of_their_cores(start_cluster):

@@ -68,6 +68,13 @@ unsigned share_of_cores(const std::string& list, std::size_t replicas) {
   return std::max<unsigned>(CPU_COUNT(&cores) / replicas, 1);
 }
 
+bool primary_has_own_cores(const UpOptions& options, std::size_t nodes) {
+  cpu_set_t shared = parse_cores(options.primary_cores);
+  const cpu_set_t others = parse_cores(options.replica_cores);
+  CPU_AND(&shared, &shared, &others);
+  return nodes == 1 || CPU_COUNT(&shared) == 0;
+}
+
 }  // namespace
 
 std::string make_secret() { return random_hex(kSecretBytes); }
@@ -119,12 +126,15 @@ std::vector<server::Config> plan_nodes(std::vector<server::Config> nodes,
       node.cluster->page_copies = options.page_copies.value_or(node.cluster->page_copies);
     }
     if (i == 0) {
+      node.pin_workers =
+          options.primary_cores.empty() ? node.pin_workers : primary_has_own_cores(options, count);
       continue;
     }
     node.memory_bytes =
         options.replica_memory_bytes ? options.replica_memory_bytes : node.memory_bytes;
     if (i >= existing) {
       node.peer_port = 0;
+      node.pin_workers = false;
       node.page_server = i >= first_new_page_server;
     }
     if (node.page_server && options.page_server_memory_bytes) {
