@@ -7,8 +7,12 @@
 //
 // Sessions have a second one, which falls while replay is behind. Merging is spared that, since
 // replay waits for it.
+//
+// Fewer requests do not help a disk that is short of bytes a second. So work that can be put off
+// has a pace too, which slow syncs stop.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 
@@ -36,6 +40,11 @@ class DiskBudget {
   void note_sync(Duration took, Deadline now);
   unsigned depth(Rank rank, Deadline now) const;
 
+  // For any short write and sync of the log. Another node's commits may be on the same disk.
+  void note_any_sync(Duration took, Deadline now);
+  // For work that can be put off: 0 after a run of slow syncs, and 1 again some seconds later.
+  double spare_pace(Deadline now) const;
+
   // Before each batch of replay.
   void note_replay(Lsn next, Lsn saved, Deadline now);
   unsigned depth_for_sessions(Rank rank, Deadline now) const;
@@ -48,7 +57,14 @@ class DiskBudget {
   static constexpr Duration kLifetime = std::chrono::seconds(1);
   static constexpr Duration kHarmlessLag = std::chrono::milliseconds(20);
   static constexpr Duration kLagRound = std::chrono::milliseconds(10);
+  static constexpr Duration kSyncsRemembered = std::chrono::milliseconds(100);
+  static constexpr Duration kPaceRegainedIn = std::chrono::seconds(10);
 
+  static bool is_slow(Duration took, Duration quickest) {
+    return took > std::max(kHarmless, kSlowFactor * quickest);
+  }
+
+  std::atomic<Deadline> crowded_until_{};
   std::atomic<unsigned> depth_ = kMostDepth;
   std::atomic<Deadline> holds_until_{};
   std::atomic<unsigned> depth_by_lag_ = kMostDepth;
@@ -58,6 +74,9 @@ class DiskBudget {
   Duration quickest_ GUARDED_BY_LOCK(lock_) = Duration::max();
   unsigned syncs_ GUARDED_BY_LOCK(lock_) = 0;
   unsigned slow_syncs_ GUARDED_BY_LOCK(lock_) = 0;
+  Duration quickest_of_any_ GUARDED_BY_LOCK(lock_) = Duration::max();
+  Deadline last_sync_ GUARDED_BY_LOCK(lock_){};
+  double slow_share_ GUARDED_BY_LOCK(lock_) = 0;  // Of recent time.
   Lsn awaited_
       GUARDED_BY_LOCK(lock_){};  // It was saved at this time, and replay has yet to reach it.
   Deadline awaited_since_ GUARDED_BY_LOCK(lock_){};

@@ -1,6 +1,7 @@
 #include "log/writer.h"
 
 #include <algorithm>
+#include <random>
 
 #include "base/check.h"
 #include "base/schedule_point.h"
@@ -121,13 +122,18 @@ void Writer::write_batch(Lsn end, Awaited awaited) {
   schedule_point("log.before_write");
   const Deadline began = Clock::now();
   write_steps(segments_, end);
-  quickest_sync_.note((Clock::now() - began) /
+  const Deadline now = Clock::now();
+  quickest_sync_.note((now - began) /
                       static_cast<Duration::rep>(1 + (end - durable()) / kLongBatchBytes));
   // The time that a long batch takes says little of how busy the disk is.
   if (awaited == Awaited::kYes && end - durable() < kUnpromptedBytes) {
-    const Deadline now = Clock::now();
     io::DiskBudget::of_this_node().note_sync(now - began, now);
   }
+  if (end - durable() < kLongBatchBytes) {
+    io::DiskBudget::of_this_node().note_any_sync(now - began, now);
+  }
+  thread_local std::minstd_rand random(std::random_device{}());
+  unprompted_bytes_ = kUnpromptedBytes / 2 + random() % kUnpromptedBytes;
   if (mirror_ != nullptr) {
     schedule_point("log.before_mirror");
     write_steps(*mirror_, end);

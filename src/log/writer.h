@@ -58,7 +58,8 @@ class Writer {
     if (asleep_.load() && asleep_.exchange(false)) [[unlikely]] {
       doorbell_.ring();
     }
-    if (end > taken_.load(std::memory_order_relaxed) + kUnpromptedBytes) [[unlikely]] {
+    if (end > taken_.load(std::memory_order_relaxed) +
+                  unprompted_bytes_.load(std::memory_order_relaxed)) [[unlikely]] {
       request(end);
     }
   }
@@ -77,7 +78,8 @@ class Writer {
   bool wait(Lsn position, Deadline deadline);
 
  private:
-  // So much is written though nobody waits for it. A sync on the same disk waits for all of it.
+  // About so much is written though nobody waits for it. A sync on the same disk waits for all of
+  // it. It varies, or the replicas that share a disk would all write at the same instant.
   static constexpr std::size_t kUnpromptedBytes = 128 << 10;
 
   void run();
@@ -105,6 +107,7 @@ class Writer {
 
   std::atomic<Lsn> taken_{};  // A flush that will reach this position has begun.
   std::atomic<Lsn> batched_{};
+  std::atomic<std::size_t> unprompted_bytes_ = kUnpromptedBytes;
   std::atomic<bool> asleep_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<Duration> delay_{};

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/check.h"
+#include "io/disk_budget.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -34,6 +35,9 @@ constexpr double kMostFirstTurnSpeed = 4;
 // The log does not grow while a node recovers, so turns go by the clock until it has. A node that
 // is killed again and again then starts further on each time.
 constexpr Duration kTurnInRecovery = 2s;
+
+// A smaller cache has shorter turns, so as to restart soon.
+constexpr std::uint64_t kShortestTurnThatGivesWay = 1 << 30;
 
 // How often the pace is checked, while the log grows and at the slowest.
 constexpr Duration kBusyPoll = 5ms;
@@ -97,8 +101,10 @@ void Checkpointer::run() {
     const Duration turn = noted.back().checkpoint.redo < recovered_at
                               ? std::min(pace_.time, kTurnInRecovery)
                               : pace_.time;
-    const StepStart start{log_.appended(), Clock::now(), evictor_.tree_pages_written(),
-                          choose_speed(step), turn};
+    oldest_noted_at_ = noted.front().time;
+    captured_at_ = log_.appended();
+    StepStart start{log_.appended(), Clock::now(), evictor_.tree_pages_written(),
+                    choose_speed(step), turn};
     if (!write_stripe(step % kStepsInTurn, start, batch, stopped)) {
       return;
     }
@@ -204,7 +210,7 @@ bool Checkpointer::has_dirty_page(std::size_t group) const {
   return false;
 }
 
-bool Checkpointer::write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
+bool Checkpointer::write_stripe(std::size_t stripe, StepStart& start, WriteBatch& batch,
                                 const GiveUp& give_up) {
   std::size_t behind = 0;
   for (std::size_t group = stripe, groups = count_groups(); group < groups;) {
@@ -223,14 +229,44 @@ bool Checkpointer::write_stripe(std::size_t stripe, const StepStart& start, Writ
   return true;
 }
 
+// Returns whether it did. Where pages are evicted, most of the disk's work is not the checkpoint's.
+bool Checkpointer::give_way(StepStart& start) {
+  const Lsn position = std::max(log_.appended(), start.seen_position);
+  const Deadline now = Clock::now();
+  const std::uint64_t grown = position - std::exchange(start.seen_position, position);
+  const Duration passed = now - std::exchange(start.seen_time, now);
+  const double spare = io::DiskBudget::of_this_node().spare_pace(now);
+  if (spare == 1 || pace_.log_bytes < kShortestTurnThatGivesWay || start.turn < pace_.time ||
+      evictor_.has_evicted()) {
+    return false;
+  }
+  const Lsn redo = std::min(position, store_.last_checkpoint().redo);
+  const double turns_behind =
+      std::max(static_cast<double>(position - redo) / static_cast<double>(pace_.log_bytes),
+               std::chrono::duration<double>(now - oldest_noted_at_) / pace_.time);
+  // At the least speed, a turn is done by the time that it is three behind.
+  const double forgone = 1 - std::clamp((turns_behind - 1) / 2, spare, 1.0);
+  start.position = start.position + static_cast<std::uint64_t>(forgone * grown);
+  start.time += std::chrono::duration_cast<Duration>(forgone * passed);
+  // Writers are slowed if they get far past the last capture.
+  if (forgone > 0 && position > captured_at_ + pace_.log_bytes / kStepsInTurn &&
+      position < start.position + pace_.log_bytes / kStepsInTurn) {
+    captured_at_ = position;
+    capture_();
+  }
+  return forgone > 0;
+}
+
 // Returns whether it was ahead.
-bool Checkpointer::wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch) {
+bool Checkpointer::wait_for_progress(StepStart& start, double fraction, WriteBatch& batch) {
   const double share = fraction / kStepsInTurn / start.speed;
-  const Lsn position = start.position + static_cast<std::uint64_t>(share * pace_.log_bytes);
-  const Deadline time = start.time + std::chrono::duration_cast<Duration>(share * start.turn);
+  const auto bytes = static_cast<std::uint64_t>(share * pace_.log_bytes);
+  const auto time = std::chrono::duration_cast<Duration>(share * start.turn);
   const auto evictions = start.evictions + static_cast<std::uint64_t>(share * pace_.evictions);
+  bool gives_way = false;
   const auto is_ahead = [&] {
-    return log_.appended() < position && Clock::now() < time &&
+    gives_way = give_way(start);
+    return start.seen_position < start.position + bytes && start.seen_time < start.time + time &&
            evictor_.tree_pages_written() <= evictions;
   };
   hurry_if_needed();
@@ -241,7 +277,7 @@ bool Checkpointer::wait_for_progress(const StepStart& start, double fraction, Wr
       poll = kShrinkPause;
     }
     const Lsn before = log_.appended();
-    doorbell_.wait_until(std::min(time, after(poll)));
+    doorbell_.wait_until(std::min(gives_way ? kNever : start.time + time, after(poll)));
     poll = log_.appended() == before ? std::min(2 * poll, kIdlePoll) : kBusyPoll;
   }
   return was_ahead;

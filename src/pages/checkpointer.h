@@ -5,6 +5,9 @@
 // So a page is written at most once a turn, and recovery replays little more than one turn of log.
 // Writing all the pages and then starting again would replay up to two.
 //
+// A large cache that holds everything gives way while the log's syncs are slow. Recovery may then
+// replay up to three turns.
+//
 // While it is ahead of its pace, or has no room for a page, it gives disk space back. When room is
 // short (room.h), it takes whole checkpoints at full speed in between.
 //
@@ -67,11 +70,15 @@ class Checkpointer {
     std::uint64_t evictions;
     double speed;  // As a multiple of the pace.
     Duration turn;
+    // Giving way moves the first two on. It has been done up to here.
+    Lsn seen_position = position;
+    Deadline seen_time = time;
   };
 
   struct Note {
     Room::Mark pages;
     Checkpoint checkpoint;
+    Deadline time = Clock::now();
   };
 
   void run();
@@ -80,11 +87,11 @@ class Checkpointer {
   void hurry_if_needed();
   void make_room(WriteBatch& batch);
   void free_old_blocks_if_due();
-  bool write_stripe(std::size_t stripe, const StepStart& start, WriteBatch& batch,
-                    const GiveUp& give_up);
+  bool write_stripe(std::size_t stripe, StepStart& start, WriteBatch& batch, const GiveUp& give_up);
   bool write_side_by_side(std::size_t first, std::size_t end, std::size_t step, WriteBatch& batch,
                           const GiveUp& give_up);
-  bool wait_for_progress(const StepStart& start, double fraction, WriteBatch& batch);
+  bool wait_for_progress(StepStart& start, double fraction, WriteBatch& batch);
+  bool give_way(StepStart& start);
   double choose_speed(std::size_t step) const;
   bool give_back_space(WriteBatch& batch);
   void write_cleared_pages(WriteBatch& batch);
@@ -110,7 +117,9 @@ class Checkpointer {
   Lsn opened_at_{};
   double first_turn_speed_ = 1;  // Until a checkpoint reaches opened_at_.
 
-  Deadline next_space_check_;  // These two are the thread's own.
+  Deadline next_space_check_;  // These four are the thread's own.
+  Deadline oldest_noted_at_;
+  Lsn captured_at_{};
   bool is_shrinking_ = false;
 
   std::mutex commit_mutex_;

@@ -45,6 +45,23 @@ TEST(DiskBudget, OnlySessionsGiveWayWhileReplayIsBehind) {
   EXPECT_EQ(replay(0), DiskBudget::kMostDepth);
 }
 
+TEST(DiskBudget, HasNoPaceToSpareAfterARunOfSlowSyncsButIgnoresOneStall) {
+  DiskBudget budget;
+  Deadline now = Deadline{} + 1h;
+  const auto pace_after = [&](int syncs, Duration each) {
+    for (int sync = 0; sync < syncs; ++sync) {
+      budget.note_any_sync(each, now += std::max<Duration>(each, 10ms));
+    }
+    return budget.spare_pace(now);
+  };
+  EXPECT_EQ(pace_after(100, 4ms), 1);  // Perhaps the disk's own speed.
+  EXPECT_EQ(pace_after(100, 300us), 1);
+  EXPECT_EQ(pace_after(1, 1s), 1);
+  EXPECT_EQ(pace_after(10, 4ms), 0);
+  EXPECT_NEAR(pace_after(500, 300us), 0.5, 0.05);
+  EXPECT_EQ(pace_after(600, 300us), 1);
+}
+
 TEST(DiskBudget, FallsUntilSyncsAreQuickAndNoFurther) {
   BusyDisk disk{300us, 0us};
   disk.run(100);

@@ -1,6 +1,7 @@
 #include <future>
 #include <latch>
 
+#include "io/disk_budget.h"
 #include "pages/counters.h"
 
 namespace baton::pages {
@@ -92,6 +93,32 @@ TEST(Checkpoint, KeepsUpWithPagesThatNeverStopChangingAndReusesTheirSpace) {
   }
   EXPECT_TRUE(eventually([&] { return counters.storage.log().oldest() > log::kLogStart; }));
   EXPECT_LE(disk.bytes_in("/node/pages"), 32 * kPageBytes);
+}
+
+TEST(Checkpoint, OfALargeCacheGivesWayToSlowSyncsButStillComes) {
+  using namespace std::chrono_literals;
+  io::DiskBudget& budget = io::DiskBudget::of_this_node();
+  budget.note_any_sync(1us, Clock::now());
+  const auto crowd = [&] {
+    for (int sync = 0; sync < 20; ++sync) {
+      budget.note_any_sync(20ms, after(1min + sync * 20ms));
+    }
+  };
+  SimDisk disk;
+  StorageOptions options = tiny_storage(disk);
+  options.memory_bytes = 2ULL << 30;
+  options.checkpoint_log_bytes = 1 << 30;
+  options.checkpoint_time = 400ms;
+  Counters counters(options);
+  const Lsn start = counters.storage.last_checkpoint().redo;
+  crowd();
+  const Deadline began = Clock::now();
+  counters.lead();
+  EXPECT_TRUE(eventually([&] {
+    crowd();
+    return counters.storage.last_checkpoint().redo > start;
+  }));
+  EXPECT_GT(Clock::now() - began, 700ms);
 }
 
 TEST(Checkpoint, ComesSoonerWhenChangedPagesAreEvicted) {
