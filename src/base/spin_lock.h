@@ -12,10 +12,8 @@ namespace baton {
 class PlainSpinLock {
  public:
   void lock() {
-    while (held_.exchange(true, std::memory_order_acquire)) {
-      for (int spins = 0; held_.load(std::memory_order_relaxed); ++spins) {
-        spins < kSpinsBeforeYield ? relax_cpu() : std::this_thread::yield();
-      }
+    if (held_.exchange(true, std::memory_order_acquire)) [[unlikely]] {
+      lock_slowly();
     }
   }
   bool try_lock() {
@@ -25,7 +23,7 @@ class PlainSpinLock {
   void unlock() { held_.store(false, std::memory_order_release); }
 
  private:
-  static constexpr int kSpinsBeforeYield = 200;
+  void lock_slowly();
 
   std::atomic<bool> held_ = false;
 };
