@@ -85,3 +85,7 @@ It held its rate, and not its p99. One run each, with five pinned workers and th
 - At ten times the worst replica was a voter, whose range summaries had a p99 of 14 s. We infer that the disk's budget had left them one read in flight.
 - Writes alone at ten times, before merging, had a p99 of 10 to 12 ms at 20,000 a second, 10 to 14 at 25,000 and 18 to 33 at 30,000. At 40,000, from
   another machine and with six workers, the primary was saturated and a backlog of a second stayed.
+
+## Fifth question
+
+At fifty times, what takes p99 from 9 ms in the first minute to 15 once merging has begun, and what makes a voter's reports slow? The primary and its two voters answer that.
