@@ -80,3 +80,22 @@ about one in 25 of its recent ones was costly. One costly request alone changes 
 | By request and session (kept) | 12.7, 55 ms | 26 ms |
 
 On one machine the reports' p99 went from 371 to 84 ms, and their median from 2 to 27.
+
+## The same pile-up at the disk
+
+At fifty times the memory a replica's disk is the limit, and reports' p99 was 800 ms or more. The wait metrics showed half of the sessions
+queued for memory. The few scans that had it were slow, since reading ahead had a quarter of the disk, and each of their reads went to the back.
+
+A four-core voter with 400 MB, 167 sessions and 20,000 writes a second. The options took turns in one process, three times each:
+
+| Who goes first at the disk | p99 against the mean |
+|---|---|
+| Whoever asked first, with a quarter for reading ahead | 10 to 12 |
+| The same, but reading ahead counts as awaited for those who hold memory | 7.3 to 9.8 |
+| Reading ahead always counts as awaited | 7.1 to 11.7 |
+| Those who hold memory | 5.4 to 16. Statements with many reads then did the waiting |
+| **The oldest request, until it has had 5 ms of CPU** | 2.6 to 3.5, and once 7.4 |
+
+In milliseconds the last was 225 to 789, against 1,027 to 2,906 in the turns between, at much the same rate. The median report went from 20 ms to 100 or more.
+In an earlier trial of it, one of the two machines still had a p99 of 2.6 s for a minute after its restart, which was not traced.
+Ordering writers' reads in the same way gained reports nothing, and was left out.

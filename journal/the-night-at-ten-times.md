@@ -89,3 +89,15 @@ It held its rate, and not its p99. One run each, with five pinned workers and th
 ## Fifth question
 
 At fifty times, what takes p99 from 9 ms in the first minute to 15 once merging has begun, and what makes a voter's reports slow? The primary and its two voters answer that.
+
+Not merging. With writes alone, switches took turns for 3 s each, seven times:
+
+| | Requests over 10 ms, median |
+|---|---|
+| As it is | 0.26% |
+| No compacting, which was 40% of the bytes written | 0.18% |
+| Merges of 16 pages in place of 32 | 0.45% |
+| Merger and checkpointer at idle priority; off the workers' cores | 0.27%; 0.28%, each with a window of 25% or more |
+
+None was kept. The tail follows the time that the host takes from the primary: in windows of 12 s it took 0.01, 0.22, 0.43 and 1.28 cores, and
+0.2%, 1.1%, 3% and 27% of requests were over 10 ms. The reports' tail [was our own](short-and-long-work.md#the-same-pile-up-at-the-disk).

@@ -7,6 +7,7 @@
 #include "io/long_wait.h"
 #include "io/queue.h"
 #include "runtime/fiber.h"
+#include "runtime/worker.h"
 
 namespace baton::io {
 namespace {
@@ -35,6 +36,14 @@ Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
         fiber == nullptr || !fiber->is_unhurried || state_->asker != Asker::kShortWork;
     state_->goes_first =
         fiber != nullptr && fiber->holds_locks && state_->asker == Asker::kShortWork;
+    if (fiber != nullptr && state_->asker == Asker::kLongWork) {
+      // A short report keeps its place from read to read, and for its reading ahead. Otherwise
+      // those that read often, or have queued for memory, would do all the waiting.
+      const bool keeps_place =
+          fiber->kind() == runtime::Work::kMiddle && fiber->request_began != kNever;
+      state_->waits_since = keeps_place ? fiber->request_began : fiber->worker().now();
+      need = keeps_place ? Need::kNow : need;
+    }
     state_->requests = std::move(requests);
     state_->on_done = std::move(on_read);
     queue.add(state_, need);

@@ -30,7 +30,7 @@ struct Request {
   const char* to_write = nullptr;
 };
 
-// Reads that nobody waits for yet get a quarter of a full queue.
+// Reads that nobody waits for yet get a quarter of a full queue, unless they are a short report's.
 enum class Need : bool { kNow, kSoon };
 
 struct BatchState;

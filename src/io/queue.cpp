@@ -89,9 +89,10 @@ void Queue::add(std::shared_ptr<BatchState> batch, Need need) {
   constexpr int kMostPasses = 8;
   auto& line = lines_[raw(batch->asker)].waiting[raw(need)];
   must_start_soon_ = must_start_soon_ || batch->is_hurried;
-  const auto place =
-      batch->goes_first ? std::ranges::find(line, false, &BatchState::goes_first) : line.end();
-  if (place != line.end()) {
+  const auto place = batch->goes_first ? std::ranges::find(line, false, &BatchState::goes_first)
+                                       : std::ranges::upper_bound(line, batch->waits_since, {},
+                                                                  &BatchState::waits_since);
+  if (batch->goes_first && place != line.end()) {
     (*place)->goes_first = ++(*place)->times_passed == kMostPasses;
   }
   line.insert(place, std::move(batch));

@@ -31,6 +31,7 @@ struct BatchState {
   bool is_hurried;
   bool goes_first = false;  // Its reader holds a lock, or it has been passed often enough.
   int times_passed = 0;
+  Deadline waits_since{};  // Long work is served in this order.
   std::vector<Request> requests;
   Reads::OnRead on_done;  // For a write too.
   std::size_t started = 0;

@@ -64,6 +64,7 @@ class Fiber final : public Task,
   Deadline woken_at = kNever;  // Until it runs.
   Turn turn = Turn::kInOrder;
   Duration run_time{};
+  Deadline request_began = kNever;
   Duration worked{};              // On its present request.
   Duration keeps_place_until{};   // A value of `worked`.
   bool waited_for_batch = false;  // In its present request.

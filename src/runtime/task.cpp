@@ -164,6 +164,7 @@ void let_holders_pass() {
 void begin_short_work() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->begin_request();
+    fiber->request_began = fiber->worker().now();
     fiber->worker().rhythm().note_request(std::exchange(fiber->waited_for_batch, false));
   }
 }

@@ -201,6 +201,32 @@ TEST_P(Batch, TheReadsOfLockHoldersPassOthersButNotForEver) {
   EXPECT_EQ(order, "hhhhhhhhahhb");
 }
 
+TEST_P(Batch, ShortReportsAreServedOldestFirstAndLongOnesAsTheyAsk) {
+  std::string order;
+  std::latch finished(1);
+  runtime::Scheduler scheduler(1);
+  scheduler.spawn([&] {
+    runtime::Fiber& fiber = *runtime::Fiber::running();
+    CountingFile file;
+    file.is_open = true;
+    std::vector<Reads> all;
+    const auto ask = [&](char name, int minutes_old, Duration worked, Need need) {
+      fiber.request_began = Clock::now() - std::chrono::minutes(minutes_old);
+      fiber.worked = worked;
+      all.push_back(Reads({{&file, all.size() << 20, 100}}, need,
+                          [&, name](std::size_t, std::string_view) { order += name; }));
+    };
+    ask('L', 40, runtime::kLongWork, Need::kNow);
+    ask('c', 10, runtime::kMiddleWork, Need::kNow);
+    ask('a', 30, runtime::kMiddleWork, Need::kSoon);
+    ask('b', 20, runtime::kMiddleWork, Need::kNow);
+    std::ranges::for_each(all, [](Reads& reads) { reads.wait(Interruptible::kNo); });
+    finished.count_down();
+  });
+  finished.wait();
+  EXPECT_EQ(order, "abcL");
+}
+
 TEST_P(Batch, OnlyAHurriedReadIsStartedInTheMiddleOfARound) {
   const auto is_started = [](bool is_unhurried) {
     const runtime::Unhurried unhurried(is_unhurried);
