@@ -211,6 +211,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Making or dropping a slot failed and took effect](failed-slot-command-takes-effect.md)
 - [Many small batches under a foreign key got 53200](small-batches-exhaust-locks.md)
 - [Memory that statements had freed took a node past its limit](allocator-keeps-freed-memory.md)
+- [Code, new maps and background buffers were outside `memory`](uncounted-memory.md)
 - [No PostgreSQL could subscribe to a table with a generated key](generated-key-cannot-be-subscribed.md)
 - [No room was kept for a rollback after a crash](inherited-rollback-had-no-room.md)
 - [Nothing showed that shards had too few copies](too-few-copies-not-shown.md)

@@ -8,8 +8,6 @@
 namespace baton::pages {
 namespace {
 
-constexpr unsigned kMostBackupReaders = 8;
-
 // A format packs a page behind its header.
 Lsn position_of(const PageFormat* format, const StoredPage& page) {
   alignas(kCacheLineBytes) std::array<char, kPageBytes> whole;
@@ -37,7 +35,7 @@ void write_changes_after(Lsn since, PageId page, std::string_view queue, std::st
 }  // namespace
 
 BackupPages::BackupPages(Storage& storage, const PageSelection& selection)
-    : storage_(storage), selection_(selection), reading_(kMostBackupReaders, [] {
+    : storage_(storage), selection_(selection), reading_(kMostNeighbourReaders, [] {
         runtime::describe_thread("backup reader", runtime::Priority::kQueries);
       }) {}
 
@@ -74,7 +72,9 @@ bool BackupPages::begin_slice() {
 
 std::optional<PageBatch> BackupPages::next() {
   const unsigned depth = io::DiskBudget::of_this_node().depth(io::Rank::kPatient, Clock::now());
-  while (reading_.size() < std::min(depth, kMostBackupReaders) && start_batch()) {
+  while (reading_.size() <
+             std::min<std::size_t>(depth, affordable_readers(storage_.pool().capacity())) &&
+         start_batch()) {
   }
   if (reading_.size() == 0) {
     return std::nullopt;

@@ -60,6 +60,7 @@ struct QueueItem {
 }  // namespace
 
 ChangeQueues::~ChangeQueues() {
+  chunks_.free(spare_, spare_count_);
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (std::size_t number = 0; number <= groups_[group].last_chain; ++number) {
       Chain& each = chain(group, number);
@@ -102,8 +103,21 @@ void ChangeQueues::write(const Chain& chain, std::string_view last_bytes) {
                   });
 }
 
+void ChangeQueues::take_spare_chunk(Chain& chain) {
+  if (spare_count_ == 0) {
+    spare_ = chunks_.take_slab();
+    spare_count_ = ChunkPool::kChunksInSlab;
+  }
+  --spare_count_;
+  const ChunkId taken = spare_;
+  spare_ = std::exchange(chunks_[taken].older, std::exchange(chain.newest, taken));
+}
+
 bool ChangeQueues::append(Chain& chain, std::string_view items, ChunkPool::Force force) {
-  const std::size_t more = chunks_for(chain.bytes + items.size()) - chunks_for(chain.bytes);
+  std::size_t more = chunks_for(chain.bytes + items.size()) - chunks_for(chain.bytes);
+  for (; takes_slabs_ && more > 0; --more) {
+    take_spare_chunk(chain);
+  }
   if (more > 0 && !chunks_.grow(chain.newest, more, force)) {
     return false;
   }
@@ -217,7 +231,9 @@ void ChangeQueues::store(std::size_t first, Part part, Store to) {
   }
 }
 
-void ChangeQueues::mark_all_stored() {
+void ChangeQueues::end_load() {
+  takes_slabs_ = false;
+  chunks_.free(spare_, std::exchange(spare_count_, 0));
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (std::size_t number = 0; has_news_[group] && number <= groups_[group].last_chain;
          ++number) {

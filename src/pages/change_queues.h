@@ -51,8 +51,11 @@ class ChangeQueues {
   enum class Part : bool { kNew, kAll };
   using Store = absl::FunctionRef<void(std::size_t page, std::size_t before, std::string_view)>;
   void store(std::size_t first, Part part, Store to);
-  // As if that had been called for every group.
-  void mark_all_stored();
+
+  // Between these, memory is taken a slab at a time. Only the second is required: all that has been
+  // added then counts as stored.
+  void expect_large_load() { takes_slabs_ = true; }
+  void end_load();
 
  private:
   // Every chunk but the newest is full.
@@ -78,6 +81,7 @@ class ChangeQueues {
   // Valid until the thread's next call.
   std::string_view read(const Chain& chain, std::size_t first) const;
   bool append(Chain& chain, std::string_view items, ChunkPool::Force force);
+  void take_spare_chunk(Chain& chain);
   void write(const Chain& chain, std::string_view last_bytes);
   void share_out(std::size_t group, std::size_t last_chain);
 
@@ -88,6 +92,9 @@ class ChangeQueues {
   std::vector<bool> has_news_;  // For each group, so that a checkpoint need not look at them all.
   std::uint64_t total_bytes_ = 0;
   std::size_t count_ = 0;  // Of queues that are not empty.
+  bool takes_slabs_ = false;
+  ChunkId spare_ = ChunkId::kNone;
+  std::size_t spare_count_ = 0;
 };
 
 }  // namespace baton::pages

@@ -23,8 +23,9 @@ ChunkPool::ChunkPool(Frames* frames)
       slabs_(reinterpret_cast<Chunk**>(slab_memory_.data())) {}
 
 void ChunkPool::fit_to(std::uint64_t stored_pages) {
-  allowed_slabs_ = std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes,
-                                           most_slabs_ / 2, most_slabs_);
+  const std::size_t most = std::min(most_slabs_, (frames_->capacity() - frames_->ceded()) / 2);
+  allowed_slabs_ =
+      std::clamp<std::size_t>(stored_pages * kWantedBytesForAPage / kPageBytes, most / 2, most);
   bytes_for_a_page_ = stored_pages == 0 ? 0 : allowed_slabs_ * kPageBytes / stored_pages;
 }
 
@@ -34,19 +35,31 @@ double ChunkPool::fullness() const {
              std::max<std::size_t>(allowed_slabs_.load(std::memory_order_relaxed), 1) * kPageBytes);
 }
 
-bool ChunkPool::add_slab(Force force) {
+std::size_t ChunkPool::add_slab(Frame* frame) {
   const std::size_t slab = borrowed_.size() + forced_.size();
-  if (Frame* frame = borrowed_.size() < most_slabs_ ? frames_->try_take_free() : nullptr) {
-    slabs_[slab] = reinterpret_cast<Chunk*>(borrowed_.emplace_back(frame)->bytes.data());
-  } else if (force == Force::kYes) {
-    slabs_[slab] = forced_.emplace_back().data();
-  } else {
-    return false;
-  }
+  slabs_[slab] = frame != nullptr
+                     ? reinterpret_cast<Chunk*>(borrowed_.emplace_back(frame)->bytes.data())
+                     : forced_.emplace_back().data();
+  return slab;
+}
+
+ChunkId ChunkPool::link_slab(std::size_t slab, ChunkId older) const {
   for (std::uint32_t index = kChunksInSlab; index-- > 0;) {
-    slabs_[slab][index].older = std::exchange(free_, ChunkId(slab * kChunksInSlab + index + 1));
+    slabs_[slab][index].older = std::exchange(older, ChunkId(slab * kChunksInSlab + index + 1));
   }
-  return true;
+  return older;
+}
+
+ChunkId ChunkPool::take_slab() {
+  Frame* frame = most_slabs_ > 0 ? frames_->try_take_free() : nullptr;
+  std::unique_lock lock(lock_);
+  if (frame != nullptr && borrowed_.size() >= most_slabs_) {
+    frames_->give_back(*std::exchange(frame, nullptr));
+  }
+  const std::size_t slab = add_slab(frame);
+  used_ += kChunksInSlab;
+  lock.unlock();
+  return link_slab(slab, ChunkId::kNone);
 }
 
 bool ChunkPool::grow(ChunkId& newest, std::size_t count, Force force) {
@@ -54,7 +67,9 @@ bool ChunkPool::grow(ChunkId& newest, std::size_t count, Force force) {
   const std::size_t before = used_.load(std::memory_order_relaxed);
   bool fits = force == Force::kYes || before + count <= allowed_slabs_ * kChunksInSlab;
   while (fits && before + count > (borrowed_.size() + forced_.size()) * kChunksInSlab) {
-    fits = add_slab(force);
+    Frame* frame = borrowed_.size() < most_slabs_ ? frames_->try_take_free() : nullptr;
+    fits = frame != nullptr || force == Force::kYes;
+    free_ = fits ? link_slab(add_slab(frame), free_) : free_;
   }
   for (std::size_t each = 0; fits && each < count; ++each) {
     const ChunkId taken = free_;

@@ -37,6 +37,9 @@ class ChunkPool {
   // forced in, even if this node now has less memory than it had then.
   enum class Force : bool { kNo, kYes };
   bool grow(ChunkId& newest, std::size_t count, Force force);
+  // Forces in a chain of kChunksInSlab. Threads that load queues do not wait for each other here.
+  static constexpr std::uint32_t kChunksInSlab = kPageBytes / sizeof(Chunk);
+  ChunkId take_slab();
   // Frees so many, from `newest` on.
   void free(ChunkId& newest, std::size_t count);
 
@@ -56,10 +59,11 @@ class ChunkPool {
   static constexpr double kMergingDue = 0.93;
 
  private:
-  static constexpr std::uint32_t kChunksInSlab = kPageBytes / sizeof(Chunk);
   using Slab = std::array<Chunk, kChunksInSlab>;
 
-  bool add_slab(Force force) REQUIRES_LOCK(lock_);
+  // In the frame, or without one on the heap. Returns its number.
+  std::size_t add_slab(Frame* frame) REQUIRES_LOCK(lock_);
+  ChunkId link_slab(std::size_t slab, ChunkId older) const;
 
   alignas(kCacheLineBytes) Frames* const frames_;
   const std::size_t most_slabs_;

@@ -12,7 +12,6 @@
 namespace baton::pages {
 namespace {
 
-constexpr std::size_t kCopyReaders = 8;
 constexpr std::size_t kMostPagesInChunk = 1024;
 // The sink waits for 30 s, and this may be waited twice.
 constexpr Duration kCopyWaitLimit = std::chrono::seconds(10);
@@ -22,7 +21,7 @@ constexpr Duration kCopyWaitLimit = std::chrono::seconds(10);
 FolderSource::FolderSource(Storage& storage, Hear hear)
     : storage_(storage),
       hear_(std::move(hear)),
-      reading_(kCopyReaders, [] { runtime::describe_thread("folder copy"); }) {
+      reading_(kMostNeighbourReaders, [] { runtime::describe_thread("folder copy"); }) {
   CopyOffer offer = hear_ ? CopyOffer::decode(this->hear()) : CopyOffer{};
   offered_ = std::move(offer.slices);
   if (!offer.unfinished || !try_resume(*offer.unfinished)) {
@@ -169,7 +168,8 @@ void FolderSource::add_pages() {
   if (offered_.erase(slice_start(PageId{raw(next_page_) - 1})) > 0) {
     fingerprints_ = hear();
   }
-  while (reading_.size() < kCopyReaders && pages_started_ < pages_.size()) {
+  while (reading_.size() < affordable_readers(storage_.pool().capacity()) &&
+         pages_started_ < pages_.size()) {
     start_reading();
   }
   if (reading_.size() == 0) {

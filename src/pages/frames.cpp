@@ -1,5 +1,8 @@
 #include "pages/frames.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -18,6 +21,12 @@ constexpr std::size_t kOverrunBytes = 128 << 10;
 
 constexpr std::size_t kShareKeptDivisor = 32;
 constexpr std::size_t kMostKeptFrames = 256;
+
+// Queues may take half of the rest, and hot rows an eighth of it all.
+constexpr std::size_t kShareCededDivisor = 4;
+constexpr std::size_t kFewestBlocksThatCede = 1024;
+// Some blocks never come free, so for each that is yet to be retired, any of so many will do.
+constexpr std::size_t kCandidatesForRetiring = 8;
 
 constexpr std::size_t kWarmStepBytes = 2 << 20;
 constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
@@ -78,7 +87,8 @@ Frames::Frames(std::size_t capacity, const PageFormat* format)
       frames_(reinterpret_cast<Frame*>(frame_memory_.data())),
       buckets_(reinterpret_cast<std::atomic<Frame*>*>(bucket_memory_.data())),
       shared_{.format = format},
-      free_count_(capacity) {
+      free_count_(capacity),
+      end_of_blocks_(capacity) {
   free_blocks_.reserve(capacity);
   // Nothing else may settle in the memory that the cache will want.
   runtime::residence::adjust_ordinary(-static_cast<std::int64_t>(block_memory_.size()));
@@ -129,7 +139,7 @@ void Frames::remove(Frame& frame) {
 // A first touch under the lock would keep every other taker spinning for as long.
 void Frames::touch_next_block() {
   if (const std::size_t index = used_blocks_.load(std::memory_order_relaxed);
-      index < capacity_ && index * sizeof(Block) >= warm_.load(std::memory_order_relaxed)) {
+      index < end_of_blocks_ && index * sizeof(Block) >= warm_.load(std::memory_order_relaxed)) {
     block_memory_.populate(index * sizeof(Block) / io::kBlockBytes * io::kBlockBytes,
                            io::kBlockBytes);
   }
@@ -178,9 +188,53 @@ bool Frames::give_back_memory(char* memory) {
   if (block.is_cut && !pieces_.give_back(block, memory)) {
     return false;
   }
+  if (const std::size_t owed = ceded() - retired_, index = &block - blocks_;
+      owed > 0 && index + ceded() + kCandidatesForRetiring * owed >= capacity_ && free_count() > 0)
+      [[unlikely]] {
+    retire(index);
+    return true;
+  }
   free_blocks_.push_back(&block);
   free_count_.store(free_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   return true;
+}
+
+bool Frames::cede(std::size_t bytes) {
+  const std::scoped_lock lock(free_lock_);
+  const std::size_t wanted = ceded() + bytes / sizeof(Block);
+  ceded_ =
+      std::min(wanted, capacity_ >= kFewestBlocksThatCede ? capacity_ / kShareCededDivisor : 0);
+  while (retired_ < ceded() && used_blocks_ < end_of_blocks_ && free_count() > 0) {
+    retire(--end_of_blocks_);
+    --free_count_;
+  }
+  return ceded() == wanted;
+}
+
+void Frames::retire(std::size_t block) {
+  ++retired_;
+  newly_retired_.push_back(block);
+  has_newly_retired_ = true;
+}
+
+// A block shares its first and last pages of memory with its neighbours. A stale reader gets zeros.
+void Frames::release_retired() {
+  std::unique_lock lock(free_lock_);
+  has_newly_retired_ = false;
+  const std::vector<std::size_t> blocks = std::exchange(newly_retired_, {});
+  lock.unlock();
+  const std::size_t page = getpagesize();
+  is_released_.resize(capacity_ + 1);
+  for (const std::size_t block : blocks) {
+    is_released_[block] = true;
+    const std::size_t first = block - (block > 0 && is_released_[block - 1] ? 1 : 0);
+    const std::size_t from = (first * sizeof(Block) + page - 1) / page * page;
+    const std::size_t to =
+        (block + (is_released_[block + 1] ? 2 : 1)) * sizeof(Block) / page * page;
+    // Or the kernel would fill the gap again, to make a huge page.
+    madvise(block_memory_.data() + from, block_memory_.size() - from, MADV_NOHUGEPAGE);
+    madvise(block_memory_.data() + from, to - from, MADV_DONTNEED);
+  }
 }
 
 Frame* Frames::try_take_free(Take take) {
@@ -304,9 +358,14 @@ std::size_t Frames::warm_target() const {
 }
 
 void Frames::warm() {
-  for (; needs_warming(); warm_ += kWarmStepBytes) {
-    block_memory_.populate(warm_, kWarmStepBytes);
+  for (; warm_ < warm_target(); warm_ += kWarmStepBytes) {
+    if (warm_ + kWarmStepBytes <= (capacity_ - ceded()) * sizeof(Block)) {
+      block_memory_.populate(warm_, kWarmStepBytes);
+    }
     runtime::residence::adjust_ordinary(kWarmStepBytes);
+  }
+  if (has_newly_retired_) {
+    release_retired();
   }
 }
 

@@ -208,8 +208,18 @@ class Frames {
     return cleared_.load() >= least && cleared_.exchange(0) > 0;
   }
 
+  // Leaves so much more of the pool's memory to something else, for good, but at most a quarter of
+  // it in all. Returns whether that sufficed. Blocks are *retired* as they come free, and only near
+  // the pool's end, so that the rest keeps its huge pages.
+  bool cede(std::size_t bytes);
+  std::size_t ceded() const { return ceded_.load(std::memory_order_relaxed); }  // In blocks.
+
   // The first touch of memory can take milliseconds, so one background thread does it ahead of use.
-  bool needs_warming() const { return warm_.load(std::memory_order_relaxed) < warm_target(); }
+  // It also gives retired blocks back to the kernel.
+  bool needs_warming() const {
+    return warm_.load(std::memory_order_relaxed) < warm_target() ||
+           has_newly_retired_.load(std::memory_order_relaxed);
+  }
   void warm();
 
  private:
@@ -226,11 +236,13 @@ class Frames {
   }
   std::size_t warm_target() const;
   void touch_next_block();
+  void release_retired();
   bool try_move(Frame& frame, char* piece, bool& freed_block);
   // These need free_lock_.
   Block* take_block(Take take);
   char* take_piece(const Frame& owner, std::size_t bytes);
   bool give_back_memory(char* memory);
+  void retire(std::size_t block);
   SpinLock& bucket_lock(PageId page);
   std::atomic<Frame*>& link_to(PageId page);
 
@@ -249,6 +261,8 @@ class Frames {
   Frame::Shared shared_;
   alignas(kCacheLineBytes) std::atomic<std::size_t> warm_ = 0;  // Bytes.
   std::atomic<std::size_t> cleared_ = 0;
+  std::atomic<bool> has_newly_retired_ = false;
+  std::vector<bool> is_released_;  // By block. For the thread that warms.
 
   SpinLock free_lock_;
   // These are changed under free_lock_.
@@ -259,6 +273,10 @@ class Frames {
   std::atomic<std::size_t> free_count_;  // Counts unused blocks too.
   Pieces pieces_;
   std::atomic<std::size_t> parts_ = 0;
+  std::atomic<std::size_t> ceded_ = 0;
+  std::size_t retired_ = 0;
+  std::vector<std::size_t> newly_retired_;
+  std::atomic<std::size_t> end_of_blocks_;  // Later ones were retired before their first use.
 };
 
 }  // namespace baton::pages

@@ -1,5 +1,7 @@
 #include "pages/local_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <vector>
@@ -25,7 +27,7 @@ constexpr std::size_t kSlicesCommittedByAThread = 128;
 
 void for_slices(std::size_t count, std::size_t for_a_thread,
                 absl::FunctionRef<void(std::size_t)> work) {
-  constexpr std::size_t kMostThreads = 16;
+  constexpr std::size_t kMostThreads = 32;
   if (const std::size_t threads = std::min(count / for_a_thread, kMostThreads); threads > 1) {
     return run_tasks(threads, count, [&](std::size_t, std::size_t index) { work(index); });
   }
@@ -68,7 +70,9 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally, Da
     const auto first = in.varint<PageId>();
     roots.emplace_back(first, SliceRoot::read(in, version));
   }
-  for_slices(roots.size(), kSlicesReadByAThread, [&](std::size_t index) {
+  const bool has_long_journals =
+      std::ranges::any_of(roots, [](const auto& each) { return !each.second.folds.empty(); });
+  for_slices(roots.size(), has_long_journals ? 2 : kSlicesReadByAThread, [&](std::size_t index) {
     auto& [first, root] = roots[index];
     std::shared_ptr<Slice> slice;
     try {
@@ -91,6 +95,10 @@ LocalStore::LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally, Da
 std::shared_ptr<Slice> LocalStore::add(PageId first, std::shared_ptr<Slice> slice) {
   if (const std::size_t number = raw(first) / pages_in_slice(first); number < kQuickSlices) {
     quick_slices_[number] = slice.get();
+  }
+  if (frames_ != nullptr && !frames_->cede(bytes_ceded_for(first))) {
+    frames_ = nullptr;
+    spdlog::warn("the page maps have outgrown their room in this node's memory; give it more");
   }
   return slices_[first] = std::move(slice);
 }

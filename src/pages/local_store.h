@@ -25,6 +25,12 @@ void require_known_format(const std::filesystem::path& dir);
 
 class LocalStore : public PageStore {
  public:
+  // A slice's map, with what it knows of its blocks and queues, takes about a megabyte. The pool
+  // leaves room for those of all tree slices but the first.
+  static std::size_t bytes_ceded_for(PageId first) {
+    return first == PageId{} || is_version_page(first) ? 0 : 16 * pages_in_slice(first);
+  }
+
   // Changes nothing on disk, so that a folder that is refused stays untouched.
   enum class DamagedSlices : bool { kRefuse, kLeaveOut };
   LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally,
@@ -35,6 +41,12 @@ class LocalStore : public PageStore {
   // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
   // One of an earlier format is given today's.
   void prepare() WITHOUT_LOCK_CHECKS;
+
+  // For slices that are added from now on.
+  void take_room_for_maps_from(Frames& frames) {
+    const std::scoped_lock lock(mutex_);
+    frames_ = &frames;
+  }
 
   const PageFormat* format() const { return format_; }
 
@@ -129,6 +141,7 @@ class LocalStore : public PageStore {
   // Never held across I/O, so a fiber may take it.
   mutable ThreadMutex mutex_;
   Slices slices_ GUARDED_BY_LOCK(mutex_);
+  Frames* frames_ GUARDED_BY_LOCK(mutex_) = nullptr;
   PageId versions_start_ GUARDED_BY_LOCK(mutex_) = kFirstVersionPage;
   Checkpoint checkpoint_ GUARDED_BY_LOCK(mutex_);
 };

@@ -7,6 +7,7 @@
 #include "io/batch.h"
 #include "io/memory.h"
 #include "pages/changes.h"
+#include "runtime/heap.h"
 
 namespace baton::pages {
 namespace {
@@ -125,6 +126,13 @@ std::vector<PageId> read_neighbours(const LocalStore& store, std::span<const Pag
     read_side_by_side(few, buffer, take);
   }
   return passed;
+}
+
+// With what it has read, each takes about 4 MB, and never waits for room in the heap.
+std::size_t affordable_readers(std::size_t frames) {
+  constexpr std::size_t kFramesForAReader = 1024;
+  return std::clamp<std::size_t>(runtime::heap::is_tight() ? 0 : frames / kFramesForAReader, 1,
+                                 kMostNeighbourReaders);
 }
 
 }  // namespace baton::pages

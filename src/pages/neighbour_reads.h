@@ -27,4 +27,8 @@ struct StoredPage {
 std::vector<PageId> read_neighbours(const LocalStore& store, std::span<const PageId> pages,
                                     absl::FunctionRef<void(const StoredPage&)> visit);
 
+// How many threads a copy or a backup may give to that now, on a node with so many frames.
+inline constexpr std::size_t kMostNeighbourReaders = 8;
+std::size_t affordable_readers(std::size_t frames);
+
 }  // namespace baton::pages

@@ -26,6 +26,9 @@ namespace {
 // So many pages are looked at before the lock is let go.
 constexpr std::size_t kPagesInOneLook = 128;
 constexpr std::size_t kJournalBytesInOneWrite = 16 * kPageBytes;
+// A whole journal can be larger than a small node's memory.
+constexpr std::size_t kJournalPagesInOneRead = 64;
+constexpr std::size_t kLongestJournalItem = ChangeQueues::kMostBytes + 64;
 constexpr std::size_t kSmallJournalBytes = 16 * io::kBlockBytes;
 // These fill one block.
 constexpr std::size_t kAmendmentsInPage = 390;
@@ -52,8 +55,9 @@ double stagger(PageId first) {
 
 }  // namespace
 
+// A kind plus a number stands for that kind's pages from that one on.
 PageId Slice::own_page_id(std::uint64_t kind, std::size_t index) const {
-  return PageId{kind | (raw(first_) + index)};
+  return PageId{kind + raw(first_) + index};
 }
 
 bool Slice::read_copy(PageId id, Extent extent, char* out) const {
@@ -203,19 +207,18 @@ void Slice::load_journal() {
   }
   root_.journal.insert(root_.journal.begin(), folded.begin(), folded.end());
 
-  const std::string stream = read_own_pages(kJournalPage, root_.journal);
-  for (ByteReader from(stream); !from.done();) {
+  const auto load_item = [this](ByteReader& from) WITHOUT_LOCK_CHECKS {
     const std::size_t number = from.varint();
     if (number == 0) {
       from.bytes(from.remaining() % kPageBytes);
-      continue;
+      return;
     }
     const std::size_t index = number - 1;
     const auto checksum = from.fixed<std::uint32_t>();
     const std::size_t before = from.varint();
     const std::string_view list = from.sized();
     if (index >= map_.size() || map_[index].sectors == 0 || map_[index].checksum != checksum) {
-      continue;  // The page has been written since.
+      return;  // The page has been written since.
     }
     if (before == 0) {
       queues_.clear(index);
@@ -224,8 +227,24 @@ void Slice::load_journal() {
       queues_.add(index, list, ChunkPool::Force::kYes);
       last_recovered_ = std::max(last_recovered_, last_position(list));
     }
+  };
+  if (root_.journal.size() > kJournalPagesInOneRead) {
+    queues_.expect_large_load();
   }
-  queues_.mark_all_stored();
+  std::string stream;
+  for (std::size_t first = 0, end = 0; first < root_.journal.size(); first = end) {
+    end = std::min(first + kJournalPagesInOneRead, root_.journal.size());
+    const std::size_t left_over = stream.size();
+    stream.resize(left_over + (end - first) * kPageBytes);
+    read_own_pages(kJournalPage + first, std::span(root_.journal).subspan(first, end - first),
+                   &stream[left_over]);
+    ByteReader from(stream);
+    while (from.remaining() > (end < root_.journal.size() ? kLongestJournalItem : 0)) {
+      load_item(from);
+    }
+    stream.erase(0, stream.size() - from.remaining());
+  }
+  queues_.end_load();
 }
 
 // ---- Storing ----

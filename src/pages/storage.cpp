@@ -34,15 +34,11 @@ Packing packing_of(const StorageOptions& options) {
   return only_lends && options.packing == Packing::kWhenShort ? Packing::kOnLoad : options.packing;
 }
 
-// A slice's map, with what it knows of its blocks and queues, takes about a megabyte. The pool
-// leaves room for those of all but the first.
 std::size_t count_frames(const Folder& folder) {
-  constexpr std::size_t kBytesForASlice = 16 * pages_in_slice(PageId{});
   std::size_t for_maps = 0;
   if (folder.disk().exists(folder.pages_dir())) {
     for (const std::string& name : folder.disk().list(folder.pages_dir())) {
-      const PageId first{log::parse_numbered_name(name).value_or(0)};
-      for_maps += first != PageId{} && !is_version_page(first) ? kBytesForASlice : 0;
+      for_maps += LocalStore::bytes_ceded_for(PageId{log::parse_numbered_name(name).value_or(0)});
     }
   }
   const std::size_t most = folder.pool_bytes() / 2;
@@ -73,6 +69,7 @@ Storage::Storage(const StorageOptions& options)
       merger_(frames_, evictor_, pool_, local_, store_, chunks_, log_, tally_),
       warmer_(frames_, pool_, local_, tally_),
       checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
+  local_.take_room_for_maps_from(frames_);
   store_.set_kept_pages(kept_);
   room_.settle(Room::Mark{frames_.dirtied() - std::min(frames_.dirtied(), kept_.dirty)},
                store_.last_checkpoint().redo);

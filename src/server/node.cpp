@@ -46,13 +46,29 @@ std::size_t storage_memory(const Config& config) {
   return working / 100 * 95 - std::min(kSessionsBytes, working / 100 * 25);
 }
 
+unsigned worker_count(const Config& config) {
+  return config.workers == 0 ? runtime::allowed_cores() : config.workers;
+}
+
+// The code of the program and its libraries is locked in memory, and each worker has buffers for
+// the disk, of which the fixed part covers a few. A small budget has no room for all that.
+std::size_t program_memory(const Config& config) {
+  constexpr std::uint64_t kCodeBytes = 28 << 20;
+  constexpr std::uint64_t kWorkerBytes = 1 << 20;
+  constexpr unsigned kWorkersInFixedPart = 4;
+  constexpr std::uint64_t kSmallBudgetBytes = 96 << 20;
+  const unsigned workers = std::max(worker_count(config), kWorkersInFixedPart);
+  return std::min(kCodeBytes + (workers - kWorkersInFixedPart) * kWorkerBytes,
+                  (std::max(memory_of(config), kSmallBudgetBytes) - kSmallBudgetBytes) / 4);
+}
+
 // Under a load, the threads that write pages take more buffers than the fixed part has room for. A
 // very small budget is overrun by those too.
 std::size_t cache_memory(const Config& config) {
   constexpr std::uint64_t kWriteBuffersBytes = 8 << 20;
   const std::uint64_t spare =
       std::max(working_memory(config), kFixedMemoryBytes) - kFixedMemoryBytes;
-  return storage_memory(config) - std::min(kWriteBuffersBytes, spare / 2);
+  return storage_memory(config) - std::min(kWriteBuffersBytes, spare / 2) - program_memory(config);
 }
 
 // A node may go a tenth and 64 MB past `memory`. Some of that is kept for what is not measured:
@@ -67,10 +83,6 @@ std::size_t heap_limit(const Config& config) {
 // One operator takes at most half of this. On a small node, most of the heap is the overrun.
 std::size_t query_memory(const Config& config) {
   return std::max(working_memory(config) / 10, heap_limit(config) / 4);
-}
-
-unsigned worker_count(const Config& config) {
-  return config.workers == 0 ? runtime::allowed_cores() : config.workers;
 }
 
 std::vector<sql::ReplicaRow> replica_rows(const cluster::Door::Replicas& replicas) {

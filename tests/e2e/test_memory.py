@@ -1,6 +1,7 @@
 """A node keeps to its memory budget, with data five times larger."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from driver import data
@@ -10,11 +11,17 @@ BUDGET_MB = 64
 ACCOUNTS = 1_400_000
 
 
+def status_mb(pid, key):
+    return int(re.search(rf"{key}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
+
+
 def peak_resident_mb(pid):
-    """Without the program's own code, which the kernel shares and can drop."""
-    status = Path(f"/proc/{pid}/status").read_text()
-    peak, code = (int(re.search(rf"{key}:\s*(\d+)", status)[1]) for key in ("VmHWM", "RssFile"))
-    return (peak - code) / 1024
+    return status_mb(pid, "VmHWM")
+
+
+def peak_without_code_mb(pid):
+    """So small a budget has no room for the program itself."""
+    return peak_resident_mb(pid) - status_mb(pid, "RssFile")
 
 
 def test_data_five_times_the_budget(start_cluster):
@@ -24,7 +31,7 @@ def test_data_five_times_the_budget(start_cluster):
     with Payers(cluster, ACCOUNTS) as payers:
         payers.wait_for(5000)
     payers.check()
-    peaks = [peak_resident_mb(node["pid"]) for node in cluster.status()]
+    peaks = [peak_without_code_mb(node["pid"]) for node in cluster.status()]
     assert max(peaks) <= BUDGET_MB, peaks
 
 
@@ -40,4 +47,18 @@ def test_a_transaction_twice_the_budget_is_streamed(start_cluster):
              "-f", output, "-o", "proto_version=1", "-o", "publication_names=p")
     assert output.read_bytes().count(b"x" * 1024) == rows
     output.unlink()
-    assert peak_resident_mb(node.status()[0]["pid"]) <= BUDGET_MB
+    assert peak_without_code_mb(node.status()[0]["pid"]) <= BUDGET_MB
+
+
+def test_a_small_node_is_copied_within_its_budget(start_cluster, baton, tmp_path):
+    node = start_cluster(replicas=0, memory=f"{BUDGET_MB}MB")
+    node.psql("""CREATE TABLE t AS SELECT sha512(i::text::bytea), sha384(i::text::bytea)
+                 FROM generate_series(1, 600000) AS i; CHECKPOINT""")
+
+    def back_up(number):
+        return baton("backup", "take", "--dir", node.folder, "--folder", tmp_path / f"to{number}")
+
+    with ThreadPoolExecutor() as threads:
+        for done in threads.map(back_up, range(4)):
+            assert done.returncode == 0, done.stderr
+    assert peak_without_code_mb(node.status()[0]["pid"]) <= BUDGET_MB

@@ -195,6 +195,35 @@ TEST_F(StoredQueues, TheJournalDoesNotGrowWithTheChangesThatHaveBeenMerged) {
   EXPECT_LT(disk_.bytes_in("/node/pages"), 600U << 10);
 }
 
+TEST_F(StoredQueues, AJournalThatTakesSeveralReadsGivesEveryQueueBack) {
+  std::mt19937_64 random(1);
+  std::map<PageId, std::string> queues;
+  for (std::uint64_t position = 1; position <= 600; ++position) {
+    const PageId page{100 + random() % 200};
+    if (!queues.contains(page)) {
+      std::string image;
+      ByteWriter(image).fixed(Lsn{}).fixed(page).bytes(page_body(page, 1));
+      store_.write(std::array{PageImage{page, image.data()}});
+    }
+    const std::size_t room = ChangeQueues::kMostBytes - queues[page].size();
+    std::string list;
+    add_change(Lsn{position}, std::string(random() % room / 2, static_cast<char>(position)), list);
+    ASSERT_TRUE(store_.queue_anyway(page, list));
+    queues[page] += list;
+    if (position % 100 == 0) {
+      commit();
+    }
+  }
+  const auto after_cut = disk_.after_power_cut(0);
+  const BareStore reopened(Folder(tiny_storage(*after_cut), Folder::Purpose::kOpen));
+  EXPECT_EQ(reopened.chunks.used_bytes(), store_.chunks.used_bytes());
+  for (const auto& [page, queue] : queues) {
+    std::string found;
+    reopened.queue_for(page, reopened.locate(page).extent, found);
+    ASSERT_TRUE(found == queue) << raw(page);
+  }
+}
+
 // Many slices, each with enough pages for amendments and enough commits for folds.
 TEST(StoredSlices, EveryCommitOfScatteredWritesAndChangesSurvivesAPowerCut) {
   std::mt19937_64 random(1);

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "log/frame.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
 #include "runtime/thread.h"
 #include "txn/core.h"
@@ -20,9 +21,13 @@ constexpr Duration kInterval = std::chrono::seconds(1);
 constexpr Duration kStandBack = 5 * kInterval / 2;
 // A replica that takes longer to get what the primary has saved leaves the work to others.
 constexpr Duration kLagLimit = 3 * kInterval;
-constexpr std::size_t kPieceBytes = 8 << 20;
 // Moving the slot writes log, so doing it for every piece would keep an idle log moving.
 constexpr std::uint64_t kSlotStepBytes = 1 << 20;
+
+// A piece is in the heap up to four times, and archiving never waits for room there.
+std::size_t most_bytes_in_piece() {
+  return std::clamp<std::int64_t>(runtime::heap::usage().limit / 32, 1 << 20, 8 << 20);
+}
 
 // What the archive knew that position by. A later recovery may have put it in doubt, and so given
 // it another number. Then this is where the doubt begins.
@@ -149,7 +154,8 @@ bool Archiver::archive(const txn::Slot& slot) {
     return false;
   }
   Piece piece{next_};
-  const std::size_t bytes = log_.read_bytes(next_, limit, kPieceBytes, piece.records);
+  const std::size_t most = most_bytes_in_piece();
+  const std::size_t bytes = log_.read_bytes(next_, limit, most, piece.records);
   const Lsn from = numbering.number_of(next_);
   const std::size_t shared = std::min<std::uint64_t>(bytes, head.end - from);
   if ((store_.is_primary() && head.end > numbering.number_of(log_.appended())) ||
@@ -180,7 +186,7 @@ bool Archiver::archive(const txn::Slot& slot) {
   if (from + bytes == head.end) {  // So the vault is known to be of this node's history.
     keeper_.attend(awaits_backup_);
   }
-  return bytes + log::kMaxRecordBytes > kPieceBytes;
+  return bytes + log::kMaxRecordBytes > most;
 }
 
 void Archiver::give_way() {
