@@ -1,18 +1,20 @@
 #include "tree/check.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "log/file_format.h"
+#include "pages/changes.h"
 #include "runtime/task.h"
 #include "tree/descent.h"
 #include "tree/leaf.h"
+#include "tree/packed_node.h"
+#include "tree/page_format.h"
 #include "tree/page_map.h"
 
 namespace baton::tree {
@@ -99,45 +101,48 @@ int leaves_at_once(const Forest& forest) {
 
 class Walk {
  public:
-  // Is shown each sound node of the lowest level that is wanted, and returns whether to go on.
-  using Visit = absl::FunctionRef<bool(const NodeView&)>;
+  // Is shown each sound node of the lowest level that is wanted, and the first key that is new.
+  using Visit = absl::FunctionRef<void(const PageBuffer&, std::string_view)>;
   Walk(Forest& forest, TreeId tree, int lowest_level, ReportDamage report, Visit visit)
       : forest_(forest), tree_(tree), lowest_level_(lowest_level), report_(report), visit_(visit) {}
 
   void tell_of_reads(OnLeafRead on_read) { on_read_.emplace(on_read); }
 
-  // So that a check does not push out the pages that are in use.
-  void release_checked_leaves() {
-    for (const PageId page : std::exchange(checked_, {})) {
-      forest_.pool.release(page);
-    }
-  }
-
-  // Returns where it was stopped, if that is within the range.
-  std::optional<std::string> run(const Fences& range) {
-    is_stopped_ = false;
+  void run(const Fences& range) {
     for (next_key_ = range.lower; next_key_ && (!range.upper || *next_key_ < *range.upper);) {
-      if (is_stopped_) {
-        return next_key_;
-      }
       runtime::yield_point();
+      if (!path_.empty() && !leads_on(path_.back())) {
+        has_parent_changed_ = !path_.back().source->valid();
+      }
       while (!path_.empty() && !leads_on(path_.back())) {
         path_.pop_back();
       }
       go_down();
     }
-    return std::nullopt;
   }
 
  private:
   struct Copy {
-    std::optional<pages::ReadGuard> source;
+    Copy() {}  // NOLINT(modernize-use-equals-default): that would clear the page.
+
+    std::optional<pages::ReadGuard> source;  // None if it came past the pool.
     PageBuffer page;
   };
 
+  // Children of the last node in the path, which have been asked for since that was copied. Most
+  // leaves pass the pool by, since many cores would queue for its frames.
   struct Batch {
-    std::vector<PageId> pages;
-    io::Reads reads;
+    struct Child {
+      PageId page;
+      std::string packed = {};  // Empty unless it has passed.
+      std::string changes = {};
+    };
+
+    int first = 0;  // Slots.
+    int end = 0;
+    std::vector<Child> absent;
+    io::Reads passing;
+    io::Reads fetching;
   };
 
   bool leads_on(const Copy& copy) const {
@@ -145,64 +150,93 @@ class Walk {
     return copy.source->valid() && (!upper || *next_key_ < *upper);
   }
 
-  Batch ask_for_children(const NodeView& node, int first) const {
-    Batch batch;
-    for (int slot = first; slot < std::min(first + leaves_at_once(forest_), node.count()); ++slot) {
+  std::unique_ptr<Batch> ask_for_children(const NodeView& node, int first) const {
+    auto batch =
+        std::make_unique<Batch>(first, std::min(first + leaves_at_once(forest_), node.count()));
+    std::vector<PageId> pages;
+    for (int slot = first; slot < batch->end; ++slot) {
       if (!forest_.pool.is_cached(node.child(slot))) {
-        batch.pages.push_back(node.child(slot));
+        batch->absent.push_back({pages.emplace_back(node.child(slot))});
       }
     }
-    batch.reads = forest_.pool.start_fetching(batch.pages);
+    if (node.level() > 1 || !have_leaves_passed_ || has_parent_changed_) {
+      batch->fetching = forest_.pool.start_fetching(pages);
+      return batch;
+    }
+    batch->passing = forest_.pool.loader().start_passing(
+        pages, [&absent = batch->absent](std::size_t index, std::string_view packed,
+                                         std::string_view changes) {
+          absent[index].packed = packed;
+          absent[index].changes = changes;
+        });
     return batch;
   }
 
-  // A damaged page does not come in this way.
+  // A damaged page comes in neither way.
   void await(Batch& batch) {
-    forest_.pool.wait(batch.reads);
-    pages::Holdings& store = forest_.pool.borrower().holdings();
-    for (const PageId page : std::exchange(batch.pages, {})) {
-      if (!on_read_ || store.lacks(page)) {
+    pages::BufferPool& pool = forest_.pool;
+    pool.wait(batch.passing);
+    pool.wait(batch.fetching);
+    std::vector<PageId> others;
+    for (const Batch::Child& child : batch.absent) {
+      if (child.packed.empty()) {
+        others.push_back(child.page);
+      }
+    }
+    have_leaves_passed_ &= others.empty() || others.size() < batch.absent.size();
+    pool.fetch(others);
+    pages::Holdings& store = pool.borrower().holdings();
+    for (const Batch::Child& child : batch.absent) {
+      if (!on_read_ || store.lacks(child.page)) {
         continue;
       }
-      bool is_sound = forest_.pool.is_cached(page);
+      bool is_sound = !child.packed.empty() || pool.is_cached(child.page);
       if (!is_sound) {
         runtime::run_blocking([&] {
           PageBuffer stored;
-          is_sound = log::is_undamaged([&] { store.read(page, stored.bytes); });
+          is_sound = log::is_undamaged([&] { store.read(child.page, stored.bytes); });
         });
       }
-      (*on_read_)(page, is_sound);
-      loaded_.insert(page);
+      (*on_read_)(child.page, is_sound);
     }
+  }
+
+  const Batch::Child* find_absent(PageId page) const {
+    if (!batch_) {
+      return nullptr;
+    }
+    const auto found = std::ranges::find(batch_->absent, page, &Batch::Child::page);
+    return found != batch_->absent.end() ? &*found : nullptr;
   }
 
   Expected child_of(const Copy& parent) {
     const NodeView node(parent.page.bytes);
     const int slot = Target{*next_key_}.slot_in(node);
-    if (node.level() == lowest_level_ + 1 &&
-        (slot % leaves_at_once(forest_) == 0 || !forest_.pool.is_cached(node.child(slot)))) {
-      await(ahead_);
-      Batch needed = ask_for_children(node, slot);
-      ahead_ = ask_for_children(node, slot + leaves_at_once(forest_));
-      await(needed);
+    if (node.level() == lowest_level_ + 1 && (!batch_ || slot >= batch_->end)) {
+      batch_ = ahead_ && ahead_->first == slot ? std::move(ahead_) : ask_for_children(node, slot);
+      await(*batch_);
+      ahead_ = ask_for_children(node, batch_->end);
     }
     return {node.child(slot),
             node.level() - 1,
             {node.key(slot), slot + 1 < node.count() ? node.key(slot + 1) : node.fences().upper}};
   }
 
+  // Returns false if the page changed meanwhile.
+  bool copy_node(PageId page, Copy& copy) const {
+    if (const Batch::Child* child = find_absent(page);
+        child != nullptr && !child->packed.empty() && unpack_node(child->packed, copy.page.bytes)) {
+      pages::apply_changes(&page_format(), child->changes, copy.page.bytes);
+      return true;
+    }
+    copy.source = forest_.pool.read(page, pages::Form::kAny);
+    return copy_needed(*copy.source, {}, copy.page);
+  }
+
   Flaw examine(const Expected& expected, Copy& copy) const {
     try {
-      copy.source = forest_.pool.read(expected.page, pages::Form::kAny);
-      if (copy.source->is_packed()) {
-        static const Wanted kNoValues{.has_stamps = true};
-        const Need keys{.wanted = &kNoValues, .seen_below = TxnId{UINT64_MAX}};
-        if (!copy_needed(*copy.source, expected.level == 0 ? keys : Need{}, copy.page)) {
-          return "has changed";
-        }
-      } else {
-        const pages::RacyReads racy;
-        std::copy_n(copy.source->data(), kPageBytes, copy.page.bytes);
+      if (!copy_node(expected.page, copy)) {
+        return "has changed";
       }
       const Flaw flaw = SuspectNode(copy.page.bytes).find_flaw(tree_, expected);
       const bool is_fixed_root = raw(expected.page) <= kFixedTrees;
@@ -229,11 +263,13 @@ class Walk {
           (!copy.source || copy.source->valid()) && (parent == nullptr || parent->source->valid());
       if (const NodeView node(copy.page.bytes); steady && !flaw) {
         if (node.level() > lowest_level_) {
+          batch_ = nullptr;
+          ahead_ = nullptr;
           continue;
         }
-        is_stopped_ = !visit_(node);
-        if (loaded_.erase(expected.page) > 0) {
-          checked_.push_back(expected.page);
+        visit_(copy.page, *next_key_);
+        if (on_read_ && copy.source && find_absent(expected.page) != nullptr) {
+          forest_.pool.release(expected.page);
         }
       }
       path_.pop_back();
@@ -252,12 +288,11 @@ class Walk {
   const int lowest_level_;
   const ReportDamage report_;
   const Visit visit_;
-  bool is_stopped_ = false;
   std::optional<OnLeafRead> on_read_;
-  Batch ahead_;
-  absl::flat_hash_set<PageId>
-      loaded_;  // By this walk. They move to the next once they are checked.
-  std::vector<PageId> checked_;
+  bool have_leaves_passed_ = true;   // None does if it is borrowed, or is not stored packed.
+  bool has_parent_changed_ = false;  // Then it may do so during every read, so they are cached.
+  std::unique_ptr<Batch> batch_;
+  std::unique_ptr<Batch> ahead_;
   std::optional<std::string> next_key_;  // Every node before it has been checked.
   std::deque<Copy> path_;                // Sound inner nodes, from the root down.
 };
@@ -265,21 +300,18 @@ class Walk {
 }  // namespace
 
 void check_tree(Forest& forest, TreeId tree, ReportDamage report) {
-  Walk(forest, tree, 0, report, [](const NodeView&) { return true; }).run({});
+  Walk(forest, tree, 0, report, [](const PageBuffer&, std::string_view) {}).run({});
 }
 
 void check_leaves(Forest& forest, TreeId tree, const Fences& range, ReportDamage report,
-                  OnLeafRead on_read, AfterLeaves after) {
-  int count = 0;
-  const auto visit = [&](const NodeView&) { return ++count < leaves_at_once(forest); };
-  Walk walk(forest, tree, 0, report, visit);
+                  OnLeafRead on_read, VisitLeaf visit) {
+  const auto visit_keys = [&](const PageBuffer& leaf, std::string_view lower) {
+    const auto upper = NodeView(leaf.bytes).fences().upper;
+    visit(leaf, {lower, upper && (!range.upper || upper < range.upper) ? upper : range.upper});
+  };
+  Walk walk(forest, tree, 0, report, visit_keys);
   walk.tell_of_reads(on_read);
-  for (std::optional<std::string> lower(range.lower); lower; count = 0) {
-    std::optional<std::string> end = walk.run({*lower, range.upper});
-    after({*lower, end ? std::optional<std::string_view>(end) : range.upper}, count);
-    walk.release_checked_leaves();
-    lower = std::move(end);
-  }
+  walk.run(range);
 }
 
 Outline outline_tree(Forest& forest, TreeId tree) {
@@ -288,7 +320,8 @@ Outline outline_tree(Forest& forest, TreeId tree) {
   std::size_t bytes = 0;
   std::uint64_t parents = 0;
   std::uint64_t stride = 1;
-  const auto visit = [&](const NodeView& node) {
+  const auto visit = [&](const PageBuffer& page, std::string_view) {
+    const NodeView node(page.bytes);
     outline.leaves += node.is_leaf() ? 1 : node.count();
     const std::string_view lower = node.fences().lower;
     if (++parents % stride == 0 && lower > (outline.cuts.empty() ? "" : outline.cuts.back())) {
@@ -300,7 +333,6 @@ Outline outline_tree(Forest& forest, TreeId tree) {
       bytes /= 2;
       stride *= 2;
     }
-    return true;
   };
   Walk(forest, tree, 1, [](const std::string&) {}, visit).run({});
   return outline;

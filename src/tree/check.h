@@ -22,13 +22,13 @@ using ReportDamage = absl::FunctionRef<void(std::string)>;
 // skips what lies under it. The caller keeps the tree from being freed. Includes yield points.
 void check_tree(Forest& forest, TreeId tree, ReportDamage report);
 
-// The same for a range. `after` follows each few leaves, while they are still cached, with their
-// keys and their number. The next few are read meanwhile.
-using AfterLeaves = absl::FunctionRef<void(const Fences&, std::size_t)>;
+// The same for a range. `visit` gets a copy of each sound leaf, and those of its keys that are in
+// the range and have not been visited. Leaves are read ahead, and do not stay in the cache.
+using VisitLeaf = absl::FunctionRef<void(const PageBuffer&, const Fences&)>;
 // Is told of each leaf that had to be read from this node's disk.
 using OnLeafRead = absl::FunctionRef<void(PageId, bool is_sound)>;
 void check_leaves(Forest& forest, TreeId tree, const Fences& range, ReportDamage report,
-                  OnLeafRead on_read, AfterLeaves after);
+                  OnLeafRead on_read, VisitLeaf visit);
 
 // From the inner nodes that are sound. It reads no leaf, unless the root is one.
 struct Outline {

@@ -46,6 +46,16 @@ void Scan::restart(const KeyRange& range) {
   empty_leaves_ = 0;
 }
 
+void Scan::restart_in(const tree::PageBuffer& leaf, const KeyRange& range) {
+  restart(range);
+  view_->pin().check();
+  *leaf_ = leaf;
+  const tree::NodeView node(leaf_->bytes);
+  slot_ = node.lower_bound(lower_);
+  slots_left_ = (upper_ != node.fences().upper ? node.lower_bound(*upper_) : node.count()) - slot_;
+  more_leaves_ = notes_dead_leaves_ = false;
+}
+
 std::span<const Entry> Scan::next(std::size_t limit) {
   entries_.clear();
   if (columns_ != nullptr) {

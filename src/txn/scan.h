@@ -35,6 +35,8 @@ class Scan {
 
   // Starts again on another range, keeping its buffers.
   void restart(const KeyRange& range);
+  // The same for a forward scan, within a whole leaf that was copied since the view was made.
+  void restart_in(const tree::PageBuffer& leaf, const KeyRange& range);
 
   // Has next() be empty, without ending, before any leaf from that key on. Call it at the start, or
   // in such a pause.

@@ -26,6 +26,8 @@ using catalog::Index;
 using catalog::Table;
 
 constexpr std::size_t kBatchEntries = 256;
+constexpr std::size_t kLanes = 8;
+constexpr std::size_t kLeavesInStep = 32;
 constexpr std::size_t kShownKeyBytes = 32;
 
 std::string shown(std::string_view key) {
@@ -46,6 +48,10 @@ void report_damage(const Subject& subject, std::string_view name, const std::str
   subject.findings.add(fmt::format("{}: {}", name, damage));
 }
 
+txn::Scan scan_of(const Subject& subject, TreeId tree) {
+  return {subject.view, tree, {}, txn::Direction::kForward};
+}
+
 struct TreePass {
   TreeId tree;
   std::string name;
@@ -54,12 +60,15 @@ struct TreePass {
   bool is_shared = true;  // With idle workers. Then the calls overlap, and have no session.
 };
 
-// Gives `check_entries` each few leaves whose structure is sound, while they are still cached.
-// Returns whether all were.
+// Starts the scan on each sound leaf of one piece of a tree, and has it read to its end.
+using ScanPiece = absl::FunctionRef<void(txn::Scan&, absl::FunctionRef<void()> read)>;
+
+// Returns whether all leaves were sound.
 bool go_through(const Subject& subject, const TreePass& pass,
-                absl::FunctionRef<void(const txn::KeyRange&)> check_entries) {
+                absl::FunctionRef<void(ScanPiece)> check_piece) {
   if (txn::is_private(pass.tree)) {
-    check_entries({});  // Only its leaves reach a disk, and reading the rows checks those.
+    // Only its leaves reach a disk, and reading the rows checks those.
+    check_piece([](txn::Scan&, auto read) { read(); });
     return true;
   }
   tree::Forest& forest = subject.store.core().forest;
@@ -69,27 +78,37 @@ bool go_through(const Subject& subject, const TreePass& pass,
   const auto on_read = [read = LeavesRead::so_far()](PageId leaf, bool is_sound) {
     read->note(leaf, is_sound);
   };
-  const auto do_piece = [&](std::size_t piece) {
+  // Pieces that run together lie far apart, and so seldom want the same file's lock.
+  const std::size_t pieces_in_lane = outline.cuts.size() / kLanes + 1;
+  const auto do_piece = [&](std::size_t turn) {
+    const std::size_t piece = turn % kLanes * pieces_in_lane + turn / kLanes;
+    if (piece > outline.cuts.size()) {
+      return true;
+    }
     const auto upper = piece < outline.cuts.size()
                            ? std::optional<std::string_view>(outline.cuts[piece])
                            : std::nullopt;
     const std::string_view lower = piece > 0 ? std::string_view(outline.cuts[piece - 1]) : "";
-    bool is_sound = true;
     const auto report = [&](const std::string& damage) {
-      are_all_sound = is_sound = false;
+      are_all_sound = false;
       report_damage(subject, pass.name, damage);
     };
-    const auto after = [&](const tree::Fences& keys, std::size_t leaves) {
-      if (std::exchange(is_sound, true)) {
-        check_entries({keys.lower, keys.upper});
-      }
+    check_piece([&](txn::Scan& scan, auto read) {
+      std::size_t leaves = 0;
+      const auto visit = [&](const tree::PageBuffer& leaf, const tree::Fences& keys) {
+        scan.restart_in(leaf, {keys.lower, keys.upper});
+        read();
+        if (++leaves == kLeavesInStep) {
+          progress.add(std::exchange(leaves, 0));
+        }
+      };
+      tree::check_leaves(forest, pass.tree, {lower, upper}, report, on_read, visit);
       progress.add(leaves);
-    };
-    tree::check_leaves(forest, pass.tree, {lower, upper}, report, on_read, after);
+    });
     return true;
   };
   exec::Crew(pass.is_shared ? runtime::worker_count() : 0)
-      .run(0, outline.cuts.size() + 1, do_piece);
+      .run(0, pieces_in_lane == 1 ? outline.cuts.size() + 1 : kLanes * pieces_in_lane, do_piece);
   return are_all_sound;
 }
 
@@ -105,9 +124,11 @@ class IndexCheck {
     std::atomic<std::uint64_t> found = 0;
     const TreePass pass{index_.tree, fmt::format("index \"{}\"", index_.name), "checking entries",
                         index_.oid};
-    const bool is_sound = go_through(subject_, pass, [&](const txn::KeyRange& range) {
+    const bool is_sound = go_through(subject_, pass, [&](ScanPiece scan_piece) {
       std::uint64_t sum = 0;
-      each_entry([&](const txn::Entry& entry) { sum += hash_of(entry); }, range);
+      txn::Scan scan = scan_of(subject_, index_.tree);
+      scan_piece(scan,
+                 [&] { each_entry(scan, [&](const auto& entry) { sum += hash_of(entry); }); });
       found += sum;
     });
     if (is_sound && expected && found != *expected) {
@@ -118,8 +139,7 @@ class IndexCheck {
 
  private:
   template <typename Visit>
-  void each_entry(Visit visit, const txn::KeyRange& range = {}) const {
-    txn::Scan scan(subject_.view, index_.tree, range, txn::Direction::kForward);
+  static void each_entry(txn::Scan& scan, Visit visit) {
     for (auto batch = scan.next(kBatchEntries); !batch.empty(); batch = scan.next(kBatchEntries)) {
       std::ranges::for_each(batch, visit);
     }
@@ -144,7 +164,8 @@ class IndexCheck {
     catalog::RowReader reader(table_, index_.uses);
     std::vector<types::Value> row(table_.columns.size());
     Arena arena;
-    each_entry([&](const txn::Entry& entry) {
+    txn::Scan scan = scan_of(subject_, index_.tree);
+    each_entry(scan, [&](const txn::Entry& entry) {
       const std::string_view row_key = catalog::row_key_of(index_, entry);
       if (!subject_.view.read(table_.tree, row_key, found_)) {
         return report("an entry leads to no row, with key", row_key);
@@ -177,7 +198,7 @@ struct IndexSum {
 };
 
 // Reads every column, large values included. Returns whether it could.
-bool check_rows(const Subject& subject, const Table& table, const txn::KeyRange& range,
+bool check_rows(const Subject& subject, const Table& table, ScanPiece scan_piece,
                 catalog::ExpressionCompiler& compiler, std::deque<IndexSum>& indexes) {
   const std::vector<catalog::ColumnPosition> columns = table.live_columns();
   std::deque<catalog::IndexEntries> entries;
@@ -187,14 +208,15 @@ bool check_rows(const Subject& subject, const Table& table, const txn::KeyRange&
   std::vector<std::uint64_t> sums(indexes.size());
   std::string buffer;
   bool readable = true;
-  for (ddl::RowCursor rows(subject.view, table, columns, range); rows.next();) {
+  ddl::RowCursor rows(subject.view, table, columns);
+  const auto check_row = [&] {
     const auto report = [&](std::string_view what) {
       subject.findings.add(fmt::format("the row with key {} {}", shown(rows.entry().key), what));
     };
     try {
       const std::span<const types::Value> row = rows.decode();
       for (const catalog::ColumnPosition column : columns) {
-        if (table.columns[column].not_null && row[column].is_null()) {
+        if (row[column].is_null() && table.columns[column].not_null) {
           report(fmt::format("has NULL in \"{}\"", table.columns[column].name));
         }
       }
@@ -210,7 +232,12 @@ bool check_rows(const Subject& subject, const Table& table, const txn::KeyRange&
       report("cannot be read: " + error.message);
       readable = false;
     }
-  }
+  };
+  scan_piece(rows.scan(), [&] {
+    while (rows.next()) {
+      check_row();
+    }
+  });
   for (std::size_t each = 0; each < sums.size(); ++each) {
     indexes[each].expected += sums[each];
   }
@@ -220,7 +247,11 @@ bool check_rows(const Subject& subject, const Table& table, const txn::KeyRange&
 }  // namespace
 
 bool check_structure(const Subject& subject, TreeId tree, std::string_view name) {
-  return go_through(subject, {tree, std::string(name), "checking a tree"}, [](const auto&) {});
+  return go_through(subject, {tree, std::string(name), "checking a tree"},
+                    [&](ScanPiece scan_piece) {
+                      txn::Scan scan = scan_of(subject, tree);
+                      scan_piece(scan, [] {});
+                    });
 }
 
 void check_table(const Subject& subject, const Table& table,
@@ -236,11 +267,13 @@ void check_table(const Subject& subject, const Table& table,
     }
   }
   std::atomic<bool> has_all_rows = has_sound_values;
-  const bool is_sound = go_through(subject, pass, [&](const txn::KeyRange& range) {
-    if (has_sound_values && !check_rows(subject, table, range, compiler, indexes)) {
+  const auto check_piece = [&](ScanPiece scan_piece) {
+    if (!check_rows(subject, table, scan_piece, compiler, indexes)) {
       has_all_rows = false;
     }
-  });
+  };
+  const bool is_sound = has_sound_values ? go_through(subject, pass, check_piece)
+                                         : check_structure(subject, table.tree, pass.name);
   for (const IndexSum& each : indexes) {
     IndexCheck(subject, table, each.index, compiler)
         .run(is_sound && has_all_rows ? std::optional(each.expected.load()) : std::nullopt);

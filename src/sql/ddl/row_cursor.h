@@ -38,6 +38,9 @@ class RowCursor {
     scan_.only_read();
   }
 
+  // Once next() has been false, this may be started again.
+  txn::Scan& scan() { return scan_; }
+
   // False at the end. Whatever came from the last row, or from the arena, is no longer valid.
   bool next() {
     if (++position_ >= entries_.size()) {
