@@ -21,6 +21,9 @@ KeyRanges::KeyRanges(const plan::TableScan& scan, State& state)
   for (const plan::KeyMatch& match : scan.prefix) {
     parts_.push_back({match.kind, make_evaluators(match.values, {state})});
   }
+  if (scan.within) {
+    within_ = std::make_unique<KeyRanges>(*scan.within, state);
+  }
 }
 
 void KeyRanges::evaluate(Part& part, const catalog::IndexPart& shape) {
@@ -72,7 +75,23 @@ void KeyRanges::start() {
   }
   low_ = evaluate(low_source_, scan_.low.inclusive);
   high_ = evaluate(high_source_, scan_.high.inclusive);
+  if (within_) {
+    within_->start();
+    exhausted_ |= !within_->advance();
+  }
   exhausted_ = exhausted_ || (scan_.skips() && !find_first_part(true));
+}
+
+txn::KeyRange KeyRanges::confined(txn::KeyRange range) {
+  if (!within_) {
+    return range;
+  }
+  const txn::KeyRange outer = within_->whole_range();
+  range.lower = std::max(range.lower, outer.lower);
+  if (outer.upper && (!range.upper || *outer.upper < *range.upper)) {
+    range.upper = outer.upper;
+  }
+  return range.upper && *range.upper <= range.lower ? txn::KeyRange{"", ""} : range;
 }
 
 // Moves the first part on to the next value that the index has. Returns false if there is none.
@@ -89,7 +108,7 @@ bool KeyRanges::find_first_part(bool from_start) {
       return false;
     }
   }
-  txn::Scan scan(state_.view(), scan_.tree(), rest, scan_.direction);
+  txn::Scan scan(state_.view(), scan_.tree(), confined(rest), scan_.direction);
   const std::span<const txn::Entry> next = scan.next(1);
   if (next.empty()) {
     return false;
@@ -143,7 +162,8 @@ void KeyRanges::narrow(const std::optional<catalog::Bound>& edge,
 
 txn::KeyRange KeyRanges::range() {
   const Share* share = scan_.spread_number ? state_.context->share : nullptr;
-  return share != nullptr ? share->narrow(*scan_.spread_number, whole_range()) : whole_range();
+  return share != nullptr ? share->narrow(*scan_.spread_number, whole_range())
+                          : confined(whole_range());
 }
 
 txn::KeyRange KeyRanges::whole_range() {

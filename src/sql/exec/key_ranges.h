@@ -39,6 +39,7 @@ class KeyRanges {
   std::optional<catalog::Bound> evaluate(const EvaluatorPtr& edge, bool inclusive);
 
   txn::KeyRange whole_range();
+  txn::KeyRange confined(txn::KeyRange range);
   bool find_first_part(bool from_start);
   void narrow(const std::optional<catalog::Bound>& edge, std::span<const EvaluatorPtr> further,
               bool is_at_start);
@@ -60,6 +61,7 @@ class KeyRanges {
   bool exhausted_ = false;
   catalog::RangeBuilder builder_;
   std::unique_ptr<Arena> first_part_;  // In a scan that skips: its current value.
+  std::unique_ptr<KeyRanges> within_;
 };
 
 }  // namespace baton::sql::exec

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "sql/exec/evaluator.h"
+#include "sql/plan/key_lists.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -82,6 +83,8 @@ class Branching : public Evaluator {
  public:
   Branching(const Expr& expr, const Scope& scope)
       : Evaluator(expr.type), args_(make_evaluators(expr.args, scope)) {}
+  Branching(types::Type type, std::vector<EvaluatorPtr> args)
+      : Evaluator(type), args_(std::move(args)) {}
 
  protected:
   std::vector<EvaluatorPtr> args_;
@@ -167,6 +170,23 @@ class Choice final : public Branching {
   Undecided chosen_;
 };
 
+// A hashed list spares most rows every branch of a long OR.
+EvaluatorPtr make_disjunction(const Expr& expr, const Scope& scope) {
+  EvaluatorPtr branches = std::make_unique<Connective<true>>(expr, scope);
+  std::vector<EvaluatorPtr> tests;
+  if (expr.args.size() >= plan::kLeastBranches && scope.state.plan != nullptr &&
+      plan::cannot_fail(expr)) {
+    for (const Expr& list : plan::implied_lists(expr.args, free_columns(expr))) {
+      tests.push_back(make_membership(list, scope));
+    }
+  }
+  if (tests.empty()) {
+    return branches;
+  }
+  tests.push_back(std::move(branches));
+  return std::make_unique<Conjunction>(expr.type, std::move(tests));
+}
+
 }  // namespace
 
 EvaluatorPtr make_logic(const Expr& expr, const Scope& scope) {
@@ -183,7 +203,7 @@ EvaluatorPtr make_logic(const Expr& expr, const Scope& scope) {
     return std::make_unique<Connective<false>>(expr, scope);
   }
   if (expr.as<bound::Or>() != nullptr) {
-    return std::make_unique<Connective<true>>(expr, scope);
+    return make_disjunction(expr, scope);
   }
   if (expr.as<bound::Coalesce>() != nullptr) {
     return std::make_unique<FirstNotNull>(expr, scope);

@@ -1,13 +1,12 @@
 #include "sql/exec/run.h"
 
-#include <map>
-#include <tuple>
 #include <utility>
 
 #include "runtime/heap.h"
 #include "runtime/idle_workers.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/partition_scan.h"
+#include "sql/plan/range_sizes.h"
 #include "sql/plan/spreading.h"
 
 namespace baton::sql::exec {
@@ -50,21 +49,12 @@ bool Run::may_split(const plan::Plan& plan, const Context& context) {
 
 void Run::split() {
   constexpr std::string_view kDataExceptions = "22";
-  // Both passes ask, and a count may have to wait for leaves.
-  std::map<std::tuple<TreeId, std::string, std::optional<std::string>>, double> counted;
+  plan::RangeSizes sizes;
   const auto count_entries = [&](const plan::TableScan& scan) {
     try {
       KeyRanges ranges(scan, state_);
-      if (ranges.start(); !ranges.advance()) {
-        return 0.0;
-      }
-      const txn::KeyRange range = ranges.range();
-      const auto [known, is_new] = counted.try_emplace(
-          {scan.tree(), std::string(range.lower), std::optional<std::string>(range.upper)});
-      if (is_new) {
-        known->second = state_.view().estimate_entries(scan.tree(), range);
-      }
-      return known->second;
+      ranges.start();
+      return ranges.advance() ? sizes.of(scan.tree(), ranges.range(), state_.view()) : 0;
     } catch (const SqlError& error) {
       if (!error.state.code.starts_with(kDataExceptions)) {
         throw;

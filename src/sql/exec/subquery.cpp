@@ -412,6 +412,28 @@ class AnyRow final : public Evaluator {
   Arena scratch_;
 };
 
+// One that was left half run would stay so. So an Attempt is charged for it only afterwards.
+class Unstoppable final : public Evaluator {
+ public:
+  Unstoppable(types::Type type, State& state, EvaluatorPtr subquery)
+      : Evaluator(type), state_(state), subquery_(std::move(subquery)) {}
+
+  Argument evaluate(const Rows& rows, Arena& arena) override {
+    constexpr double kPlenty = 1e15;
+    if (state_.work_left == State::kEndlessWork) {
+      return subquery_->evaluate(rows, arena);
+    }
+    const double before = std::exchange(state_.work_left, kPlenty);
+    const Argument values = subquery_->evaluate(rows, arena);
+    state_.spend(std::max(0.0, kPlenty - std::exchange(state_.work_left, before)));
+    return values;
+  }
+
+ private:
+  State& state_;
+  EvaluatorPtr subquery_;
+};
+
 // In a lane, for a subquery that runs once and so belongs to the team's owner.
 class Shared final : public Evaluator {
  public:
@@ -448,6 +470,7 @@ EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
   } else {
     evaluator = std::make_unique<SubqueryValue>(expr, plan, run, scope);
   }
+  evaluator = std::make_unique<Unstoppable>(expr.type, state, std::move(evaluator));
   return is_shared ? std::make_unique<Shared>(expr.type, scope.state, std::move(evaluator))
                    : std::move(evaluator);
 }

@@ -7,9 +7,9 @@
 namespace baton::sql::plan {
 namespace {
 
-// A subquery or CTE that was left half run would stay so.
+// A CTE that was left half run would stay so.
 bool can_be_given_up(const Node& node) {
-  return !has_subquery(node) && node.as<With>() == nullptr && node.as<CteScan>() == nullptr &&
+  return node.as<With>() == nullptr && node.as<CteScan>() == nullptr &&
          node.as<ExternalRows>() == nullptr &&
          std::ranges::all_of(node.inputs,
                              [](const NodePtr& input) { return can_be_given_up(*input); });
@@ -78,8 +78,7 @@ NodePtr attempt_before(const NodePtr& hopeful, const NodePtr& safe, Estimate est
 
 NodePtr Planner::with_attempt(const bound::Rel& rel, NodePtr node,
                               absl::FunctionRef<NodePtr(bool)> make) {
-  constexpr double kLeastGain = 4;
-  constexpr double kMostRowsHeldBack = 1000;
+  constexpr double kLeastGain = 3;
   const double likely = node->estimate.total;
   const double worst = cost_without_luck(*node, estimator_);
   if (node->estimate.rows > kMostRowsHeldBack || is_hopeful_ ||

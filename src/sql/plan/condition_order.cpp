@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "types/cast.h"
+
 namespace baton::sql::plan {
 namespace {
 
@@ -26,7 +28,9 @@ bool takes_any_value(const types::Function& function, const Expr& call) {
     const bool widens =
         types::is_integer(from) && (to == TypeId::kNumeric || to == TypeId::kFloat8);
     const bool is_text = to == TypeId::kText && category_of(from) == types::Category::kString;
-    return call.type == types::Type(to) && (widens || is_text);
+    return call.type == types::Type(to) &&
+           (widens || is_text ||
+            (!types::is_array(to) && &function == types::find_comparison_cast(from, to)));
   }
   if (std::ranges::count(kLike, function.name) != 0) {
     const auto* pattern = call.args[1]->as<bound::Constant>();
@@ -122,21 +126,29 @@ bool cannot_fail(const Expr& expr) {
          std::ranges::all_of(expr.args, [](const ExprPtr& arg) { return cannot_fail(*arg); });
 }
 
-Conditions in_order_of_testing(Conditions conditions) {
+Conditions ConditionOrder::sort(Conditions conditions) {
   if (conditions.size() <= 1) {
     return conditions;
   }
-  const ColumnSet columns = columns_of(conditions);
   std::vector<std::pair<std::pair<bool, double>, ExprPtr>> ranked;
   ranked.reserve(conditions.size());
   for (const ExprPtr& condition : conditions) {
-    const bool is_late = !is_harmless(*condition, columns) || usage_of(*condition).is_volatile;
-    ranked.emplace_back(std::pair(is_late, calls_in(*condition)), condition);
+    const auto [rank, is_new] = ranks_.try_emplace(condition);
+    if (is_new) {
+      const bound::Usage usage = usage_of(*condition);
+      rank->second = {usage.is_volatile || !is_harmless(*condition, usage.free()),
+                      calls_in(*condition)};
+    }
+    ranked.emplace_back(rank->second, condition);
   }
   std::ranges::stable_sort(ranked, {}, [](const auto& entry) { return entry.first; });
   std::ranges::transform(ranked, conditions.begin(),
                          [](const auto& entry) { return entry.second; });
   return conditions;
+}
+
+Conditions in_order_of_testing(Conditions conditions) {
+  return ConditionOrder().sort(std::move(conditions));
 }
 
 ExprPtr all_of(Conditions conditions) {

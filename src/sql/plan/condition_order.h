@@ -5,6 +5,8 @@
 // so what succeeds there does here.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "sql/plan/conditions.h"
 
 namespace baton::sql::plan {
@@ -22,5 +24,14 @@ Conditions in_order_of_testing(Conditions conditions);
 
 // Their AND, in that order. Null for none.
 ExprPtr all_of(Conditions conditions);
+
+// The same, for a caller that orders some conditions many times.
+class ConditionOrder {
+ public:
+  Conditions sort(Conditions conditions);
+
+ private:
+  absl::flat_hash_map<ExprPtr, std::pair<bool, double>> ranks_;
+};
 
 }  // namespace baton::sql::plan

@@ -97,13 +97,20 @@ double Estimator::range_count(const TableScan& scan) {
 }
 
 void Estimator::note(ColumnId column, Facts facts) {
-  facts_.insert_or_assign(column, std::move(facts));
-  fractions_.clear();
+  const auto meaning = [](const Facts& of) {
+    return std::tie(of.table, of.position, of.distinct, of.most_values, of.scan);
+  };
+  if (const auto known = facts_.find(column);
+      known == facts_.end() || meaning(known->second) != meaning(facts)) {
+    facts_.insert_or_assign(column, std::move(facts));
+    fractions_.clear();
+  }
 }
 
 void Estimator::note_filtered(const bound::Scan& scan, double rows) {
-  filtered_rows_[scan.row] = rows;
-  fractions_.clear();
+  if (std::exchange(filtered_rows_[scan.row], rows) != rows) {
+    fractions_.clear();
+  }
 }
 
 void Estimator::note_table(const bound::Scan& scan) {
@@ -556,7 +563,12 @@ std::optional<double> Estimator::measure_range(const TableScan& scan) {
     return std::nullopt;
   }
   catalog::RangeBuilder builder;
-  return view_.estimate_entries(scan.index->tree, builder.build(*scan.index, prefix, low, high));
+  return ranges_.of(scan.index->tree, builder.build(*scan.index, prefix, low, high), view_);
+}
+
+double Estimator::share_within(const TableScan& scan) {
+  return scan.within ? std::min(1.0, scanned_entries(*scan.within) / table_rows(*scan.table->table))
+                     : 1;
 }
 
 double Estimator::scanned_entries(const TableScan& scan) {
@@ -565,7 +577,7 @@ double Estimator::scanned_entries(const TableScan& scan) {
   }
   const double rows = table_rows(*scan.table->table);
   const bool is_partial = scan.index != nullptr && scan.index->is_partial();
-  const double entries = is_partial ? view_.estimate_entries(scan.index->tree, {}) : rows;
+  const double entries = is_partial ? ranges_.of(scan.index->tree, {}, view_) : rows;
   if (!scan.has_key_range()) {
     return entries;
   }

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "sql/plan/node.h"
+#include "sql/plan/range_sizes.h"
 #include "sql/plan/statistics.h"
 
 namespace baton::sql::plan {
@@ -50,6 +51,8 @@ class Estimator {
   double scanned_entries(const TableScan& scan);
 
   std::optional<double> measure_range(const TableScan& scan);
+  // Of those entries, the fraction that TableScan::within leaves.
+  double share_within(const TableScan& scan);
 
   // How many times a scan searches its tree.
   double range_count(const TableScan& scan);
@@ -103,6 +106,7 @@ class Estimator {
   absl::flat_hash_map<std::pair<const types::Function*, std::vector<ExprPtr>>,
                       std::optional<double>>
       tried_;
+  RangeSizes ranges_;
   Arena previews_;
 };
 

@@ -244,11 +244,17 @@ ExprPtr overlap_of(const Comparison& filter, const Comparison& check,
 
 ExprPtr bind_over_scan(const Planner& planner, const bound::Scan& table, std::string_view sql,
                        types::Type type) {
+  const std::tuple key(table.row, table.table->oid, type.id, std::string(sql));
+  if (const auto known = planner.stored_expressions.find(key);
+      known != planner.stored_expressions.end()) {
+    return known->second;
+  }
   bound::RowExpr stored = bind_stored_expression(sql, *table.table, type, planner.catalog());
   planner.keep(std::move(stored.arena));
   const ExprPtr renamed = rename_positions(stored.expr, table);
-  return renamed ? simplify(renamed, planner.catalog().functions(), planner.statement().arena)
-                 : nullptr;
+  return planner.stored_expressions[key] =
+             renamed ? simplify(renamed, planner.catalog().functions(), planner.statement().arena)
+                     : nullptr;
 }
 
 bool implies(const Conditions& known, const ExprPtr& required) {

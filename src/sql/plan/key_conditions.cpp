@@ -176,15 +176,22 @@ ExprPtr KeyMatcher::implied_bound(const Expr& condition, std::size_t part, bool 
   return shared;
 }
 
+// False if their values are not known.
+bool KeyMatcher::is_tighter(const Expr& bound, const Expr& other, bool low) const {
+  const auto others = planner_.estimator().preview(other);
+  const auto value = others ? planner_.estimator().preview(bound) : std::nullopt;
+  const int order = value && same_ordering(bound.type, other.type)
+                        ? types::ordering_of(bound.type.id).compare(*value, *others)
+                        : 0;
+  return low ? order > 0 : order < 0;
+}
+
 // Of those that the conditions imply. The first, unless their values are known.
 ExprPtr KeyMatcher::tightest_bound(const Conditions& conditions, std::size_t part, bool low) const {
   ExprPtr best;
   for (const ExprPtr& condition : conditions) {
     const ExprPtr next = implied_bound(*condition, part, low);
-    const auto old_value = best && next ? planner_.estimator().preview(*best) : std::nullopt;
-    const auto value = old_value ? planner_.estimator().preview(*next) : std::nullopt;
-    if (!best || (value && same_ordering(best->type, next->type) &&
-                  (types::ordering_of(best->type.id).compare(*value, *old_value) > 0) == low)) {
+    if (!best || (next && is_tighter(*next, *best, low))) {
       best = next;
     }
   }
@@ -199,7 +206,9 @@ void KeyMatcher::match_bounds(Conditions& conditions, TableScan& scan) const {
       return false;
     }
     KeyBound& edge = bounds_below(comparison->op) ? scan.low : scan.high;
-    if (edge.value) {
+    if (edge.value && (edge.value->as<bound::Constant>() == nullptr ||
+                       comparison->right->as<bound::Constant>() == nullptr ||
+                       !is_tighter(*comparison->right, *edge.value, &edge == &scan.low))) {
       return false;
     }
     edge = {comparison->right, comparison->op == Op::kGe || comparison->op == Op::kLe};
@@ -283,15 +292,20 @@ std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) c
         used = condition;
       }
     }
+    if (skips && part == 0 && !best) {
+      TableScan within = scan;
+      Conditions repeated = conditions;
+      if (match_bounds(repeated, within); within.has_key_range()) {
+        scan.within = std::make_shared<const TableScan>(std::move(within));
+      }
+      scan.prefix.push_back({KeyMatch::Kind::kAnything});
+      continue;
+    }
     if (!best) {
       match_bounds(conditions, scan);
     }
-    if (skips && part <= 1 && (part == 0) == (best || scan.low.value || scan.high.value)) {
+    if (skips && (part == 0 || (part == 1 && !best && !scan.low.value && !scan.high.value))) {
       return std::nullopt;
-    }
-    if (skips && part == 0) {
-      scan.prefix.push_back({KeyMatch::Kind::kAnything});
-      continue;
     }
     if (!best) {
       break;
@@ -348,7 +362,15 @@ std::optional<txn::Direction> KeyMatcher::direction_for(const TableScan& scan,
   std::size_t part = 0;
   bool is_unique = index_.unique;
   for (const SortKey& key : order) {
-    bool constant = false;
+    bool constant = std::ranges::any_of(conditions, [&](const ExprPtr& condition) {
+      const std::optional<Comparison> test = as_comparison(*condition);
+      const auto* column = test ? test->left->as<bound::ColumnRef>() : nullptr;
+      return column != nullptr && column->id == key.column && own_.contains(key.column) &&
+             test->op == Op::kEq &&
+             same_ordering(test->left->type, planner_.statement().type_of(key.column)) &&
+             (test->right->as<bound::Constant>() != nullptr ||
+              test->right->as<bound::Parameter>() != nullptr);
+    });
     for (std::size_t other = 0; other < scan.prefix.size(); ++other) {
       constant |= is_pinned(other) && names(other, key.column);
     }

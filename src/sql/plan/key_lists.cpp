@@ -1,5 +1,7 @@
 // Plans a long OR of equalities on the same columns, such as (a, b) IN ((1, 2), (3, 4), ...), as a
 // join with the listed values. That finds an index on any of those columns, or else hashes them.
+#include "sql/plan/key_lists.h"
+
 #include <algorithm>
 #include <utility>
 
@@ -44,8 +46,6 @@ class KeyBranch {
   Conditions rest_;
 };
 
-constexpr std::size_t kLeastBranches = 9;
-
 // `operand IN (values)`, if the condition says that, with values that read no column.
 ExprPtr as_list_of_values(const ExprPtr& condition, const ColumnSet& own) {
   const auto* call = condition->as<bound::Call>();
@@ -67,38 +67,40 @@ ExprPtr as_list_of_values(const ExprPtr& condition, const ColumnSet& own) {
 
 }  // namespace
 
-// If every branch of a long OR names values for one column, a row has one of all those.
+std::vector<Expr> implied_lists(const Conditions& branches, const ColumnSet& own) {
+  std::vector<Expr> lists;
+  for (std::size_t i = 0;
+       branches.size() >= kLeastBranches && i < branches.size() && (i == 0 || !lists.empty());
+       ++i) {
+    runtime::yield_point();
+    Conditions parts;
+    add_conditions(branches[i], parts);
+    std::vector<Expr> longer;
+    for (const ExprPtr& part : parts) {
+      const ExprPtr list = as_list_of_values(part, own);
+      const auto same = std::ranges::find_if(lists, [&](const Expr& other) {
+        return list && other.as<bound::InList>()->equals == list->as<bound::InList>()->equals &&
+               other.args[1]->type.id == list->args[1]->type.id &&
+               same_expression(*other.args[0], *list->args[0]);
+      });
+      if (same != lists.end()) {
+        same->args.insert(same->args.end(), list->args.begin() + 1, list->args.end());
+        longer.push_back(std::move(*same));
+        lists.erase(same);
+      } else if (list && i == 0) {
+        longer.push_back(*list);
+      }
+    }
+    lists = std::move(longer);
+  }
+  return lists;
+}
+
 bool Planner::add_implied_lists(const bound::Scan& scan, Conditions& filters) {
   const ColumnSet own(scan.columns);
   const std::size_t written = filters.size();
   for (std::size_t filter = 0; filter < written; ++filter) {
-    const Conditions branches = branches_of(filters[filter]);
-    std::vector<Expr> lists;
-    for (std::size_t i = 0;
-         branches.size() >= kLeastBranches && i < branches.size() && (i == 0 || !lists.empty());
-         ++i) {
-      runtime::yield_point();
-      Conditions parts;
-      add_conditions(branches[i], parts);
-      std::vector<Expr> longer;
-      for (const ExprPtr& part : parts) {
-        const ExprPtr list = as_list_of_values(part, own);
-        const auto same = std::ranges::find_if(lists, [&](const Expr& other) {
-          return list && other.as<bound::InList>()->equals == list->as<bound::InList>()->equals &&
-                 other.args[1]->type.id == list->args[1]->type.id &&
-                 same_expression(*other.args[0], *list->args[0]);
-        });
-        if (same != lists.end()) {
-          same->args.insert(same->args.end(), list->args.begin() + 1, list->args.end());
-          longer.push_back(std::move(*same));
-          lists.erase(same);
-        } else if (list && i == 0) {
-          longer.push_back(*list);
-        }
-      }
-      lists = std::move(longer);
-    }
-    for (Expr& list : lists) {
+    for (Expr& list : implied_lists(branches_of(filters[filter]), own)) {
       filters.push_back(std::make_shared<const Expr>(std::move(list)));
       estimator_.note_applied(filters[filter], filters.back());
     }

@@ -66,6 +66,8 @@ struct TableScan {
   std::vector<KeyMatch> prefix;
   KeyBound low;
   KeyBound high;
+  // In a scan that skips: any bounds on the first part. The filter repeats their conditions.
+  std::shared_ptr<const TableScan> within;
   txn::Direction direction = txn::Direction::kForward;
   bool index_only = false;    // A secondary index's key holds every column that is read.
   bool uses_stripes = false;  // It may cover whole stripes of the table (txn/stripes.h).

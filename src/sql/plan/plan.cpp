@@ -19,20 +19,23 @@ namespace {
 // In rough nanoseconds: several times what planning takes.
 constexpr double kWorthPlanningAgain = 1e6;
 
-// Under a LIMIT a scan looks cheap, but a parameter may let no row pass.
-bool may_read_far(const Node& node) {
-  if (const auto* filter = node.as<Filter>(); filter != nullptr &&
-                                              node.estimate.total > kWorthPlanningAgain &&
-                                              has_parameter(*filter->condition)) {
+// A parameter in a filter may hide a key range, mislead the joins above, or let no row pass where a
+// LIMIT makes the scan look cheap. An Either allows for its own range, and for nothing beside it.
+bool may_read_far(const Node& node, double cost_above = 0) {
+  constexpr double kFar = kWorthPlanningAgain / 4;
+  const auto* filter = node.as<Filter>();
+  const auto* scan = node.as<TableScan>();
+  const ExprPtr test = filter != nullptr ? filter->condition
+                       : scan != nullptr ? scan->filter
+                                         : nullptr;
+  if (test && std::max(cost_above, node.estimate.total) > kFar && has_parameter(*test)) {
     return true;
   }
-  const auto* scan = node.as<TableScan>();
-  return scan != nullptr ? scan->filter && node.estimate.total > kWorthPlanningAgain &&
-                               has_parameter(*scan->filter)
-                         : node.as<Either>() == nullptr &&
-                               std::ranges::any_of(node.inputs, [](const NodePtr& input) {
-                                 return may_read_far(*input);
-                               });
+  cost_above = cost_above > 0 ? cost_above : node.estimate.total;
+  return (node.as<Either>() == nullptr ||
+          (Either::range_of(node).as<TableScan>()->filter && cost_above > kFar)) &&
+         std::ranges::any_of(
+             node.inputs, [&](const NodePtr& input) { return may_read_far(*input, cost_above); });
 }
 
 // Inlined CTEs nest in the planner's stack, so a chain that is too long for it is cut into runs.

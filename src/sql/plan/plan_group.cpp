@@ -313,6 +313,13 @@ void limit_rank(const Conditions& filters, Window& window) {
   }
 }
 
+[[gnu::noinline]] RelPtr first_rows(const RelPtr& rows, const std::vector<SortKey>& order,
+                                    std::int64_t count, bool with_ties) {
+  return make_rel(bound::Limit{make_rel(bound::Sort{rows, order}),
+                               constant(Value::of_int(count), TypeId::kInt8), nullptr,
+                               with_ties ? columns_of(order).list() : std::vector<ColumnId>()});
+}
+
 }  // namespace
 
 bool is_rank(const bound::WindowCall& call) {
@@ -457,8 +464,16 @@ NodePtr Planner::plan_op(const bound::Window& window, Request request) {
         static_cast<double>(step.reach->rows);
   }
   const Request read{.goal = step.reach ? last_rank : kAllRows};
-  Node node = passing(std::move(step), plan_sorted(operands.input(), std::move(below), order),
-                      cost::kHashInsert);
+  // A Limit can try a plan that needs luck, and keep another beside it.
+  RelPtr rows = operands.input();
+  if (last_rank <= kMostRowsHeldBack && step.most_rank->as<bound::Constant>() != nullptr &&
+      !order.empty() && step.calls[step.ranked].function != bound::WindowFunction::kDenseRank &&
+      std::ranges::all_of(step.calls, is_rank)) {
+    rows = first_rows(rows, order, static_cast<std::int64_t>(last_rank),
+                      step.calls[step.ranked].function == bound::WindowFunction::kRank);
+  }
+  Node node =
+      passing(std::move(step), plan_sorted(rows, std::move(below), order), cost::kHashInsert);
   node.estimate.total = cost_of(node, read);
   node.estimate.rows = std::min(node.estimate.rows, last_rank);
   for (const bound::WindowCall& call : window.calls) {

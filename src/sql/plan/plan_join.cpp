@@ -120,7 +120,7 @@ class JoinSearch {
     for (const Link& test : tests_) {
       total += inputs_[std::countr_zero(test.members)].alone()->estimate.rows /
                planner_.estimator().selectivity(*test.condition) *
-               planner_.subquery_cost(*test.condition);
+               planner_.subquery_cost(*test.condition, 1);
     }
     return total * fraction_;
   }
@@ -385,11 +385,28 @@ class JoinSearch {
     return make_node(std::move(node));
   }
 
+  // Null unless there is one key, and it gives the wanted order.
+  [[gnu::noinline]] NodePtr distinct_keys_in_order(std::size_t input, const Node& hashed) {
+    const std::vector<ColumnId>& keys = hashed.as<Distinct>()->keys;
+    const bool may = keys.size() == 1 && request_.order.size() == 1 && fraction_ < 1 &&
+                     std::ranges::count(partners_of(request_.order[0].column), keys[0]) != 0;
+    const NodePtr rows = may ? start_in_order(input) : nullptr;
+    if (!rows) {
+      return nullptr;
+    }
+    Node node = passing(Distinct{keys, true}, rows, cost::kExpression);
+    node.estimate.rows = hashed.estimate.rows;
+    return make_node(std::move(node));
+  }
+
   std::vector<Partial> starts() {
     fraction_ = fraction_read();
     std::vector<Partial> round;
     for (std::size_t i = 0; i < inputs_.size(); ++i) {
       if (NodePtr keys = distinct_keys(i)) {
+        if (NodePtr sorted = distinct_keys_in_order(i, *keys)) {
+          offer(Members{1} << i, std::move(sorted), round);
+        }
         offer(Members{1} << i, std::move(keys), round);
       }
       if (prerequisites_[i] != 0 || outer_[i].kind != JoinKind::kInner) {
@@ -516,7 +533,7 @@ class JoinSearch {
       if (members != partial.members && (tests_[i].members & ~members) == 0) {
         Node node = *planner_.filter(partial.node, {tests_[i].condition}, needed_after(members));
         node.estimate.total +=
-            partial.node->estimate.rows * planner_.subquery_cost(*tests_[i].condition);
+            planner_.subquery_cost(*tests_[i].condition, partial.node->estimate.rows);
         offer(members, make_node(std::move(node)), next);
       }
     }

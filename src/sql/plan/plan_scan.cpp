@@ -7,6 +7,7 @@
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/key_conditions.h"
+#include "sql/plan/key_lists.h"
 #include "sql/plan/token_searches.h"
 
 namespace baton::sql::plan {
@@ -51,7 +52,7 @@ class ScanPlanner {
       return make_node(std::move(paths_.front()));
     }
     for (const catalog::Index& index : table_.indexes) {
-      if (index.readable && &index != primary) {
+      if (index.readable && &index != primary && may_serve(index)) {
         consider(index);
       }
     }
@@ -179,10 +180,15 @@ class ScanPlanner {
                       other->order});
   }
 
+  bool may_serve(const catalog::Index& index) const {
+    const std::optional<catalog::ColumnPosition> first = index.parts[0].column;
+    return !first || index.is_partial() || tested_.contains(scan_.columns[*first]) ||
+           std::ranges::count(request_.order, scan_.columns[*first], &SortKey::column) != 0;
+  }
+
   bool can_skip_through(const catalog::Index& index) const {
     return !index.is_inverted() && index.parts.size() > 1 && index.parts[0].column &&
-           index.parts[1].column &&
-           columns_of(request_.filters).contains(scan_.columns[*index.parts[1].column]) &&
+           index.parts[1].column && tested_.contains(scan_.columns[*index.parts[1].column]) &&
            catalog::key_column(index.parts[0]).reversible() &&
            paths_.front().estimate.total > cost::kWorthASecondLook;
   }
@@ -192,7 +198,8 @@ class ScanPlanner {
     const KeyMatcher matcher(planner_, scan_, index);
     Conditions rest = request_.filters;
     std::optional<TableScan> scan = matcher.match(rest, skips);
-    if (!scan) {
+    if (!scan || (scan->within && planner_.estimator().selectivity(scan->key_conditions) > 0.5 &&
+                  !scan->has_implied_bounds())) {
       return false;
     }
     const auto direction = matcher.direction_for(*scan, request_.filters, request_.order);
@@ -231,6 +238,12 @@ class ScanPlanner {
       }
       all.estimate.rows += rows->estimate.rows;
       all.estimate.total += rows->estimate.total;
+      if (std::ranges::any_of(paths_, [&](const Node& path) {
+            return path.estimate.total < all.estimate.total &&
+                   path.estimate.total < cost::kWorthASecondLook;
+          })) {
+        return;
+      }
       all.inputs.push_back(std::move(rows));
       others.filters.push_back(is_not_true(branch));
     }
@@ -255,9 +268,20 @@ class ScanPlanner {
   }
 
   static double cost_of_test(const Expr& test) {
-    double total = test.as<bound::Or>() != nullptr ? 0 : cost::kExpression;
-    for (std::size_t i = 0; test.as<bound::Or>() != nullptr && i < test.args.size(); ++i) {
-      total += cost_of_test(*test.args[i]);
+    if (test.as<bound::Or>() == nullptr && test.as<bound::And>() == nullptr) {
+      const auto* call = test.as<bound::Call>();
+      const bool is_slow = (call != nullptr && call->function->name == "~") ||
+                           std::ranges::any_of(test.args, [](const ExprPtr& arg) {
+                             return arg->type.id == types::TypeId::kTimestampTz &&
+                                    narrow_operand(*arg) && !free_columns(*arg).empty();
+                           });
+      return cost::kExpression * (is_slow ? 5 : 1);
+    }
+    double total = 0;
+    for (const ExprPtr& part : test.args) {
+      const bool is_hashed =
+          part->as<bound::Or>() != nullptr && part->args.size() >= kLeastBranches;
+      total += is_hashed ? cost::kHashProbe : cost_of_test(*part);
     }
     return total;
   }
@@ -271,7 +295,10 @@ class ScanPlanner {
     }
     const types::Type type = planner_.statement().type_of(read[0]);
     const bool is_integer = same_ordering(type, types::TypeId::kInt8);
-    const bool is_bare = std::ranges::any_of(test.args, &Expr::as<bound::ColumnRef>);
+    const bool is_bare = std::ranges::any_of(test.args, &Expr::as<bound::ColumnRef>) &&
+                         std::ranges::count_if(test.args, [](const ExprPtr& arg) {
+                           return !free_columns(*arg).empty();
+                         }) == 1;
     if (is_bare && as_comparison(test) && (is_integer || type.id == types::TypeId::kNumeric)) {
       return true;
     }
@@ -309,19 +336,21 @@ class ScanPlanner {
                         entries > at_ends &&
                         !(rest.empty() && only_lists_rows(*planner_.statement().root));
     // A scan for each outer row would be ruinous with too many of those, or if the table changed.
-    if (scan.uses_stripes && ColumnSet(scan_.columns).contains(columns_of(request_.filters))) {
+    if (scan.uses_stripes && ColumnSet(scan_.columns).contains(tested_)) {
       scan.chunk_share = planner_.estimator().steady_share(table_) * (1 - at_ends / entries);
     }
     if (scan.chunk_share > 0) {
       row_cost +=
           scan.chunk_share * std::min(0.0, cost_in_chunks(rest, entries, fraction) - row_cost);
     }
-    const double passed_over = gives_order && fraction < 1 && planner_.must_allow_for_risk()
-                                   ? entries * (1 - fraction) * kClusteringRisk
+    const double reached = std::max(fraction, planner_.estimator().share_within(scan));
+    const double passed_over = gives_order && fraction < reached && planner_.must_allow_for_risk()
+                                   ? entries * (reached - fraction) * kClusteringRisk
                                    : 0;
-    const Estimate estimate{entries * fraction, start + passed_over * row_cost,
-                            start * planner_.estimator().range_count(scan) + entries * row_cost};
-    scan.filter = all_of(std::move(rest));
+    const Estimate estimate{
+        entries * fraction, start + passed_over * row_cost,
+        start * planner_.estimator().range_count(scan) + entries * reached * row_cost};
+    scan.filter = conjunction(planner_.condition_order().sort(std::move(rest)));
     paths_.push_back({std::move(scan),
                       {},
                       columns_,
@@ -333,6 +362,7 @@ class ScanPlanner {
   const bound::Scan& scan_;
   const catalog::Table& table_;
   const Request& request_;
+  const ColumnSet tested_ = columns_of(request_.filters);
   std::vector<ColumnId> columns_;
   std::vector<Node> paths_;
 };

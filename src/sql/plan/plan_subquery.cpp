@@ -10,6 +10,11 @@ namespace {
 // A hash table is built anyway if it costs no more than this many runs, since too low an estimate
 // of their number would make the query quadratic.
 constexpr double kLeastUses = 10;
+constexpr double kWorthGrouping = 10 * cost::kWorthASecondLook;
+
+double cost_of_grouping(const Node& groups) {
+  return groups.estimate.total + groups.estimate.rows * cost::kHashInsert;
+}
 
 // The columns that its rows must have.
 ColumnSet columns_wanted(const Expr& expr, const bound::Usage& usage) {
@@ -108,7 +113,7 @@ NodePtr Planner::plan_single_run(const Expr& expr) {
                    goal_of(subquery));
 }
 
-double Planner::subquery_cost(const Expr& expr) {
+double Planner::subquery_cost(const Expr& expr, double rows) {
   double total = 0;
   const auto* subquery = expr.as<bound::Subquery>();
   if (subquery != nullptr && !free_columns(*subquery->query).empty()) {
@@ -116,12 +121,36 @@ double Planner::subquery_cost(const Expr& expr) {
       const double each = cost_of(*plan_single_run(expr), Request{.goal = goal_of(*subquery)});
       subquery_costs_.emplace(subquery->query, cost::kRestart + each);
     }
-    total = subquery_costs_.at(subquery->query);
+    total = rows * subquery_costs_.at(subquery->query);
+    if (subquery->kind == bound::SubqueryKind::kScalar && rows > 1 && total >= kWorthGrouping) {
+      if (!grouped_costs_.contains(subquery->query)) {
+        SubqueryPlan::Grouped unused;
+        const NodePtr all = plan_all_groups(*subquery, unused);
+        grouped_costs_.emplace(subquery->query, all ? cost_of_grouping(*all) : kAllRows);
+      }
+      total = std::min(total, 2 * grouped_costs_.at(subquery->query));
+    }
   }
   for (const ExprPtr& arg : expr.args) {
-    total += subquery_cost(*arg);
+    total += subquery_cost(*arg, rows);
   }
   return total;
+}
+
+// Null if one run cannot give the answers for all outer rows.
+NodePtr Planner::plan_all_groups(const bound::Subquery& subquery, SubqueryPlan::Grouped& grouped) {
+  const bound::Usage usage = usage_of(*subquery.query);
+  const RelPtr query = usage.has_subquery ? nullptr
+                                          : group_by_outer_values(subquery.query, usage.free(),
+                                                                  statement(), grouped);
+  if (!query || !free_columns(*query).empty() ||
+      !usage_of(*query).defined.contains(subquery.result)) {
+    return nullptr;
+  }
+  ColumnSet needed(grouped.keys);
+  needed.add(subquery.result);
+  grouped.query = query.get();
+  return plan_tree(plan_.rewritten.emplace_back(query), needed, kAllRows);
 }
 
 // The run changes over once its single runs have cost as much as this would, so it spends at most
@@ -130,23 +159,15 @@ std::optional<SubqueryPlan::Grouped> Planner::plan_grouped(const bound::Subquery
                                                            const SubqueryPlan& single,
                                                            double uses) {
   const double each = cost::kRestart + single.root->estimate.total;
-  if (each * std::max(uses, kLeastUses) < 10 * cost::kWorthASecondLook ||
-      usage_of(*subquery.query).has_subquery) {
-    return std::nullopt;
-  }
   SubqueryPlan::Grouped grouped;
-  const RelPtr query = group_by_outer_values(subquery.query, ColumnSet(single.outer_references),
-                                             statement(), grouped);
-  if (!query || !free_columns(*query).empty() ||
-      !usage_of(*query).defined.contains(subquery.result)) {
+  const NodePtr root = each * std::max(uses, kLeastUses) < kWorthGrouping
+                           ? nullptr
+                           : plan_all_groups(subquery, grouped);
+  if (!root) {
     return std::nullopt;
   }
-  ColumnSet needed(grouped.keys);
-  needed.add(subquery.result);
-  const NodePtr root = plan_tree(plan_.rewritten.emplace_back(query), needed, kAllRows);
-  grouped.query = query.get();
-  grouped.after_runs = (root->estimate.total + root->estimate.rows * cost::kHashInsert) / each;
-  plan_.subqueries.emplace(query.get(), SubqueryPlan{.root = root});
+  grouped.after_runs = cost_of_grouping(*root) / each;
+  plan_.subqueries.emplace(grouped.query, SubqueryPlan{.root = root});
   return grouped;
 }
 

@@ -222,8 +222,20 @@ NodePtr Planner::plan_partly_sorted(const bound::Limit& limit, const Request& re
     return nullptr;
   }
   Node tied = passing(Limit{limit.count, limit.offset, {first.column}, true}, rows);
-  const double ties =
-      rows->estimate.rows / estimator_.group_count({&first.column, 1}, rows->estimate.rows);
+  double groups = estimator_.group_count({&first.column, 1}, rows->estimate.rows);
+  // A condition on the key leaves fewer of its values.
+  const Node* source = rows.get();
+  while (!source->inputs.empty()) {
+    source = &source->input();
+  }
+  if (const auto* scan = source->as<TableScan>(); scan != nullptr && !source->order.empty()) {
+    const ColumnId key = source->order[0].column;
+    Conditions on_key = scan->key_conditions;
+    take_if(on_key, [&](const bound::Usage& read) { return !read.read.contains(key); });
+    groups = std::clamp(
+        estimator_.group_count({&key, 1}, kAllRows) * estimator_.selectivity(on_key), 1.0, groups);
+  }
+  const double ties = rows->estimate.rows / groups;
   tied.estimate.total = cost_of(*rows, Request{.goal = request.goal + ties});
   tied.estimate.rows = std::min(rows->estimate.rows, request.goal + ties);
   return sort(make_node(std::move(tied)), sorted->keys, request.needed, request.goal);

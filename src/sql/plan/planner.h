@@ -16,6 +16,7 @@
 namespace baton::sql::plan {
 
 inline constexpr double kAllRows = std::numeric_limits<double>::infinity();
+inline constexpr double kMostRowsHeldBack = 1000;  // By an Attempt.
 
 struct Request {
   // For an input that is read to its end, in any order, with no filter.
@@ -46,6 +47,7 @@ class Planner {
   bound::Statement& statement() const { return plan_.statement; }
   const catalog::Catalog& catalog() const { return *plan_.catalog; }
   Estimator& estimator() { return estimator_; }
+  ConditionOrder& condition_order() { return condition_order_; }
   // How often the part that is being planned will run: more than once in a recursive step.
   double expected_runs() const { return expected_runs_; }
 
@@ -74,14 +76,18 @@ class Planner {
   // In key_lists.cpp. Returns whether it added any.
   bool add_implied_lists(const bound::Scan& scan, Conditions& filters);
 
-  // What its subqueries that read the row cost, for each row.
-  double subquery_cost(const Expr& expr);
+  // What its subqueries that read the row cost, for so many rows.
+  double subquery_cost(const Expr& expr, double rows);
 
   // An order may name a column that is computed above a scan, for an index on that expression.
   const Expr* computed_sort_key(ColumnId column) const;
 
   // Keeps a stored expression's constants for as long as the plan.
   void keep(Arena constants) const { plan_.constants.push_back(std::move(constants)); }
+  // Those that have been bound, by the scan's row column, its table and their text.
+  mutable absl::flat_hash_map<std::tuple<ColumnId, catalog::Oid, types::TypeId, std::string>,
+                              ExprPtr>
+      stored_expressions;
 
  private:
   struct CteUse {
@@ -108,6 +114,7 @@ class Planner {
   void plan_subqueries(const Node& node, double share = 1);
   void plan_subquery(const Expr& expr, double uses);
   NodePtr plan_single_run(const Expr& expr);
+  NodePtr plan_all_groups(const bound::Subquery& subquery, SubqueryPlan::Grouped& grouped);
   std::optional<SubqueryPlan::Grouped> plan_grouped(const bound::Subquery& subquery,
                                                     const SubqueryPlan& single, double uses);
   std::optional<SubqueryPlan> hash_exists(const RelPtr& query, const ColumnSet& outer);
@@ -154,6 +161,7 @@ class Planner {
 
   Plan& plan_;
   Estimator estimator_;
+  ConditionOrder condition_order_;
   const std::size_t most_links_;
   StackLimit stack_;
   double expected_runs_ = 1;
@@ -169,6 +177,7 @@ class Planner {
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;
   absl::flat_hash_map<ColumnId, ExprPtr> computed_sort_keys_;
   absl::flat_hash_map<RelPtr, double> subquery_costs_;
+  absl::flat_hash_map<RelPtr, double> grouped_costs_;
 };
 
 // row_number, rank or dense_rank.
