@@ -19,8 +19,6 @@ std::uint8_t bits_for(std::uint64_t greatest) {
   return bits > kMostInOneLoad ? 64 : bits;
 }
 
-std::size_t dense_bytes(std::size_t count, std::size_t bits) { return (count * bits + 7) / 8; }
-
 // Writes up to eight bytes too far.
 class BitWriter {
  public:
@@ -104,8 +102,8 @@ BATON_WIDE_VECTORS void add_eights(std::span<std::uint64_t> sums, const char* fr
 
 }  // namespace
 
-void BitColumn::add_to(std::span<std::uint64_t> sums, const char* node, int rows, int first,
-                       unsigned shift) const {
+[[gnu::flatten]] void BitColumn::add_to(std::span<std::uint64_t> sums, const char* node, int rows,
+                                        int first, unsigned shift) const {
   const auto add_singly = [&](int from, int end) {
     spread(node, rows, from, end,
            [=, to = sums.data()](int row, Word number) { to[row - first] += number << shift; });
@@ -172,11 +170,6 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
 std::size_t BitColumn::bytes(const char* node, int rows) const {
   return is_sparse != 0 ? sparse_head_bytes(rows) + dense_bytes(rank(node + offset, rows), bits)
                         : dense_bytes(rows, bits);
-}
-
-bool BitColumn::lies_within(const char* node, int rows, std::size_t end) const {
-  return bits <= 64 && offset + (is_sparse != 0 ? sparse_head_bytes(rows) : 0) <= end &&
-         offset + bytes(node, rows) <= end;
 }
 
 }  // namespace baton::tree

@@ -21,7 +21,11 @@ struct BitColumn {
 
   std::size_t bytes(const char* node, int rows) const;
   // Whether it ends within so many bytes of the node's start.
-  bool lies_within(const char* node, int rows, std::size_t end) const;
+  bool lies_within(const char* node, int rows, std::size_t end) const {
+    const std::size_t numbers_at = offset + (is_sparse != 0 ? sparse_head_bytes(rows) : 0);
+    return bits <= 64 && (numbers_at + dense_bytes(rows, bits) <= end ||
+                          (numbers_at <= end && offset + bytes(node, rows) <= end));
+  }
 
   std::uint64_t at(const char* node, int rows, int row) const {
     const char* from = node + offset;
@@ -68,6 +72,9 @@ struct BitColumn {
   using Word = std::uint64_t;
   static constexpr int kMarksInWord = 64;
 
+  static std::size_t dense_bytes(std::size_t count, std::size_t width) {
+    return (count * width + 7) / 8;
+  }
   static std::size_t sparse_head_bytes(std::size_t rows) { return sizeof(Word) + (rows + 7) / 8; }
   static Word marks(const char* from, int word) {
     return load<Word>(from + sizeof(Word) * (word + 1));

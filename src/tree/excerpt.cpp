@@ -21,6 +21,7 @@ enum class ExcerptKind : std::uint8_t {
   kEntry,      // The payload follows.
   kLeaf,       // A sized overlay follows, and then a packed node.
   kWholeLeaf,  // One that cannot be packed.
+  kOwnLeaf,    // A kLeaf that this node has made, and found sound. It is never lent.
   kVersions,
 };
 
@@ -219,10 +220,9 @@ void append_no_excerpt(PageId page, std::string& lent) {
 }
 
 // Trimming it any further would cost as much as copying it does.
-std::string excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
-                              const Need& need) {
+void make_excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
+                            const Need& need, std::string& excerpt) {
   char* const overlay = excerpt_buffers().overlay.data();
-  std::string excerpt;
   if (const std::size_t bytes = page_format().make_overlay(packed, changes, overlay);
       bytes > 0 && NodeView(overlay).tree() == tree && NodeView(overlay).is_leaf()) {
     const PackedLeafView view(packed.data(), overlay);
@@ -230,12 +230,11 @@ std::string excerpt_of_stored(std::string_view packed, std::string_view changes,
                                 view.can_be_narrowed(*need.wanted, need.seen_below);
     excerpt.reserve(sizeof(ExcerptFrame) + bytes + PackedNode::kPaddingBytes +
                     (may_drop_tails ? view.node().layout().symbols_at : packed.size()));
-    ByteWriter(excerpt).fixed(ExcerptKind::kLeaf).sized({overlay, bytes});
+    ByteWriter(excerpt).fixed(ExcerptKind::kOwnLeaf).sized({overlay, bytes});
     if (!may_drop_tails || !view.node().append_without_tails(*need.wanted, excerpt)) {
       excerpt += packed;
     }
   }
-  return excerpt;
 }
 
 Excerpts await_excerpts(pages::Borrower& borrower, pages::Loan& loan) {
@@ -275,13 +274,14 @@ bool copy_needed(std::string_view excerpt, const Target& target, const Need& nee
     copy_bytes(in.bytes(pages::kPageBytes), copy.bytes);
     return lies_within(target, NodeView(copy.bytes).fences());
   }
-  if (kind != ExcerptKind::kLeaf) {
+  if (kind != ExcerptKind::kLeaf && kind != ExcerptKind::kOwnLeaf) {
     return false;
   }
   auto& overlay = excerpt_buffers().overlay;
   in.sized().copy(overlay.data(), overlay.size());
   const std::string_view packed = in.rest();
-  return PackedNode::is_sound(packed) && lies_within(target, PackedNode(packed.data()).fences()) &&
+  return (kind == ExcerptKind::kOwnLeaf || PackedNode::is_sound(packed)) &&
+         lies_within(target, PackedNode(packed.data()).fences()) &&
          copy_needed(packed.data(), overlay.data(), need, copy);
 }
 

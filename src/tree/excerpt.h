@@ -39,9 +39,10 @@ std::optional<Lsn> append_excerpt(const pages::ReadGuard& page, const Wish& wish
                                   std::string& lent);
 void append_no_excerpt(PageId page, std::string& lent);
 
-// Of a page as this node stores it, with its queued changes. Empty if it cannot be used packed.
-std::string excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
-                              const Need& need);
+// Of a page as this node stores it, with its queued changes. `excerpt` stays empty if the page
+// cannot be used packed.
+void make_excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
+                            const Need& need, std::string& excerpt);
 
 // Waits, as a page's read does, and gives an excerpt for each of the loan's pages.
 using Excerpts = absl::InlinedVector<std::string_view, 1>;

@@ -36,6 +36,19 @@ void copy_short(char* to, const char* from, std::size_t bytes, const char* limit
   }
 }
 
+// The compiler's own loop stores one at a time.
+void fill_numbers(std::span<Number> numbers, Number value) {
+  using Two = Number __attribute__((vector_size(16)));
+  const Two two{value, value};
+  for (; numbers.size() >= 8; numbers = numbers.subspan(8)) {
+#pragma GCC unroll 4
+    for (std::size_t at = 0; at < 8; at += 2) {
+      std::memcpy(&numbers[at], &two, sizeof two);
+    }
+  }
+  std::ranges::fill(numbers, value);
+}
+
 // The eight bytes of a head that hold a field. Adding to them carries nothing out of the field.
 struct Window {
   Window(const Field& field, std::size_t head)
@@ -321,7 +334,7 @@ std::size_t PackedNode::read_column(Stretch stretch, int first, std::span<Number
     return offset;
   }
   const char* model = model_ + (of_keys ? 0 : layout_.key_head);
-  std::ranges::fill(out, load<Number>(model + offset));
+  fill_numbers(out, load<Number>(model + offset));
   for (int index = 0; index < layout_.fields && head >= sizeof(Number); ++index) {
     const Field next = field(index);
     if ((next.in_key != 0) != of_keys || next.first >= offset + stretch.bytes ||
@@ -407,8 +420,10 @@ void PackedNode::measure(int first, int end, const Wanted* wanted, Cells& cells)
 
 bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) const {
   Cells& cells = scratch_cells();
-  wanted = wanted != nullptr && fits(*wanted) ? wanted : nullptr;
-  measure(first, end, wanted, cells);
+  if (first < end) {
+    wanted = wanted != nullptr && fits(*wanted) ? wanted : nullptr;
+    measure(first, end, wanted, cells);
+  }
   const Fences both = fences();
   const std::string_view upper = both.upper.value_or("");
   std::size_t live = both.lower.size() + upper.size();
@@ -439,7 +454,7 @@ bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) co
   }
   copy_bytes(both.lower, copy_bytes(upper, cell));
 
-  for (int index = 0; index < layout_.fields; ++index) {
+  for (int index = 0; index < layout_.fields && first < end; ++index) {
     const Field next = field(index);
     if (head_of_part(next) < sizeof(Number) || (wanted != nullptr && !is_wanted(next, *wanted))) {
       continue;

@@ -51,10 +51,19 @@ struct ScanLoans::Run {
   io::Reads reads;
 };
 
+ScanLoans::ScanLoans(Forest& forest, TreeId tree, Way way)
+    : forest_(forest), tree_(tree), way_(way) {}
+
 ScanLoans::~ScanLoans() = default;
 
 bool ScanLoans::copy_leaf(const Target& target, PageBuffer& copy, const Need& need) {
   while (!leaves_.empty() && is_passed(leaves_.front(), target)) {
+    if (const Leaf& passed = leaves_.front();
+        passed.run != nullptr && passed.place_in_run + 1 == passed.run->leaves) {
+      passed.run->reads = {};
+      spare_ = std::move(passed.run->stored);
+      runs_.pop_front();
+    }
     leaves_.pop_front();
   }
   if (leaves_.empty()) {
@@ -70,7 +79,7 @@ bool ScanLoans::copy_leaf(const Target& target, PageBuffer& copy, const Need& ne
          need);
   }
   const Leaf& leaf = leaves_.front();
-  if (!leaf.run) {
+  if (leaf.run == nullptr) {
     return false;
   }
   const std::string_view excerpt = leaf.run->await(leaf.place_in_run);
@@ -138,7 +147,7 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
   pages::BufferPool& pool = forest_.pool;
   std::vector<std::shared_ptr<pages::Loan>> loans;
   std::vector<PageId> for_pool;
-  std::shared_ptr<Run> run;
+  Run* run = nullptr;
   for (auto leaf = leaves_.begin() + first; leaf != leaves_.end(); ++leaf) {
     if (pool.is_cached(leaf->page)) {
       continue;
@@ -147,10 +156,10 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
       for_pool.push_back(leaf->page);
       continue;
     }
-    if (run && run->loan->can_add(leaf->page)) {
+    if (run != nullptr && run->loan->can_add(leaf->page)) {
       run->loan->more_pages.push_back(leaf->page);
     } else {
-      run = std::make_shared<Run>(pool);
+      run = runs_.emplace_back(std::make_unique<Run>(pool)).get();
       run->loan = std::make_shared<pages::Loan>();
       loans.emplace_back(run->loan)->page = leaf->page;
     }
@@ -170,25 +179,32 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
 
 void ScanLoans::read(std::size_t first, const Need& need) {
   pages::BufferPool& pool = forest_.pool;
-  const auto run = std::make_shared<Run>(pool);
+  Run* run = nullptr;
   std::vector<PageId> passing;
+  passing.reserve(leaves_.size() - first);
   std::vector<PageId> for_pool;
   for (auto leaf = leaves_.begin() + first; leaf != leaves_.end(); ++leaf) {
     if (pool.is_cached(leaf->page)) {
       continue;
     }
     if (pool.loader().should_pass(leaf->page)) {
+      run = run != nullptr ? run : runs_.emplace_back(std::make_unique<Run>(pool)).get();
       leaf->run = run;
       leaf->place_in_run = run->add_leaf();
     }
-    (leaf->run ? passing : for_pool).push_back(leaf->page);
+    (leaf->run != nullptr ? passing : for_pool).push_back(leaf->page);
   }
+  if (run == nullptr) {
+    return pool.fetch(for_pool);
+  }
+  run->stored = std::exchange(spare_, {});
   run->stored.resize(passing.size());
+  std::ranges::for_each(run->stored, [](std::string& excerpt) { excerpt.clear(); });
   run->reads = pool.loader().start_passing(
       passing, [tree = tree_, parts = Need{.wanted = need.wanted, .seen_below = need.seen_below},
                 &stored = run->stored](std::size_t index, std::string_view packed,
                                        std::string_view changes) {
-        stored[index] = excerpt_of_stored(packed, changes, tree, parts);
+        make_excerpt_of_stored(packed, changes, tree, parts, stored[index]);
       });
   pool.fetch(for_pool);
 }

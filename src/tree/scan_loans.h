@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tree/descent.h"
 
@@ -16,7 +17,7 @@ namespace baton::tree {
 class ScanLoans {
  public:
   enum class Way : bool { kBackward, kForward };
-  ScanLoans(Forest& forest, TreeId tree, Way way) : forest_(forest), tree_(tree), way_(way) {}
+  ScanLoans(Forest& forest, TreeId tree, Way way);
   ScanLoans(const ScanLoans&) = delete;
   ScanLoans& operator=(const ScanLoans&) = delete;
   ~ScanLoans();
@@ -33,7 +34,7 @@ class ScanLoans {
   struct Leaf {
     PageId page;
     std::optional<std::string> far_fence;
-    std::shared_ptr<Run> run;  // Null if it comes through the pool.
+    Run* run = nullptr;  // Null if it comes through the pool.
     std::size_t place_in_run = 0;
     std::uint64_t mark = 0;
   };
@@ -52,6 +53,8 @@ class ScanLoans {
   const bool is_from_disk_ =
       forest_.pool.borrower().holdings().keeping() != pages::Keeping::kNothing;
   std::deque<Leaf> leaves_;
+  std::deque<std::unique_ptr<Run>> runs_;  // Of those leaves, in their order.
+  std::vector<std::string> spare_;         // What the last run to end had its excerpts in.
   std::size_t last_batch_ = 0;
   std::size_t next_batch_ = kFirstLeaves;
 };

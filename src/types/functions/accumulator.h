@@ -146,7 +146,7 @@ class NumericSum {
     }
   }
   // Adds the first of them, for as long as that is simple, and returns how many.
-  std::size_t add_run(std::span<const Value> values) {
+  [[gnu::flatten]] std::size_t add_run(std::span<const Value> values) {
     const std::uint32_t scale = recent_.scale();
     std::int64_t total = recent_.as_int();
     std::size_t done = 0;
