@@ -8,6 +8,7 @@
 #include "txn/core.h"
 #include "txn/graveyard.h"
 #include "txn/patience.h"
+#include "txn/token.h"
 
 namespace baton::txn {
 namespace {
@@ -319,7 +320,9 @@ Stamp RowAccess::begin_write(std::uint8_t flags) {
 
 void RowAccess::write(std::uint8_t flags, std::string_view value) {
   CHECK(!has_open_writer(), "a write would replace the version of an open transaction");
-  const bool needs_copy = raw(row_.tree) <= tree::kFixedTrees && entry_->exists();
+  // Only a restore changes the key for tokens. It never rolls back, and may have no other tree.
+  const bool needs_copy =
+      raw(row_.tree) <= tree::kFixedTrees && row_.tree != kTokenKeyTree && entry_->exists();
   tree::VersionAddress version{};
   std::move(*entry_).write(begin_write(flags), value, transaction_.writes_,
                            [&](auto shelf, tree::VersionAddress address) {

@@ -119,6 +119,18 @@ def test_damage_to_a_base_is_found_in_what_builds_on_it(standalone, vault, tmp_p
     assert "missing" in vault.refusal("restore", "--data-dir", tmp_path / "restored")
 
 
+def test_a_voter_is_restored_though_the_fixed_trees_reach_other_shards(standalone, vault, tmp_path):
+    with standalone.connect() as reader, standalone.connect() as writer:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")  # Keeps dropped trees.
+        standalone.psql(f"{filler(2000)}; CREATE TABLE t (a int PRIMARY KEY, b text UNIQUE);"
+                        + "TRUNCATE t;" * 300)
+        standalone.psql("".join(f"CREATE SEQUENCE s{n}; SELECT nextval('s{n}');"
+                                for n in range(800)))
+        writer.execute("BEGIN; DROP TABLE t; DELETE FROM filler")
+        take(vault, standalone)
+    assert "restored" in vault.run("restore", "--data-dir", tmp_path / "voter", "--without-pages")
+
+
 def await_protection(cluster):
     wait_until(lambda: all(node["serving"] and not node["unprotected"]
                            and not node["shards_to_copy"] for node in cluster.status()),
