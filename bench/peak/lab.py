@@ -95,7 +95,8 @@ class Lab:
         self.up.stop()
         for number, zone in enumerate(zones):
             file = self.up.folder / f"node{number}.toml"
-            rest = [line for line in file.read_text().splitlines() if "workers" not in line]
+            rest = [line for line in file.read_text().splitlines()
+                    if not line.startswith(("workers", "max_connections"))]
             file.write_text("\n".join([f"zone = '{zone}'", f"workers = {workers}",
                                        f"max_connections = {self.options.sessions + 1000}",
                                        *rest, ""]))
