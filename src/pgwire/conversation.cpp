@@ -5,6 +5,7 @@
 
 #include <new>
 
+#include "base/cpu.h"
 #include "base/ids.h"
 #include "runtime/heap.h"
 #include "runtime/task.h"
@@ -56,6 +57,14 @@ Target read_target(MessageReader body, std::string_view message_name) {
                    static_cast<int>(kind));
   }
   return {kind == 'S', name};
+}
+
+// Among many sessions, one's state and stack leave the CPU's cache between its requests.
+void prefetch_for_request(const Conversation& conversation) {
+  constexpr std::size_t kUsualCallsBytes = 6 << 10;
+  prefetch_bytes(reinterpret_cast<const char*>(&conversation), sizeof conversation);
+  prefetch_bytes(static_cast<const char*>(__builtin_frame_address(0)) - kUsualCallsBytes,
+                 kUsualCallsBytes);
 }
 
 }  // namespace
@@ -282,6 +291,7 @@ void Conversation::become_ready() {
     notifications->listener()->stop_interrupting();
   }
   request_began_ = Clock::now();
+  prefetch_for_request(*this);
   session_.end_idle();
   const bool says_goodbye = channel_.unread().starts_with('X');
   if (!says_goodbye && session_.await_turn() && session_.wants_foresight()) {

@@ -10,6 +10,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/cpu.h"
+
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
 #define WITH_ASAN(statement) statement
@@ -36,6 +38,8 @@ constexpr std::size_t kStackBytes = 8 << 20;  // Red zones make frames several t
 constexpr std::size_t kStackBytes = 1920 << 10;
 #endif
 constexpr std::size_t kGuardBytes = 64 << 10;
+constexpr std::size_t kStackPageBytes = 4 << 10;
+constexpr std::size_t kKeptStackBytes = 32 << 10;
 
 // Pages take memory only once they are touched.
 char* map_stack() {
@@ -54,16 +58,14 @@ char* map_stack() {
 // Gives back what deep calls have left far below the present frame. A page that they never reached
 // reads as zeros and takes no memory, so one look there saves most switches a system call.
 [[maybe_unused]] void trim_stack(char* bottom) {
-  constexpr std::size_t kPageBytes = 4 << 10;
-  constexpr std::size_t kKeptBytes = 32 << 10;
-  static constexpr std::array<char, kPageBytes> kUntouched{};
+  static constexpr std::array<char, kStackPageBytes> kUntouched{};
   const std::size_t unused = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) -
                              reinterpret_cast<std::uintptr_t>(bottom);
-  if (unused < kKeptBytes + kPageBytes) {
+  if (unused < kKeptStackBytes + kStackPageBytes) {
     return;
   }
-  const std::size_t spare = (unused - kKeptBytes) / kPageBytes * kPageBytes;
-  if (std::memcmp(bottom + spare - kPageBytes, kUntouched.data(), kPageBytes) != 0) {
+  const std::size_t spare = (unused - kKeptStackBytes) / kStackPageBytes * kStackPageBytes;
+  if (std::memcmp(bottom + spare - kStackPageBytes, kUntouched.data(), kStackPageBytes) != 0) {
     madvise(bottom, spare, MADV_DONTNEED);
   }
 }
@@ -92,6 +94,13 @@ void Context::start(fcontext::transfer_t transfer) {
   self.entry_(self.argument_);
   self.finished_ = true;
   self.suspend();
+}
+
+void Context::prefetch() const {
+  constexpr std::size_t kInnermostFramesBytes = 1 << 10;
+  const char* frames = static_cast<const char*>(other_side_);
+  prefetch_bytes(frames, kInnermostFramesBytes);
+  prefetch_bytes(frames - kKeptStackBytes - kStackPageBytes, 1);  // For trim_stack().
 }
 
 void Context::resume() {

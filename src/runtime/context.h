@@ -23,6 +23,8 @@ class Context {
   void resume();
   // From inside. Meanwhile the stack takes little more memory than the calls that are under way.
   void suspend();
+  // From outside: asks the CPU for the frames that resume() returns through first.
+  void prefetch() const;
   bool finished() const { return finished_; }
 
  private:

@@ -38,6 +38,7 @@ class Fiber final : public Task,
 
   // From the worker's loop. Returns false once the body has ended.
   bool resume();
+  void prefetch() const { context_.prefetch(); }
   void suspend() { context_.suspend(); }
 
   Work kind() const {

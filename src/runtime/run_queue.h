@@ -24,6 +24,8 @@ class RunQueue {
   // Those that a new request of this kind would queue behind.
   std::size_t count(Work kind) const { return (kind == Work::kFresh ? fresh_ : middle_).size(); }
 
+  const Fiber* likely_next() const { return fresh_.empty() ? nullptr : &fresh_.front(); }
+
   void push(Fiber& fiber) {
     if (fiber.turn == Turn::kNext) {
       next_.push_back(fiber);

@@ -126,6 +126,9 @@ void Worker::begin_round() {
 
 void Worker::run_one() {
   Fiber& fiber = ready_.pop();
+  if (const Fiber* next = ready_.likely_next()) {
+    next->prefetch();
+  }
   const Work kind = fiber.kind();
   left_in_round_ -= kind == Work::kFresh && left_in_round_ > 0 ? 1 : 0;
   if (fiber.woken_at != kNever) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/cpu.h"
 #include "catalog/logged_names.h"
 #include "runtime/admission.h"
 #include "runtime/heap.h"
@@ -92,6 +93,14 @@ types::Value read_parameter(const Parameter& parameter, types::Type type, types:
       parameter.format == Format::kText ? codec.read_text : codec.read_binary;
   const runtime::heap::Refusable refusable;
   return read(*parameter.bytes, type, context).copy_to(*context.arena);
+}
+
+// Its middle is room for larger kinds of statement. A shared object's counts lie just before it.
+void note_memory_of(const PreparedPtr& statement, RecentMemory& recent) {
+  const char* start = reinterpret_cast<const char*>(statement.get()) - sizeof(void*);
+  const char* end = start + sizeof(Prepared);
+  recent.note({&statement, start, start + kCacheLineBytes, start + 2 * kCacheLineBytes,
+               end - 2 * kCacheLineBytes, end - kCacheLineBytes, end, statement->text().get()});
 }
 
 absl::InlinedVector<types::Writer, 16> writers_of(const Portal& portal) {
@@ -350,6 +359,11 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
   if ((!portal_name.empty() || !statement->has_fixed_columns()) && can_pause(*statement)) {
     start(portal);
   }
+  note_memory_of(statement, recent_);
+  if (!types.empty()) {
+    recent_.note({portal.parameters.data(), portal.formats.data(), parameters.data(),
+                  result_formats.data()});
+  }
   statement->fix_columns();
   portal.columns = result_columns(env_, *statement);
   if (portal.columns && result_formats.size() > 1 &&
@@ -571,6 +585,8 @@ void Session::begin_idle() {
 }
 
 void Session::end_idle() {
+  recent_.prefetch_and_forget();
+  env_.portals.prefetch();
   idle_timeout_.stop();
   idle_in_transaction_timeout_.stop();
   env_.replies.begin_exchange();

@@ -13,6 +13,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/recent_memory.h"
 #include "sql/session/client.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
@@ -129,6 +130,7 @@ class Session {
   Environment env_;
   SqlText text_;
   Foresight foresight_;
+  RecentMemory recent_;
   StatementTimer timer_{env_.engine.statement_log};
   std::chrono::microseconds idle_{};  // Since the statement's start.
   runtime::Timeout idle_timeout_;

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/arena.h"
+#include "base/cpu.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
 
@@ -122,6 +123,9 @@ class Portals {
 
   // Lets go of what the unnamed portal last held.
   void trim();
+  void prefetch() const {
+    prefetch_bytes(reinterpret_cast<const char*>(unnamed_.get()), sizeof(Portal));
+  }
 
  private:
   const PortalPtr* find_open(std::string_view name) const;
