@@ -4,16 +4,18 @@
     bench/time_scratch.py --baton 'port=5500' --baton-pid 4711 --postgres 'port=5432'
 
 Both servers must be on this machine. A figure is the median of a few runs with no parallel query,
-as CPU time and as elapsed time. PostgreSQL's CPU time leaves out its background processes.
+as CPU time and as elapsed time. The first is that of each whole server while the statement runs.
 """
 
 import argparse
 import statistics
 import time
+from pathlib import Path
 
 import psycopg
 from compare_plans import cpu_seconds
 from driver.cluster import Session
+from driver.processes import run
 
 RUNS = 5
 SETUP = """
@@ -46,13 +48,20 @@ STEPS = {  # What comes first, what is timed, and the table whose rows must then
 }
 
 
-def measure(session: Session, pid: int, step: str) -> tuple[float, float, object]:
+def processes_beside(backend: int) -> list[int]:
+    """Those of its server that have a part in writing, and itself."""
+    parent = Path(f"/proc/{backend}/stat").read_text().rpartition(")")[2].split()[1]
+    writers = run(["pgrep", "-P", parent, "-f", "checkpointer|writer|io worker"])
+    return [backend, *map(int, writers.split())]
+
+
+def measure(session: Session, pids: list[int], step: str) -> tuple[float, float, object]:
     first, timed, table = STEPS[step]
     session.execute(f"DISCARD TEMP; {first}")
-    cpu, start = cpu_seconds(pid), time.monotonic()
+    cpu, start = sum(map(cpu_seconds, pids)), time.monotonic()
     session.execute(timed)
     elapsed = time.monotonic() - start
-    return (cpu_seconds(pid) - cpu, elapsed,
+    return (sum(map(cpu_seconds, pids)) - cpu, elapsed,
             session.execute(f"SELECT count(*), sum(amount * account) FROM {table}").fetchall())
 
 
@@ -68,9 +77,10 @@ def main() -> None:
     postgres.execute("SET temp_buffers = '512MB'; SET max_parallel_maintenance_workers = 0")
     for session in (baton, postgres):
         session.execute(SETUP.format(rows=options.rows))
+    postgres_pids = processes_beside(postgres.info.backend_pid)
     for step in STEPS:
-        runs = [(measure(baton, options.baton_pid, step),
-                 measure(postgres, postgres.info.backend_pid, step)) for _ in range(RUNS)]
+        runs = [(measure(baton, [options.baton_pid], step),
+                 measure(postgres, postgres_pids, step)) for _ in range(RUNS)]
         if any(ours[2] != theirs[2] for ours, theirs in runs):
             raise SystemExit(f"WRONG: {step}")
         print(f"{step:22}", end="")

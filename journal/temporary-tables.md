@@ -48,3 +48,20 @@ now lets go of that, and went from 1.1 to 2.6. Letting appends share a leaf woul
 In a refresh, g++ had made `rep movs` of each short copy whose bound it knew: 17% of the time. With that mended, and narrow numbers packed four at once, a copy went from 1.3 to 1.4 and
 one with an index from 1.2 to 1.6, which is within this machine's noise. What is left is flat. Baton packs and compresses each leaf, and PostgreSQL's figure leaves out the
 processes that write its log and pages.
+
+### A refresh, again
+
+The node's CPU in ms for a million rows: the median of seven refreshes, and in brackets their mean with the background work between them. Each row is from
+one run in turn with the code before, on two busy cores. PostgreSQL 18's backend took 410-460 and 940-1,000.
+
+| | A copy | With an index |
+|---|---|---|
+| Leaves stay packed, as they were logged | 303 to 298 (384 to 382) | 689 to 678 (779 to 805) |
+| And all that is below | 340 to 293 (402 to 341) | 682 to 607 (739 to 687) |
+
+Each leaf had been packed twice, for the log and by the checkpointer. Ending that gained nothing by itself, since cleanup then unpacked each leaf of the old tree only to clear it.
+The rest was not timed apart: no such unpacking, AVX2 in the packer, short copies and comparisons without a call, a sort's digit from one word, and entries passed by the batch.
+Four of the hottest instructions were 16-byte loads of a view that had just been stored as two words.
+
+What is left is flat, and a fifth of it waits for memory. A refresh compresses its rows and PostgreSQL's does not. Packing straight from a query's columns might save another fifth, but would be a
+second packer, and was not tried. The benchmark now counts PostgreSQL's writers too, as it always did Baton's.

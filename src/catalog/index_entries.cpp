@@ -1,6 +1,7 @@
 #include "catalog/index_entries.h"
 
 #include "base/check.h"
+#include "base/short_bytes.h"
 
 namespace baton::catalog {
 
@@ -22,7 +23,8 @@ std::optional<txn::Entry> IndexEntries::entry_of(std::span<const types::Value> r
   if (predicate_ && !predicate_->evaluate(row, arena).is_true()) {
     return std::nullopt;
   }
-  return builder_.build(parts_of(row, arena), row_key, buffer);
+  const txn::Entry entry = builder_.build(parts_of(row, arena), row_key, buffer);
+  return txn::Entry{by_words(entry.key), by_words(entry.value)};
 }
 
 types::Tokens IndexEntries::tokens_of(std::span<const types::Value> row, Arena& arena) {

@@ -182,7 +182,13 @@ void RowReader::read_row(const txn::Entry& entry, LargeValueSource source, Arena
                          std::span<Value> row) {
   const RowLayout& layout = layouts_.of(entry.value);
   for (const ColumnPosition position : columns_) {
-    row[position] = read_value(layout.slots[position], entry, source, arena);
+    const Slot& slot = layout.slots[position];
+    if (slot.place == Slot::Place::kFixed && slot.storage.kind() == types::StorageKind::kWord &&
+        !slot.is_null(entry.value.data())) {  // The general way goes through the stack, and stalls.
+      row[position] = Value::of_int(load<std::int64_t>(entry.value.data() + slot.offset));
+    } else {
+      row[position] = read_value(slot, entry, source, arena);
+    }
   }
 }
 

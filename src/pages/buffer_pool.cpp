@@ -50,7 +50,8 @@ Frame* BufferPool::bring_in(const Sought& sought, Contents contents, Form form,
 
 // Returns the frame, latched, or null if the page has changed. Memory is waited for with no latch.
 // A page that is only used often stays packed if none is free.
-Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible interruptible) {
+Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible interruptible,
+                                 Contents contents) {
   Frame* spare = !page.is_packed()      ? nullptr
                  : form == Form::kWhole ? &evictor_.take_frame(interruptible)
                                         : evictor_.try_take_frame();
@@ -61,7 +62,7 @@ Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible
     }
     return nullptr;
   }
-  if (spare != nullptr && page.is_part()) {  // Only for create().
+  if (spare != nullptr && contents == Contents::kAny) {
     frames_.take_block_of(*spare, frame);
   } else if (spare != nullptr) {
     forms_.unpack(frame, *spare);
@@ -117,10 +118,11 @@ std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents content
         if (contents == Contents::kKept) {
           return std::nullopt;
         }
-        frame = contents == Contents::kAny ? latch_in_form(*guard, Form::kWhole, Interruptible::kNo)
-                                           : borrower_.borrow({page}, form, Interruptible::kNo);
+        frame = contents == Contents::kAny
+                    ? latch_in_form(*guard, Form::kWhole, Interruptible::kNo, contents)
+                    : borrower_.borrow({page}, form, Interruptible::kNo);
       } else if (guard) {
-        frame = !suits(*guard, form) ? latch_in_form(*guard, form, Interruptible::kNo)
+        frame = !suits(*guard, form) ? latch_in_form(*guard, form, Interruptible::kNo, contents)
                 : cached->try_latch(guard->version_) ? cached
                                                      : nullptr;
       }

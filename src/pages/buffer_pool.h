@@ -67,6 +67,10 @@ class BufferPool {
   // On a page server, packs a whole page once for all its loans. Returns whether that has spoilt
   // the guard. Never waits.
   bool pack_for_lending(const ReadGuard& page);
+  // Holds a whole page as `packed`, which is what its format makes of it, if it can. Never waits.
+  void keep_packed(WriteGuard& page, std::string_view packed) {
+    forms_.try_pack(*page.frame_, packed);
+  }
   // Counts work on a packed page as so many more uses of it.
   static void note_uses(const ReadGuard& page, int uses) {
     std::atomic<std::uint8_t>& count = page.frame_->uses;
@@ -179,7 +183,8 @@ class BufferPool {
   }
   std::optional<ReadGuard> read_slowly(Sought sought, Contents contents, Form form);
   std::optional<WriteGuard> write_slowly(PageId page, Contents contents, Form form);
-  Frame* latch_in_form(const ReadGuard& page, Form form, runtime::Interruptible interruptible);
+  Frame* latch_in_form(const ReadGuard& page, Form form, runtime::Interruptible interruptible,
+                       Contents contents = Contents::kStored);
   bool lacks(PageId page) const { return store_.lacks(page); }
   Frame* bring_in(const Sought& sought, Contents contents, Form form,
                   runtime::Interruptible interruptible);

@@ -85,8 +85,9 @@ bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view ove
   return true;
 }
 
-bool Forms::try_pack(Frame& frame) {
-  if (!may_pack() || frame.is_part() || frame.page.load() >= kFirstScratchPage) {
+bool Forms::try_pack(Frame& frame, std::string_view known) {
+  if (!may_pack() || frame.is_part() || frame.page.load() >= kFirstScratchPage ||
+      known.size() > kMostHeldBytes) {
     return false;
   }
   FormBuffers& mine = form_buffers();
@@ -99,7 +100,10 @@ bool Forms::try_pack(Frame& frame) {
   if (!format_->can_stay_packed(page)) {
     return false;
   }
-  const std::string_view packed(mine.packed.data(), format_->pack(page, mine.packed));
+  const std::string_view packed(mine.packed.data(),
+                                known.empty() ? format_->pack(page, mine.packed)
+                                              : known.copy(mine.packed.data(), known.size()));
+  std::copy_n(page, kPageHeaderBytes, mine.packed.data());  // Known bytes have an older one.
   const std::size_t bytes = format_->make_overlay(packed, {}, mine.overlay.data());
   const bool is_packed = bytes > 0 && try_hold(frame, packed, {mine.overlay.data(), bytes});
   tally_.pages_packed += is_packed ? 1 : 0;

@@ -36,8 +36,9 @@ class Forms {
   void fill(Frame& frame, std::string_view packed, std::string_view overlay, Form form);
 
   // These two return false, having changed nothing, if no memory is free or the page has no such
-  // form. The first packs the page afresh, with an empty overlay.
-  bool try_pack(Frame& frame);
+  // form. The first packs the page afresh, with an empty overlay. A caller that has just packed the
+  // page's contents passes those bytes.
+  bool try_pack(Frame& frame, std::string_view known = {});
   // For a packed page's overlay to grow to one length, and its list by another.
   bool try_make_room(Frame& frame, std::size_t overlay_bytes, std::size_t more_listed_bytes);
 

@@ -19,6 +19,22 @@ std::uint8_t bits_for(std::uint64_t greatest) {
   return bits > kMostInOneLoad ? 64 : bits;
 }
 
+struct Survey {
+  std::uint64_t greatest = 0;
+  std::uint64_t least_less_one = UINT64_MAX;  // Zero wraps around, and so does not count.
+  std::size_t marked = 0;
+};
+
+Survey survey(std::span<const std::uint64_t> numbers) {
+  Survey found;
+  for (const std::uint64_t number : numbers) {
+    found.greatest = std::max(found.greatest, number);
+    found.least_less_one = std::min(found.least_less_one, number - 1);
+    found.marked += number != 0 ? 1 : 0;
+  }
+  return found;
+}
+
 // Writes up to eight bytes too far.
 class BitWriter {
  public:
@@ -125,14 +141,8 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
   if (std::ranges::all_of(numbers, [](Word number) { return number == 0; })) {
     return {.offset = static_cast<std::uint16_t>(node.size())};
   }
-  Word greatest = 0;
-  Word least_less_one = ~Word{0};  // Zero wraps around, and so does not count.
-  std::size_t marked = 0;
-  for (const Word number : numbers) {
-    greatest = std::max(greatest, number);
-    least_less_one = std::min(least_less_one, number - 1);
-    marked += number != 0 ? 1 : 0;
-  }
+  const auto [greatest, least_less_one, marked] =
+      with_wide_vectors([numbers] { return survey(numbers); });
   const Word least = least_less_one + 1;
   const std::size_t head = sparse_head_bytes(numbers.size());
   const std::size_t if_dense = dense_bytes(numbers.size(), bits_for(greatest));
@@ -161,7 +171,7 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
       }
     }
   } else {
-    BitWriter(to, column.bits).add(numbers);
+    with_wide_vectors([=] { BitWriter(to, column.bits).add(numbers); });
   }
   node.resize(end);
   return column;

@@ -1,6 +1,7 @@
 #include "tree/builder.h"
 
 #include "base/check.h"
+#include "base/short_bytes.h"
 #include "runtime/task.h"
 #include "tree/descent.h"
 #include "tree/page_change.h"
@@ -32,15 +33,16 @@ void add_empty_leaf(Forest& forest, TreeId tree, const Fences& fences) {
   append_leaf(forest, tree, leaf);
 }
 
-Builder::Builder(Forest& forest, TreeId tree, Fences range)
+Builder::Builder(Forest& forest, TreeId tree, Fences range, bool keeps_packed)
     : forest_(forest),
       tree_(tree),
+      keeps_packed_(keeps_packed),
       upper_(range.upper),
       free_bytes_(room_in_leaf(range.lower)),
       last_key_(range.lower) {}
 
 void Builder::add(std::string_view key, std::string_view value) {
-  CHECK(count_ == 0 || last_key_ < key, "a tree is built from keys out of order");
+  CHECK(count_ == 0 || comes_before(last_key_, key), "a tree is built from keys out of order");
   const std::size_t bytes = NodeView::entry_bytes(key.size(), payload_bytes(value.size()));
   if (bytes > free_bytes_) {
     // The neighbour comes first, since a leaf is rebuilt when it gets its upper fence.
@@ -51,7 +53,7 @@ void Builder::add(std::string_view key, std::string_view value) {
     runtime::yield_point();
   }
   char* const stored_key = put_short_varint(key.size(), put_short_varint(count_++, run_end_));
-  run_end_ = copy_bytes(value, put_short_varint(value.size(), copy_bytes(key, stored_key)));
+  run_end_ = copy_few(value, put_short_varint(value.size(), copy_few(key, stored_key)));
   free_bytes_ -= bytes;
   last_key_ = {stored_key, key.size()};
 }
@@ -60,6 +62,9 @@ void Builder::finish() {
   const PageId leaf = descend(forest_, tree_, {last_key_}).value().node.id();
   PageChange change(forest_);
   change.insert_run(change.latch(leaf), {}, 0, {run_.bytes, run_end_});
+  if (keeps_packed_) {
+    change.keep_packed();
+  }
   change.commit();
   run_end_ = run_.bytes;
   count_ = 0;

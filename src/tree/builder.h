@@ -17,7 +17,7 @@ void add_empty_leaf(Forest& forest, TreeId tree, const Fences& fences);
 class Builder {
  public:
   // `range` is the fences of an empty leaf, and must outlive it.
-  Builder(Forest& forest, TreeId tree, Fences range);
+  Builder(Forest& forest, TreeId tree, Fences range, bool keeps_packed = false);
   Builder(const Builder&) = delete;
   Builder& operator=(const Builder&) = delete;
 
@@ -30,6 +30,7 @@ class Builder {
  private:
   Forest& forest_;
   TreeId tree_;
+  bool keeps_packed_;
   std::optional<std::string_view> upper_;
   // What the range's last leaf, which is empty, is yet to be given.
   PageBuffer run_;  // As add_to_run() would make it. An entry is shorter here than in a leaf.

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/short_bytes.h"
 
 namespace baton::tree {
 namespace {
@@ -199,7 +200,7 @@ void Node::place(int slot, std::string_view key, std::string_view payload) {
   header().live += bytes - sizeof(Slot);
   char* cell = bytes_ + header().heap;
   store(cell, static_cast<std::uint16_t>(payload.size()));
-  copy_bytes(payload, copy_bytes(key, cell + kLengthBytes));
+  copy_bytes(payload, copy_few(key, cell + kLengthBytes));
   std::copy_backward(slots() + slot, slots() + count(), slots() + count() + 1);
   slots()[slot] = {head_of(key), header().heap, static_cast<std::uint16_t>(key.size())};
   ++header().count;

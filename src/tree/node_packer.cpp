@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/short_bytes.h"
+#include "base/wide_vectors.h"
 #include "tree/packed_node.h"
 #include "tree/stamp.h"
 
@@ -177,14 +179,15 @@ class NodePacker : PackedParts {
     return add_head(part, std::min(shortest, Stamp::kLongBytes), std::min(shortest, kLongestHead));
   }
 
+  template <typename Word>
   Differences find_differences(std::size_t bytes) const {
     Differences differences;
-    for (std::size_t next = 0; next < bytes; next += sizeof(Number)) {
-      const std::size_t at = std::min(next, bytes - sizeof(Number));
-      const auto first = load<Number>(mine_.sources[0] + at);
-      Number differs = 0;
+    for (std::size_t next = 0; next < bytes; next += sizeof(Word)) {
+      const std::size_t at = std::min(next, bytes - sizeof(Word));
+      const auto first = load<Word>(mine_.sources[0] + at);
+      Word differs{};
       for (const char* source : mine_.sources) {
-        differs |= load<Number>(source + at) ^ first;
+        differs |= load<Word>(source + at) ^ first;
       }
       store(&differences[at], differs);
     }
@@ -197,7 +200,9 @@ class NodePacker : PackedParts {
     if (most < sizeof(Number)) {
       return 0;
     }
-    const auto differences = find_differences(most);
+    using Pair = Number __attribute__((vector_size(16)));
+    const auto differences =
+        most < sizeof(Pair) ? find_differences<Number>(most) : find_differences<Pair>(most);
     const std::size_t constant_end = std::string_view(differences.data(), most).rfind('\0') + 1;
     const std::size_t model_start = mine_.model.size();
     mine_.model.append(mine_.sources[0], most);
@@ -209,8 +214,10 @@ class NodePacker : PackedParts {
       std::size_t end = at + 1;
       if (differences[at] != 0) {
         end = end_of_field(part, differences, at, most);
-        load_numbers(at, most);
-        add_field(part, at, end - at, &mine_.model[model_start]);
+        with_wide_vectors([&] {
+          load_numbers(at, most);
+          add_field(part, at, end - at, &mine_.model[model_start]);
+        });
       }
       const std::size_t cost = mine_.columns.size() - best.column_bytes +
                                (mine_.fields.size() - best.fields) * sizeof(Field);
@@ -238,8 +245,8 @@ class NodePacker : PackedParts {
     plain.resize(pages::kPageBytes + kLongestSymbol);
     char* end = plain.data();
     for (int row = 0; row < rows_; ++row) {
-      end = copy_bytes(key(row).substr(layout_.key_head), end);
-      end = copy_bytes(payload(row).substr(layout_.payload_head), end);
+      end = copy_few(key(row).substr(layout_.key_head), end);
+      end = copy_few(payload(row).substr(layout_.payload_head), end);
       mine_.numbers[row] = end - plain.data();
     }
     PackedTails packed{TailForm::kPlain};

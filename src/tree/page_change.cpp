@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/compression.h"
 #include "base/schedule_point.h"
+#include "base/short_bytes.h"
 #include "pages/redo.h"
 #include "tree/delta.h"
 #include "tree/leaf_change.h"
@@ -41,7 +42,7 @@ void restore_node(ByteReader& arguments, char* page) {
   decompress(arguments.rest(), page + kPageBytes - back_bytes, back_bytes);
 }
 
-void insert_entries(ByteReader& arguments, Node& node) {
+[[gnu::flatten]] void insert_entries(ByteReader& arguments, Node& node) {
   const Stamp stamp{arguments.varint<TxnId>(), arguments.varint<std::uint32_t>()};
   std::array<char, payload_bytes(kMaxValueBytes)> payload{};
   stamp.write(payload.data(), kMaxValueBytes);
@@ -49,7 +50,7 @@ void insert_entries(ByteReader& arguments, Node& node) {
     const int slot = arguments.varint<int>();
     const std::string_view key = arguments.sized();
     const std::string_view value = arguments.sized().substr(0, kMaxValueBytes);
-    copy_bytes(value, payload.data() + Stamp::kLongBytes);
+    copy_few(value, payload.data() + Stamp::kLongBytes);
     node.insert(slot, key, {payload.data(), payload_bytes(value.size())});
   }
 }
@@ -106,6 +107,7 @@ PageChange::Page PageChange::latch(PageId id) {
 template <typename WriteArguments>
 void PageChange::edit(Page page, Edit kind, const WriteArguments& write_arguments) {
   arguments_.clear();
+  packed_.reset();
   write_arguments(ByteWriter(arguments_));
   ByteWriter(edits_).fixed(page).fixed(kind).sized(arguments_);
   apply(forest_, pages_[raw(page)].guard, kind, arguments_);
@@ -148,6 +150,7 @@ void PageChange::insert_run(Page page, TxnId writer, std::uint32_t statement,
   if (!arguments_.empty()) {
     edits_.resize(earlier_edits);
     ByteWriter(edits_).fixed(page).fixed(Edit::kSetPacked).sized(arguments_);
+    packed_ = page;
   }
 }
 
@@ -280,6 +283,9 @@ Lsn PageChange::commit() {
     mark_changed(pages_[index].guard, position, edits_, index);
     forest_.rows.forget(pages_[index].guard.id());
     forest_.stripes.note_change(pages_[index].guard.id());
+  }
+  if (keeps_packed_ && packed_) {
+    forest_.pool.keep_packed(pages_[raw(*packed_)].guard, arguments_);
   }
   forest_.structure_changes += pages_.size() >= kPagesInStructureChange ? 1 : 0;
   pages_.clear();

@@ -66,6 +66,8 @@ class PageChange {
 
   // Logs the edits and releases the pages.
   Lsn commit();
+  // Call just before commit(). If the last edit was logged as a packed leaf, the pool holds that.
+  void keep_packed() { keeps_packed_ = true; }
 
   static void replay(Forest& forest, const log::Record& record);
   // The part for one page, which is not fresh in this record.
@@ -123,6 +125,8 @@ class PageChange {
   absl::InlinedVector<Latched, 4> pages_;
   std::string edits_;
   std::string arguments_;
+  std::optional<Page> packed_;  // The page that those hold, if any.
+  bool keeps_packed_ = false;
 };
 
 }  // namespace baton::tree

@@ -8,6 +8,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/short_bytes.h"
+#include "base/wide_vectors.h"
+
 namespace baton::tree {
 namespace {
 
@@ -64,6 +67,9 @@ void SymbolTable::encode(std::string_view text, std::span<const std::uint64_t> e
     lane.next += found.length & if_any;
   };
   const std::size_t first = out.size();
+  out.resize(first + text.size() + ends.size());
+  char* const begin = out.data() + first;
+  char* to = begin;
   thread_local std::string codes;
   codes.resize(std::max(codes.size(), 2 * (text.size() + kLanes)));
   for (std::size_t group = 0; group < ends.size(); group += kLanes) {
@@ -74,25 +80,29 @@ void SymbolTable::encode(std::string_view text, std::span<const std::uint64_t> e
       starts[lane] = {text.data() + start, text.data() + ends[std::min(index, ends.size() - 1)],
                       &codes[2 * (start + lane)]};
     }
-    auto [a, b, c, d] = starts;
-    while ((a.next != a.end) | (b.next != b.end) | (c.next != c.end) | (d.next != d.end)) {
-      step(a);
-      step(b);
-      step(c);
-      step(d);
-    }
-    const std::array<const char*, kLanes> stops{a.to, b.to, c.to, d.to};
+    const auto stops = with_wide_vectors([&] {
+      auto [a, b, c, d] = starts;
+      while ((a.next != a.end) | (b.next != b.end) | (c.next != c.end) | (d.next != d.end)) {
+        step(a);
+        step(b);
+        step(c);
+        step(d);
+      }
+      return std::array<const char*, kLanes>{a.to, b.to, c.to, d.to};
+    });
     for (std::size_t lane = 0; lane < std::min(kLanes, ends.size() - group); ++lane) {
       const std::string_view plain(starts[lane].next, starts[lane].end);
       if (const std::string_view coded(starts[lane].to, stops[lane]);
           coded.size() <= plain.size() + 1) {
-        out += coded;
+        to = copy_few(coded, to);
       } else {
-        (out += static_cast<char>(kVerbatimCode)) += plain;
+        *to = static_cast<char>(kVerbatimCode);
+        to = copy_few(plain, to + 1);
       }
-      code_ends[group + lane] = out.size() - first;
+      code_ends[group + lane] = to - begin;
     }
   }
+  out.resize(to - out.data());
 }
 
 void SymbolTable::improve(std::span<const std::string_view> sample, std::size_t copies,

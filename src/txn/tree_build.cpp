@@ -42,7 +42,8 @@ void TreeBuild::fill(std::size_t range, absl::FunctionRef<std::optional<Entry>()
   tree::Builder builder(
       core_.forest, tree_,
       {range > 0 ? cuts_[range - 1] : std::string_view(),
-       range < cuts_.size() ? std::optional<std::string_view>(cuts_[range]) : std::nullopt});
+       range < cuts_.size() ? std::optional<std::string_view>(cuts_[range]) : std::nullopt},
+      keeps_packed_);
   while (const std::optional<Entry> entry = next()) {
     RowAccess::check_sizes(entry->key, entry->value.size());
     if (builder.is_between_leaves()) {

@@ -20,6 +20,9 @@ class TreeBuild {
   TreeBuild(Transaction& transaction, std::vector<std::string> cuts,
             TreeKind kind = TreeKind::kLogged);
 
+  // For a tree that will not be written to. Its leaves stay in the pool as they were packed for the
+  // log, and so are not packed again for the disk. Those that are much read get unpacked.
+  void keep_packed() { keeps_packed_ = true; }
   // Adds a range, before the last one is filled and while none is being filled.
   void add_cut(std::string cut);
   // Once for each range, on any fiber. The keys rise strictly, and an entry must stay valid until
@@ -32,6 +35,7 @@ class TreeBuild {
   Core& core_;
   const TreeId tree_;
   const TxnId writer_;
+  bool keeps_packed_ = false;
   std::vector<std::string> cuts_;
   std::vector<PrivateTree::Run> private_runs_;
 };

@@ -34,6 +34,21 @@ def test_a_report_keeps_its_rows_and_the_next_primary_routes_them(cluster):
     cluster.run(cluster.program, "check", node=1)
 
 
+def test_a_refresh_keeps_its_leaves_packed_and_they_reach_the_disk(standalone):
+    rows = "SELECT n, md5(n::text) AS memo FROM generate_series(1, 30000) n"
+    differing = f"(TABLE wide EXCEPT ALL {rows}) UNION ({rows} EXCEPT ALL TABLE wide)"
+    standalone.psql(f"CREATE MATERIALIZED VIEW wide AS {rows}; CREATE UNIQUE INDEX ON wide (memo)")
+    assert dict(standalone.rows("SELECT name, value FROM baton_counters"))["pages_packed"] > 100
+    assert standalone.rows(differing) == []
+    standalone.psql("REFRESH MATERIALIZED VIEW wide")
+    standalone.psql("CHECKPOINT")
+    standalone.kill(0)
+    standalone.start_node(0)
+    standalone.wait_until_all_serve()
+    assert standalone.rows(differing) == []
+    standalone.run(standalone.program, "check")
+
+
 def test_a_stream_names_the_partition(standalone):
     standalone.psql(f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE t")
     standalone.psql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")

@@ -29,21 +29,22 @@ class ResultEntries {
 
   std::uint64_t count() const { return count_; }
 
-  std::optional<txn::Entry> next() {
+  std::span<const txn::Entry> next() {
     if (next_ == batch_.rows && !read_batch()) {
-      return std::nullopt;
+      return {};
     }
     if (!entries_.empty()) {
-      return entries_[next_++];
+      next_ = batch_.rows;
+      return entries_;
     }
     for (std::size_t column = 0; column < row_.size(); ++column) {
       row_[column] = batch_.columns[column][next_];
     }
     ++next_;
     arena_.reset();
-    const txn::Entry entry{by_row_.key(context_, row_), by_row_.encode(context_, row_)};
+    lone_ = {by_row_.key(context_, row_), by_row_.encode(context_, row_)};
     by_row_.write_large_values(context_);
-    return entry;
+    return {&lone_, 1};
   }
 
  private:
@@ -71,6 +72,7 @@ class ResultEntries {
   std::vector<types::Value> row_;
   exec::Batch batch_;
   std::span<const txn::Entry> entries_;
+  txn::Entry lone_;
   std::size_t next_ = 0;
   std::uint64_t count_ = 0;
 };

@@ -5,9 +5,9 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/cpu.h"
+#include "base/short_bytes.h"
 #include "runtime/idle_workers.h"
 #include "sql/exec/crew.h"
-#include "tree/node.h"
 #include "txn/tree_build.h"
 
 namespace baton::sql::ddl {
@@ -26,10 +26,8 @@ class alignas(kCacheLineBytes) HeldRange {
     }
     CHECK(entry.key.size() <= txn::kMaxKeyBytes && entry.value.size() <= txn::kMaxValueBytes,
           "an entry is too large for a tree");
-    for (const std::string_view part : {entry.key, entry.value}) {
-      store<Length>(&bytes_[end_], part.size());
-      end_ = tree::copy_bytes(part, &bytes_[end_ + sizeof(Length)]) - bytes_.get();
-    }
+    __builtin_prefetch(&bytes_[end_ + kBytesAhead], /*rw=*/1);
+    end_ = put_part(entry.value, put_part(entry.key, &bytes_[end_])) - bytes_.get();
   }
   // It is empty again once this has given nothing.
   std::optional<txn::Entry> take() {
@@ -37,14 +35,20 @@ class alignas(kCacheLineBytes) HeldRange {
       next_ = end_ = 0;
       return std::nullopt;
     }
+    __builtin_prefetch(&bytes_[next_ + kBytesAhead]);
     return txn::Entry{take_part(), take_part()};
   }
 
  private:
   using Length = std::uint16_t;
+  static constexpr std::size_t kBytesAhead = 1024;  // They are in another core's cache.
   static constexpr std::size_t kMostEntryBytes =
       2 * sizeof(Length) + txn::kMaxKeyBytes + txn::kMaxValueBytes;
 
+  static char* put_part(std::string_view part, char* to) {
+    store<Length>(to, part.size());
+    return copy_few(part, to + sizeof(Length));
+  }
   std::string_view take_part() {
     const std::string_view part(&bytes_[next_ + sizeof(Length)], load<Length>(&bytes_[next_]));
     next_ += sizeof(Length) + part.size();
@@ -58,36 +62,49 @@ class alignas(kCacheLineBytes) HeldRange {
 
 }  // namespace
 
-TreeId build_tree_shared(const Edit& edit, absl::FunctionRef<std::optional<txn::Entry>()> next) {
+TreeId build_tree_shared(const Edit& edit, absl::FunctionRef<std::span<const txn::Entry>()> next) {
   exec::Reservation memory(edit.context().workspace);
+  txn::TreeBuild build(edit.transaction(), {});
+  build.keep_packed();
+  std::span<const txn::Entry> waiting;
   if (runtime::worker_count() < 2 ||
       !memory.allows(2 * kRangesFilledTogether * kBytesInFilledRange)) {
-    return edit.transaction().build_tree(next);
+    build.fill(0, [&]() -> std::optional<txn::Entry> {
+      const auto some = waiting.empty() ? next() : waiting;
+      if (some.empty()) {
+        return std::nullopt;
+      }
+      waiting = some.subspan(1);
+      return some.front();
+    });
+    return build.finish();
   }
-  txn::TreeBuild build(edit.transaction(), {});
   std::vector<HeldRange> ring(2 * kRangesFilledTogether);
   std::size_t read = 0;
   std::vector<std::string> new_cuts;
-  std::optional<txn::Entry> entry = next();
+  waiting = next();
   const auto read_on = [&] {
-    for (const std::size_t end = read + kRangesFilledTogether; entry && read < end; ++read) {
-      for (HeldRange& range = ring[read % ring.size()]; entry && !range.is_full(); entry = next()) {
-        range.add(*entry);
+    for (const std::size_t end = read + kRangesFilledTogether; !waiting.empty() && read < end;
+         ++read) {
+      for (HeldRange& range = ring[read % ring.size()]; !waiting.empty() && !range.is_full();) {
+        range.add(waiting.front());
+        waiting = waiting.size() > 1 ? waiting.subspan(1) : next();
       }
-      if (entry) {
-        new_cuts.emplace_back(entry->key);
+      if (!waiting.empty()) {
+        new_cuts.emplace_back(waiting.front().key);
       }
     }
   };
   exec::Crew crew(kRangesFilledTogether);
-  for (std::size_t filled = 0; entry || filled < read;) {
+  for (std::size_t filled = 0; !waiting.empty() || filled < read;) {
     for (std::string& cut : std::exchange(new_cuts, {})) {
       build.add_cut(std::move(cut));
     }
     const std::size_t first = std::exchange(filled, read);
     crew.run(0, 1 + filled - first, [&](std::size_t piece) {
       const std::size_t range = first + piece - 1;
-      piece == 0 ? read_on() : build.fill(range, [&] { return ring[range % ring.size()].take(); });
+      piece == 0 ? read_on()
+                 : build.fill(range, [&held = ring[range % ring.size()]] { return held.take(); });
       return true;
     });
   }

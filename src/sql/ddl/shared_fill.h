@@ -4,13 +4,14 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <optional>
+#include <span>
 
 #include "sql/ddl/edit.h"
 
 namespace baton::sql::ddl {
 
-// As Transaction::build_tree. Only the caller's fiber calls `next`.
-TreeId build_tree_shared(const Edit& edit, absl::FunctionRef<std::optional<txn::Entry>()> next);
+// As Transaction::build_tree, for one that will not be written to. Only the caller's fiber calls
+// `next`, which gives a few more entries, or none at the end.
+TreeId build_tree_shared(const Edit& edit, absl::FunctionRef<std::span<const txn::Entry>()> next);
 
 }  // namespace baton::sql::ddl

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/schedule_point.h"
+#include "base/short_bytes.h"
 #include "catalog/column_set.h"
 #include "catalog/exclusion.h"
 #include "catalog/index_entries.h"
@@ -88,19 +89,20 @@ class Merged {
     }
   }
 
-  std::optional<txn::Entry> next() {
+  const txn::Entry* next() {
     if (given_ != nullptr) {
       if (const std::optional<txn::Entry> entry = given_->sorter->next()) {
-        given_->entry = *entry;
+        given_->entry = {by_words(entry->key), by_words(entry->value)};
       } else {
         *given_ = heads_.back();
         heads_.pop_back();
       }
     }
-    const auto least =
-        std::ranges::min_element(heads_, {}, [](const Head& head) { return head.entry.key; });
+    const auto least = std::ranges::min_element(heads_, [](const Head& one, const Head& other) {
+      return comes_before(one.entry.key, other.entry.key);
+    });
     given_ = least != heads_.end() ? &*least : nullptr;
-    return given_ != nullptr ? std::optional(given_->entry) : std::nullopt;
+    return given_ != nullptr ? &given_->entry : nullptr;
   }
 
  private:
@@ -220,6 +222,9 @@ TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::strin
     std::string key, value;
   };
   txn::TreeBuild build(edit.transaction(), cuts, tree_kind_of(table));
+  if (table.is_materialized()) {
+    build.keep_packed();
+  }
   runtime::Progress progress(
       {"building index: loading tuples in tree", "rows", entries, table.oid});
   const auto fill = [&](std::size_t range) {
@@ -227,22 +232,26 @@ TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::strin
     std::string previous;
     Pacer pacer(edit.transaction().store().log());
     std::size_t given = 0;
-    build.fill(range, [&] {
+    build.fill(range, [&]() -> std::optional<txn::Entry> {
       watch_room(edit);
-      const std::optional<txn::Entry> entry = merged.next();
+      const txn::Entry* entry = merged.next();
+      if (entry == nullptr) {
+        return std::nullopt;
+      }
       if (++given % kEntriesInReport == 0) {
         progress.add(kEntriesInReport);
       }
-      if (entry && !index.readable) {
+      if (!index.readable) {
         pacer.count(*entry);
       }
-      if (entry && index.is_declared_unique()) {
-        if (entry->key == previous) {
+      if (index.is_declared_unique()) {
+        if (!comes_before(previous, entry->key)) {
           throw Duplicate(*entry);
         }
-        previous = entry->key;
+        previous.resize(entry->key.size());
+        copy_few(entry->key, previous.data());
       }
-      return entry;
+      return txn::Entry{by_words(entry->key), by_words(entry->value)};
     });
     return true;
   };
@@ -460,7 +469,9 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
     for (rows.count_rows_in(progress); rows.next();) {
       entries.for_each_entry(
           rows.decode(), rows.entry().key, rows.arena(), buffer, [&](const txn::Entry& entry) {
-            const auto above = std::ranges::upper_bound(cuts, entry.key, std::less());
+            const auto above = std::ranges::upper_bound(
+                cuts, entry.key,
+                [](std::string_view a, std::string_view b) { return comes_before(a, b); });
             sorters[above - cuts.begin()][piece].add(entry.key, entry.value);
           });
     }

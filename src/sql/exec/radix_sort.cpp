@@ -5,6 +5,7 @@
 #include <bit>
 #include <vector>
 
+#include "base/short_bytes.h"
 #include "runtime/task.h"
 #include "sql/exec/packing.h"
 
@@ -27,8 +28,7 @@ SortEntry::SortEntry(std::string_view key, std::string_view value, Arena& arena)
   char* record = arena.allocate(kHeaderBytes + key.size() + value.size());
   store<std::uint32_t>(record, key.size());
   store<std::uint32_t>(record + 4, value.size());
-  key.copy(record + kHeaderBytes, key.size());
-  value.copy(record + kHeaderBytes + key.size(), value.size());
+  copy_few(value, copy_few(key, record + kHeaderBytes));
   record_ = record;
   carry(key);
 }
@@ -40,7 +40,8 @@ void SortEntry::carry(std::string_view rest) {
 }
 
 // Most significant digit first, in place. A digit is the eight bits that start at the first one in
-// which a range's entries differ, so the bytes that keys share cost nothing.
+// which a range's entries differ, or its word's last eight, so the bytes that keys share cost
+// nothing.
 class RadixSort {
  public:
   void run(std::span<SortEntry> entries) {
@@ -74,6 +75,18 @@ class RadixSort {
     }
   }
 
+  template <typename Visit>
+  void for_each(std::span<SortEntry> rest, const Visit& visit) {
+    while (!rest.empty()) {
+      const auto some = rest.first(std::min(rest.size(), kEntriesBetweenYields));
+      for (SortEntry& entry : some) {
+        visit(entry);
+      }
+      rest = rest.subspan(some.size());
+      pace(some.size());
+    }
+  }
+
   bool is_sorted(std::span<const SortEntry> entries) {
     return std::ranges::adjacent_find(entries, [&](const SortEntry& one, const SortEntry& next) {
              pace();
@@ -87,19 +100,15 @@ class RadixSort {
       return;
     }
     Wide differing = 0;
-    for (const Wide first = carried(range.entries.front());
-         const SortEntry& entry : range.entries) {
-      differing |= carried(entry) ^ first;
-      pace();
-    }
+    const Wide first = carried(range.entries.front());
+    for_each(range.entries, [&](const SortEntry& entry) { differing |= carried(entry) ^ first; });
     if (differing == 0) {
       go_deeper(range);
       return;
     }
     const auto high = static_cast<std::uint64_t>(differing >> 64);
-    const int width = high != 0 ? 64 + static_cast<int>(std::bit_width(high))
-                                : std::bit_width(static_cast<std::uint64_t>(differing));
-    distribute(range, std::max(0, width - 8));
+    const int width = std::bit_width(high != 0 ? high : static_cast<std::uint64_t>(differing));
+    distribute(range, high != 0 ? 0 : 1, std::max(0, width - 8));
   }
 
   void go_deeper(const Range& range) {
@@ -115,15 +124,12 @@ class RadixSort {
     pending_.push_back({range.entries, offset});
   }
 
-  void distribute(const Range& range, int shift) {
-    const auto digit = [shift](const SortEntry& entry) {
-      return static_cast<std::uint8_t>(carried(entry) >> shift);
+  void distribute(const Range& range, int word, int shift) {
+    const auto digit = [word, shift](const SortEntry& entry) {
+      return static_cast<std::uint8_t>(entry.words_[word] >> shift);
     };
     std::array<std::size_t, 256> ends{};
-    for (const SortEntry& entry : range.entries) {
-      ++ends[digit(entry)];
-      pace();
-    }
+    for_each(range.entries, [&](const SortEntry& entry) { ++ends[digit(entry)]; });
     std::array<std::size_t, 256> fills{};
     for (std::size_t bucket = 0, start = 0; bucket < ends.size(); ++bucket) {
       fills[bucket] = start;
@@ -134,10 +140,10 @@ class RadixSort {
     for (bool unfinished = true; unfinished;) {
       unfinished = false;
       for (std::size_t bucket = 0; bucket < ends.size(); ++bucket) {
-        for (std::size_t next = fills[bucket]; next < ends[bucket]; ++next) {
-          std::swap(range.entries[next], range.entries[fills[digit(range.entries[next])]++]);
-          pace();
-        }
+        for_each(range.entries.first(ends[bucket]).subspan(fills[bucket]),
+                 [&, all = range.entries](SortEntry& entry) {
+                   std::swap(entry, all[fills[digit(entry)]++]);
+                 });
         unfinished |= fills[bucket] < ends[bucket];
       }
     }
