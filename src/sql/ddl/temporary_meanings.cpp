@@ -54,6 +54,11 @@ void visit_meanings(const Table& table, const catalog::Catalog& catalog, Meaning
             "Run REINDEX TABLE on it.");
     }
   }
+  if (table.partitioning && catalog::calls_routines(table.partitioning->key)) {
+    visit(absl::HashOf(table.oid),
+          catalog::hash_of_routines(catalog, catalog::objects_used_by(table.partitioning->key)),
+          kMakeAgain);
+  }
   for (std::size_t position = 0; position < table.columns.size(); ++position) {
     const catalog::Column& column = table.columns[position];
     if (!types::holds_rows(column.type.id)) {
