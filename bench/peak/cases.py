@@ -1,12 +1,14 @@
 """Each case takes a whole cluster, leaves it whole, and returns a line of the table."""
 
 import contextlib
+import math
 import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+import numpy as np
 import psutil
 import psycopg
 from driver.cluster import Node, value_of
@@ -30,7 +32,8 @@ class Timing:
 
 
 HEADING = "".join(f"{name:>10}"
-                  for name in ("p99, ms", "gap, s", "rate back", "p99 back", "last p99"))
+                  for name in ("p99, ms", "gap, s", "rate back", "p99 back", "last p99", "reports",
+                               "their p99"))
 
 
 @contextlib.contextmanager
@@ -43,13 +46,18 @@ def timed(lab: Lab, sessions: int = FEW_SESSIONS) -> Iterator[Timing]:
         timing = Timing()
         yield timing
         start, end = timing.start, time.monotonic()
+        last_from = (time.time() - 3) * 1e6
     record = payers.record
+    ends = payers.reports.end
+    reports = payers.reports.where((ends >= last_from) & (ends < last_from + 3e6))
+    reports_p99 = float(np.quantile(reports.latency, 0.99)) if len(reports) else math.inf
     before = record.p99(start - 3, start)
     target = max(lab.options.p99_ms / 1000, 1.5 * before)
     timing.figures = (f"{before * 1000:10.1f}{record.longest_gap(start, end):10.2f}"
                       f"{record.seconds_until_rate(0.9 * rate, start, end):10.2f}"
                       f"{record.seconds_until_p99(target, start, end):10.2f}"
-                      f"{record.p99(end - 3, end) * 1000:10.1f}")
+                      f"{record.p99(end - 3, end) * 1000:10.1f}"
+                      f"{len(reports) / 3:10,.0f}{reports_p99 / 1000:10.1f}")
 
 
 def address(node: Status) -> Node:

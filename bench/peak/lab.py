@@ -23,8 +23,8 @@ from driver import data
 from driver.answers import check_every_node
 from driver.baton import BatonUp
 from driver.cluster import USE_NO_OTHER_NODE, Node
-from driver.pgbench import report_arguments
-from driver.processes import NIGHT, RunError, format_cores, on_cores, run, started
+from driver.pgbench import Log, pgbench, read_logs, report_arguments
+from driver.processes import RunError, format_cores, on_cores, run, started
 from driver.slow_machine import SlowMachine
 
 from .record import REQUEST, Record
@@ -54,9 +54,10 @@ def quick_verifier(password: str) -> str:
 
 
 class Payers:
-    """Its record is there once the block of Lab.paying() has ended."""
+    """Its records are there once the block of Lab.paying() has ended."""
 
     record: Record
+    reports: Log
 
     def __init__(self, process: "subprocess.Popen[str]"):
         self.process = process
@@ -149,18 +150,19 @@ class Lab:
         """On each node that began as a replica with no vote, and again whenever that ends them."""
         stop = threading.Event()
 
-        def report(conninfo: str) -> None:
-            command = ["pgbench", "-n", "-M", "prepared", f"--rate={self.options.report_rate / 4}",
-                       *report_arguments(self.options.accounts, 16, 1, 3600), conninfo]
+        def report(node: Node) -> None:
+            arguments = [f"--rate={self.options.report_rate / 4}",
+                         *report_arguments(self.options.accounts, 16, 1, 3600)]
             while not stop.wait(0.2):
-                with started(on_cores(self.client_cores, command), env=self.cluster.environment,
-                             cwd=NIGHT, stdout=subprocess.DEVNULL,
-                             stderr=subprocess.DEVNULL) as process:
-                    while process.poll() is None and not stop.wait(0.2):
+                with pgbench(self.cluster, node, self.folder / "reports", arguments,
+                             self.client_cores) as reports:
+                    while reports.process.poll() is None and not stop.wait(0.2):
                         pass
+                    reports.process.send_signal(signal.SIGALRM)  # As if its time were up.
+                    reports.finish()
 
         with ThreadPoolExecutor(len(ZONES)) as pool:
-            results = pool.map(report, [node.conninfo for node in self.cluster.nodes[3:]])
+            results = pool.map(report, self.cluster.nodes[3:])
             try:
                 yield
             finally:
@@ -188,7 +190,10 @@ class Lab:
                 yield payers
             process.communicate(timeout=PATIENCE_SECONDS)
         payers.record = Record(np.fromfile(file, REQUEST))
-        file.unlink()
+        logs = list(self.folder.glob("reports.[0-9]*"))
+        payers.reports = read_logs(logs).succeeded()
+        for each in file, *logs:
+            each.unlink()
         self.check(payers.record, f"FROM transfers WHERE id > {last_id}")
 
     def check(self, record: Record, new_rows: str) -> None:

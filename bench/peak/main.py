@@ -1,9 +1,9 @@
 """Time overload, faults, slow machines and an upgrade under the night's writes and reports.
 
 Each line has p99 before the fault, the longest gap between two commits, and the seconds from the
-fault until nine tenths of the rate, and p99, are back for 3 s. Last comes p99 in the case's last
-3 s. Every request is recorded. After each case, every node must have each acknowledged payment
-once, no refused one, and balanced books.
+fault until nine tenths of the rate, and p99, are back for 3 s. The rest is of the case's last 3 s:
+p99, and the reports' rate and p99. Every payment is recorded. After each case, every node must have
+each acknowledged one once, no refused one, and balanced books.
 """
 
 import argparse
