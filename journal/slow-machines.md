@@ -40,7 +40,10 @@ So a link that slowed as the load rose was taken for a full one, for as long as 
 | The same, and count it only if the traffic is no longer above the most that it has carried while quick | Passed the simulation. On a real link capped at 24 Mbit/s, 2,000 sessions caused a handover in two minutes. Our reading: a full link has quick seconds too, so that most soon is its capacity, and the replies under way can take the whole 300 ms to drain |
 | **Count the 300 ms from when the traffic has fallen to half of that**, and give up if it has not in 400 ms | Kept. A primary now reads its network's counts ten times a second |
 
-A disk gets no such trial, since checkpoints and merges keep it busy and the kernel counts writes when they are queued. Nor does a link while the disk is overloaded too.
+The rules from before this change handed over on the capped link too, after 162 s. The simulation had missed that, because its queues emptied at once.
+
+A disk whose reads have crept up to its cap would fail in the same way, so its trial now waits for its reads to fall. Only the simulation shows that. Its writes do not count,
+since checkpoints go on and the voters have them too. A disk that is busier than ever gets no trial, and meanwhile neither does a busy link.
 
 With a network namespace for each node, the load rose from 200 to 11,000 payments a second just as the primary's messages began to take 15 ms longer. It handed over after 6 s, where it had
 stayed for all 40 s before.

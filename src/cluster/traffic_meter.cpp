@@ -54,6 +54,7 @@ void TrafficMeter::add_facts(Facts& facts) {
   facts.disk_traffic = disk_.read(disk_bytes_so_far, 1s);
   facts.network_traffic = network_.read(network_bytes_so_far, 1s);
   if (facts.open) {
+    facts.disk_just_now = disk_just_now_.read(disk_bytes_so_far, 100ms);
     facts.network_just_now = network_just_now_.read(network_bytes_so_far, 100ms);
   }
 }

@@ -22,6 +22,7 @@ class TrafficMeter {
 
   Gauge disk_;
   Gauge network_;
+  Gauge disk_just_now_;
   Gauge network_just_now_;
 };
 

@@ -25,6 +25,15 @@ class SlowPrimary : public testing::Test {
     world.run_for(time);
     EXPECT_EQ(world.etcd.record.epoch, epoch);
   }
+  void expect_none_however_slowly_it_drains() {
+    for (Duration draining = 0ms; draining < 1s; draining += 90ms) {
+      world.dumping = true;
+      ASSERT_TRUE(world.run_until([this] { return world.primary() == nullptr; }, 2min));
+      world.run_for(draining);
+      world.dumping = false;
+      expect_none_in(2s);
+    }
+  }
 
   World world{1, 3};
   Machine* first = nullptr;
@@ -108,13 +117,12 @@ TEST_F(SlowPrimary, StaysWhileADumpFillsItsLink) {
 
 TEST_F(SlowPrimary, StaysIfItsLinkIsFullAtItsUsualTrafficAndSlowToDrain) {
   world.link_queueing = 50ms;
-  for (Duration draining = 0ms; draining < 1s; draining += 90ms) {
-    world.dumping = true;
-    ASSERT_TRUE(world.run_until([this] { return world.primary() == nullptr; }, 2min));
-    world.run_for(draining);
-    world.dumping = false;
-    expect_none_in(2s);
-  }
+  expect_none_however_slowly_it_drains();
+}
+
+TEST_F(SlowPrimary, StaysIfItsDiskIsFullOfReadsAtItsUsualTrafficAndSlowToDrain) {
+  world.queueing = 50ms;
+  expect_none_however_slowly_it_drains();
 }
 
 TEST_F(SlowPrimary, StaysIfItsLoadIsJustPastItsLimit) {

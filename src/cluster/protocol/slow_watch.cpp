@@ -81,7 +81,7 @@ void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Vot
 }
 
 void SlowWatch::go_on_with_trial(const Load& load, Duration awake) {
-  if (load.just_now && !is_calm(*load.just_now, trial_->capacity)) {
+  if (!is_calm(load.just_now, trial_->capacity)) {
     trial_->calm_since = awake;
   }
   is_slow_ = awake >= trial_->calm_since + kTrialLength;
@@ -100,7 +100,7 @@ void SlowWatch::note_quick_second(Traffic traffic) {
 void SlowWatch::note_slow_second(const Load& load, Traffic bearable, Duration awake) {
   const Traffic traffic = load.last_second;
   is_overloaded_ = is_well_over(traffic, bearable);
-  const bool is_excused = is_overloaded_ && !load.just_now;
+  const bool is_excused = is_overloaded_ && !load.is_tried_if_busy;
   slow_seconds_ = std::clamp(slow_seconds_ + (is_excused ? -1 : 1), 0, kSlowSeconds);
   if (!usual_ || is_slow_ || slow_seconds_ < kSlowSeconds) {
     return;

@@ -43,7 +43,8 @@ class SlowWatch {
 
   struct Load {
     Traffic last_second;
-    std::optional<Traffic> just_now;  // Without this, only one that is not busy is tried.
+    Traffic just_now;
+    bool is_tried_if_busy = false;
   };
 
   void step(std::optional<Duration> sample, const Load& load, const Voters& voters, Duration awake);

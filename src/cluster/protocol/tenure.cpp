@@ -121,11 +121,12 @@ void Tenure::watch_speed(const Facts& facts, Duration awake) {
     links.add(its.round_trip);
   }
   if (facts.open) {
-    disk_.step(facts.quickest_sync, {facts.disk_traffic, {}}, disks, awake);
+    // Only reads must fall in a trial. Checkpoints go on through it, and the voters have those too.
+    disk_.step(facts.quickest_sync, {facts.disk_traffic, {.in = facts.disk_just_now.in}}, disks,
+               awake);
     // If the load is too much for the disk as well, a trial would only hold clients up.
-    const auto just_now =
-        disk_.is_overloaded() ? std::nullopt : std::optional(facts.network_just_now);
-    link_.step(round_trip_to_a_replica(facts, record_), {facts.network_traffic, just_now}, links,
+    link_.step(round_trip_to_a_replica(facts, record_),
+               {facts.network_traffic, facts.network_just_now, !disk_.is_overloaded()}, links,
                awake);
   }
 }

@@ -185,7 +185,9 @@ struct Facts {
   // On a voter, in the last second.
   Traffic disk_traffic;
   Traffic network_traffic;
-  Traffic network_just_now;  // On a primary, in the last tenth of one.
+  // On a primary, in the last tenth of one.
+  Traffic disk_just_now;
+  Traffic network_just_now;
 };
 
 // What the node must do. All but `duty` takes effect before the beacon is sent, and before the

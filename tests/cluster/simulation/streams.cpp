@@ -54,13 +54,12 @@ Facts World::facts(const Machine& machine) const {
       facts.followers[name] = position(*stream.durable);
     }
   }
-  const bool takes_statements = process.open() && clock(machine) < process.orders.lease;
-  const bool sends = takes_statements || (process.open() && dumping);
-  const Duration wait = sends ? queueing + link_queueing : 0s;
-  facts.quickest_sync = machine.sync_time + (takes_statements ? queueing : 0s);
+  const bool is_busy = process.open() && (clock(machine) < process.orders.lease || dumping);
+  const Duration wait = is_busy ? queueing + link_queueing : 0s;
+  facts.quickest_sync = machine.sync_time + (is_busy ? queueing : 0s);
   const std::uint64_t bytes = process.open() ? traffic : replicas_traffic;
   facts.disk_traffic = facts.network_traffic = {bytes, bytes};
-  facts.network_just_now = sends ? facts.network_traffic : Traffic{};
+  facts.disk_just_now = facts.network_just_now = is_busy ? facts.network_traffic : Traffic{};
   for (const Machine& other : machines) {
     if (other.name != machine.name && contains(process.protocol.record().voters, other.name)) {
       facts.quickest_round_trips[other.name] = machine.link_delay + other.link_delay + wait;

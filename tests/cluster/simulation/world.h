@@ -139,7 +139,7 @@ class World {
   std::uint64_t replicas_traffic = 0;
   Duration queueing{};        // Added to its times while it takes statements.
   Duration link_queueing{};   // The same, but only to its round trips.
-  bool dumping = false;       // Its link then stays as busy while it takes none.
+  bool dumping = false;       // Its disk and link then stay as busy while it takes none.
   bool skipping_ids = false;  // The primary then wants a greater lead every two seconds.
   std::uint64_t beacons = 0;
 
