@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "io/long_reads.h"
 #include "runtime/worker.h"
 
 namespace baton::io {
@@ -17,12 +18,15 @@ namespace {
 
 constexpr std::size_t kSmallBytes = kMostReadBytes + kBlockBytes;
 constexpr std::size_t kLargeBytes = 64 << 10;
-// Reading this much that nobody wants costs less than another request.
-constexpr std::uint64_t kLongestGap = 2 * kBlockBytes;
+constexpr std::size_t kHugePageBytes = 2 << 20;
+// Reading this much that nobody wants costs less than another request. It spans a leaf or two that
+// are cached, or have moved.
+constexpr std::uint64_t kLongestGap = 5 * kBlockBytes;
 // A busy worker lets requests and results gather for this long, to share the system call.
 constexpr Duration kGathering = std::chrono::microseconds(40);
 
 std::atomic<Queue::Interface> chosen_interface = Queue::Interface::kBest;
+std::atomic<std::int64_t> huge_pages_left = 0;
 
 std::unique_ptr<Device> open_device(unsigned depth, int doorbell) {
   using enum Queue::Interface;
@@ -56,6 +60,10 @@ Queue& Queue::of_this_thread() {
 }
 
 void Queue::use(Interface interface) { chosen_interface = interface; }
+
+void allow_long_reads(std::size_t memory_bytes) {
+  huge_pages_left = static_cast<std::int64_t>(memory_bytes / kHugePageBytes);
+}
 
 Queue::Queue()
     : doorbell_(runtime::attach_to_worker(*this)),
@@ -157,7 +165,7 @@ void Queue::start_what_fits(Deadline now) {
     const std::shared_ptr<BatchState> batch = line.front();
     const std::scoped_lock lock(batch->lock);
     if (!batch->abandoned) {
-      start_next(batch);
+      start_next(batch, now);
     }
     if (batch->abandoned || batch->started == batch->requests.size()) {
       line.pop_front();
@@ -173,7 +181,16 @@ unsigned Queue::take_slot(bool wants_large) {
   return index;
 }
 
-void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
+void Queue::lengthen(unsigned large_slot) {
+  constexpr std::size_t kBytes = kHugePageBytes / kLargeSlots;
+  void* start = long_buffers_->data();
+  std::size_t room = long_buffers_->size();
+  std::align(kHugePageBytes, kHugePageBytes, start, room);
+  slots_[large_slot].buffer = {static_cast<char*>(start) + large_slot * kBytes, kBytes};
+}
+
+void Queue::start_next(const std::shared_ptr<BatchState>& batch, Deadline now) {
+  constexpr unsigned kReadsOfAScan = 256;
   const std::vector<Request>& requests = batch->requests;
   const std::size_t first = batch->started;
   const Request& request = requests[first];
@@ -185,9 +202,22 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch) {
   const unsigned index = take_slot(joins_next(first + 1, kLargeBytes));
   in_flight_[raw(rank_of(batch->asker))] += batch->is_hurried ? 1 : 0;
   Slot& slot = slots_[index];
+  if (long_buffers_ && index < kLargeSlots) {
+    lengthen(index);
+  }
+  // A sync waits for the bytes before it, however few the requests.
+  const std::size_t room =
+      slot.buffer.size() <= kLargeBytes ||
+              DiskBudget::of_this_node().depth_for_sessions(Rank::kPatient, now) > kDepth / 2
+          ? slot.buffer.size()
+          : kLargeBytes;
   std::uint64_t end = request.offset + request.bytes;
-  for (++batch->started; joins_next(batch->started, slot.buffer.size()); ++batch->started) {
+  for (++batch->started; joins_next(batch->started, room); ++batch->started) {
     end = std::max(end, requests[batch->started].offset + requests[batch->started].bytes);
+  }
+  if (doorbell_ >= 0 && reads_cut_short_ < kReadsOfAScan && joins_next(batch->started, 2 * room) &&
+      ++reads_cut_short_ == kReadsOfAScan && --huge_pages_left >= 0) {
+    long_buffers_.emplace(2 * kHugePageBytes, Mapping::HugePages::kYes);
   }
   end = writes ? end : round_up_to_block(end);
   slot = {slot.buffer, batch, first, batch->started, start, end - start};

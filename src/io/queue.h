@@ -5,12 +5,14 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/spin_lock.h"
 #include "io/batch.h"
 #include "io/device.h"
 #include "io/disk_budget.h"
+#include "io/memory.h"
 #include "runtime/poller.h"
 
 namespace baton::io {
@@ -97,7 +99,8 @@ class Queue final : public runtime::Poller {
   }
   unsigned in_flight() const { return kDepth - free_small_.size() - free_large_.size(); }
   void start_what_fits(Deadline now);
-  void start_next(const std::shared_ptr<BatchState>& batch);
+  void lengthen(unsigned large_slot);
+  void start_next(const std::shared_ptr<BatchState>& batch, Deadline now);
   unsigned take_slot(bool wants_large);
   void exchange(bool wait);
   void read_without_device();
@@ -105,6 +108,8 @@ class Queue final : public runtime::Poller {
 
   const int doorbell_;
   const std::unique_ptr<char, Free> memory_;
+  std::optional<Mapping> long_buffers_;
+  unsigned reads_cut_short_ = 0;
   std::array<Slot, kDepth> slots_;
   std::vector<unsigned> free_small_;
   std::vector<unsigned> free_large_;

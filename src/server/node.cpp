@@ -12,6 +12,7 @@
 #include "base/thread_mutex.h"
 #include "cluster/node.h"
 #include "cluster/peers/older_peers.h"
+#include "io/long_reads.h"
 #include "io/private_file.h"
 #include "io/waiting_disk.h"
 #include "pgwire/server.h"
@@ -273,6 +274,7 @@ std::uint64_t room_for_data(const Config& config, std::uint64_t promised) {
 
 void take_memory(const Config& config) {
   runtime::heap::set_limit(heap_limit(config), worker_count(config));
+  io::allow_long_reads(memory_of(config) / 24);
   runtime::residence::set_ordinary(static_cast<std::int64_t>(memory_of(config)));
   spdlog::info("using {} MB of memory{}", memory_of(config) >> 20,
                keep_code_in_memory() ? "" : "; raise ulimit -l to 64 MB to keep its code resident");

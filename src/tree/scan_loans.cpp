@@ -10,7 +10,7 @@ namespace baton::tree {
 namespace {
 
 constexpr std::size_t kMostLeavesInBatch = 256;
-constexpr std::size_t kMostLeavesFromDisk = 64;
+constexpr std::size_t kMostLeavesFromDisk = 96;
 constexpr std::size_t kFewLeavesFromDisk = 16;
 
 }  // namespace
@@ -103,9 +103,9 @@ bool ScanLoans::is_last(const Leaf& leaf, const Need& need) const {
 
 void ScanLoans::plan(const Target& from, const Need& need) {
   const std::size_t first = leaves_.size();
-  const std::size_t allowed = forest_.pool.capacity() / (is_from_disk_            ? 32
-                                                         : need.wanted != nullptr ? 4
-                                                                                  : 8);
+  const bool is_narrow = need.wanted != nullptr && (!is_from_disk_ || need.wanted->end_at == 0);
+  const std::size_t allowed =
+      forest_.pool.capacity() / (is_from_disk_ ? (is_narrow ? 8 : 32) : (is_narrow ? 4 : 8));
   const std::size_t room = allowed - std::min(allowed, forest_.pool.pages_ahead().load());
   list_leaves(
       from, need,

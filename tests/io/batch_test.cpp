@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "io/long_reads.h"
 #include "io/queue.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
@@ -30,6 +31,7 @@ class PlainFile final : public Target {
   int descriptor() const override { return hung ? -1 : descriptor_.get(); }
   bool is_ready_to_read() override { return !hung; }
   void read(std::uint64_t offset, std::span<char> blocks) override {
+    longest_read = std::max(longest_read.load(), blocks.size());
     if (pread(descriptor(), blocks.data(), blocks.size(), offset) != std::ssize(blocks)) {
       throw SqlError(sqlstate::kIoError, "short read");
     }
@@ -39,6 +41,7 @@ class PlainFile final : public Target {
   }
 
   std::atomic<bool> hung = false;
+  std::atomic<std::size_t> longest_read = 0;  // Of those that the kernel's queue did not make.
 
  private:
   runtime::Descriptor descriptor_;
@@ -98,6 +101,25 @@ TEST_P(Batch, FibersAndThreadsGetEachReadOnceAndRight) {
   }
   std::jthread([&] { expect_right_bytes(kFibers); }).join();
   finished.wait();
+}
+
+TEST_P(Batch, AWorkerThatScansComesToReadLongRuns) {
+  std::vector<Request> requests;
+  for (std::size_t at = 512; at + kMostReadBytes < kFileBytes; at += 9728) {
+    requests.push_back({&file_, at, 9728});
+  }
+  allow_long_reads(2 << 20);
+  std::size_t longest = 0;
+  runtime::Scheduler(1).spawn([&] {
+    for (int pass = 0; pass < 12; ++pass) {
+      Reads(requests, Need::kSoon, [&](std::size_t index, std::string_view bytes) {
+        EXPECT_TRUE(bytes == contents_.substr(requests[index].offset, requests[index].bytes));
+      }).wait(Interruptible::kNo);
+    }
+    longest = file_.longest_read;
+  });
+  allow_long_reads(0);
+  EXPECT_TRUE(GetParam() != Queue::Interface::kBlocking || longest > 200'000) << longest;
 }
 
 // Counts the requests that the queue has let out, by holding every one back for a while.
