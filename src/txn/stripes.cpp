@@ -7,8 +7,10 @@
 namespace baton::txn {
 namespace {
 
-// Its note has the snapshot's position, and the number of entries.
+// Its note has the snapshot's position, and the number of entries. Its kind counts the scans that
+// have read its rows.
 constexpr std::uint64_t kSteadyTag = 0;
+constexpr int kReadsOfAPopularStripe = 4;
 
 }  // namespace
 
@@ -27,14 +29,21 @@ std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
   if (!note || static_cast<Lsn>(note->numbers[0]) > view_.pin().snapshot().position) {
     return std::nullopt;
   }
-  return SteadyStripe(cache, stripe, note->numbers[1]);
+  // In a full pool, most chunks of what is seldom read would be gone before their first use.
+  const bool is_popular =
+      note->kind >= kReadsOfAPopularStripe || !view_.core_->forest.pool.loader().lets_pages_pass();
+  return SteadyStripe(cache, stripe, note->numbers[1], is_popular);
 }
 
 void Stripes::note_read(const Stripe& stripe, const Scan& scan) const {
   if (const std::optional<std::size_t> entries = scan.settled_entries()) {
-    view_.core_->forest.stripes.keep(stripe, kSteadyTag,
-                                     {{static_cast<std::int64_t>(view_.pin().snapshot().position),
-                                       static_cast<std::int64_t>(*entries)}});
+    tree::StripeCache& cache = view_.core_->forest.stripes;
+    const auto earlier = cache.find(stripe, kSteadyTag);
+    cache.keep(stripe, kSteadyTag,
+               {{static_cast<std::int64_t>(view_.pin().snapshot().position),
+                 static_cast<std::int64_t>(*entries)},
+                static_cast<std::uint16_t>(
+                    earlier ? std::min(earlier->kind + 1, kReadsOfAPopularStripe) : 1)});
   }
 }
 

@@ -25,6 +25,8 @@ class SteadyStripe {
   using Note = tree::StripeCache::Note;
 
   std::size_t entries() const { return entries_; }
+  // Whether it is read often enough to be worth chunks.
+  bool is_popular() const { return is_popular_; }
 
   // As in StripeCache. The tag is not zero.
   std::optional<Note> find(std::uint64_t tag) const { return cache_.find(stripe_, tag); }
@@ -42,12 +44,13 @@ class SteadyStripe {
 
  private:
   friend class Stripes;
-  SteadyStripe(tree::StripeCache& cache, const Stripe& stripe, std::size_t entries)
-      : cache_(cache), stripe_(stripe), entries_(entries) {}
+  SteadyStripe(tree::StripeCache& cache, const Stripe& stripe, std::size_t entries, bool is_popular)
+      : cache_(cache), stripe_(stripe), entries_(entries), is_popular_(is_popular) {}
 
   tree::StripeCache& cache_;
   const Stripe& stripe_;
   std::size_t entries_;
+  bool is_popular_;
 };
 
 class Stripes {

@@ -240,6 +240,7 @@ bool StripeReader::load_chunks(const txn::SteadyStripe& stripe) {
     bytes += column.note ? column.note->bytes : 0;
     if (!column.note) {
       missing.push_back(&column);
+      can_give_rows = can_give_rows && stripe.is_popular();
     } else if (may_be_large_ || !memory_.allows(bytes)) {
       can_give_rows = false;
     } else if (stripe.copy_bytes(column.tag, *column.note,
