@@ -24,6 +24,8 @@ AGGREGATES = {
                  "GROUP BY 1, 2 ORDER BY 1, 2",
     "by day": "SELECT created_at::date, sum(amount), count(*) FILTER (WHERE memo LIKE '%77%') "
               "FROM transfers GROUP BY 1 ORDER BY 1",
+    "by segment": "SELECT profile LIKE '%premier%', count(*), avg(balance) FROM accounts "
+                  "GROUP BY 1 ORDER BY 1",
 }
 
 
@@ -77,7 +79,7 @@ def time_many_replicas(cluster: Cluster) -> None:
             for others in (0, len(cluster.replicas) - 1):
                 session.execute(f"SET baton.max_replicas_per_query = {others}")
                 times = []
-                for _ in range(6):
+                for _ in range(10):
                     start = time.monotonic()
                     answers.append(session.execute(sql).fetchall())
                     times.append(f"{(time.monotonic() - start) * 1e3:.0f}")
