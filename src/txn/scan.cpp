@@ -135,12 +135,13 @@ bool Scan::load_next_leaf() {
 
   const tree::NodeView leaf(leaf_->bytes);
   const tree::Fences fences = leaf.fences();
-  const bool has_first_key = fences.lower <= lower_;
+  const int lower_order = fences.lower.compare(lower_);
+  const bool has_first_key = lower_order <= 0;
   const bool has_last_key = !fences.upper || (upper_ && *upper_ <= *fences.upper);
-  if (leaves_read_ > 0 && (forward() ? fences.lower != lower_ : fences.upper != upper_)) {
+  if (leaves_read_ > 0 && (forward() ? lower_order != 0 : fences.upper != upper_)) {
     ++forest.moved_fences;
   }
-  const int first_slot = has_first_key ? leaf.lower_bound(lower_) : 0;
+  const int first_slot = lower_order < 0 ? leaf.lower_bound(lower_) : 0;
   const int end_slot = has_last_key ? end.slot_in(leaf) : leaf.count();
   slot_ = forward() ? first_slot : end_slot - 1;
   slots_left_ = end_slot - first_slot;

@@ -29,6 +29,16 @@ constexpr std::uint64_t kInexact = std::uint64_t{1} << 63;
                          : types::hash_bytes(bytes));
 }
 
+// Codes of currencies and countries are the commonest such keys.
+constexpr auto kPaddedCode = [](Value key) -> std::uint64_t {
+  if (const std::string_view bytes = key.as_bytes(); bytes.size() / 2 == 1 && bytes.back() != ' ') {
+    const std::uint64_t last = load<std::uint8_t>(&bytes.back());
+    return (load<std::uint16_t>(bytes.data()) | (bytes.size() == 3 ? last << 16 : 0)) << 3 |
+           bytes.size();
+  }
+  return string_code(types::without_padding(key));
+};
+
 inline bool is_same(Value left, Value right) {
   if (left.has_bytes() && right.has_bytes() && left.as_bytes().size() <= kShortBytes) {
     return left.as_bytes().size() == right.as_bytes().size() &&
@@ -91,7 +101,7 @@ KeyHasher::KeyHasher(std::span<const types::Type> key_types) {
     } else if (ordering.kind == types::OrderKind::kBytes) {
       add([](Value key) { return string_code(key.as_bytes()); });
     } else if (&ordering == &padded) {
-      add([](Value key) { return string_code(types::without_padding(key)); });
+      add(kPaddedCode);
     } else {
       add([&](Value key) { return ordering.hash(key) | kInexact; });
     }
