@@ -215,8 +215,9 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch, Deadline now) {
   for (++batch->started; joins_next(batch->started, room); ++batch->started) {
     end = std::max(end, requests[batch->started].offset + requests[batch->started].bytes);
   }
-  if (doorbell_ >= 0 && reads_cut_short_ < kReadsOfAScan && joins_next(batch->started, 2 * room) &&
-      ++reads_cut_short_ == kReadsOfAScan && --huge_pages_left >= 0) {
+  const bool is_cut_short = doorbell_ >= 0 && joins_next(batch->started, 2 * room);
+  reads_cut_short_ += is_cut_short ? 1 : 0;
+  if (is_cut_short && reads_cut_short_ == kReadsOfAScan && huge_pages_left.fetch_sub(1) > 0) {
     long_buffers_.emplace(2 * kHugePageBytes, Mapping::HugePages::kYes);
   }
   end = writes ? end : round_up_to_block(end);

@@ -109,7 +109,7 @@ class Queue final : public runtime::Poller {
   const int doorbell_;
   const std::unique_ptr<char, Free> memory_;
   std::optional<Mapping> long_buffers_;
-  unsigned reads_cut_short_ = 0;
+  std::uint64_t reads_cut_short_ = 0;
   std::array<Slot, kDepth> slots_;
   std::vector<unsigned> free_small_;
   std::vector<unsigned> free_large_;
