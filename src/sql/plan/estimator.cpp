@@ -567,8 +567,9 @@ std::optional<double> Estimator::measure_range(const TableScan& scan) {
 }
 
 double Estimator::share_within(const TableScan& scan) {
-  return scan.within ? std::min(1.0, scanned_entries(*scan.within) / table_rows(*scan.table->table))
-                     : 1;
+  return scan.within && scan.skips()
+             ? std::min(1.0, scanned_entries(*scan.within) / table_rows(*scan.table->table))
+             : 1;
 }
 
 double Estimator::scanned_entries(const TableScan& scan) {

@@ -51,7 +51,7 @@ class Estimator {
   double scanned_entries(const TableScan& scan);
 
   std::optional<double> measure_range(const TableScan& scan);
-  // Of those entries, the fraction that TableScan::within leaves.
+  // Of those entries, the fraction that TableScan::within leaves in a scan that skips.
   double share_within(const TableScan& scan);
 
   // How many times a scan searches its tree.

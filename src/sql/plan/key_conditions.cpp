@@ -274,6 +274,16 @@ void KeyMatcher::extend_bound(Conditions conditions, std::size_t part, bool low,
   }
 }
 
+// Null if there are none.
+std::shared_ptr<const TableScan> KeyMatcher::bounds_on_first_part(Conditions conditions) const {
+  TableScan scan{.table = &table_, .index = &index_};
+  match_bounds(conditions, scan);
+  const auto is_safe = [](const KeyBound& edge) { return !edge.value || cannot_fail(*edge.value); };
+  return scan.has_key_range() && is_safe(scan.low) && is_safe(scan.high)
+             ? std::make_shared<const TableScan>(std::move(scan))
+             : nullptr;
+}
+
 std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) const {
   if (index_.is_inverted()) {
     return std::nullopt;
@@ -293,11 +303,7 @@ std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) c
       }
     }
     if (skips && part == 0 && !best) {
-      TableScan within = scan;
-      Conditions repeated = conditions;
-      if (match_bounds(repeated, within); within.has_key_range()) {
-        scan.within = std::make_shared<const TableScan>(std::move(within));
-      }
+      scan.within = bounds_on_first_part(conditions);
       scan.prefix.push_back({KeyMatch::Kind::kAnything});
       continue;
     }
@@ -313,6 +319,9 @@ std::optional<TableScan> KeyMatcher::match(Conditions& conditions, bool skips) c
     scan.prefix.push_back(std::move(*best));
     scan.key_conditions.push_back(*used);
     conditions.erase(used);
+    if (part == 0 && !conditions.empty() && !table_.table->partitioning && !scan.is_lookup()) {
+      scan.within = bounds_on_first_part(conditions);
+    }
   }
   return scan;
 }

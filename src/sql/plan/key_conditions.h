@@ -34,6 +34,7 @@ class KeyMatcher {
   std::optional<Comparison> compare_part(const Expr& condition, std::size_t part) const;
   std::optional<KeyMatch> match_part(const Expr& condition, std::size_t part) const;
   std::optional<KeyMatch> match_alternatives(const Expr& condition, std::size_t part) const;
+  std::shared_ptr<const TableScan> bounds_on_first_part(Conditions conditions) const;
   bool is_tighter(const Expr& bound, const Expr& other, bool low) const;
   ExprPtr tightest_bound(const Conditions& conditions, std::size_t part, bool low) const;
   ExprPtr implied_bound(const Expr& condition, std::size_t part, bool low) const;

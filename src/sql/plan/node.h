@@ -66,7 +66,7 @@ struct TableScan {
   std::vector<KeyMatch> prefix;
   KeyBound low;
   KeyBound high;
-  // In a scan that skips: any bounds on the first part. The filter repeats their conditions.
+  // Any bounds on the first part, if the prefix has it too. The filter repeats their conditions.
   std::shared_ptr<const TableScan> within;
   txn::Direction direction = txn::Direction::kForward;
   bool index_only = false;    // A secondary index's key holds every column that is read.

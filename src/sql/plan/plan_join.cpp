@@ -533,7 +533,8 @@ class JoinSearch {
       if (members != partial.members && (tests_[i].members & ~members) == 0) {
         Node node = *planner_.filter(partial.node, {tests_[i].condition}, needed_after(members));
         node.estimate.total +=
-            planner_.subquery_cost(*tests_[i].condition, partial.node->estimate.rows);
+            planner_.subquery_cost(*tests_[i].condition, partial.node->estimate.rows * fraction_) /
+            fraction_;
         offer(members, make_node(std::move(node)), next);
       }
     }

@@ -198,7 +198,8 @@ class ScanPlanner {
     const KeyMatcher matcher(planner_, scan_, index);
     Conditions rest = request_.filters;
     std::optional<TableScan> scan = matcher.match(rest, skips);
-    if (!scan || (scan->within && planner_.estimator().selectivity(scan->key_conditions) > 0.5 &&
+    if (!scan || (scan->within && scan->skips() &&
+                  planner_.estimator().selectivity(scan->key_conditions) > 0.5 &&
                   !scan->has_implied_bounds())) {
       return false;
     }
