@@ -212,7 +212,8 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
       throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
     }
   };
-  while (!loan.answered.wait(1, after(kStopCheck), runtime::Interruptible::kNo)) {
+  while (loan.answered.value() == 0 &&
+         !loan.answered.wait(1, after(kStopCheck), runtime::Interruptible::kNo)) {
     check_running();
   }
   if (loan.error) {
@@ -220,12 +221,14 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
   }
   schedule_point("borrow.answered");
   tally_.bytes_borrowed += loan.packed.size();
-  const Deadline give_up = after(kLongestReplayWait);
-  while (!replayer_.wait(loan.reflects.position, after(kStopCheck)) ||
-         (log_.appended() < loan.proof.position &&
-          !log_.wait_saved(loan.proof.position, after(kStopCheck), runtime::Interruptible::kNo))) {
+  const Deadline began = Clock::now();
+  for (Deadline until = began + kStopCheck;
+       !replayer_.wait(loan.reflects.position, until) ||
+       (log_.appended() < loan.proof.position &&
+        !log_.wait_saved(loan.proof.position, until, runtime::Interruptible::kNo));
+       until = after(kStopCheck)) {
     check_running();
-    if (Clock::now() > give_up) {
+    if (Clock::now() > began + kLongestReplayWait) {
       throw unusable(loan.page, "this node's log is too far behind it");
     }
   }
@@ -236,7 +239,8 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
 
 // The pages of one message mostly share a proof, and checking it reads some log.
 bool Borrower::agrees_with(log::Mark proof) {
-  if (const std::scoped_lock lock(mutex_); proof == last_proof_) {
+  log::Mark& known = proofs_[raw(proof.position) % proofs_.size()];
+  if (const std::scoped_lock lock(proofs_mutex_); proof == known) {
     return true;
   }
   const bool is_saved = proof.position <= log_.saved();
@@ -244,8 +248,8 @@ bool Borrower::agrees_with(log::Mark proof) {
     return false;
   }
   if (is_saved) {
-    const std::scoped_lock lock(mutex_);
-    last_proof_ = proof;
+    const std::scoped_lock lock(proofs_mutex_);
+    known = proof;
   }
   return true;
 }

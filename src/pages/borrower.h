@@ -19,6 +19,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <functional>
@@ -151,9 +152,12 @@ class Borrower {
   std::atomic<std::uint64_t> borrowed_ = 0;
   std::atomic<std::uint64_t> repaired_ = 0;
 
+  // Some that matched saved log. Replay needs the other lock, and must not wait for a reader.
+  SpinningMutex proofs_mutex_;
+  std::array<log::Mark, 61> proofs_;
+
   SpinningMutex mutex_;  // Never held across a wait.
   absl::flat_hash_map<PageId, std::shared_ptr<Arrival>> arrivals_;
-  log::Mark last_proof_;                         // One that matched saved log.
   std::deque<std::weak_ptr<Arrival>> expected_;  // Oldest first.
   const std::shared_ptr<Arrival> from_disk_;     // Stands for every lost page's own copy.
   std::atomic<bool> ever_asked_ = false;

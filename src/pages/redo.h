@@ -65,8 +65,9 @@ class Redo {
   // Every other page of the record that must change with it has to be latched by now.
   template <typename Describe>
   bool defer(PageId page, const Describe& describe) {
-    if (pool_.borrower().holdings().was_kept_with(page, record_.end) || pool_.is_cached(page))
-        [[likely]] {
+    if (const Holdings& holdings = pool_.borrower().holdings();
+        holdings.keeping() == Keeping::kNothing || holdings.was_kept_with(page, record_.end) ||
+        pool_.is_cached(page)) [[likely]] {
       return false;
     }
     thread_local std::string change;

@@ -22,6 +22,12 @@ constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
 constexpr std::uint64_t kFarBehindBytes = 16 << 20;
 constexpr std::size_t kMostRemembered = 4096;
 constexpr int kAsksWithoutCrowd = 16;
+// A message costs both ends about ten times what one more row in it does. So the more questions
+// are on their way, the longer the next ones gather.
+constexpr Duration kBetweenUrgentMessages = 200us;
+constexpr Duration kBetweenMessages = 1ms;
+constexpr std::size_t kQuestionsForEachPause = 12;
+constexpr std::size_t kMostPauses = 3;
 
 SqlError damaged(PageId page) {
   return SqlError(sqlstate::kDataCorrupted, "page {} is damaged on every node within reach",
@@ -58,6 +64,8 @@ struct Fetcher::Peer {
     std::shared_ptr<Job> job;
     Deadline at;
   };
+
+  bool can_lend(PageId page) const { return connected && covers(report->held, page); }
 
   std::string name;
   std::uint64_t process = 0;
@@ -149,14 +157,23 @@ void Fetcher::note_asker(const runtime::Task& task) {
   asks_by_those_ = std::min(asks_by_those_ + 1, kAsksWithoutCrowd);
 }
 
+Duration Fetcher::choose_pause() const {
+  std::size_t earlier = 0;
+  for (const auto& peer : peers_) {
+    earlier += peer->unanswered.size() - std::min(peer->unanswered.size(), peer->unsent);
+  }
+  if (earlier == 0 || asks_by_those_ == kAsksWithoutCrowd) {
+    return Duration::zero();
+  }
+  return (urgent_ ? kBetweenUrgentMessages : kBetweenMessages) *
+         static_cast<int>(std::min(1 + earlier / kQuestionsForEachPause, kMostPauses));
+}
+
 void Fetcher::flush() {
-  const auto has_earlier = [](const auto& peer) { return peer->unanswered.size() > peer->unsent; };
-  const auto asker = asks_by_those_ < kAsksWithoutCrowd && std::ranges::any_of(peers_, has_earlier)
-                         ? Line::Asker::kInCompany
-                         : Line::Asker::kAlone;
+  const Duration pause = choose_pause();
   for (const auto& peer : peers_) {
     if (std::exchange(peer->unsent, 0) > 0) {
-      peer->line->flush(asker);
+      peer->line->flush(pause);
     }
   }
 }
@@ -165,7 +182,7 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
   Peer* best = nullptr;
   std::pair<bool, Duration> best_cost;
   for (const auto& peer : peers_) {
-    if (!peer->connected || !covers(peer->report->held, job.loan->page) ||
+    if (!peer->can_lend(job.loan->page) ||
         std::ranges::count(job.asked, peer.get()) + std::ranges::count(job.refused, peer.get()) >
             0) {
       continue;
@@ -184,8 +201,7 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
 
 bool Fetcher::is_damaged_everywhere(const Job& job) const {
   return !job.damaged.empty() && std::ranges::all_of(peers_, [&](const auto& peer) {
-    return !peer->connected || !covers(peer->report->held, job.loan->page) ||
-           std::ranges::count(job.damaged, peer.get()) > 0;
+    return !peer->can_lend(job.loan->page) || std::ranges::count(job.damaged, peer.get()) > 0;
   });
 }
 
@@ -204,14 +220,17 @@ void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
   peer->line->ask(
       {tickets_, loan.page, loan.needed, urgent_, loan.saved, loan.wish, loan.more_pages});
   ++peer->unsent;
-  look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency, kSoonestHedge, kLatestHedge));
+  const auto copies =
+      std::ranges::count_if(peers_, [&](const auto& any) { return any->can_lend(loan.page); });
+  look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency,
+                                      copies > 1 ? kSoonestHedge : kLatestHedge, kLatestHedge));
 }
 
 void Fetcher::look_again_at(const std::shared_ptr<Job>& job, Deadline time) {
   if (job->timer) {
     timers_.erase(*job->timer);
   }
-  job->timer = timers_.emplace(time, job);
+  job->timer = timers_.emplace_hint(timers_.end(), time, job);
   if (time < next_timer_) {
     next_timer_ = time;
     timers_changed_.notify_one();

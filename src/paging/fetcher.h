@@ -61,6 +61,7 @@ class Fetcher final : public pages::PageSource {
 
   // These need mutex_. Questions that are dispatched leave together, at flush().
   void note_asker(const runtime::Task& task);
+  Duration choose_pause() const;
   void flush();
   void dispatch(const std::shared_ptr<Job>& job, Deadline now);
   bool is_damaged_everywhere(const Job& job) const;

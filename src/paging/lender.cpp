@@ -125,9 +125,15 @@ class Lender::Answerer {
 
   std::optional<Lsn> copy_excerpts(const Question& question) {
     const auto all = pages_of(question);
-    const pages::BufferPool& pool = store_.storage().pool();
-    if (source_ == Source::kMemory &&
-        !std::ranges::all_of(all, [&](PageId page) { return pool.is_cached(page); })) {
+    const auto prefetch = [this](PageId page) {
+      const auto guard = store_.storage().pool().read_if_cached(page, pages::Form::kAny);
+      if (guard) {
+        prefetch_bytes(guard->data(), 2 * kCacheLineBytes);
+        tree::prefetch_packed(*guard);
+      }
+      return guard.has_value();
+    };
+    if (source_ == Source::kMemory && !std::ranges::all_of(all, prefetch)) {
       return std::nullopt;
     }
     const tree::Wish wish = tree::Wish::decode(question.wish);

@@ -8,13 +8,6 @@
 #include "paging/urgency.h"
 
 namespace baton::paging {
-namespace {
-
-// A message costs both ends about ten times what one more row in it does.
-constexpr Duration kBetweenUrgentMessages = std::chrono::microseconds(200);
-constexpr Duration kBetweenMessages = std::chrono::milliseconds(1);
-
-}  // namespace
 
 Line::Line(Dial dial, Callbacks callbacks)
     : dial_(std::move(dial)),
@@ -31,8 +24,8 @@ void Line::ask(const Question& question) {
   is_urgent_.store(question.urgent, std::memory_order_relaxed);
 }
 
-void Line::flush(Asker asker) {
-  asker_.store(asker, std::memory_order_relaxed);
+void Line::flush(Duration pause) {
+  pause_.store(pause, std::memory_order_relaxed);
   asked_.notify_one();
 }
 
@@ -80,16 +73,12 @@ void Line::send_questions(replication::Channel& channel, const std::stop_token& 
                             [this]() REQUIRES_LOCK(mutex_) { return !messages_.empty(); })) {
         const std::string message = std::move(messages_.front());
         messages_.pop_front();
-        const bool gathers =
-            messages_.empty() && asker_.load(std::memory_order_relaxed) == Asker::kInCompany;
+        const Deadline next_message =
+            after(messages_.empty() ? pause_.load(std::memory_order_relaxed) : Duration::zero());
         lock.unlock();
-        const bool is_urgent = is_urgent_.load(std::memory_order_relaxed);
-        urgency.set(is_urgent);
-        const Deadline next_message = after(is_urgent ? kBetweenUrgentMessages : kBetweenMessages);
+        urgency.set(is_urgent_.load(std::memory_order_relaxed));
         channel.send(message, kNever);  // If the lender is silent too, the other thread hangs up.
-        if (gathers) {                  // Meanwhile, asking wakes nobody.
-          std::this_thread::sleep_until(next_message);
-        }
+        std::this_thread::sleep_until(next_message);  // Meanwhile, asking wakes nobody.
       }
     }
   } catch (const runtime::NetworkError&) {

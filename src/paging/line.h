@@ -34,9 +34,8 @@ class Line {
 
   // Call only between `heard` and `broke`. The question may not leave until flush().
   void ask(const Question& question);
-  // After a message in company, questions gather for a moment. A few readers alone never wait.
-  enum class Asker : bool { kAlone, kInCompany };
-  void flush(Asker asker);
+  // After that message, questions gather for `pause`.
+  void flush(Duration pause);
 
  private:
   void run(const std::stop_token& stop);
@@ -48,7 +47,7 @@ class Line {
   ThreadMutex mutex_;
   std::condition_variable_any asked_;
   std::deque<std::string> messages_ GUARDED_BY_LOCK(mutex_);
-  std::atomic<Asker> asker_ = Asker::kAlone;
+  std::atomic<Duration> pause_{};
   std::atomic<bool> is_urgent_ = false;  // As the last question was.
   std::jthread thread_;
 };
