@@ -46,7 +46,7 @@ def is_loaded(cluster: Cluster, accounts: int) -> bool:
 def load_part(cluster: Cluster, table: str, accounts: int, part: str) -> None:
     generate = ["/usr/bin/python3", str(NIGHT / "generate.py"), table, "--accounts", str(accounts),
                 "--holds", str(HOLDS), "--part", part]
-    with started(generate, stdout=subprocess.PIPE) as rows:
+    with started(generate, stdout=subprocess.PIPE, pipesize=1 << 20) as rows:
         run(cluster.psql(cluster.primary, "-c", f"COPY {table} FROM STDIN (FORMAT csv)"),
             stdin=rows.stdout, env=cluster.environment)
         if rows.wait() != 0:
