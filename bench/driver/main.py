@@ -75,7 +75,8 @@ def load_if_needed(cluster: Cluster, options: Options) -> dict[str, Any] | None:
     if options.part is not None or data.is_loaded(cluster, options.accounts):
         return None
     progress = partial(summary.show, "Loading") if options.checks_in_ranges else None
-    streams = min(8, len({*options.client_cores, *options.writer_cores}))
+    streams = min(8, max(len({*options.client_cores, *options.writer_cores}),
+                         len(options.primary_cores)))
     times = data.load(cluster, options.accounts, streams,
                       postgres=options.engine == "postgres", progress=progress,
                       partitions=options.partitions)
@@ -94,7 +95,8 @@ def load_before_replicas_join(options: Options) -> dict[str, Any] | None:
               + (1 + options.replicas + options.page_servers) * DISK_BYTES_FOR_NODE)
     if (free := shutil.disk_usage(folder.parent).free) < needed:
         raise RunError(f"{folder} needs {needed / 1e9:.0f} GB, and has {free / 1e9:.0f}")
-    with servers(dataclasses.replace(options, replicas=min(options.replicas, 2))) as cluster:
+    with servers(dataclasses.replace(options, replicas=min(options.replicas, 2),
+                                     replica_workers=2)) as cluster:
         return load_if_needed(cluster, options)
 
 

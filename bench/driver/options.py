@@ -20,7 +20,7 @@ LARGE = {"100gb": {"accounts": 410_000_000, "memory": "10GB", "replica_memory": 
                    "page_server_memory": "38GB", "seconds": 180},
          "10gb": {"accounts": 41_000_000, "memory": "1GB", "replica_memory": "400MB",
                   "page_server_memory": "3800MB", "seconds": 60}}
-LARGE_TOGETHER = {"page_servers": 2, "replica_workers": 2, "clients": 512, "p99_ms": 25}
+LARGE_TOGETHER = {"page_servers": 2, "clients": 512, "p99_ms": 25}
 MOST_ACCOUNTS_TO_SORT = 100_000_000
 PAY_SCRIPTS = {"zipfian": "pay.sql", "uniform": "pay_uniform.sql", "house": "pay_house.sql"}
 

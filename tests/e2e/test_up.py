@@ -106,6 +106,16 @@ def test_replicas_get_parts_of_their_cores(start_cluster):
     assert parts == ([cores[:-1], cores[-1:]] if len(cores) > 1 else [cores, cores])
 
 
+@pytest.mark.parametrize("workers", [1, 2])
+def test_page_servers_share_the_cores_that_replicas_leave(start_cluster, workers):
+    cores = psutil.Process().cpu_affinity()[:4]
+    cluster = start_cluster(options=[f"--replica-cores={','.join(map(str, cores))}",
+                                     "--page-servers=2", f"--replica-workers={workers}"])
+    parts = [psutil.Process(node["pid"]).cpu_affinity() for node in cluster.status()[1:]]
+    are_enough = len(cores) == 2 * workers + 2
+    assert parts == ([cores[3:], cores[2:3], cores[:2], cores[:2]] if are_enough else 4 * [cores])
+
+
 def test_a_folder_in_use_is_refused(standalone, baton):
     second = baton("up", "--dir", standalone.folder, "--port", free_ports(1))
     assert second.returncode == 1 and "another `baton up`" in second.stderr

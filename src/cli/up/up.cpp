@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <csignal>
 #include <list>
+#include <span>
 #include <stdexcept>
 #include <system_error>
 
@@ -69,6 +70,31 @@ class ReservedPort {
   std::uint16_t port_ = 0;
 };
 
+// A replica gets a core for each worker. Page servers share the rest, since their load is uneven.
+std::vector<cpu_set_t> place_beside_page_servers(std::span<const server::Config> nodes,
+                                                 const cpu_set_t& cores) {
+  std::vector<cpu_set_t> free = split_cores(cores, CPU_COUNT(&cores));
+  const std::size_t servers = std::ranges::count(nodes, true, &server::Config::page_server);
+  const auto add = [](cpu_set_t& to, const cpu_set_t& core) { CPU_OR(&to, &to, &core); };
+  std::vector<cpu_set_t> places(nodes.size());
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    for (unsigned left = nodes[i].page_server ? 0 : nodes[i].workers; left > 0; --left) {
+      if (free.size() <= servers) {
+        std::ranges::fill(places, cores);
+        return places;
+      }
+      add(places[i], free.back());
+      free.pop_back();
+    }
+  }
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    for (const cpu_set_t& core : std::span(free).first(nodes[i].page_server ? free.size() : 0)) {
+      add(places[i], core);
+    }
+  }
+  return places;
+}
+
 class LocalCluster {
  public:
   LocalCluster(ClusterFolder folder, std::vector<server::Config> configs)
@@ -87,13 +113,15 @@ class LocalCluster {
   }
 
   // Replicas that share cores are woken by the same parcel of log, and the kernel then piles their
-  // replay onto one core. So if their cores were named, each gets a part. A page server's load is
-  // too uneven for that.
+  // replay onto one core. So if their cores were named, each gets a part.
   std::vector<cpu_set_t> place_followers(const UpOptions& options, const cpu_set_t& cores) const {
-    const std::size_t followers = configs_.size() - 1;
-    const bool shares = options.replica_cores.empty() || options.replica_workers ||
-                        std::ranges::any_of(configs_, &server::Config::page_server);
-    return shares ? std::vector(followers, cores) : split_cores(cores, followers);
+    const std::span followers = std::span(configs_).subspan(1);
+    if (!options.replica_cores.empty() &&
+        std::ranges::any_of(followers, &server::Config::page_server)) {
+      return place_beside_page_servers(followers, cores);
+    }
+    const bool shares = options.replica_cores.empty() || options.replica_workers;
+    return shares ? std::vector(followers.size(), cores) : split_cores(cores, followers.size());
   }
 
   void start(const cpu_set_t& primary_cores, const std::vector<cpu_set_t>& follower_cores) {
