@@ -99,156 +99,74 @@ int leaves_at_once(const Forest& forest) {
   return static_cast<int>(std::clamp<std::size_t>(forest.pool.capacity() / 256, 8, 64));
 }
 
+// `copy` gives the page's bytes, or returns false if it changed meanwhile.
+Flaw examine(Forest& forest, TreeId tree, const Expected& expected, PageBuffer& page,
+             absl::FunctionRef<bool()> copy) {
+  try {
+    if (!copy()) {
+      return "has changed";
+    }
+    const Flaw flaw = SuspectNode(page.bytes).find_flaw(tree, expected);
+    const bool is_fixed_root = raw(expected.page) <= kFixedTrees;
+    return flaw || is_fixed_root || is_allocated(forest, expected.page)
+               ? flaw
+               : "is in use but marked as free";
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kDataCorrupted) {
+      throw;
+    }
+    return "cannot be read: " + error.message;
+  }
+}
+
 class Walk {
  public:
   // Is shown each sound node of the lowest level that is wanted, and the first key that is new.
-  using Visit = absl::FunctionRef<void(const PageBuffer&, std::string_view)>;
+  // Returns whether to go on.
+  using Visit = absl::FunctionRef<bool(const PageBuffer&, std::string_view)>;
   Walk(Forest& forest, TreeId tree, int lowest_level, ReportDamage report, Visit visit)
       : forest_(forest), tree_(tree), lowest_level_(lowest_level), report_(report), visit_(visit) {}
 
-  void tell_of_reads(OnLeafRead on_read) { on_read_.emplace(on_read); }
-
-  void run(const Fences& range) {
-    for (next_key_ = range.lower; next_key_ && (!range.upper || *next_key_ < *range.upper);) {
+  // Returns the key that it has reached, if that is not the tree's end.
+  std::optional<std::string> run(const Fences& range) {
+    end_ = range.upper;
+    for (next_key_ = range.lower; next_key_ && is_wanted(*next_key_) && !is_stopped_;) {
       runtime::yield_point();
-      if (!path_.empty() && !leads_on(path_.back())) {
-        has_parent_changed_ = !path_.back().source->valid();
-      }
       while (!path_.empty() && !leads_on(path_.back())) {
         path_.pop_back();
       }
       go_down();
     }
+    return next_key_;
   }
 
  private:
   struct Copy {
-    Copy() {}  // NOLINT(modernize-use-equals-default): that would clear the page.
-
-    std::optional<pages::ReadGuard> source;  // None if it came past the pool.
+    std::optional<pages::ReadGuard> source;
     PageBuffer page;
   };
 
-  // Children of the last node in the path, which have been asked for since that was copied. Most
-  // leaves pass the pool by, since many cores would queue for its frames.
-  struct Batch {
-    struct Child {
-      PageId page;
-      std::string packed = {};  // Empty unless it has passed.
-      std::string changes = {};
-    };
-
-    int first = 0;  // Slots.
-    int end = 0;
-    std::vector<Child> absent;
-    io::Reads passing;
-    io::Reads fetching;
-  };
+  bool is_wanted(std::string_view key) const { return !end_ || key < *end_; }
 
   bool leads_on(const Copy& copy) const {
     const auto upper = NodeView(copy.page.bytes).fences().upper;
     return copy.source->valid() && (!upper || *next_key_ < *upper);
   }
 
-  std::unique_ptr<Batch> ask_for_children(const NodeView& node, int first) const {
-    auto batch =
-        std::make_unique<Batch>(first, std::min(first + leaves_at_once(forest_), node.count()));
-    std::vector<PageId> pages;
-    for (int slot = first; slot < batch->end; ++slot) {
-      if (!forest_.pool.is_cached(node.child(slot))) {
-        batch->absent.push_back({pages.emplace_back(node.child(slot))});
-      }
-    }
-    if (node.level() > 1 || !have_leaves_passed_ || has_parent_changed_) {
-      batch->fetching = forest_.pool.start_fetching(pages);
-      return batch;
-    }
-    batch->passing = forest_.pool.loader().start_passing(
-        pages, [&absent = batch->absent](std::size_t index, std::string_view packed,
-                                         std::string_view changes) {
-          absent[index].packed = packed;
-          absent[index].changes = changes;
-        });
-    return batch;
-  }
-
-  // A damaged page comes in neither way.
-  void await(Batch& batch) {
-    pages::BufferPool& pool = forest_.pool;
-    pool.wait(batch.passing);
-    pool.wait(batch.fetching);
-    std::vector<PageId> others;
-    for (const Batch::Child& child : batch.absent) {
-      if (child.packed.empty()) {
-        others.push_back(child.page);
-      }
-    }
-    have_leaves_passed_ &= others.empty() || others.size() < batch.absent.size();
-    pool.fetch(others);
-    pages::Holdings& store = pool.borrower().holdings();
-    for (const Batch::Child& child : batch.absent) {
-      if (!on_read_ || store.lacks(child.page)) {
-        continue;
-      }
-      bool is_sound = !child.packed.empty() || pool.is_cached(child.page);
-      if (!is_sound) {
-        runtime::run_blocking([&] {
-          PageBuffer stored;
-          is_sound = log::is_undamaged([&] { store.read(child.page, stored.bytes); });
-        });
-      }
-      (*on_read_)(child.page, is_sound);
-    }
-  }
-
-  const Batch::Child* find_absent(PageId page) const {
-    if (!batch_) {
-      return nullptr;
-    }
-    const auto found = std::ranges::find(batch_->absent, page, &Batch::Child::page);
-    return found != batch_->absent.end() ? &*found : nullptr;
-  }
-
-  Expected child_of(const Copy& parent) {
+  Expected child_of(const Copy& parent) const {
     const NodeView node(parent.page.bytes);
     const int slot = Target{*next_key_}.slot_in(node);
-    if (node.level() == lowest_level_ + 1 && (!batch_ || slot >= batch_->end)) {
-      batch_ = ahead_ && ahead_->first == slot ? std::move(ahead_) : ask_for_children(node, slot);
-      await(*batch_);
-      ahead_ = ask_for_children(node, batch_->end);
+    if (node.level() == lowest_level_ + 1 && !forest_.pool.is_cached(node.child(slot))) {
+      std::vector<PageId> children;
+      const int end = std::min(slot + leaves_at_once(forest_), node.count());
+      for (int next = slot; next < end && is_wanted(node.key(next)); ++next) {
+        children.push_back(node.child(next));
+      }
+      forest_.pool.fetch(children);
     }
     return {node.child(slot),
             node.level() - 1,
             {node.key(slot), slot + 1 < node.count() ? node.key(slot + 1) : node.fences().upper}};
-  }
-
-  // Returns false if the page changed meanwhile.
-  bool copy_node(PageId page, Copy& copy) const {
-    if (const Batch::Child* child = find_absent(page);
-        child != nullptr && !child->packed.empty() && unpack_node(child->packed, copy.page.bytes)) {
-      pages::apply_changes(&page_format(), child->changes, copy.page.bytes);
-      return true;
-    }
-    copy.source = forest_.pool.read(page, pages::Form::kAny);
-    return copy_needed(*copy.source, {}, copy.page);
-  }
-
-  Flaw examine(const Expected& expected, Copy& copy) const {
-    try {
-      if (!copy_node(expected.page, copy)) {
-        return "has changed";
-      }
-      const Flaw flaw = SuspectNode(copy.page.bytes).find_flaw(tree_, expected);
-      const bool is_fixed_root = raw(expected.page) <= kFixedTrees;
-      return flaw || is_fixed_root || is_allocated(forest_, expected.page)
-                 ? flaw
-                 : "is in use but marked as free";
-    } catch (const SqlError& error) {
-      if (error.state != sqlstate::kDataCorrupted) {
-        throw;
-      }
-      return "cannot be read: " + error.message;
-    }
   }
 
   // Returns once it has finished with a leaf or a damaged node, or has met a change.
@@ -258,19 +176,17 @@ class Walk {
       const Expected expected = parent != nullptr ? child_of(*parent) : Expected{root_of(tree_)};
       schedule_point("check.before_child");
       Copy& copy = path_.emplace_back();
-      const Flaw flaw = examine(expected, copy);
+      const Flaw flaw = examine(forest_, tree_, expected, copy.page, [&] {
+        copy.source = forest_.pool.read(expected.page, pages::Form::kAny);
+        return copy_needed(*copy.source, {}, copy.page);
+      });
       const bool steady =
           (!copy.source || copy.source->valid()) && (parent == nullptr || parent->source->valid());
-      if (const NodeView node(copy.page.bytes); steady && !flaw) {
-        if (node.level() > lowest_level_) {
-          batch_ = nullptr;
-          ahead_ = nullptr;
+      if (steady && !flaw) {
+        if (NodeView(copy.page.bytes).level() > lowest_level_) {
           continue;
         }
-        visit_(copy.page, *next_key_);
-        if (on_read_ && copy.source && find_absent(expected.page) != nullptr) {
-          forest_.pool.release(expected.page);
-        }
+        is_stopped_ = !visit_(copy.page, *next_key_);
       }
       path_.pop_back();
       if (steady) {
@@ -288,54 +204,173 @@ class Walk {
   const int lowest_level_;
   const ReportDamage report_;
   const Visit visit_;
-  std::optional<OnLeafRead> on_read_;
-  bool have_leaves_passed_ = true;   // None does if it is borrowed, or is not stored packed.
-  bool has_parent_changed_ = false;  // Then it may do so during every read, so they are cached.
-  std::unique_ptr<Batch> batch_;
-  std::unique_ptr<Batch> ahead_;
+  bool is_stopped_ = false;
+  std::optional<std::string_view> end_;
   std::optional<std::string> next_key_;  // Every node before it has been checked.
   std::deque<Copy> path_;                // Sound inner nodes, from the root down.
+};
+
+// Leaves that are read together. Most pass the pool by, since many cores would queue for frames.
+class LeafBatch {
+ public:
+  LeafBatch(pages::BufferPool& pool, std::vector<PageId> pages)
+      : pool_(pool), absent_(std::move(pages)) {
+    std::erase_if(absent_, [&](PageId page) { return pool.is_cached(page); });
+    passed_.resize(absent_.size());
+    reads_ = pool.loader().start_passing(
+        absent_, [this](std::size_t index, std::string_view packed, std::string_view changes) {
+          passed_[index] = {std::string(packed), std::string(changes)};
+        });
+  }
+
+  // A damaged page neither passes nor enters the pool.
+  void await(LeafList::OnLeafRead on_read) {
+    pool_.wait(reads_);
+    std::vector<PageId> others;
+    for (std::size_t index = 0; index < absent_.size(); ++index) {
+      passed_[index].packed.empty() ? others.push_back(absent_[index])
+                                    : on_read(absent_[index], true);
+    }
+    pool_.fetch(others);
+    pages::Holdings& store = pool_.borrower().holdings();
+    std::erase_if(others, [&](PageId page) { return store.lacks(page); });
+    for (const PageId page : others) {
+      bool is_sound = pool_.is_cached(page);
+      if (!is_sound) {
+        runtime::run_blocking([&] {
+          PageBuffer stored;
+          is_sound = log::is_undamaged([&] { store.read(page, stored.bytes); });
+        });
+      }
+      on_read(page, is_sound);
+    }
+  }
+
+  // Returns false if the page changed meanwhile.
+  bool copy(PageId page, PageBuffer& to) const {
+    const std::size_t index = std::ranges::find(absent_, page) - absent_.begin();
+    const bool was_absent = index < absent_.size();
+    if (was_absent && !passed_[index].packed.empty() &&
+        unpack_node(passed_[index].packed, to.bytes)) {
+      pages::apply_changes(&page_format(), passed_[index].changes, to.bytes);
+      return true;
+    }
+    const bool is_copied = copy_needed(pool_.read(page, pages::Form::kAny), {}, to);
+    if (was_absent) {
+      pool_.release(page);
+    }
+    return is_copied;
+  }
+
+ private:
+  struct Passed {
+    std::string packed;
+    std::string changes;
+  };
+
+  pages::BufferPool& pool_;
+  std::vector<PageId> absent_;
+  std::vector<Passed> passed_;
+  io::Reads reads_;
 };
 
 }  // namespace
 
 void check_tree(Forest& forest, TreeId tree, ReportDamage report) {
-  Walk(forest, tree, 0, report, [](const PageBuffer&, std::string_view) {}).run({});
+  Walk(forest, tree, 0, report, [](const PageBuffer&, std::string_view) { return true; }).run({});
 }
 
-void check_leaves(Forest& forest, TreeId tree, const Fences& range, ReportDamage report,
-                  OnLeafRead on_read, VisitLeaf visit) {
-  const auto visit_keys = [&](const PageBuffer& leaf, std::string_view lower) {
-    const auto upper = NodeView(leaf.bytes).fences().upper;
-    visit(leaf, {lower, upper && (!range.upper || upper < range.upper) ? upper : range.upper});
-  };
-  Walk walk(forest, tree, 0, report, visit_keys);
-  walk.tell_of_reads(on_read);
-  walk.run(range);
-}
-
-Outline outline_tree(Forest& forest, TreeId tree) {
-  constexpr std::size_t kMostCutBytes = 256 << 10;
-  Outline outline;
-  std::size_t bytes = 0;
-  std::uint64_t parents = 0;
-  std::uint64_t stride = 1;
-  const auto visit = [&](const PageBuffer& page, std::string_view) {
+std::uint64_t count_leaves(Forest& forest, TreeId tree) {
+  std::uint64_t leaves = 0;
+  const auto count = [&](const PageBuffer& page, std::string_view) {
     const NodeView node(page.bytes);
-    outline.leaves += node.is_leaf() ? 1 : node.count();
-    const std::string_view lower = node.fences().lower;
-    if (++parents % stride == 0 && lower > (outline.cuts.empty() ? "" : outline.cuts.back())) {
-      bytes += sizeof(std::string) + outline.cuts.emplace_back(lower).size();
-    }
-    if (bytes > kMostCutBytes) {
-      std::size_t index = 0;
-      std::erase_if(outline.cuts, [&](const std::string&) { return index++ % 2 == 0; });
-      bytes /= 2;
-      stride *= 2;
-    }
+    leaves += node.is_leaf() ? 1 : node.count();
+    return true;
   };
-  Walk(forest, tree, 1, [](const std::string&) {}, visit).run({});
-  return outline;
+  Walk(forest, tree, 1, [](const std::string&) {}, count).run({});
+  return leaves;
+}
+
+// The keys under a damaged node fall to a leaf next to it, which therefore fails.
+LeafList::LeafList(Forest& forest, const pages::LocalStore& store, TreeId tree,
+                   std::string_view from, std::size_t most_bytes)
+    : forest_(forest), tree_(tree) {
+  constexpr std::size_t kBytesEach = sizeof(PageId) + sizeof key_starts_[0] + sizeof order_[0];
+  most_bytes = std::min(most_bytes, kBytesEach << (kIndexBits - 1));
+  const auto list_children = [&](const PageBuffer& page, std::string_view first) {
+    const NodeView node(page.bytes);
+    for (int slot = Target{first}.slot_in(node); !node.is_leaf() && slot < node.count(); ++slot) {
+      add(node.child(slot), pages_.empty() ? from : std::max(first, node.key(slot)));
+    }
+    return pages_.size() * kBytesEach + keys_.capacity() < most_bytes;
+  };
+  end_ = Walk(forest, tree, 1, [](const std::string&) {}, list_children).run({.lower = from});
+  if (pages_.empty()) {
+    add(root_of(tree), from);
+  }
+  order_.reserve(pages_.size());
+  runtime::run_blocking([&] {
+  for (const PageId page : pages_) {
+    constexpr int kBlockBits = 20;
+    const std::uint64_t slice = raw(page) / pages::pages_in_slice(page);
+    const std::uint64_t place = (slice << kBlockBits) + store.locate(page).extent.first_block();
+    order_.push_back(place << kIndexBits | order_.size());
+  }
+  std::ranges::sort(order_); });
+}
+
+void LeafList::add(PageId page, std::string_view lower) {
+  pages_.push_back(page);
+  key_starts_.push_back(keys_.size());
+  keys_ += lower;
+}
+
+Fences LeafList::keys_of(std::size_t index) const {
+  const auto lower_of = [this](std::size_t leaf) {
+    const std::size_t end = leaf + 1 < pages_.size() ? key_starts_[leaf + 1] : keys_.size();
+    return std::string_view(keys_).substr(key_starts_[leaf], end - key_starts_[leaf]);
+  };
+  return {lower_of(index),
+          index + 1 < pages_.size() ? lower_of(index + 1) : std::optional<std::string_view>(end_)};
+}
+
+std::size_t LeafList::check_piece(std::size_t piece, ReportDamage report, OnLeafRead on_read,
+                                  VisitLeaf visit) const {
+  const std::size_t first = piece * kLeavesInPiece;
+  const std::size_t end = std::min(first + kLeavesInPiece, order_.size());
+  const std::size_t step = leaves_at_once(forest_);
+  const auto index_at = [this](std::size_t at) { return order_[at] % (1U << kIndexBits); };
+  const auto ask_from = [&](std::size_t from) {
+    std::vector<PageId> pages;
+    for (std::size_t at = from; at < std::min(from + step, end); ++at) {
+      pages.push_back(pages_[index_at(at)]);
+    }
+    return std::make_unique<LeafBatch>(forest_.pool, std::move(pages));
+  };
+  const auto leaf = std::make_unique_for_overwrite<PageBuffer>();
+  std::unique_ptr<LeafBatch> batch;
+  std::unique_ptr<LeafBatch> ahead = ask_from(first);
+  for (std::size_t at = first; at < end; ++at) {
+    runtime::yield_point();
+    if ((at - first) % step == 0) {
+      batch = std::move(ahead);
+      ahead = ask_from(at + step);
+      batch->await(on_read);
+    }
+    const Expected listed{pages_[index_at(at)], 0, keys_of(index_at(at))};
+    const Fences& keys = listed.fences;
+    if (!examine(forest_, tree_, listed, *leaf, [&] { return batch->copy(listed.page, *leaf); })) {
+      visit(*leaf, keys);
+      continue;
+    }
+    const auto visit_keys = [&](const PageBuffer& found, std::string_view lower) {
+      const auto upper = NodeView(found.bytes).fences().upper;
+      visit(found, {lower, upper && (!keys.upper || upper < keys.upper) ? upper : keys.upper});
+      return true;
+    };
+    Walk(forest_, tree_, 0, report, visit_keys).run(keys);
+  }
+  return end - first;
 }
 
 }  // namespace baton::tree

@@ -116,15 +116,15 @@ TEST_F(Check, PassesSoundTablesOfEveryShape) {
   EXPECT_THAT(ask(node, "SELECT baton_check('pg_class')"), HasSubstr("is not a table"));
 }
 
-// Long keys make few children for each inner node, and so many pieces.
+// Long keys make many leaves, and so several pieces.
 TEST_F(Check, SeesEachEntryOnceInATableOfManyPieces) {
   EXPECT_EQ(ask(node, R"(
       CREATE TABLE wide (key text PRIMARY KEY, n int);
       CREATE INDEX wide_n ON wide (n);
-      INSERT INTO wide SELECT repeat('x', 900) || n, n % 3 FROM generate_series(1, 3000) n;
+      INSERT INTO wide SELECT repeat('x', 900) || n, n % 3 FROM generate_series(1, 6000) n;
       SELECT baton_check('wide'))"),
             "{}");
-  EXPECT_GT(tree::outline_tree(node.store->core().forest, tree_of("wide")).cuts.size(), 8U);
+  EXPECT_GT(tree::count_leaves(node.store->core().forest, tree_of("wide")), 300U);
   erase_first(tree_of("wide_n"));
   EXPECT_EQ(ask(node, "SELECT cardinality(baton_check('wide'))"), "1");
 }

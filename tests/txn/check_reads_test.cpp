@@ -6,21 +6,44 @@
 namespace baton::txn {
 namespace {
 
-using CheckReadsTest = StoreTest;
+class CheckReadsTest : public StoreTest {
+ protected:
+  // What a check shows a new view. `meanwhile` runs after each list is made.
+  Rows check(std::size_t list_bytes, const std::function<void()>& meanwhile = [] {}) {
+    Client reader(primary(), tree_);
+    const View view = reader.begin_statement(Transaction::Intent::kRead);
+    Scan scan(view, tree_, {}, Direction::kForward);
+    Rows found;
+    const auto visit = [&](const tree::PageBuffer& leaf, const tree::Fences& keys) {
+      scan.restart_in(leaf, {keys.lower, keys.upper});
+      for (const Entry& entry : scan.next(SIZE_MAX)) {
+        EXPECT_TRUE(found.emplace(entry.key, entry.value).second);
+      }
+    };
+    for (std::optional<std::string> from = ""; from;) {
+      const tree::LeafList leaves(primary().core().forest, primary().storage().local(), tree_, *from, list_bytes);
+      meanwhile();
+      for (std::size_t piece = 0; piece < leaves.pieces(); ++piece) {
+        leaves.check_piece(
+            piece, [](const auto& damage) { ADD_FAILURE() << damage; },
+            [&](PageId leaf, bool /*is_sound*/) { read_.push_back(leaf); }, visit);
+      }
+      from = leaves.end();
+    }
+    return found;
+  }
+
+  std::vector<PageId> read_;
+};
 
 TEST_F(CheckReadsTest, TheLeavesThatItReadsDoNotStay) {
   fill(0, 1000, 1000);
   ASSERT_TRUE(primary().storage().checkpoint_now(kNever));
   restart_primary();
-  tree::Forest& forest = primary().core().forest;
-  std::vector<PageId> read;
-  tree::check_leaves(
-      forest, tree_, {}, [](const auto& damage) { ADD_FAILURE() << damage; },
-      [&](PageId leaf, bool /*is_sound*/) { read.push_back(leaf); },
-      [](const tree::PageBuffer&, const tree::Fences&) {});
-  const auto is_cached = [&](PageId leaf) { return forest.pool.is_cached(leaf); };
-  EXPECT_GT(read.size(), 50U);
-  EXPECT_LT(std::ranges::count_if(read, is_cached), std::ssize(read) / 2);
+  check(SIZE_MAX);
+  const auto is_cached = [&](PageId leaf) { return primary().core().forest.pool.is_cached(leaf); };
+  EXPECT_GT(read_.size(), 50U);
+  EXPECT_LT(std::ranges::count_if(read_, is_cached), std::ssize(read_) / 2);
 }
 
 TEST_F(CheckReadsTest, LeavesThatPassTheCacheByHaveTheirQueuedChanges) {
@@ -33,23 +56,26 @@ TEST_F(CheckReadsTest, LeavesThatPassTheCacheByHaveTheirQueuedChanges) {
   }
   const Rows rows = Client(primary(), tree_).rows();
   restart_primary();
-  const auto first = rows.find(key_of(100, 300));
-  const auto end = rows.find(key_of(2900, 300));
-  Client reader(primary(), tree_);
-  const View view = reader.begin_statement(Transaction::Intent::kRead);
-  Scan scan(view, tree_, {}, Direction::kForward);
-  Rows found;
-  tree::check_leaves(
-      primary().core().forest, tree_, {first->first, end->first},
-      [](const auto& damage) { ADD_FAILURE() << damage; }, [](PageId, bool) {},
-      [&](const tree::PageBuffer& leaf, const tree::Fences& keys) {
-        scan.restart_in(leaf, {keys.lower, keys.upper});
-        for (const Entry& entry : scan.next(SIZE_MAX)) {
-          found.emplace(entry.key, entry.value);
-        }
-      });
+  EXPECT_TRUE(check(SIZE_MAX) == rows);
   EXPECT_GT(primary().storage().tally().pages_passed, 0U);
-  EXPECT_TRUE(found == Rows(first, end));
+}
+
+TEST_F(CheckReadsTest, EachEntryIsSeenOnceThoughListedLeavesSplitAndMerge) {
+  fill(0, 1200, 1000);
+  remove_range(200, 500, 1000);
+  const Rows rows = Client(primary(), tree_).rows();
+  const std::uint64_t before = primary().core().forest.structure_changes;
+  int lists = 0;
+  const auto change_tree = [&] {
+    Client writer(primary(), tree_);
+    for (int number = lists++; number < 1200; number += 5) {
+      writer.set(key_of(number, 1000), std::string(2000, 'w'));
+    }
+    writer.commit();
+    primary().clean_up();
+  };
+  EXPECT_TRUE(check(0, change_tree) == rows);
+  EXPECT_GT(primary().core().forest.structure_changes, before + 10);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "catalog/index_entries.h"
 #include "catalog/named_objects.h"
+#include "runtime/heap.h"
 #include "runtime/idle_workers.h"
 #include "runtime/progress.h"
 #include "sql/check/leaves_read.h"
@@ -26,8 +27,6 @@ using catalog::Index;
 using catalog::Table;
 
 constexpr std::size_t kBatchEntries = 256;
-constexpr std::size_t kLanes = 8;
-constexpr std::size_t kLeavesInStep = 32;
 constexpr std::size_t kShownKeyBytes = 32;
 
 std::string shown(std::string_view key) {
@@ -52,6 +51,13 @@ txn::Scan scan_of(const Subject& subject, TreeId tree) {
   return {subject.view, tree, {}, txn::Direction::kForward};
 }
 
+// The longer a list of leaves, the closer they lie on the disk.
+std::size_t room_for_a_list() {
+  constexpr std::int64_t kLeastBytes = 64 << 10;
+  const runtime::heap::Usage heap = runtime::heap::usage();
+  return std::max((heap.limit - heap.used) / 8, kLeastBytes);
+}
+
 struct TreePass {
   TreeId tree;
   std::string name;
@@ -72,43 +78,32 @@ bool go_through(const Subject& subject, const TreePass& pass,
     return true;
   }
   tree::Forest& forest = subject.store.core().forest;
-  const tree::Outline outline = tree::outline_tree(forest, pass.tree);
-  runtime::Progress progress({pass.phase, "pages", outline.leaves, pass.relation});
+  runtime::Progress progress(
+      {pass.phase, "pages", tree::count_leaves(forest, pass.tree), pass.relation});
   std::atomic<bool> are_all_sound = true;
   const auto on_read = [read = LeavesRead::so_far()](PageId leaf, bool is_sound) {
     read->note(leaf, is_sound);
   };
-  // Pieces that run together lie far apart, and so seldom want the same file's lock.
-  const std::size_t pieces_in_lane = outline.cuts.size() / kLanes + 1;
-  const auto do_piece = [&](std::size_t turn) {
-    const std::size_t piece = turn % kLanes * pieces_in_lane + turn / kLanes;
-    if (piece > outline.cuts.size()) {
-      return true;
-    }
-    const auto upper = piece < outline.cuts.size()
-                           ? std::optional<std::string_view>(outline.cuts[piece])
-                           : std::nullopt;
-    const std::string_view lower = piece > 0 ? std::string_view(outline.cuts[piece - 1]) : "";
-    const auto report = [&](const std::string& damage) {
-      are_all_sound = false;
-      report_damage(subject, pass.name, damage);
-    };
-    check_piece([&](txn::Scan& scan, auto read) {
-      std::size_t leaves = 0;
-      const auto visit = [&](const tree::PageBuffer& leaf, const tree::Fences& keys) {
-        scan.restart_in(leaf, {keys.lower, keys.upper});
-        read();
-        if (++leaves == kLeavesInStep) {
-          progress.add(std::exchange(leaves, 0));
-        }
-      };
-      tree::check_leaves(forest, pass.tree, {lower, upper}, report, on_read, visit);
-      progress.add(leaves);
-    });
-    return true;
+  const auto report = [&](const std::string& damage) {
+    are_all_sound = false;
+    report_damage(subject, pass.name, damage);
   };
-  exec::Crew(pass.is_shared ? runtime::worker_count() : 0)
-      .run(0, pieces_in_lane == 1 ? outline.cuts.size() + 1 : kLanes * pieces_in_lane, do_piece);
+  for (std::optional<std::string> from = ""; from;) {
+    const tree::LeafList leaves(forest, subject.store.storage().local(), pass.tree, *from,
+                                room_for_a_list());
+    const auto do_piece = [&](std::size_t piece) {
+      check_piece([&](txn::Scan& scan, auto read) {
+        const auto visit = [&](const tree::PageBuffer& leaf, const tree::Fences& keys) {
+          scan.restart_in(leaf, {keys.lower, keys.upper});
+          read();
+        };
+        progress.add(leaves.check_piece(piece, report, on_read, visit));
+      });
+      return true;
+    };
+    exec::Crew(pass.is_shared ? runtime::worker_count() : 0).run(0, leaves.pieces(), do_piece);
+    from = leaves.end();
+  }
   return are_all_sound;
 }
 
