@@ -173,9 +173,12 @@ void FolderSink::end_slice() {
   if (replaces_pages_) {
     renew_journal(PageId{raw(next_page_) - 1});
   }
-  if (tell_) {
+  // A commit empties the pipeline at both ends, so large slices that come quickly share one.
+  const bool is_flowing = progress_.bytes_sent > sent_at_commit_ + 2 * kMostReplacedBytes;
+  if (tell_ && (!is_flowing || Clock::now() >= note_due_)) {
     commit();
     copy_->note(next_page_, checkpoint_.redo);
+    note_due_ = commit_due_;
   }
 }
 

@@ -75,6 +75,7 @@ class FolderSink {
   bool replaces_pages_ = false;
   std::uint64_t sent_at_commit_ = 0;
   Deadline commit_due_ = kNever;
+  Deadline note_due_;
   CopyProgress progress_;
   std::optional<std::pair<Deadline, std::uint64_t>> first_progress_;
 

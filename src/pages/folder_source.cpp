@@ -12,6 +12,7 @@
 namespace baton::pages {
 namespace {
 
+constexpr std::size_t kFullChunkBytes = kUsualCopyChunkBytes * 5 / 4;
 constexpr std::size_t kMostPagesInChunk = 1024;
 // The sink waits for 30 s, and this may be waited twice.
 constexpr Duration kCopyWaitLimit = std::chrono::seconds(10);
@@ -112,7 +113,10 @@ bool FolderSource::next(std::string& chunk) {
     }
     add_more();
   }
-  chunk = std::move(ready_.front());
+  std::swap(chunk, ready_.front());
+  if (ready_.front().capacity() >= kFullChunkBytes && spare_.size() <= reading_.size()) {
+    spare_.push_back(std::move(ready_.front()));
+  }
   ready_.pop_front();
   seal_chunk(chunks_++, chunk);
   return true;
@@ -203,16 +207,24 @@ void FolderSource::start_reading() {
     bytes += pages_[pages_started_].extent.bytes();
   }
   bytes_left_ -= bytes;
-  reading_.add([this, pages = std::move(pages), left = bytes_left_] { return read(pages, left); });
+  std::string spare;
+  if (!spare_.empty()) {
+    spare = std::move(spare_.back());
+    spare_.pop_back();
+  }
+  reading_.add(
+      [this, pages = std::move(pages), left = bytes_left_, spare = std::move(spare)]() mutable {
+        return read(pages, left, std::move(spare));
+      });
 }
 
-FolderSource::Chunks FolderSource::read(std::span<const PageId> pages, std::uint64_t bytes_left) {
-  constexpr std::size_t kFullBytes = kUsualCopyChunkBytes * 5 / 4;
-  static_assert(kFullBytes + 2 * kPageBytes + ChangeQueues::kMostBytes < kMaxCopyChunkBytes);
+FolderSource::Chunks FolderSource::read(std::span<const PageId> pages, std::uint64_t bytes_left,
+                                        std::string spare) {
+  static_assert(kFullChunkBytes + 2 * kPageBytes + ChangeQueues::kMostBytes < kMaxCopyChunkBytes);
   Chunks chunks;
   const auto begin = [&] {
-    begin_chunk(CopyChunk::kPages, chunks.emplace_back());
-    chunks.back().reserve(kFullBytes);
+    begin_chunk(CopyChunk::kPages, chunks.emplace_back(std::exchange(spare, {})));
+    chunks.back().reserve(kFullChunkBytes);
     ByteWriter(chunks.back()).varint(std::max(total_bytes_, bytes_left)).varint(bytes_left);
   };
   const auto add = [&](const StoredPage& page) {
@@ -222,7 +234,7 @@ FolderSource::Chunks FolderSource::read(std::span<const PageId> pages, std::uint
     if (theirs != 0 && theirs == fingerprint_of(storage_.local_.format(), page)) {
       return;
     }
-    if (chunks.back().size() > kFullBytes) {
+    if (chunks.back().size() > kFullChunkBytes) {
       begin();
     }
     write_stored_page(page, chunks.back());

@@ -52,7 +52,7 @@ class FolderSource {
   void begin_slice();
   void add_pages();
   void start_reading();
-  Chunks read(std::span<const PageId> pages, std::uint64_t bytes_left);
+  Chunks read(std::span<const PageId> pages, std::uint64_t bytes_left, std::string spare);
   void add_log(Lsn limit);
   void end_with_log(Stage stage);
 
@@ -62,6 +62,7 @@ class FolderSource {
   std::optional<log::Hold> hold_;
   Stage stage_ = Stage::kSlice;
   Chunks ready_;
+  Chunks spare_;  // Fresh memory would cost more than filling it.
   std::uint64_t chunks_ = 0;
   PageId next_page_{};  // After the slice that is being sent.
   Lsn redo_{};

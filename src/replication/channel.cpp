@@ -105,8 +105,13 @@ void Channel::prove_by_signature(Side side, std::string_view secret, std::string
 }
 
 void Channel::send(std::string_view message, Deadline deadline) {
-  draft().append(message);
-  send_draft(deadline);
+  constexpr std::size_t kMostCopiedBytes = 64 << 10;
+  draft().append(message.substr(0, kMostCopiedBytes));
+  store(out_.data(), static_cast<Length>(message.size()));
+  socket_.write_all(out_, deadline);
+  if (message.size() > kMostCopiedBytes) {
+    socket_.write_all(message.substr(kMostCopiedBytes), deadline);
+  }
 }
 
 std::string& Channel::draft() { return out_.assign(sizeof(Length), '\0'); }

@@ -310,13 +310,14 @@ LeafList::LeafList(Forest& forest, const pages::LocalStore& store, TreeId tree,
   }
   order_.reserve(pages_.size());
   runtime::run_blocking([&] {
-  for (const PageId page : pages_) {
-    constexpr int kBlockBits = 20;
-    const std::uint64_t slice = raw(page) / pages::pages_in_slice(page);
-    const std::uint64_t place = (slice << kBlockBits) + store.locate(page).extent.first_block();
-    order_.push_back(place << kIndexBits | order_.size());
-  }
-  std::ranges::sort(order_); });
+    for (const PageId page : pages_) {
+      constexpr int kBlockBits = 20;
+      const std::uint64_t slice = raw(page) / pages::pages_in_slice(page);
+      const std::uint64_t place = (slice << kBlockBits) + store.locate(page).extent.first_block();
+      order_.push_back(place << kIndexBits | order_.size());
+    }
+    std::ranges::sort(order_);
+  });
 }
 
 void LeafList::add(PageId page, std::string_view lower) {

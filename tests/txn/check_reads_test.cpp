@@ -21,7 +21,8 @@ class CheckReadsTest : public StoreTest {
       }
     };
     for (std::optional<std::string> from = ""; from;) {
-      const tree::LeafList leaves(primary().core().forest, primary().storage().local(), tree_, *from, list_bytes);
+      const tree::LeafList leaves(primary().core().forest, primary().storage().local(), tree_,
+                                  *from, list_bytes);
       meanwhile();
       for (std::size_t piece = 0; piece < leaves.pieces(); ++piece) {
         leaves.check_piece(

@@ -19,7 +19,7 @@ TEST_F(PageEstimateTest, OneWideNodeDoesNotStandForItsNeighbours) {
   }
   client.commit();
   tree::Forest& forest = primary().core().forest;
-  const std::uint64_t leaves = tree::outline_tree(forest, tree_).leaves;
+  const std::uint64_t leaves = tree::count_leaves(forest, tree_);
   EXPECT_GT(tree::estimate_pages(forest, tree_), leaves / 2);
   EXPECT_LT(tree::estimate_pages(forest, tree_), 2.5 * leaves);
 }
