@@ -79,3 +79,7 @@ wake-ups in four. Its price is a longer wait for the turn. In the second pass fo
 
 2,000 pgbench sessions paid as fast as replies came for an hour, with three nodes of 128 MB on two cores and the disk of a busy machine. They left out
 the transfer's row, to spare the disk. All 23.2 million payments succeeded, the balances added up, and the primary neither handed over nor called itself slow.
+
+That ran over loopback, which no link's rule counts. So each node was given a network of its own, capped at 24 Mbit/s by `tc`, and the overload followed 15 s of light load. That
+[found a needless handover](slow-machines.md#a-slow-link-under-a-rising-load). With the fix, the link carried 23.1 Mbit/s for an hour and dropped 809,000 packets. There was no handover,
+and every node ended with exactly the 26.8 million payments that had been acknowledged.

@@ -28,7 +28,8 @@ version.
 replayed up to a turn of log, and then what had been written meanwhile. At 8,000 a second, a restart's time grew with the log, from 0.5 to 1.5 s in 26 s.
 
 A checkpoint at every stop was rejected: with a large cache, systemd would kill the node half way, and a voter would be away for all of it. A `CHECKPOINT` before the
-stop does the same work while the node still serves.
+stop does the same work while the node still serves. With that, three rounds at 50,000 a second took 21 s on 32 cores. With page servers they took 61 s, since
+those cannot be asked for one, and their restarts grew from under 2 s to 6.6.
 
 ## Testing against a release that does not exist
 

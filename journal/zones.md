@@ -34,7 +34,10 @@ silent connection up after 2 s. etcd was one member, outside the zones. One run,
 
 All 493,384 acknowledged commits were kept, in an order that agrees with real time.
 
-The same run paused the primary for 4 s, twice. It served as a replica 1.6 s after waking the first time, and 14.7 s the second. Its log shows
+The history checker's `--zones` later put a member of etcd in each zone, and cut it off too. In eleven cuts at about 1,000 commits a second, every promise was kept. The longest gap was
+2.6 s for the primary's zone, and 0.3 s for another.
+
+The first run also paused the primary for 4 s, twice. It served as a replica 1.6 s after waking the first time, and 14.7 s the second. Its log shows
 that it followed within 1.6 s, and then spent 13 s before it took clients, which fits replaying all log since its checkpoint: a store that has led is
 closed and opened again, because its pages hold changes that were never saved. Keeping the pages that hold none [was the cure](deposed-primary.md).
 
