@@ -21,6 +21,8 @@ add_compile_definitions(BATON_VERSION="${PROJECT_VERSION}")
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 # It takes every source of a unit for a header, where a private type would be a mistake.
 add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
+# A unit needs about a gigabyte anyway, and collecting garbage below that costs an eighth more time.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:--param=ggc-min-heapsize=1000000>)
 if(BATON_SANITIZE)
   add_compile_options(-O1 -fsanitize=${BATON_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${BATON_SANITIZE})

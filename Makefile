@@ -2,8 +2,8 @@
 
 PYTHON := /usr/bin/python3
 CORES := $(shell nproc)
-# An end-to-end test runs a cluster and its clients, on three cores of its own.
-PYTEST := $(PYTHON) -m pytest -q --numprocesses=$(shell expr $(CORES) / 3 \| 1)
+# An end-to-end test runs a cluster and its clients, on two cores of its own.
+PYTEST := $(PYTHON) -m pytest -q --dist=loadgroup --numprocesses=$(shell expr $(CORES) / 2 \| 1)
 CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --progress --test-dir
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh') $(wildcard packaging/debian/*)
@@ -14,7 +14,10 @@ NIGHT ?= --size small
 HANDOFFS ?= --seconds 600
 # Sources for `make lint` to check one by one. Empty means all, several to a unit.
 TIDY_FILES ?=
-TIDY := run-clang-tidy-22 -j $(CORES) -quiet -extra-arg=-Wno-unknown-warning-option
+# Huge pages save the compilers up to a tenth of their time.
+WITH_HUGE_PAGES := GLIBC_TUNABLES=glibc.malloc.hugetlb=1
+TIDY := $(WITH_HUGE_PAGES) run-clang-tidy-22 -j $(CORES) -quiet \
+  -extra-arg=-Wno-unknown-warning-option
 
 # So that checkouts in different folders share the compiler's cache.
 export CCACHE_BASEDIR := $(CURDIR)
@@ -91,7 +94,7 @@ clean:
 	rm -rf build build-asan build-tsan build-lint
 
 compile-%: packages-test %/build.ninja
-	cmake --build $*
+	$(WITH_HUGE_PAGES) cmake --build $*
 
 packages-%:
 	@scripts/install-packages.sh $*

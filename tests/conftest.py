@@ -27,6 +27,11 @@ def pytest_configure(config):
             os.sched_setaffinity(0, cores[first:first + each])
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the longest tests first, so that no worker is left running one alone at the end."""
+    items.sort(key=lambda item: item.get_closest_marker("long") is None)
+
+
 @pytest.fixture(scope="session")
 def build(request):
     return request.config.getoption("--build").absolute()

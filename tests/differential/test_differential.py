@@ -48,6 +48,7 @@ def test_agrees_with_postgresql(workload: str, postgres: Session, standalone: An
 
 @pytest.mark.sanitize
 @pytest.mark.parametrize("workload", ON_MANY_LEAVES)
+@pytest.mark.long
 def test_agrees_on_packed_leaves_and_chunks(workload: str, postgres: Session,
                                             start_cluster: Any, monkeypatch: Any) -> None:
     monkeypatch.setenv("BATON_DEBUG_PACKING", "1")

@@ -27,6 +27,7 @@ def damage_stored_pages(cluster, node):
             file.write(changed)
 
 
+@pytest.mark.long
 def test_a_sound_cluster_passes_while_its_trees_split_and_merge(cluster, baton, tmp_path):
     cluster.psql(TABLE)
     (tmp_path / "churn.sql").write_text(CHURN)

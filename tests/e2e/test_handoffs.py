@@ -193,6 +193,7 @@ def test_a_replica_that_is_cut_off_answers_but_refuses_an_import(start_cluster):
         assert value_of(exporter, ROWS) == expected
 
 
+@pytest.mark.long
 def test_a_paused_replica_keeps_its_snapshots_until_its_lease_lapses(start_cluster):
     """Takes over a minute, which is the lease's length."""
     cluster = start_cluster(replicas=3)

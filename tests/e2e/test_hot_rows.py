@@ -90,6 +90,7 @@ def payment(*statements, payee=lambda: 1):
 
 
 @pytest.mark.sanitize
+@pytest.mark.long
 def test_nothing_remains_of_a_rollback_that_followed_partial_ones(cluster, baton):
     cluster.psql(BANK)
     held = 1

@@ -103,6 +103,7 @@ def test_a_ledger_of_triggers_and_partitions_holds_through_faults(build, tmp_pat
     (9, ["--page-servers=4", "--page-copies=3", "--memory=32MB"],
      "isolate_pages,power_loss_pages,isolate_primary,power_loss_everywhere"),
 ], ids=["full_copies", "three_page_copies"])
+@pytest.mark.long
 def test_promises_hold_through_partitions_and_power_cuts(build, tmp_path, seed, mode, faults):
     out = tmp_path / "history"
     run("local", f"--baton={build / 'baton'}", f"--out={out}", f"--seed={seed}", "--once", *mode,

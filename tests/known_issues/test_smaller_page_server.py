@@ -10,6 +10,7 @@ from small_disks import needs_own_mounts
 @needs_own_mounts
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="it cannot replay as far as the drop, and has no room for a second copy")
+@pytest.mark.long
 def test_a_drop_gives_room_to_one_of_two_page_servers(start_cluster):
     options = ["--page-servers=2", "--page-copies=2"]
     with filled_and_dropped(start_cluster, 4, options=options) as (_, has_caught_up):
