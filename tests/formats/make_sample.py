@@ -2,12 +2,13 @@
 """Writes a sample of this build's formats, which every later build must open.
 
 A sample has the same rows in each form: a standalone node's folder and a cluster with page servers
-as a crash left them, a dump, and a backup with archived log. Beside those are queries, with the
-answers that this build gave. Its passwords are no secret.
+as a crash left them, a dump, a backup with archived log, and an encrypted incremental backup. Beside
+those are queries, with the answers that this build gave. Its passwords and keys are no secret.
 """
 
 import argparse
 import contextlib
+import secrets
 import shutil
 import sys
 import tarfile
@@ -98,6 +99,22 @@ def make_backups(program: Path, scratch: Path, sample: Path) -> None:
     pack(vault, sample / "backups.tar.xz")
 
 
+def make_incremental_backup(program: Path, scratch: Path, sample: Path) -> None:
+    sealed = scratch / "sealed"
+    sealed.mkdir()
+    (sealed / "key").touch(0o600)
+    (sealed / "key").write_text(secrets.token_hex(32))
+    with running(LocalCluster(program, scratch / "layered", 0, ["--memory=64MB"])) as node:
+        take = [program, "backup", "take", "--dir", node.folder, "-f", sealed / "vault",
+                "--key-file", sealed / "key"]
+        first, second = (HERE / "sample.sql").read_text().split(LOG_ALONE)
+        node.psql(first)
+        node.run(*take)
+        node.psql(f"{second}\nCHECKPOINT")
+        node.run(*take, "--incremental")
+    pack(sealed, sample / "incremental.tar.xz")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("version", help="the release, which names the sample's folder")
@@ -106,7 +123,8 @@ def main() -> None:
     sample = HERE / "samples" / options.version
     sample.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as scratch:
-        for make in (make_folder_and_dump, make_page_servers, make_backups):
+        for make in (make_folder_and_dump, make_page_servers, make_backups,
+                     make_incremental_backup):
             make(options.build / "baton", Path(scratch), sample)
 
 

@@ -38,6 +38,33 @@ CREATE TABLE books.notes (
   account bigint REFERENCES books.accounts DEFERRABLE INITIALLY DEFERRED);
 INSERT INTO books.notes (id, mood, account) VALUES (1, 'high', 1), (2, 'even', 2), (3, 'low', NULL);
 
+CREATE DOMAIN cents AS bigint CHECK (VALUE >= 0);
+CREATE TYPE price AS (amount cents, currency char(3));
+CREATE TABLE books.events (id int PRIMARY KEY, price price, origin inet, flags bit(5), details jsonb)
+  PARTITION BY RANGE (id);
+CREATE TABLE books.early PARTITION OF books.events FOR VALUES FROM (MINVALUE) TO (20);
+CREATE TABLE books.later PARTITION OF books.events DEFAULT PARTITION BY HASH (id);
+CREATE TABLE books.later_0 PARTITION OF books.later FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE books.later_1 PARTITION OF books.later FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE INDEX by_details ON books.events USING gin (details);
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN NEW.flags := (NEW.id % 32)::bit(5); RETURN NEW; END $$;
+CREATE TRIGGER stamp BEFORE INSERT ON books.events FOR EACH ROW EXECUTE FUNCTION stamp();
+INSERT INTO books.events (id, price, origin, details)
+  SELECT n, ROW(n * 10, 'EUR')::price, ('192.0.2.' || n)::inet,
+         jsonb_build_object('shop', n % 7, 'tags', ARRAY[n, 0], 'note', repeat(md5(n::text), 3))
+  FROM generate_series(1, 60) AS n;
+ALTER TABLE books.events ENABLE ROW LEVEL SECURITY;
+CREATE POLICY few ON books.events USING (id < 5);
+CREATE FUNCTION last_digit(bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT $1 % 10';
+CREATE INDEX by_digit ON books.transfers (last_digit(account));
+CREATE MATERIALIZED VIEW books.marks AS SELECT flags, count(*) FROM books.events GROUP BY flags;
+CREATE TABLE wide AS
+  SELECT id, string_agg(md5((id * n)::text), '') AS nearly_half_a_page
+  FROM generate_series(1, 3) AS id, generate_series(1, 220) AS n GROUP BY id;
+CREATE SUBSCRIPTION away CONNECTION 'host=publisher.invalid' PUBLICATION everything
+  WITH (connect = false);
+
 CREATE ROLE reporter LOGIN PASSWORD 'sample' CONNECTION LIMIT 5;
 GRANT USAGE ON SCHEMA books TO reporter;
 GRANT SELECT ON books.accounts TO reporter;

@@ -69,3 +69,11 @@ def test_a_backup_restores(sample, with_log, start_cluster, build, tmp_path):
     node = start_cluster(replicas=0)
     assert_answers(node, sample, "read_data", None if with_log else "read_backup")
     assert_reporter_reads(node)
+
+
+@each_sample_with("incremental.tar.xz")
+def test_an_encrypted_incremental_backup_restores(sample, start_cluster, build, tmp_path):
+    unpack(sample / "incremental.tar.xz", tmp_path)
+    run([build / "baton", "backup", "restore", "-f", tmp_path / "vault", "--memory=64MB",
+         "--key-file", tmp_path / "key", "--data-dir", tmp_path / "cluster0" / "node0"])
+    assert_answers(start_cluster(replicas=0), sample, "read_data")
