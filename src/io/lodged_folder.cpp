@@ -89,6 +89,10 @@ void lodge_folder(const fs::path& folder, const fs::path& home) try {
   }
   fs::path target = spare;
   if (!home.empty()) {
+    if (fs::exists(folder) && fs::exists(home) && *fs::relative(home, folder).begin() != "..") {
+      throw SqlError(sqlstate::kInvalidParameterValue, "cannot move \"{}\" into itself, at \"{}\"",
+                     folder.string(), home.string());
+    }
     // The volumes of two containers may have one mark.
     target = fs::canonical(home) / (mark_of(folder.parent_path()) + random_hex(8));
     fs::create_directory_symlink(target, spare);

@@ -113,3 +113,12 @@ def test_a_log_that_a_node_is_using_is_refused_to_another(device, standalone, ba
     settings.write_text(re.sub(r"(?m)^port = .*", f"port = {free_ports(1)}", settings.read_text()))
     refused = baton("serve", "--config", settings)
     assert refused.returncode == 1 and "in use by a running node" in refused.stderr
+
+
+def test_the_log_is_not_moved_into_itself(standalone, baton):
+    standalone.kill(0)
+    log = standalone.folder / "node0" / "log"
+    before = set(log.iterdir())
+    refused = baton("serve", "--config", set_log_dir(standalone, 0, log))
+    assert refused.returncode == 1 and "into itself" in refused.stderr
+    assert set(log.iterdir()) == before
