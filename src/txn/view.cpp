@@ -75,7 +75,7 @@ bool View::step_back(Stamp& stamp, std::string& value, bool may_skip,
   };
   // A walk can wait for the disk, so the buffer is borrowed rather than shared between fibers.
   thread_local std::string spare;
-  std::string buffer = std::move(spare);
+  std::string buffer = std::exchange(spare, {});
   const absl::Cleanup gives_back = [&] { spare = std::move(buffer); };
   const auto must_wait = [loans](tree::VersionAddress address) {
     return loans != nullptr && !loans->is_at_hand(address);

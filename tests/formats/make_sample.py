@@ -2,8 +2,8 @@
 """Writes a sample of this build's formats, which every later build must open.
 
 A sample has the same rows in each form: a standalone node's folder and a cluster with page servers
-as a crash left them, a dump, a backup with archived log, and an encrypted incremental backup. Beside
-those are queries, with the answers that this build gave. Its passwords and keys are no secret.
+as a crash left them, a dump, a backup with archived log, and an encrypted incremental backup.
+Beside those are queries, with this build's answers. Its passwords and keys are no secret.
 """
 
 import argparse
