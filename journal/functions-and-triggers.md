@@ -58,6 +58,18 @@ The fees went from 1.7 to 2.8 once `text || numeric` no longer looked up its cas
 In a profile of the night's writes on one core, frames, held replies, triggers, notifications and temporary shapes had 0.7% of the primary's 7,137 samples.
 That counts code that is in or inlined from their files, and not what it calls. No build without them was there to compare.
 
+So the night's pipelined writes were then counted against 0.3.0, on a standalone node with one worker, 32 clients and all data cached. **The whole release misses the aim of at most 2% more.**
+
+| For a transaction | 0.3.0 | 0.4.0 |
+|---|---|---|
+| The worker's instructions, by callgrind, in three runs of 8,000 | 66,100, 65,600, 65,800 | 74,500, 74,300, 74,400 |
+| Of those in `sql` and `catalog`, where frames, triggers and partitions are | 19,800 | 21,500 |
+| In `tree`, where shorter log records take 1,800 | 11,200 | 14,200 |
+| In `pgwire` and `runtime`: prefetches, rounds, admission and the metrics of waits | 8,000 | 10,200 |
+| The node's CPU in µs, over 15 runs of 20,000 in turn on a busy machine | 61 | 66 |
+
+The pairs' ratios had a median of 1.09, and ran from 0.89 to 1.47. One worker with no replica gains nothing from shorter records or rounds, so this is their worst case.
+
 ## Whose rights
 
 The first rule switched roles at the call of a user's function during upkeep. A review of every path found five ways round that, each of

@@ -30,7 +30,7 @@ turns of checkpoints, and outgrows the caches.
 The primary has 8 cores and `memory = "12GB"`, and runs the clients too. Two replicas, 2 ms away, have 2
 cores and 6 GB. PostgreSQL had machines of the same sizes, 8 GB of buffers, 64 clients and no rate limit.
 
-![Commits a second, with a snapshot held from 180 to 1,980 s](../docs/held-snapshot.svg)
+![Commits a second, with a snapshot held from 180 to 1,980 s](held-snapshot.svg)
 
 | | Held on the primary | Held on a replica | PostgreSQL 18 |
 |---|---|---|---|

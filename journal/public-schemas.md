@@ -55,7 +55,7 @@ A partition key was in none of the lists of what a table uses, so its function c
 
 Six pgledger payers, and a producer and two workers each of pg-boss 12 and Graphile Worker 0.18, ran against three nodes while the primary was
 killed twice. All 6,064 acknowledged transfers were there once, with balances that fit, and each of 705 jobs was finished once.
-A later run had 14,760 transfers and 1,445 jobs, with the same result. pgledger's own tests, in Go, were not run.
+Later runs had 14,760 transfers and 1,445 jobs, and just before the release 8,614 and 1,260, with the same result. pgledger's own tests, in Go, were not run.
 
 pg-boss's own tests make and drop a schema each, and ran a 1 GB node out of memory. Every cached plan and function body kept its whole
 catalog alive, and counted only its own bytes. Those caches now keep entries for six catalogs at most.
@@ -65,3 +65,7 @@ catalog alive, and counted only its own bytes. Those caches now keep entries for
 | Graphile Worker | 120 of 122 | Load CommonJS files, and send no SQL |
 | pg-boss, less three files that need other packages | 2,188 of 2,259, before `width_bucket` took arrays | Mostly watch vacuum and index bloat, or compare a check's text with PostgreSQL's |
 | PGMQ's five SQL files | The same output as PostgreSQL 18 | |
+
+Just before the release, sixteen were loaded again beside PostgreSQL, and pg-boss by its own code. In four, both servers refused some statements of the scripts as they were put together here:
+16 of Formance's, and one or two each of pg_partman's, Graphile Worker's and Lago's. dbt 1.11 built its example twice, with a snapshot, a materialized view and three kinds of incremental model added.
+All 33 steps and the docs passed, and changed rows arrived.

@@ -1,7 +1,7 @@
 # Other runs for 0.1.0
 
 Comparisons with older builds, and figures that later work has made meaningless. They are kept as a starting point for
-the next measurement. [Performance](../docs/performance.md) has the set-ups, and the figures that still count.
+the next measurement. [Another page](figures-of-earlier-releases.md) has the set-ups, and the main figures.
 
 ## The night, beside the baseline
 

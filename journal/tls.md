@@ -36,7 +36,7 @@ the test checks their size instead.
 
 ## Cost
 
-[docs/performance.md](../docs/performance.md#tls) has the figures. An earlier set, on another virtual
+[Another page](figures-of-earlier-releases.md#tls) has the figures. An earlier set, on another virtual
 machine and with records of 16 kB, gave -17% for writes, -2% for reports, -12% for the dump and -36% for
 one-row reads. So the dump's loss has grown to -30%. The smaller records are the likely cause, but the two
 sizes were not compared on one machine.
