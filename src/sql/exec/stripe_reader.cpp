@@ -6,6 +6,7 @@
 #include "catalog/row_reader.h"
 #include "runtime/task.h"
 #include "sql/exec/table_access.h"
+#include "sql/plan/cost.h"
 #include "txn/scan.h"
 #include "types/json/directory.h"
 #include "types/numeric.h"
@@ -370,6 +371,7 @@ void StripeReader::try_on_dictionary(Test& test) {
 }
 
 std::span<StripeRow> StripeReader::apply(Test& test, std::span<StripeRow> rows, Arena& arena) {
+  state_.spend(plan::cost::kScanRow * rows.size());
   tested_->reserve(rows.size());
   for (std::size_t i = 0; i < test.columns.size(); ++i) {
     columns_[test.columns[i]].gather(rows, (*tested_)[i]);
