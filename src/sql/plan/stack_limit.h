@@ -19,7 +19,7 @@ class StackLimit {
 
  private:
 #ifdef __SANITIZE_ADDRESS__
-  static constexpr std::ptrdiff_t kBytes = 800 << 10;  // Frames and stacks are larger there.
+  static constexpr std::ptrdiff_t kBytes = 2400 << 10;  // Frames and stacks are larger there.
 #else
   static constexpr std::ptrdiff_t kBytes = 400 << 10;
 #endif
