@@ -40,6 +40,9 @@ a store cannot move its first version page back.
 So comparing is slower than sending between two processes on four cores. It pays on a link below about 300 MB/s, or with more cores, and it spares the disk 1.6 TB of writes.
 File order, the unmerged queues and the lasting threads were measured only together. Release 0.3.0 made 40 MB/s, on a busier disk.
 
+On a quiet machine, 16 million accounts were copied at 0.52 of `cp` in one run and 0.43 in another. By a profile, the sending thread spent about half its time on fresh memory and one needless copy. So its buffers are now
+used again, and slices that arrive within 5 s of each other share a commit.
+
 ## Traps
 
 - A journal names a queue's page by its checksum. A page that was sent with an old checksum would get its old queue back, so a patched slice renews its journal.

@@ -25,6 +25,17 @@ But every leaf was still read twice, once for its checksum and once for its rows
 batch is read while the one before is checked, and a bit for each page spares the second read. A check of 1.3 GB then read 1.5. On a quiet machine of 32 cores, 16 million accounts (1.8 GB)
 took 2.5 s, or 740 MB/s. `cat` read them at 3.6 GB/s there, so that is 0.21, in one run.
 
+I blamed 32 cores queuing for the pool's frames, and was wrong.
+
+| Step | |
+|---|---|
+| Leaves pass the pool by, and are unpacked once | CPU fell from 3.5 s to 2.5 for 5 million accounts. The 16 million still took 2.4 s, or 0.24 |
+| **Leaves go in the order of the disk** | In key order that check made 133,000 requests of 16 kB, at 52,000 a second, since four streams had loaded the rows side by side. 6 million accounts now take 8,900, or a sixth as many for their size |
+
+The list of leaves is made from their parents, and so divides the keys exactly. A leaf that no longer has its listed fences is checked again from the root, so splits and merges need no
+other care. A list takes up to an eighth of the free heap, at about 30 bytes a leaf. By arithmetic that is a twentieth of a 3 TB table's leaves on 256 GB. Merging keeps a page in its slice, so that
+should do for tables that grew in key order, and not for an index that grew at random.
+
 Whole slices as the sessions' shares put all of a small folder's findings in one list of 100, which a test caught. The first slice is shared by runs of pages.
 
 ## VALIDATE CONSTRAINT

@@ -64,7 +64,22 @@ The last row's leaves still had the first's removals in their queues. Tables and
 On a quiet machine, 21 million accounts with 512 MB then purged 47,300 rows a second beside 40,000 writes, where 0.3.0 made 31,400 at twice that size and left its writers behind.
 
 A standalone node with 21 million accounts and 256 MB took 6,000 writes a second for 58 minutes, beside a purge that was set to the same rate. After the first minute it held 252 to 261 MB, and
-its page files 3.0 to 3.5 GB, with no trend. Its books and `baton check` were right near the end. The machine was overloaded with other work, so its p99 of 0.07 to 8 s says nothing. An hour at the full rate has not been run.
+its page files 3.0 to 3.5 GB, with no trend. Its books and `baton check` were right near the end. The machine was overloaded with other work, so its p99 of 0.07 to 8 s says nothing. [Another hour](../docs/performance.md#purging) had twice that rate, and none has had the full one.
+
+### Deletes that read no index leaf
+
+If every snapshot sees a deleted row, its index entry's old stamp does not matter. So a trial, on the branch `experiment/unread-deletes`, queues the tombstone by key beside the absent leaf, as
+[inserts](terabytes.md#index-inserts-that-read-nothing) are. It sets the entry's value too, since a rollback may have restored the row and not yet the entry.
+
+With 6 million accounts, 48 MB and no writers, on a busy machine, four steps of 100,000 rows in deletes of 1,000. The trial went on with the first run's data. For each row:
+
+| | Pages read | CPU, µs |
+|---|---|---|
+| As it is | 1.07, 1.16, 1.37, 1.47 | 24, 35, 48, 58; in another run 20 to 38 |
+| The trial | 0.65, 0.60, 0.61, 0.61 | 31, 27, 23, 23 |
+
+So it halves the reads. The other half are most likely for want of noted room in the leaf, which the trial uses to bound a queue. It is not kept yet: it adds a form of queued change after format 4 was fixed,
+no longer notices a missing entry, and has had no run under faults.
 
 ## A node that stops serving
 

@@ -43,6 +43,15 @@ But the extra reads stayed, and their cause was the benchmark. Its primary kept 
 most 16 MB. With both nodes in proportion, and 3.5 million accounts, reads fell from 0.53 to 0.32 and CPU from about 33 µs to 16. With 4 million, four steps of 600,000 made
 92,000, 86,000, 38,000 and 80,000 a second, on four cores of a busy machine. A replica of under 100 MB behind a large primary still pays for those reads.
 
+Both set-ups then ran in turn on a quiet machine, with 6 million accounts. Neither reached its final check of the books within the time allowed.
+
+| The primary has | Four steps, a second | The last one's pages written | Read | CPU, µs |
+|---|---|---|---|---|
+| 65 MB, as the replica | 126,000, 107,000, 104,000, 113,000 | 0.40 | 0.45 | 22 |
+| 1 GB | 41,000, 34,000, 42,000, 36,000 | 0.59 | 0.57 | 37 |
+
+The first is the fair model, since open pages of versions do not grow with the data. They are most of the second replica's cache, and under a thousandth of a real one's.
+
 One thread merges until the queues are 93.5% full, and another joins at each further half percent. What the helpers gain was not measured by itself.
 
 ## What a merge costs
@@ -98,7 +107,16 @@ A checkpoint stored each changed page of a map twice, and 34 scattered writes ch
 
 Each slice has its own threshold, or all would store their maps in the same checkpoint. The checkpoint file listed every page of every journal, which
 would have been 100 MB with the larger queues, so each 64 are now listed in a page of their own. Sixteen threads load and commit slices, and a slice's pages are
-read in one batch. A start with those maps went from 48 s to 0.5 s, though the two were measured with different padding and load. A start still reads every journal.
+read in one batch. A start with those maps went from 48 s to 0.5 s, though the two were measured with different padding and load.
+
+A start still reads every journal, and full queues at 740 GB have 32 GB of those.
+
+| Option | Verdict |
+|---|---|
+| **Stream them on up to 32 threads, each of which takes memory a slab at a time** | Kept. An eighth of that size took 2.7 s and 14 s of CPU. The old way was not timed |
+| Load a slice's journal when it is first needed | Not built. The node would open in a second, but recovery and the first requests touch every slice, and would wait for as long |
+| An index from page to journal item | Not built. It would serve at once, at several reads for each miss. It needs a new format, and is the way to 5 s |
+| Smaller queues | A quarter of the size would nearly quadruple page writes |
 
 ## Log for a member that is away
 
@@ -131,7 +149,7 @@ took at most 5 ms for the oldest snapshot and 44 for a younger one, on either si
   Two tables of 4.0 and 4.05 million rows were estimated at 4.09 and 4.33.
 - `baton check` and a copy read neighbouring pages in one request, also those with queues. Four sessions checked 716 MB of pages in 0.7 s, which `dd`
   read in 0.42. [Checks](long-work.md) and [copies](copies-that-resume.md) have their own pages.
-- A start takes the maps' memory out of the pool. Giving the pool's memory back as maps grow would split its huge pages, and was not built.
+- A start takes the maps' memory out of the pool, and [later slices do too](bugs/uncounted-memory.md).
 - A checkpoint still writes two blocks for each slice that has changed: 39 MB at 3 TB, and by arithmetic 130 at 10.
 
 ## Replay behind reports
@@ -139,6 +157,9 @@ took at most 5 ms for the oldest snapshot and 44 for a younger one, on either si
 On thirteen machines at ten times the memory, each replica read 55,000 pages a second for reports, and one's lag had a p99 of 1.3 s. The disk's budget followed
 only syncs that a commit awaited. It now follows lag too. One limit for both would have slowed the merger's writes, for which replay waits, so this one is for sessions alone.
 **What it gains has not been measured.**
+
+In a small night on saturated cores, lag's p99 was 38 ms, while 0.06% of replay's batches took over 10. So most of it is not replay's own work. In 4 s, replay waited 12 ms for its commonest read,
+and 130 ms at a slice's lock and the pool's, most likely for holders that had lost their core. The longest such wait was 20 ms.
 
 ## Index inserts that read nothing
 

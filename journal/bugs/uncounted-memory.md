@@ -16,6 +16,8 @@
 
 The last three were measured as heap, but threads in the background never wait for room there.
 
+Through 14 faults with an archive, a subscriber and copies, four nodes with 64 MB now reached 104 to 125 MB, where about 140 are allowed.
+
 **Giving blocks back** splits the huge page around each. So only blocks near the pool's end are retired, as they come free. Queues keep theirs for good, and so the
 region widens while blocks are owed. Keeping the maps themselves in blocks would be exact, but adds a step to every lookup, and was not built.
 
