@@ -61,6 +61,7 @@ def test_only_changed_pages_are_stored_whichever_node_gives_them(cluster, vault,
 
 
 @pytest.mark.sanitize
+@pytest.mark.long
 def test_pages_with_few_changes_are_stored_as_those_alone(start_cluster, vault, restore):
     cluster = start_cluster(memory="64MB")
     cluster.psql(f"{filler(60_000)}; ALTER TABLE filler ADD n serial, ADD paid int DEFAULT 0")
@@ -77,6 +78,7 @@ def test_pages_with_few_changes_are_stored_as_those_alone(start_cluster, vault, 
     restored.run(restored.program, "check")
 
 
+@pytest.mark.long
 def test_a_chain_under_load_and_beyond_memory_restores(start_cluster, vault, restore):
     node = start_cluster(replicas=0, memory="64MB")
     node.load_night(150_000)
@@ -170,6 +172,7 @@ def test_a_backup_outlasts_a_page_server_and_restores_without_any(start_cluster,
 
 
 @pytest.mark.sanitize
+@pytest.mark.long
 def test_a_cluster_with_page_servers_comes_back_from_the_store_alone(start_cluster, bucket, build,
                                                                      tmp_path):
     old = start_cluster(options=["--page-servers=3", "--page-copies=2"])

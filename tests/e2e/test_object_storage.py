@@ -165,6 +165,23 @@ def test_a_store_in_trouble_raises_the_alarm_and_delays_no_commit(standalone, va
     assert restore().rows(MARKS) == [(1,), (2,)]
 
 
+def test_trouble_before_the_first_piece_leaves_no_gap(standalone, vault, restore):
+    def refuse_pieces(request, pass_on):
+        is_piece = request.command == "PUT" and "/log/0" in request.path
+        return error(403, "QuotaExceeded") if is_piece else pass_on()
+
+    vault.gateway.handle = refuse_pieces
+    vault.receive_from(standalone, "backup_interval = 'off'")
+    wait_until(lambda: test_backup.cannot_archive(standalone), "it says so")
+    standalone.psql("CREATE TABLE marks (n int)")
+    vault.run("take", "--dir", standalone.folder)
+    position = mark(standalone, 1)
+    mark(standalone, 2)
+    vault.gateway.behave()
+    vault.wait_for(standalone)
+    assert restore("--position", position).rows(MARKS) == [(1,)]
+
+
 def as_if_an_hour_later(request, pass_on):
     status, headers, body = pass_on()
     earlier = formatdate(time.time() - 3600, usegmt=True)

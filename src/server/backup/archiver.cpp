@@ -29,6 +29,13 @@ std::size_t most_bytes_in_piece() {
   return std::clamp<std::int64_t>(runtime::heap::usage().limit / 32, 1 << 20, 8 << 20);
 }
 
+// A slot with nothing confirmed goes with its claim. One that is confirmed just short of its start
+// stays, so a store that fails as an archive begins leaves no gap.
+Lsn just_before(const txn::Slot& slot) { return Lsn{raw(slot.restart) - 1}; }
+bool has_archived(const txn::Slot& slot) {
+  return slot.confirmed != Lsn{} && slot.confirmed != just_before(slot);
+}
+
 // What the archive knew that position by. A later recovery may have put it in doubt, and so given
 // it another number. Then this is where the doubt begins.
 Lsn archived_number(const log::Log& log, Lsn position) {
@@ -179,8 +186,7 @@ bool Archiver::archive(const txn::Slot& slot) {
     done_.last_piece_time = types::current_timestamp();
   }
   next_ = next_ + bytes;
-  if (from + bytes == head.end &&
-      (slot.confirmed == Lsn{} || next_ >= slot.restart + kSlotStepBytes)) {
+  if (from + bytes == head.end && (!has_archived(slot) || next_ >= slot.restart + kSlotStepBytes)) {
     ask(Kind::kRenew, next_);
   }
   if (from + bytes == head.end) {  // So the vault is known to be of this node's history.
@@ -238,7 +244,7 @@ std::optional<ArchiveHead> Archiver::find_head(const std::optional<txn::Slot>& s
                              (search == Search::kIfBehind || stored->end == next);
         return will_do ? stored : vault.head_by_pieces(cluster);
       });
-  if (slot && slot->confirmed != Lsn{} && (!head || head->end < kept_from)) {
+  if (slot && has_archived(*slot) && (!head || head->end < kept_from)) {
     throw SqlError(sqlstate::kUndefinedFile, "{} lacks the log that has been archived up to {}",
                    vault_.vault().name(), log::format_position(kept_from))
         .with_hint(fmt::format("Is it mounted? To start a new archive there, drop the slot {}.",
@@ -256,6 +262,7 @@ ArchiveHead Archiver::take_over(const txn::Slot& slot) {
     const bool has_gap = head || !vault_.call(&Vault::backups).empty();
     head = {cluster_, kept_from, has_gap ? kept_from : Lsn{}};
     vault_.call(&Vault::begin_log);
+    ask(Kind::kRenew, just_before(slot));
   }
   if (head != vault_.call(&Vault::sound_head)) {
     write_head(*head);
