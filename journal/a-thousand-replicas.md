@@ -47,3 +47,9 @@ The cluster of 1,000 then went through these, under the same payments. Every ans
 | etcd | 43 MB | 26%, 32% | 13 | 216 |
 
 An empty node takes 17 MB of disk.
+
+## Again for 0.4.0
+
+`bench/run_relay_tree.py` ran once with 1,000 replicas as processes of one 32-core machine, in 20 groups with an address each, and 20,000 accounts. All followed throughout, seven
+deep. Each had every acknowledged payment and passed `check.sql`, and 54 sampled reports and 100 held snapshots were right. They took 32 GB of memory and 21 GB of disk.
+It says nothing of speed: 1,003 logs shared one disk, and 94 of the 500 payments offered each second were made, for 20 s.

@@ -80,6 +80,20 @@ borrowed **553 bytes**, in 1.6 loans, of which one in a hundred was a whole leaf
 
 There the pool could hold half the accounts, so whole leaves began to save loans, and more and more leaves reached their third miss. **Parts save bytes, and no CPU on one machine,** where a loan's cost is its wake-ups.
 
+## Old versions
+
+A sum over 500,000 accounts took over 60 s on a replica with 64 MB, under a snapshot 20 s old, and 0.8 s under a new one. Most rows had changed, and the snapshot was
+too young for their bases to be placed together. So each step back borrowed 16 kB for about 60 bytes, a leaf's rows were all that shared a round trip, and a link had its own.
+
+| Seconds, once each, on four cores of a loaded machine | Beside unthrottled writers | After they stop |
+|---|---|---|
+| Before | Over 60 | Not run |
+| Borrow single versions, for the walks of 16 leaves together. A step that lacks one gives up, and starts again when it has come | 24 to 29 | 10.9 |
+| And no pause for company while the same eight tasks do all the asking | 18 | 4.1 |
+
+The last row's run had a fifth to two fifths fewer versions to borrow, so it overstates its gain. Having the lender follow a chain was not built, since a chain's pages lie in different shards.
+The first try at repeating it, with the night's payments, took 0.9 s: the replica's cache probably held those versions.
+
 ## At full size
 
 One `bench/run_night.py --size 100gb --rate 20000` at `92e4f7ec`, on a quiet 32-core machine, with every answer right. Loading took 455 s and
