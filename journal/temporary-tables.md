@@ -65,3 +65,6 @@ Four of the hottest instructions were 16-byte loads of a view that had just been
 
 What is left is flat, and a fifth of it waits for memory. A refresh compresses its rows and PostgreSQL's does not. Packing straight from a query's columns might save another fifth, but would be a
 second packer, and was not tried. The benchmark now counts PostgreSQL's writers too, as it always did Baton's.
+
+On eight quiet cores the two refreshes took 105 and 224 ms, against PostgreSQL's 517 and 1,196. Their CPU was 410 and 955 ms, against 459 and 1,203. So it is higher than on two cores,
+which was not traced, and **by CPU a refresh of a plain copy is not twice as fast**.
