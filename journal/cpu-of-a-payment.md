@@ -38,6 +38,31 @@ The evictor could have written such pages itself, but a few at a time, and with 
 | Allocating nothing for a miss | Not built. `malloc` is 0.3 µs in all |
 | A cache of rows for writers | Not built. By arithmetic it saves 0.14 read and 2.5 µs, and the payer's read is waited for anyway |
 
+## A thousand sessions
+
+The tries above had 64 sessions for a worker, which probably stay in its cache. The night has more, and a profile of it showed about an eighth of the time in first touches
+of a session's stack, statements and portal. So prefetching was tried again, with 1,024 sessions on three workers of a loaded Xeon, cached, at 24,000 a second.
+Settings took random turns of 0.15 s, 36 or 60 each. Five turns of the same setting differed by up to 2%.
+
+| Prefetched | Workers' CPU, against none |
+|---|---|
+| The innermost kilobyte of the next fiber's stack | 0.99 |
+| The conversation and session | 1.00 |
+| The last request's statements, and the portal | 0.98 |
+| Those three | 0.96 |
+| With all 9 kB of the next fiber's frames | 0.96 |
+| The three, with 6 or 12 kB of stack that the request's calls will use | 0.95, 0.95 |
+| **The three, 6 kB, and the page that a switch looks at**, in a later run | 0.91; 0.92 without that page |
+
+## Fewer reads for payees
+
+At ten times the memory, 97% of a primary's misses are leaves of `accounts`. A simulation of the clock, with 250,000 leaves and room for 18,000, gave 1.10 reads
+a transaction. More credit for a change gave 1.09, and remembering how often absent pages were used gave 1.07, with over twice the clock's work. Neither is built.
+Reading 7.5 kB at any sector was no quicker in `fio` than 12 kB in whole blocks.
+
+A node on reused data has full queues from its first second. With 8.4 million accounts and 205 MB, reads rose from 1.09 to 1.20 as the queues took their share, and merging added
+0.1 page written, which every replica must write too. That, with a cold cache, is part of why later runs are slower. It does not explain all of a fall from 58,900 to 35,600 a second.
+
 ## Misses under a hot lock
 
 Look-ahead knew only named prepared statements. With unnamed ones, 20 of 53 sampled holders of a wanted row were waiting for a page. It now

@@ -22,5 +22,10 @@ A plan is made on the third run, so a statement that comes once costs only the s
 Two workers, 500,000 accounts in memory, 32 clients of the night's interactive writes, in turn on a shared machine: 68 µs with literals
 against 56 prepared, or 1.2 times. Under heavy load from other work it was 82 against 71 for the workers alone. Finding the literals is 2.4 µs of that.
 
+Later, with payments alone on a heavily loaded machine, seven pairs in turn gave 0.91 to 1.22 times. In five of them the disk was stalling, which hides the difference.
+
+On that machine sysbench-tpcc, with 8 warehouses and 16 clients, took 850, 1,408 and 836 µs of a standalone node's CPU for a transaction. PostgreSQL 18, in turn, took 2,971,
+3,822 and 5,548.
+
 As a check, a build that was not committed planned each statement's pattern before its first run. All 152 SQL case files passed, with 1,937
 statements on a shared plan.

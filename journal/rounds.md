@@ -73,6 +73,8 @@ On another host, which was taking up to a core just before. With 256 clients tha
 Taken together, the variants with rounds use 5 to 11% less CPU and make 8% fewer commits, which is about half a millisecond each. They are kept because the
 night's rate is fixed and its primary is short of cores. Whether the wait comes from the rounds, or from syncs behind more reads, is not known.
 
+A worker now looks at its sockets once more before a nap, which took 0.4 to 0.6 ms off [the cached night's](the-cached-nights-tail.md) median.
+
 The last row shows no gain from letting each worker release its own commits, where the profile promised 1.5%. That is below what these runs can see.
 It is kept because the old way grows with the batch, on one thread. Longer spins cut yields and parks by two thirds, gained nothing, and are not kept.
 

@@ -34,3 +34,4 @@ Counting a real log's records by their form then showed three misses. With 3 mil
 The aim of 150 is missed: frames alone take 35, and a commit's time 7. The cost in CPU, on the primary and in replay, was not measured by itself.
 
 The larger lever is that ten of those nodes never vote, and could write their log compressed in batches. Positions would then no longer be offsets in files.
+Measured later, LZ4 would save only 19% of these shorter records.

@@ -88,9 +88,53 @@ machine need fewer bytes.
 So a sync waits for whatever is ahead of it, and the kernel's I/O classes do not change that much. Hence `io/disk_budget.h`, which
 lowers each thread's depth while syncs are slow. Its effect on a night beyond memory has not been measured.
 
+## Spells, and a thin margin between them
+
+With rounds and shorter log records, at `e70c15c6`, four nights at 60,000 a second had a p99 of 310, 195, 466 and 79 ms in their worse minute. The last two
+were switching the settings below. Most four-second windows were at 6 to 15 ms, and a few were far beyond.
+
+In the last, slow commits were set beside the disk's counters, read every 50 ms. From 37 to 67 s nearly all were slow, with no time stolen:
+
+| | MB/s | A write, ms | Flushes a second |
+|---|---|---|---|
+| The whole run | 305 | 0.3 | 4,980 |
+| Samples in the spell | 255, 295, 394 | 0.7, 1.5, 1.8 | 3,300, 1,720, 960 |
+
+So we infer that the disk was short of bytes a second. The third run had such a spell at the same time. The first two had short ones, which were not traced; one came with stolen time.
+Each node wrote 12 MB/s of log and 7.5 of checkpoints. Each voter wrote 7 more of zeros, and 8 in rewriting its log's last block.
+
+| Option | Verdict |
+|---|---|
+| Compressing the log of replicas that do not vote | LZ4 saves 19% of a real segment, and zstd 24 to 28%. Not built |
+| Longer turns of the checkpoint, always | Every restart would pay. Not built |
+| **Checkpoints give way while syncs are slow** | They are a third of the bytes. The least speed rises as they fall behind, so a disk that is always slow has checkpoints about two turns old, and at most three |
+| **Zeros are written at the log's pace** | All three voters wrote 16 MB at the same instant |
+| **A replica's unprompted write varies from 64 to 192 kB** | Ten of them wrote in step |
+
+The three were not timed apart.
+
+For the margin, settings were switched every second in that last run. These are medians of about 16 windows, of which a quarter lay in the spell:
+
+| | p50, ms | p99 | µs |
+|---|---|---|---|
+| As it was | 2.5 | 8.7 | 84 |
+| Pinned workers | 2.4 | 6.4 | 89 |
+| A look at the sockets before each nap | 2.1 | 7.1 | 87 |
+| **Both** | 1.8 | 6.3 | 87 |
+| No rounds | 1.8 | 8.9 | 87 |
+| No rounds, pinned | 1.5 | 7.6 | 91 |
+| Rounds without naps, pinned | 1.6 | 6.3 | 90 |
+
+So `baton up` now pins the workers of a primary that has cores of its own.
+
+A trace of `sched_yield` then showed one more stall, on two cores of a loaded Xeon. The thread that releases saved commits preempts a worker, which may hold the
+spin lock that it wants next. Yielding does not hand a core to a thread of far lower priority, and in ten seconds the longest such waits were 1.9, 2.7 and 11.7 ms.
+A waiter now sleeps after 24 yields. That too was not timed by itself.
+
 ## Wrong guesses
 
 - That checkpoints made the cached night's lag.
+- That checkpoints were most of the disk's requests. They write 70 kB at a time, and the voters' syncs are most.
 - That more clients could only help. 2,048 took eight seconds to start, and then overloaded the hottest account.
 - That the disk had bandwidth to spare, because `fio` wrote 2,100 MB/s. It was rewriting 2 GB, which the host kept in memory.
 - That pinning the primary's workers would end the hottest account's queue. It changed nothing that we could see.
