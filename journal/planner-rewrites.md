@@ -93,5 +93,50 @@ other side's first key are charged, and one side's bounds are carried to the oth
 | Seed 43 | 1,186 | 7.4 |
 | Seed 44, held out | 52 | |
 
-Seed 44's mean is 2.9 times as fast, and 28 are over twice as slow. **Each new seed still finds a new kind.** An attempt cannot hold a subquery, and conditions
-joined by AND use only one index.
+Seed 44's mean is 2.9 times as fast, and 28 are over twice as slow. **Each new seed still finds a new kind.** Conditions joined by AND use only one index.
+
+## More kinds
+
+A query that was over twice as slow was timed again, and the lesser time counts. So these counts are lower than those above.
+
+| Kind | Times slower, before | Change |
+|---|---|---|
+| A `timestamp` against a `timestamptz`, above a view | 79 | That cast cannot fail, so it may go in |
+| A subquery under a LIMIT or `min` | 56 and 43 | An attempt may hold one, and is charged once it ends |
+| `EXISTS` whose table gives the order | 39 | Its distinct keys come sorted |
+| A long list of pairs inside an OR | 24 | Each column's values are hashed first. Now 3.8 |
+| A parameter in a filter, in a plan of under 1 ms | 20 and 13 | It is planned for its values from 0.25 ms |
+| A sort key that a condition fixes | 11 | Any index gives that order |
+| A bound on `row_number` | 10 | It is a Limit, and so may be an attempt. Now 4.2 |
+| A page with a bound on its second column, or a list on its first | 8.5 and 8.8 | The page's bound confines each range |
+
+Two of these made other queries worse at first. A truer cost for one test turned a hash join into a loop that was 156 times slower, until that plan too was made for its values.
+A cap on a grouped subquery's cost was spread over rows that a LIMIT never reads.
+
+Planning itself was then the loss: a join's tables are planned many times over. Remembering the ranks of conditions, the sizes of ranges and selectivities, and passing over indexes that nothing names,
+together took two queries from 57 to 25 ms and from 12 to 6.6.
+
+| | Queries | Mean, times as fast | Over twice as slow | Worst |
+|---|---|---|---|---|
+| Seeds 44 to 47, before | 1,600 | 2.9 | 67 | 79 |
+| After tuning to them | 1,600 | 3.1 | 34 | 7 |
+| 48 to 51, when first run | 1,600 | 2.7 | 40 | 39 |
+| 52 to 55, when first run | 1,600 | 2.8 | 41 | 25 |
+| **56 and 57, held out** | 800 | 2.8 | 16 | **100**, and then 11 |
+
+That worst has a parameter in a lookup's filter under a LIMIT, which does not yet bring a plan for its values. Also left: no join keeps its order against a small table with no index.
+
+All 22 of TPC-H at scale 0.3, with new parameters, are 7.0 times as fast as PostgreSQL afterwards, and the worst 1.8, with every answer the same.
+
+## Chains of CTEs
+
+Inlined CTEs nest in the planner's stack, and its frames had grown.
+
+| Links that run | Plain | Each with a join | With a join and a grouping |
+|---|---|---|---|
+| 0.3.0 | 234 | 104 | 46 |
+| With the larger frames | 200 | 78 | 37 |
+| With nodes made outside the recursive frames | 284 | 124 | 57 |
+| **And cut into runs when the stack is short** | 390 | 385 | 385 |
+
+The last is the parser's limit. A larger limit would only have lasted until frames grew again. Always cutting would have changed the plans of chains that fit, since no filter passes a cut.

@@ -20,4 +20,16 @@ Nineteen seeds of the differential tests, with every possible aggregate spread o
 - A narrow range of a large table was spread, though there was nothing to cut.
 - The night's driver checks each replica by a sum, which the others then helped with. It now turns this off.
 
-It has not been timed on replicas with cores of their own, nor beside the night's floors. `bench/time_reports.py --replicas 8` does the first.
+## A busy cluster
+
+Shares may cost half as much again as the whole, and a late one is run twice. A replica used to take them however busy it was. Now, if none of its workers is asleep,
+it sleeps for 0.4 ms, and refuses if other work took half of that. The caller leaves it out for a second, and runs what is left as one range. That saving was not measured.
+
+**Wrong guess: spreading slowed the night's reports at 100 GB.** By the code, none of them is ever spread. But the range summary's plan is made for any range, and on so large a table it
+looked worth spreading. So each run measured its range twice, and each measure borrowed up to ten whole leaves, one after another. It now reads the two at the ends, once.
+
+## Eight replicas
+
+[They are 2.0 to 4.2 times as fast as one](../docs/performance.md#reports-beyond-memory-and-on-many-replicas), where the target is 5. Each aggregate took 23 to 54 ms more than an eighth of its time alone.
+That was not traced. With three replicas, a profile put under a tenth of the CPU outside the aggregate itself, so it is probably waiting. The suspects are a new connection for each query,
+the import of the snapshot for each of six shares, and shares that move to a node with no chunks of them.

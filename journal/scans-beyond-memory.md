@@ -50,3 +50,22 @@ So beside writes both are still missed. The checksum is 14% of a sum. Putting sh
 With all cached, on one node, a statement took 46 µs in both versions, the newest holds 22 to 28, the recent activity 326 to 381 against 460 to 493, and
 a summary [less](column-chunks.md#when-chunks-are-made). So the reports' own CPU does not now explain why the cached night served a fifth fewer than 0.3.0. The replicas'
 cores are the next suspect.
+
+## Fewer requests, and less for each leaf
+
+The machine was too busy for timing, so these are shares of a sum's profile, which move by a few points between runs.
+
+| Change | Seen |
+|---|---|
+| A leaf is checked once, and not measured when no row is wanted. Its excerpt reuses memory | Those functions fell from about 8% to 3% |
+| Reads of up to 256 kB into a huge page | Pinning pages fell from 3.8% to 1.6%, but the kernel stayed at 26% |
+| A read bridges 20 kB, and not 8 | The kernel fell to 21% |
+| In a full pool, chunks wait for a stripe's fifth scan | Before, a run of the mix made 860 chunks, and only about 35 stripes were read from older ones |
+| Batches of up to 96 leaves if their tails are dropped; a direct hash for `char(2)` and `char(3)` | Not measured; 2.7% of the mix fell to 2.1% |
+| Prefetching the next leaf's blocks before its checksum | None. Removed |
+
+**Wrong guess: requests were short because the buffers were.** They averaged 31 to 37 kB. A leaf of `accounts` is 9.5 kB, so each one that was cached or had been rewritten cut a read in two.
+
+[On a quiet machine](../docs/performance.md#reports-beyond-memory-and-on-many-replicas) the sum is 2.0 to 2.8 times as fast as 0.3.0's, and the mix takes 0.65 to 0.71 of its CPU. **Both still miss,
+and these changes show no gain there**, though the code before them was never timed on that machine. The checksum and the kernel are now 38% of a sum, and both go by the bytes read. So five times needs
+columns that can be read and checked apart from their leaves' texts, which is a new format.
