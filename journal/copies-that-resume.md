@@ -41,7 +41,8 @@ So comparing is slower than sending between two processes on four cores. It pays
 File order, the unmerged queues and the lasting threads were measured only together. Release 0.3.0 made 40 MB/s, on a busier disk.
 
 On a quiet machine, 16 million accounts were copied at 0.52 of `cp` in one run and 0.43 in another. By a profile, the sending thread spent about half its time on fresh memory and one needless copy. So its buffers are now
-used again, and slices that arrive within 5 s of each other share a commit.
+used again, and slices that arrive within 5 s of each other share a commit. **That gained nothing that can be shown**: the copy took 2.99 s, where it had taken 3.09. It is 0.54 of `cp` only
+because that took 1.61 s this time, and 1.34 before. What limits the copy has not been found.
 
 ## Traps
 

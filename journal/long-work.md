@@ -30,7 +30,10 @@ I blamed 32 cores queuing for the pool's frames, and was wrong.
 | Step | |
 |---|---|
 | Leaves pass the pool by, and are unpacked once | CPU fell from 3.5 s to 2.5 for 5 million accounts. The 16 million still took 2.4 s, or 0.24 |
-| **Leaves go in the order of the disk** | In key order that check made 133,000 requests of 16 kB, at 52,000 a second, since four streams had loaded the rows side by side. 6 million accounts now take 8,900, or a sixth as many for their size |
+| **Leaves go in the order of the disk** | In key order that check made 133,000 requests of 16 kB, at 52,000 a second, since four streams had loaded the rows side by side. Now it makes 38,000, and takes 1.56 s, or 0.40. Three more runs took 1.65 to 1.68 |
+
+A half is still missed. It uses about 13 s of CPU, so three quarters of the cores idle. The last pass over the stored pages takes 0.24 s by itself, and a request is at most 64 kB.
+Running that pass's check of the log beside the tables, and larger requests, are the next steps.
 
 The list of leaves is made from their parents, and so divides the keys exactly. A leaf that no longer has its listed fences is checked again from the root, so splits and merges need no
 other care. A list takes up to an eighth of the free heap, at about 30 bytes a leaf. By arithmetic that is a twentieth of a 3 TB table's leaves on 256 GB. Merging keeps a page in its slice, so that
