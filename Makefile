@@ -2,8 +2,8 @@
 
 PYTHON := /usr/bin/python3
 CORES := $(shell nproc)
-# An end-to-end test runs a cluster and its clients, on two cores of its own.
-PYTEST := $(PYTHON) -m pytest -q --dist=loadgroup --numprocesses=$(shell expr $(CORES) / 2 \| 1)
+# An end-to-end test runs a cluster and its clients, on so many cores of its own.
+PYTEST = $(PYTHON) -m pytest -q --dist=loadgroup --numprocesses=$(shell expr $(CORES) / $(1) \| 1)
 CTEST := ctest --parallel $(CORES) --output-on-failure --no-tests=error --progress --test-dir
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 SHELL_FILES = .ci/run $(shell find scripts models -name '*.sh') $(wildcard packaging/debian/*)
@@ -52,7 +52,7 @@ test-layers: compile-build
 	$(CTEST) build
 
 test-processes: compile-build
-	$(PYTEST)
+	$(call PYTEST,2)
 
 test-models: packages-test
 	models/check.sh
@@ -88,7 +88,7 @@ sanitize: sanitize-asan sanitize-tsan
 # g++ 12's sanitizers cannot start under the wide address randomization of newer kernels.
 sanitize-asan sanitize-tsan: sanitize-%: compile-build-%
 	setarch --addr-no-randomize $(CTEST) build-$*
-	setarch --addr-no-randomize $(PYTEST) --build=build-$* -m sanitize
+	setarch --addr-no-randomize $(call PYTEST,3) --build=build-$* -m sanitize
 
 clean:
 	rm -rf build build-asan build-tsan build-lint
