@@ -109,3 +109,34 @@ With the first two changes, on another host, the same backup took 1.32 s and 1.4
 The rate's gain is not measured: in both nights with it the host withheld 6 to 10 cores, and the p99 was seconds.
 
 Scattered pages still cost 3.6 times their share, or 38,000 pages a second. The cause is not traced. And 0.08 s goes on starting, a checkpoint and a dozen syncs, whatever the size.
+
+## Scattered changes
+
+The cause was the disk. `fio` gave 90,000 random reads of 12 KiB a second, so 48,000 pages need 0.53 s before anything is written, of the 0.71 that twice their share allows.
+**Wrong guesses:** that compaction made it read unchanged pages, and that the device split each request. It read 118 MB for 12,000 pages, which is just those.
+
+But a page with few changes has not been written at all. They are queued beside it, in memory.
+
+| Option | |
+|---|---|
+| Keep the disk busier | At best 0.8 s |
+| **Store the changes alone, if the stored page is no newer than the base** | No read. The bit in memory now means "read before, and not written since", so queueing need not clear it |
+
+A restore first takes each page from the newest layer that has it whole, and then adds the newer layers' changes, oldest first. Holding them in memory instead would need each layer's whole queues.
+Changes from layers older than the page are left out, since another node's checkpoint may be older, and they could then follow a gap.
+
+Updating every 500th of 6 million accounts, on the loaded machine, went from 0.7 s and 68 MB to 0.06 s and under 1 MB. On 32 cores it took 3.1% of a full backup's time with 12 million accounts, against 49% before with 24 million.
+A day of payments gains nothing, since it rewrites its pages. What is left is fixed: 0.06 s for 12 million accounts and 0.10 for 64 million. So a run of 1% still takes 2.6 times its share at the larger size.
+
+## The first backups of a night
+
+They took only a second, and seemed to escape the rate. The driver started them before the writers had logged in, and now waits. Six then took 4.8 to 8.1 s, beside a p99 of 4.8 ms against 5.2 without.
+A stall of one second did also lift the limit, so it now lasts for five.
+
+## Two later bugs
+
+A voter's restore needed more than its one shard: changing the key for tokens copied the old version among the counters, and crashed if that tree or the graveyard had outgrown its root.
+An independent tester (a model) found it. That key's change now makes no copy.
+
+A fresh SeaweedFS can store an archive's first head and then not answer for 20 s, for a reason that was not found. A slot with nothing confirmed goes with its claim, so the archive began again after a backup that had been taken meanwhile.
+Confirming the slot after the head was written did not help, since it was that write's answer that was lost. It is now confirmed before, one byte short of its start.

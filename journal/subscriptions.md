@@ -80,4 +80,25 @@ It spent 26 to 41 µs on a transaction for Baton, and 21 to 23 for PostgreSQL. F
 A pause of 1 ms at each lull in a backlog, to spare commits and wake-ups, gave 1.6, 1.0 and 1.3. It was left out.
 
 A likely cause of that difference is that a slow subscriber's window is shut, so the sender makes no packet for each message. Forcing that, by a window of 128 KiB and pauses of 30 ms, was slower on two
-loaded cores: 35,000 to 52,000 a second against 57,000 to 76,000. `binary = true`, which spares the sender its printing, was not tried.
+loaded cores: 35,000 to 52,000 a second against 57,000 to 76,000. That test was wrong: on shared cores, a pause only wastes time.
+
+A client that throws the messages away showed it, by the sender's CPU for a transaction. Two runs each, on a loaded machine:
+
+| | µs | Packets |
+|---|---|---|
+| Read at once, on cores that it shares | 19, 17 | 1.4 |
+| The same with `binary = true` | 19, 17 | 1.3 |
+| Pause for 2 ms, with the window open | 24, 23 | 3.9, 3.1 |
+| **Pause for 30 ms, with a small window** | 13, 14 | 0.1 |
+
+Packets of 1,500 bytes and pauses of 10 or 20 ms gave the same. So `stream/trickle` fixes the window, and the receiver pauses for 20 ms when it has run dry, is 200 ms behind,
+and has been getting small packets. Without that last condition, wide rows would get one window for each pause.
+
+On 32 cores the ratio was then 2.1, 1.7 and 2.2, with the sender still at a whole core and 16 to 21 µs. That was another host and half the accounts, so it is not the change's gain by itself.
+
+Not built: a second sender on a copy of the slot, for the later half of a backlog. It must decode the first half too, so by arithmetic it gains about half, and it takes a slot and a spool.
+
+## A first copy that wrote twice
+
+An independent tester (a model) found that a split copy which started again kept what its replica triggers had written: 1,056,880 postings for a million rows.
+A table whose rows fire a trigger, or call a function that is not immutable, is now copied in one transaction.
