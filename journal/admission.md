@@ -83,3 +83,7 @@ the transfer's row, to spare the disk. All 23.2 million payments succeeded, the 
 That ran over loopback, which no link's rule counts. So each node was given a network of its own, capped at 24 Mbit/s by `tc`, and the overload followed 15 s of light load. That
 [found a needless handover](slow-machines.md#a-slow-link-under-a-rising-load). With the fix, the link carried 23.1 Mbit/s for an hour and dropped 809,000 packets. There was no handover,
 and every node ended with exactly the 26.8 million payments that had been acknowledged.
+
+Another hour had three page servers and no cap, with everything on two cores of a very busy machine. It too had no handover, and kept exactly its 38.0 million payments.
+
+On a quiet machine, `bench/run_peak.py` has since served 93% and 95% of the capacity on full copies, and 99% with page servers.
