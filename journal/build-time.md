@@ -34,3 +34,15 @@ Lint was then still half of CI's CPU. Seconds of CPU for one unit:
 | 19, with 30,000 of the analyzer's steps for a function in place of 225,000 | 51 | 52 |
 
 We took 22, with 75,000 steps. The analyzer now follows fewer paths through the largest functions, and through tests with many assertions.
+
+## What is left
+
+A cold run took 1,251 s on 32 cores. Its work is about 28,000 s of CPU, so no order of stages reaches 15 minutes.
+
+| Option | Gain | Verdict |
+|---|---|---|
+| g++ collects garbage only past a gigabyte | 17.8 s to 15.6 for a unit | Kept |
+| Huge pages for the compilers' heaps | 15.6 to 15.0, and clang-tidy's 28.6 to 25.3 | Kept |
+| Library headers precompiled, for units | 15.6 to 14.5 | Not kept |
+| Two cores for a test's cluster, and the longest tests first | 371 s to 331, the second on a busier machine | Kept |
+| Two cores under the sanitizers too | Under ThreadSanitizer on a busy machine, a test of hot rows ran out of time | Not kept |
