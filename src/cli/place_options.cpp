@@ -32,7 +32,7 @@ server::Place PlaceOptions::place() const {
 }
 
 server::Place PlaceOptions::place_or(server::Place archive) const {
-  if (!folder.empty() && folder != archive.location) {
+  if (!folder.empty() && !archive.is_at(folder)) {
     return place();
   }
   if (archive.location.empty()) {

@@ -36,6 +36,8 @@ class Door {
                                                const std::function<bool()>& is_wanted) = 0;
 
   virtual void attach(txn::Store& store) = 0;
+  // Only the part of that which needs no clients, for a page server.
+  virtual void start_archiving(txn::Store& store) = 0;
   // Turns new clients away and ends every session, without waiting.
   virtual void refuse(const std::string& reason) = 0;
   // The same, but they end with a conflict error, since their snapshots go with the old data.

@@ -59,6 +59,7 @@ struct NodeStatus {
   }
   std::uint64_t archive_backlog_bytes = 0;  // Saved log that is yet to be archived.
   bool archive_broken = false;
+  Lsn archived{};  // The number that the archive has surely reached, by its slot.
   std::string zone;
   std::string release;
   ClusterVersion cluster_version{};
@@ -72,11 +73,13 @@ void describe_horizon(txn::Store& store, NodeStatus& status,
 
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, name, role, host, port, pid, trusted, serving,
-                                   detail, upstream, current, unprotected, record_went_back, epoch,
-                                   appended, durable, saved, published, holders, retained_bytes,
-                                   cleanup_bytes, transactions, connections, requests, counters,
-                                   damaged_pages, shards, shards_to_copy, archive_backlog_bytes,
-                                   archive_broken, zone, release, cluster_version, newest_version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, role, host, port, pid, trusted,
+                                                serving, detail, upstream, current, unprotected,
+                                                record_went_back, epoch, appended, durable, saved,
+                                                published, holders, retained_bytes, cleanup_bytes,
+                                                transactions, connections, requests, counters,
+                                                damaged_pages, shards, shards_to_copy,
+                                                archive_backlog_bytes, archive_broken, archived,
+                                                zone, release, cluster_version, newest_version)
 
 }  // namespace baton::cluster

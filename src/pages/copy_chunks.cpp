@@ -1,5 +1,6 @@
 #include "pages/copy_chunks.h"
 
+#include <lz4.h>
 #include <xxhash.h>
 #ifdef __x86_64__
 #include <xxh_x86dispatch.h>
@@ -38,6 +39,16 @@ ByteReader open_chunk(std::uint64_t number, std::string_view chunk) {
     throw unsupported(fmt::format("version {} of the folder copy format", version));
   }
   return in;
+}
+
+std::string decompress_log(std::string_view packed) {
+  std::string bytes(kUsualCopyChunkBytes + kPageBytes, '\0');
+  const int length = LZ4_decompress_safe(packed.data(), bytes.data(), packed.size(), bytes.size());
+  if (length < 0) {
+    throw_bad_chunk();
+  }
+  bytes.resize(length);
+  return bytes;
 }
 
 void throw_bad_chunk() {

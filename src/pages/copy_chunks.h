@@ -52,6 +52,8 @@ void begin_chunk(CopyChunk kind, std::string& chunk);
 void seal_chunk(std::uint64_t number, std::string& chunk);
 // Gives the kind and the body. Throws SqlError if it is damaged, out of order or too new.
 ByteReader open_chunk(std::uint64_t number, std::string_view chunk);
+// For what follows the position in a kLog.
+std::string decompress_log(std::string_view packed);
 [[noreturn]] void throw_bad_chunk();
 
 inline void write_stored_page(const StoredPage& page, std::string& to) {

@@ -1,6 +1,5 @@
 #include "pages/folder_sink.h"
 
-#include <lz4.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
@@ -25,16 +24,6 @@ constexpr std::uint64_t kMostReplacedBytes = 32 << 20;
 constexpr Duration kCopyCommitInterval = 5s;
 // Of the pool. An open node lets its queues grow about so far, and the rest are merged here.
 constexpr double kCopiedQueuesShare = 0.45;
-
-std::string decompress_log(std::string_view packed) {
-  std::string bytes(kUsualCopyChunkBytes + kPageBytes, '\0');
-  const int length = LZ4_decompress_safe(packed.data(), bytes.data(), packed.size(), bytes.size());
-  if (length < 0) {
-    throw_bad_chunk();
-  }
-  bytes.resize(length);
-  return bytes;
-}
 
 bool has_queued_enough(const Folder& folder, const ChunkPool& queue_memory) {
   return static_cast<double>(queue_memory.used_bytes()) >=

@@ -1,11 +1,14 @@
 #include "replication/backup.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 #ifdef __x86_64__
 #include <xxh_x86dispatch.h>
 #endif
 
+#include <condition_variable>
 #include <thread>
 
 #include "log/file_format.h"
@@ -31,6 +34,20 @@ enum class BackupMessage : std::uint8_t {
   kRefusal,
 };
 
+// From this protocol on, the caller sends kAlive too.
+constexpr unsigned kProtocolWithPulse = 5;
+
+// Only the node sends enough to be held up, and until it has done so, all that can come is kAlive.
+bool has_felt_pulse(Channel& channel) {
+  for (bool has_felt = false;; has_felt = true) {
+    try {
+      channel.receive(after(std::chrono::milliseconds(10)));
+    } catch (const runtime::NetworkError&) {
+      return has_felt;
+    }
+  }
+}
+
 void send_backup_message(Channel& channel, BackupMessage kind, std::string_view start = {},
                          std::string_view rest = {}) {
   std::string& draft = channel.draft();
@@ -38,7 +55,7 @@ void send_backup_message(Channel& channel, BackupMessage kind, std::string_view 
   ByteWriter out(draft);
   out.fixed(kind).bytes(start).bytes(rest);
   out.fixed(XXH3_64bits(draft.data() + first, draft.size() - first));
-  channel.send_draft(after(kPatience));
+  channel.send_draft_while(kPatience, [&] { return has_felt_pulse(channel); });
 }
 
 std::pair<BackupMessage, ByteReader> receive_backup_message(Channel& channel) {
@@ -63,6 +80,58 @@ std::pair<BackupMessage, ByteReader> receive_backup_message(Channel& channel) {
   }
 }
 
+// Tells the node that the caller is still there while that waits for its folder. The node keeps log
+// for it meanwhile, so a folder that hangs for good must not be waited for.
+class Pulse {
+ public:
+  explicit Pulse(Channel& channel) : channel_(channel) {
+    if (channel.protocol() >= kProtocolWithPulse) {
+      thread_ = std::jthread([this](const std::stop_token& stop) { beat(stop); });
+    }
+  }
+
+  // `work` must not use the channel.
+  void during(absl::FunctionRef<void()> work) {
+    beat_until(after(kLongestStall));
+    const absl::Cleanup has_ended = [&] { beat_until({}); };
+    work();
+  }
+
+ private:
+  static constexpr Duration kLongestStall = std::chrono::minutes(10);
+
+  void beat_until(Deadline end) {
+    const std::scoped_lock lock(mutex_);
+    until_ = end;
+  }
+
+  void beat(const std::stop_token& stop) try {
+    std::unique_lock lock(mutex_);
+    std::condition_variable_any timer;
+    while (!timer.wait_for(lock, stop, kPatience / 6, [&] { return stop.stop_requested(); })) {
+      // Not for a short wait, since a node that is not held up does not read them.
+      const Deadline now = Clock::now();
+      if (now < until_ && now > until_ - kLongestStall + kPatience / 6) {
+        send_backup_message(channel_, BackupMessage::kAlive);
+      }
+    }
+  } catch (const runtime::NetworkError& error) {
+    spdlog::debug("a backup's node has gone: {}", error.what());
+  }
+
+  Channel& channel_;
+  std::mutex mutex_;
+  Deadline until_{};
+  std::jthread thread_;
+};
+
+// To close the connection before a kAlive arrives would reset it, and drop what is still unsent.
+void await_hang_up(Channel& channel) try {
+  receive_backup_message(channel);
+} catch (const runtime::NetworkError& error) {
+  spdlog::debug("a backup's caller has left: {}", error.what());
+}
+
 LogProof proof_at(log::Log& log, Lsn end) {
   LogProof proof;
   ByteWriter out(proof);
@@ -72,9 +141,7 @@ LogProof proof_at(log::Log& log, Lsn end) {
 }
 
 bool continues_proof(log::Log& log, std::string_view proof) {
-  ByteReader in(proof);
-  const pages::CopiedLogEnd other{{log::read_epochs(in), in.varint<Lsn>()},
-                                  in.fixed<log::Checksum>()};
+  const pages::CopiedLogEnd other = read_proof(proof);
   if (const log::History own = log.history();
       log::shared_prefix(own, other.history) == std::min(own.end, other.history.end)) {
     log.wait_saved(other.history.end, after(kPatience / 3), runtime::Interruptible::kNo);
@@ -161,6 +228,11 @@ void send_backup_pages(txn::Store& store, Channel& channel, BackupPace& pace,
 
 }  // namespace
 
+pages::CopiedLogEnd read_proof(std::string_view proof) {
+  ByteReader in(proof);
+  return {{log::read_epochs(in), in.varint<Lsn>()}, in.fixed<log::Checksum>()};
+}
+
 void send_backup(txn::Store& store, Channel& channel) try {
   auto [kind, in] = receive_backup_message(channel);
   BackupPace pace(in.varint(), store.log().saved(), Clock::now());
@@ -171,6 +243,7 @@ void send_backup(txn::Store& store, Channel& channel) try {
   } else {
     send_backup_log(store, channel, pace, in.rest());
   }
+  await_hang_up(channel);
 } catch (const SqlError& error) {
   send_backup_message(channel,
                       log::is_damage(error) ? BackupMessage::kDamage : BackupMessage::kRefusal,
@@ -189,12 +262,13 @@ BackupLogReceiver::BackupLogReceiver(Channel& channel, const LogProof& base, std
 }
 
 ByteReader BackupLogReceiver::take_chunks(TakeChunk take) {
+  Pulse pulse(channel_);
   while (true) {
     auto [kind, in] = receive_backup_message(channel_);
     if (kind == BackupMessage::kDone) {
       return in;
     }
-    take(in.rest());
+    pulse.during([&take, chunk = in.rest()] { take(chunk); });
   }
 }
 
@@ -226,13 +300,14 @@ void receive_backup_pages(Channel& channel, const pages::PageSelection& selectio
       .varint(selection.since)
       .varint(selection.redo);
   send_backup_message(channel, BackupMessage::kWantPages, request);
+  Pulse pulse(channel);
   while (true) {
     auto [kind, in] = receive_backup_message(channel);
     if (kind == BackupMessage::kDone) {
       return;
     }
     proof = in.sized();
-    take_batch(in.rest());
+    pulse.during([&take_batch, batch = in.rest()] { take_batch(batch); });
   }
 }
 

@@ -7,6 +7,9 @@
 // Invariant: every page is at least as new as that checkpoint, and is from a log that is a prefix
 // of the one that is sent. That is all that recovery asks, whichever node and backup it came from.
 //
+// A caller that is slow to take what it is sent says that it is still there, and the node waits for
+// as long as it does.
+//
 // The caller's end throws runtime::NetworkError, or SqlError if the node cannot be copied.
 #pragma once
 
@@ -16,6 +19,7 @@
 #include <string_view>
 
 #include "pages/backup_pages.h"
+#include "pages/copy_chunks.h"
 #include "replication/channel.h"
 #include "txn/store.h"
 
@@ -28,11 +32,12 @@ struct BackupFacts {
   Lsn end{};  // The number that clients know the end of its log by.
   // Of its last commit, or of its own start if it has none. Microseconds since 1970.
   std::int64_t time = 0;
-  bool has_archive = false;  // The cluster was archiving its log.
+  bool has_archive = false;  // The cluster was archiving its log, and in a manifest to that folder.
 };
 
 // Says where a log ended, so that a node can tell whether its own continues that.
 using LogProof = std::string;
+pages::CopiedLogEnd read_proof(std::string_view proof);
 
 void send_backup(txn::Store& store, Channel& channel);
 

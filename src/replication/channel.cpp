@@ -121,6 +121,17 @@ void Channel::send_draft(Deadline deadline) {
   socket_.write_all(out_, deadline);
 }
 
+void Channel::send_draft_while(Duration patience, const std::function<bool()>& is_peer_there) {
+  store(out_.data(), static_cast<Length>(out_.size() - sizeof(Length)));
+  for (std::string_view unsent = out_; !unsent.empty();) {
+    const std::size_t sent = socket_.write_some(unsent, after(patience));
+    if (sent == 0 && !is_peer_there()) {
+      throw runtime::NetworkError("the peer went silent");
+    }
+    unsent.remove_prefix(sent);
+  }
+}
+
 std::string_view Channel::receive(Deadline deadline) {
   fill(sizeof(Length), deadline);
   const std::size_t length = load<Length>(&in_[begin_]);

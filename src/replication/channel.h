@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -44,6 +45,8 @@ class Channel {
   // The same without a copy: append the message to what draft() returns.
   std::string& draft();
   void send_draft(Deadline deadline);
+  // Gives up only once no byte has gone for `patience`, and `is_peer_there` then says no.
+  void send_draft_while(Duration patience, const std::function<bool()>& is_peer_there);
 
   // Whether a wait to receive obeys the task's interrupts. At first it does not.
   void set_interruptible(runtime::Interruptible interruptible) { interruptible_ = interruptible; }

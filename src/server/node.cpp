@@ -156,6 +156,9 @@ class SqlDoor : public cluster::Door {
   }
   void attach(txn::Store& store) override {
     server_.attach(store);
+    start_archiving(store);
+  }
+  void start_archiving(txn::Store& store) override {
     const std::scoped_lock lock(mutex_);
     if (!archiver_) {
       archiver_ = std::make_unique<Archiver>(store, archive_, keeper_);

@@ -92,6 +92,14 @@ void Archive::require(Lsn from, Lsn to) const {
   }
 }
 
+std::optional<PieceName> Archive::piece_before(Lsn end) const {
+  const auto found = std::ranges::lower_bound(pieces_, end, {}, &PieceName::to);
+  if (found != pieces_.end() && found->from < end) {
+    return *found;
+  }
+  return found == pieces_.begin() ? std::nullopt : std::optional(*std::prev(found));
+}
+
 // One request to a bucket brings only a few times what the night logs meanwhile.
 void Archive::read(std::uint64_t cluster, Lsn from, Lsn to,
                    absl::FunctionRef<bool(const Stretch&)> take) const {

@@ -31,6 +31,9 @@ class Archive {
   // Throws SqlError (58P01) unless the pieces for all of [from, to) are there.
   void require(Lsn from, Lsn to) const;
 
+  // The last that starts before there.
+  std::optional<server::PieceName> piece_before(Lsn end) const;
+
   struct Stretch {
     Lsn number;    // What clients know its start by.
     Lsn position;  // Its start in the log itself.

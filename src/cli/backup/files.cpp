@@ -2,8 +2,10 @@
 
 #include "base/error.h"
 #include "cli/old_releases/old_backups.h"
+#include "log/frame.h"
 #include "pages/folder_sink.h"
 #include "server/backup/backup_parts.h"
+#include "server/backup/lineage.h"
 #include "tree/page_format.h"
 
 namespace baton::cli {
@@ -11,14 +13,26 @@ namespace {
 
 constexpr std::size_t kLogPartsAtOnce = 8;
 
+void require_untorn(const server::Seam& seam, const server::BackupManifest& backup) {
+  if (seam.is_torn(backup)) {
+    throw SqlError(sqlstate::kDataCorrupted,
+                   "the backup at {} is of another history than the archived log",
+                   log::format_position(backup.facts.end))
+        .with_hint("Give its position to restore it alone. The cluster needs a new folder.");
+  }
+}
+
 // Makes the folder of a node that keeps no pages.
-void unpack_log(const server::Vault& vault, const server::BackupManifest& backup,
+void unpack_log(const server::Vault& vault, const server::BackupManifest& backup, server::Seam seam,
                 pages::StorageOptions options) {
   options.keeping = pages::Keeping::kNothing;
   pages::FolderSink sink(options);
   bool is_whole = false;
-  server::read_backup_chunks(vault, backup, kLogPartsAtOnce,
-                             [&](std::string_view chunk) { is_whole = sink.accept(chunk); });
+  server::read_backup_chunks(vault, backup, kLogPartsAtOnce, [&](std::string_view chunk) {
+    is_whole = sink.accept(chunk);
+    seam.see(chunk);
+  });
+  require_untorn(seam, backup);
   if (!is_whole) {
     throw SqlError(sqlstate::kDataCorrupted, "a backup in {} has no end", vault.name());
   }
@@ -43,25 +57,48 @@ void unpack_pages(const server::Vault& vault, const server::BackupManifest& back
   store.commit(checkpoint, [] { return true; });
 }
 
+// Makes a page server's folder of one that has every page.
+void keep_only_shards(const pages::StorageOptions& options, pages::ShardSet shards) {
+  const pages::Folder folder(options, pages::Folder::Purpose::kFill);
+  pages::ChunkPool queue_memory(nullptr);
+  pages::Tally tally;
+  pages::LocalStore store(folder, queue_memory, tally);
+  store.prepare();
+  for (std::optional<PageId> page = store.first_stored_from({}); page;
+       page = store.first_stored_from(PageId{raw(*page) + 1})) {
+    if (!covers(shards, *page)) {
+      store.erase(*page);
+    }
+  }
+  store.commit(store.last_checkpoint(), [] { return true; });
+  pages::write_shard_list(folder, shards);
+}
+
 }  // namespace
 
 std::size_t backup_jobs() { return std::clamp<std::size_t>(runtime::allowed_cores() + 2, 4, 16); }
 
 void check_backup(const server::Vault& vault, server::BackupChecker& checker,
-                  const server::BackupManifest& backup) {
-  backup.layers.empty() ? check_data_files(vault, backup, {}) : checker.check(backup);
+                  const server::BackupManifest& backup, std::optional<server::PieceName> piece) {
+  if (backup.layers.empty()) {
+    return check_data_files(vault, backup, {});
+  }
+  server::Seam seam(vault, piece);
+  checker.check(backup, [&](std::string_view chunk) { seam.see(chunk); });
+  require_untorn(seam, backup);
 }
 
 void unpack_backup(const server::Vault& vault, const server::BackupManifest& backup,
-                   pages::StorageOptions folder, pages::ShardSet shards) {
+                   std::optional<server::PieceName> piece, pages::StorageOptions folder,
+                   pages::ShardSet shards) {
   folder.format = &tree::page_format();
   if (!backup.layers.empty()) {
-    unpack_log(vault, backup, folder);
-    unpack_pages(vault, backup, folder, shards);
-  } else if (folder.keeping == pages::Keeping::kEverything) {
-    check_data_files(vault, backup, folder.dir);
-  } else {
-    throw unsupported("restoring a backup of release 0.3.0 for page servers");
+    unpack_log(vault, backup, {vault, piece}, folder);
+    return unpack_pages(vault, backup, folder, shards);
+  }
+  check_data_files(vault, backup, folder.dir);
+  if (folder.keeping != pages::Keeping::kEverything) {
+    keep_only_shards(folder, shards);
   }
 }
 

@@ -151,7 +151,9 @@ BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const
     place.storage.memory_bytes =
         options.memory_bytes != 0 ? options.memory_bytes : memory_to_replay(backup, place.shards);
     folder.emplace(options.data_dir);
-    if (is_sound([&] { unpack_backup(vault, backup, place.storage, place.shards); })) {
+    const bool is_wanted_alone = !options.position.empty() && target == backup.facts.end;
+    const auto piece = is_wanted_alone ? std::nullopt : archive.piece_before(backup.facts.end);
+    if (is_sound([&] { unpack_backup(vault, backup, piece, place.storage, place.shards); })) {
       return backup;
     }
   }

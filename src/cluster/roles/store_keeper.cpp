@@ -177,6 +177,7 @@ void StoreKeeper::mind_door(bool serve, const std::string& obstacle) {
   if (serve && readable_ && peers_.self().page_server) {
     if (std::exchange(refusal_, std::nullopt)) {
       door_.refuse("this node is a page server, and takes no SQL");
+      door_.start_archiving(*store_);
     }
   } else if (serve && readable_) {
     if (std::exchange(refusal_, std::nullopt)) {

@@ -7,6 +7,7 @@
 #include "runtime/heap.h"
 #include "runtime/task.h"
 #include "runtime/thread.h"
+#include "server/backup/lineage.h"
 #include "txn/core.h"
 #include "types/context.h"
 
@@ -21,6 +22,8 @@ constexpr Duration kInterval = std::chrono::seconds(1);
 constexpr Duration kStandBack = 5 * kInterval / 2;
 // A replica that takes longer to get what the primary has saved leaves the work to others.
 constexpr Duration kLagLimit = 3 * kInterval;
+// Longer than a failover and a takeover together.
+constexpr Duration kStandstillLimit = 30 * kInterval;
 // Moving the slot writes log, so doing it for every piece would keep an idle log moving.
 constexpr std::uint64_t kSlotStepBytes = 1 << 20;
 
@@ -47,6 +50,11 @@ Lsn archived_number(const log::Log& log, Lsn position) {
   return log.numbering().number_of(position);
 }
 
+// How far the slot shows the archive to reach.
+Lsn archived_by(const log::Log& log, const std::optional<txn::Slot>& slot) {
+  return slot && has_archived(*slot) ? archived_number(log, slot->restart) : Lsn{};
+}
+
 }  // namespace
 
 Archiver::Archiver(txn::Store& store, const Place& place, BackupKeeper& keeper)
@@ -65,13 +73,20 @@ void Archiver::describe(cluster::NodeStatus& status) {
     const Lsn saved = numbering.number_of(log_.saved());
     status.archive_backlog_bytes = std::max(saved, archived) - archived;
   }
-  const bool has_gap = awaits_backup_ || (slot && slot->lost);
-  const bool backups_fail = keeper_.is_failing();
-  status.archive_broken = has_gap || failing_ || backups_fail;
+  status.archived = archived_by(log_, slot);
+  const BackupKeeper::Alarms backups = keeper_.alarms();
+  const bool has_gap = awaits_backup_ || backups.has_flaw ||
+                       (slot && (slot->lost || slot->id <= numbering.last_loss()));
+  const bool log_fails = failing_ || (thread_.joinable() && stands_still());
+  status.archive_broken = has_gap || log_fails || backups.is_failing;
   status.mention(has_gap, "the archive is broken until the next backup");
-  status.mention(failing_, "it cannot archive log");
-  status.mention(backups_fail, "it cannot take or prune backups");
+  status.mention(log_fails, "it cannot archive log");
+  status.mention(backups.is_failing, "it cannot take or prune backups");
 }
+
+bool Archiver::stands_still() const { return Clock::now() > moved_.load() + kStandstillLimit; }
+
+bool Archiver::is_alone() const { return store_.is_primary() && !log_.leads_replicas(); }
 
 sql::ArchiverRow Archiver::work_done() {
   const std::scoped_lock lock(mutex_);
@@ -84,6 +99,8 @@ void Archiver::run(const std::stop_token& stop) {
   const std::stop_callback on_stop(
       stop, [&] { task->interrupt(SqlError(sqlstate::kAdminShutdown, "the node is stopping")); });
   vault_.give_up_at(stop);
+  vault_.while_moving([this] { keep_claim(); });
+  bool stood_still = false;
   for (std::string problem; !stop.stop_requested();) {
     bool has_more = false;
     try {
@@ -99,6 +116,10 @@ void Archiver::run(const std::stop_token& stop) {
       }
     }
     failing_ = !problem.empty();
+    if (!std::exchange(stood_still, stands_still()) && stood_still) {
+      spdlog::error("cannot archive log: the archive stands still at {}",
+                    log::format_position(archived_));
+    }
     if (failing_) {
       const std::scoped_lock lock(mutex_);
       ++done_.failures;
@@ -118,11 +139,10 @@ bool Archiver::step() {
   try {
     // First, so that a node which cannot reach the archive takes no claim.
     const std::optional<txn::Slot> known = store_.slots().table().find(kArchiveSlot);
-    const std::optional<ArchiveHead> head = find_head(known, Search::kIfBehind);
+    const std::optional<ArchiveHead> head = find_tail(known, Search::kIfBehind).head;
     look_at(head);
     const txn::SlotReply claim = claim_slot(known.has_value(), head);
-    has_claim_ = true;
-    const bool has_more = archive(claim.slot);
+    const bool has_more = archive(claim.slot, !std::exchange(has_claim_, true));
     if (!has_more && lags_behind(claim.saved)) {
       give_way();
     }
@@ -141,15 +161,21 @@ bool Archiver::lags_behind(Lsn saved_on_primary) {
   return Clock::now() > awaited_until_;
 }
 
-bool Archiver::archive(const txn::Slot& slot) {
+bool Archiver::archive(const txn::Slot& slot, bool is_new_claim) {
   const Lsn limit = log_.saved();
   const log::Numbering& numbering = log_.numbering();
   // This node's log may be from before a recovery, until it shows the same slot as the primary's.
   const std::optional<txn::Slot> here = store_.slots().table().find(kArchiveSlot);
-  if (!here || here->id != slot.id || slot.id <= numbering.last_loss() || limit < slot.restart) {
+  if (!here || here->id != slot.id || limit < slot.restart) {
     return false;
   }
-  ArchiveHead head = take_over(slot);
+  // Even if an operator has vouched for the slot, the log after a recovery has other numbers.
+  if (slot.id <= numbering.last_loss()) {
+    give_up_slot(last_head_);
+    return true;
+  }
+  const ArchiveTail tail = take_over(slot, is_new_claim);
+  ArchiveHead head = tail.head.value();
   if (const Lsn loss = numbering.last_loss(); std::exchange(noted_loss_, loss) != loss) {
     note_recovery();
   }
@@ -158,6 +184,7 @@ bool Archiver::archive(const txn::Slot& slot) {
   }
   const std::optional<log::Hold> hold = log_.hold(next_);
   if (!hold) {
+    do_without_log(head);
     return false;
   }
   Piece piece{next_};
@@ -166,9 +193,10 @@ bool Archiver::archive(const txn::Slot& slot) {
   const Lsn from = numbering.number_of(next_);
   const std::size_t shared = std::min<std::uint64_t>(bytes, head.end - from);
   if ((store_.is_primary() && head.end > numbering.number_of(log_.appended())) ||
-      (shared != 0 && vault_.call([cluster = cluster_, from, piece](const Vault& vault) {
-        return vault.contradicts(cluster, from, piece.records);
-      }))) {
+      (shared != 0 &&
+       vault_.call([cluster = cluster_, from, piece, names = tail.pieces](const Vault& vault) {
+         return vault.contradicts(cluster, names, from, piece.records);
+       }))) {
     vault_.vault().throw_other_history();
   }
   if (shared < bytes) {
@@ -179,7 +207,7 @@ bool Archiver::archive(const txn::Slot& slot) {
     });
     head.end = from + bytes;
     write_head(head);
-    archived_ = head.end;
+    note_archived(head.end);
     const std::scoped_lock lock(mutex_);
     ++done_.pieces;
     done_.last_piece = PieceName{from + shared, head.end}.text();
@@ -190,9 +218,30 @@ bool Archiver::archive(const txn::Slot& slot) {
     ask(Kind::kRenew, next_);
   }
   if (from + bytes == head.end) {  // So the vault is known to be of this node's history.
-    keeper_.attend(awaits_backup_);
+    keeper_.attend(head, awaits_backup_);
   }
   return bytes + log::kMaxRecordBytes > most;
+}
+
+// The log that the slot should keep is gone from this node, as after damage. Another archiver may
+// still have it, and gets some time to go on.
+void Archiver::do_without_log(const ArchiveHead& head) {
+  if (std::exchange(lacked_, head.end) != head.end) {
+    lacked_until_ = after(kStandstillLimit);
+  }
+  if (!is_alone() && Clock::now() < lacked_until_) {
+    log::throw_missing_log(next_);
+  }
+  give_up_slot(head);
+}
+
+// Otherwise another would begin the same slow work, and then lose its own claim in turn.
+void Archiver::keep_claim() try {
+  if (has_claim_) {
+    ask(Kind::kRenew);
+  }
+} catch (const SqlError& error) {
+  spdlog::debug("the archiver's claim was not renewed: {}", error.message);
 }
 
 void Archiver::give_way() {
@@ -217,45 +266,72 @@ txn::SlotReply Archiver::claim_slot(bool knows_slot, const std::optional<Archive
     return ask(Kind::kRenew);
   } catch (const SqlError& error) {
     if (error.state == sqlstate::kObjectNotInPrerequisiteState && knows_slot) {
-      // It stays lost, for every node to report, until the vault takes writes again.
-      if (head) {
-        write_head({cluster_, head->end, log_.numbering().number_of(log_.saved())});
-      }
-      ask(Kind::kDrop);
-    } else if (error.state != sqlstate::kUndefinedObject) {
+      give_up_slot(head);
+    } else if (error.state == sqlstate::kUndefinedObject) {
+      require_own_backups();
+    } else {
       throw;
     }
   }
+  has_claim_ = false;
   return ask(Kind::kCreate);
 }
 
-// A head can be lost, and an archiver that was paused can write an old one.
-std::optional<ArchiveHead> Archiver::find_head(const std::optional<txn::Slot>& slot,
-                                               Search search) {
+// The slot stays, for every node to report, until the vault takes writes again.
+void Archiver::give_up_slot(const std::optional<ArchiveHead>& head) {
+  require_own_backups();
+  if (head) {
+    const ArchiveHead broken{cluster_, head->end, log_.numbering().number_of(log_.saved())};
+    write_head(broken);
+    look_at(broken);
+  }
+  ask(Kind::kDrop);
+}
+
+void Archiver::require_own_backups() {
+  const std::optional<BackupManifest> newest = vault_.call(&Vault::newest_sound_manifest);
+  const Kinship kinship = newest ? kinship_of(*newest, log_) : Kinship::kNoConflict;
+  if (kinship == Kinship::kAhead && !store_.is_primary()) {
+    throw txn::primary_unavailable();  // It can tell once it has caught up.
+  }
+  if (kinship != Kinship::kNoConflict) {
+    vault_.vault().throw_other_history();
+  }
+}
+
+// A head can be lost or unreadable, and an archiver that was paused can write an old one.
+ArchiveTail Archiver::find_tail(const std::optional<txn::Slot>& slot, Search search) {
   const Lsn kept_from = slot ? archived_number(log_, slot->restart) : Lsn{};
   const Lsn next = log_.numbering().number_of(next_);
-  const std::optional<ArchiveHead> head =
-      vault_.call([cluster = cluster_, kept_from, next, search](const Vault& vault) {
+  ArchiveTail tail = vault_.call(
+      [cluster = cluster_, last = last_head_, kept_from, next, search](const Vault& vault) {
         const std::optional<ArchiveHead> stored = vault.sound_head();
+        if (!stored && last) {
+          if (ArchiveTail known = vault.tail(cluster, last, kept_from);
+              std::ranges::count(known.pieces, last->end, &PieceName::to) != 0) {
+            return known;
+          }
+        }
         if (!stored || stored->cluster != cluster) {
           vault.require_owner(cluster);
         }
-        const bool will_do = stored && stored->end >= kept_from &&
+        const bool will_do = stored && stored->end >= kept_from && search != Search::kAlways &&
                              (search == Search::kIfBehind || stored->end == next);
-        return will_do ? stored : vault.head_by_pieces(cluster);
+        return will_do ? ArchiveTail{stored} : vault.tail(cluster, stored, kept_from);
       });
-  if (slot && has_archived(*slot) && (!head || head->end < kept_from)) {
-    throw SqlError(sqlstate::kUndefinedFile, "{} lacks the log that has been archived up to {}",
-                   vault_.vault().name(), log::format_position(kept_from))
-        .with_hint(fmt::format("Is it mounted? To start a new archive there, drop the slot {}.",
-                               kArchiveSlot));
-  }
-  return head;
+  vault_.vault().require_reach(tail.head, archived_by(log_, slot));
+  last_head_ = tail.head;
+  return tail;
 }
 
-// Returns a head that is stored, and at or past the slot.
-ArchiveHead Archiver::take_over(const txn::Slot& slot) {
-  std::optional<ArchiveHead> head = find_head(slot, Search::kIfMoved);
+// Gives a head that is stored, and at or past the slot. After any break it looks for pieces past
+// the head, since a write that was given up may have ended well.
+ArchiveTail Archiver::take_over(const txn::Slot& slot, bool is_new_claim) {
+  ArchiveTail tail = find_tail(slot, is_new_claim ? Search::kAlways : Search::kIfMoved);
+  if (is_new_claim) {
+    require_own_backups();
+  }
+  std::optional<ArchiveHead>& head = tail.head;
   if (const Lsn kept_from = log_.numbering().number_of(slot.restart);
       !head || head->end < kept_from) {
     // A backup that is older than the archive's start is cut off from it too.
@@ -268,7 +344,7 @@ ArchiveHead Archiver::take_over(const txn::Slot& slot) {
     write_head(*head);
     look_at(head);
   }
-  return *head;
+  return tail;
 }
 
 // The vault may have the log that it gave up, and a restore of that must start past it. Archiving
@@ -291,8 +367,14 @@ void Archiver::write_head(const ArchiveHead& head) {
   vault_.call([head](const Vault& vault) { vault.write_head(head); });
 }
 
+void Archiver::note_archived(Lsn end) {
+  if (archived_.exchange(end) < end || end >= log_.numbering().number_of(log_.saved())) {
+    moved_ = Clock::now();
+  }
+}
+
 void Archiver::look_at(const std::optional<ArchiveHead>& head) {
-  archived_ = head ? head->end : Lsn{};
+  note_archived(head ? head->end : Lsn{});
   const Lsn gap_end = head ? head->gap_end : Lsn{};
   const std::vector<Lsn> backups =
       gap_end != Lsn{} ? vault_.call(&Vault::backups) : std::vector<Lsn>();

@@ -1,10 +1,11 @@
 #include "server/backup/backup_keeper.h"
 
-#include <absl/time/clock.h>
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "log/frame.h"
 #include "runtime/thread.h"
+#include "server/backup/backup_dues.h"
 #include "server/backup/page_layers.h"
 #include "server/backup/taking.h"
 
@@ -12,7 +13,9 @@ namespace baton::server {
 namespace {
 
 constexpr Duration kPauseBetweenLooks = std::chrono::seconds(1);
-constexpr Duration kLongestPauseBetweenLooks = std::chrono::minutes(1);
+constexpr Duration kUsualPauseBetweenLooks = std::chrono::minutes(1);
+// Longer than the lock of a command that was killed lasts.
+constexpr Duration kLongestQuietWait = std::chrono::minutes(1);
 // The pause doubles with each failure, up to about 8 minutes, since each may have cost a whole
 // copy.
 constexpr int kMostDoublings = 9;
@@ -20,137 +23,158 @@ constexpr Duration kAttendanceLapse = std::chrono::seconds(30);
 constexpr Duration kEndingLimit = std::chrono::seconds(2);
 // For a schedule that nobody has set, so that the nodes can first be restarted one by one.
 constexpr Duration kGraceAfterStart = std::chrono::minutes(10);
-constexpr unsigned kUsualBackupsKept = 7;
-constexpr std::size_t kMostLayers = 7;
 constexpr std::uint64_t kMemoryForEachJob = 1 << 30;
-
-struct Dues {
-  Duration until_backup = kLongestPauseBetweenLooks;
-  const char* reason = "";
-  bool may_be_incremental = false;
-  std::vector<Lsn> to_prune_to;  // The backups that stay, if others are to go.
-
-  bool has_backup() const { return until_backup <= Duration::zero(); }
-  bool has_any() const { return has_backup() || !to_prune_to.empty(); }
-};
-
-// A restore then reads at most about three times the data, and a damaged file costs a week at most.
-bool is_worth_building_on(const BackupManifest& base) {
-  std::uint64_t bytes = 0;
-  for (const PageLayer& layer : base.layers) {
-    bytes += layer.bytes;
-  }
-  return !base.layers.empty() && base.layers.size() < kMostLayers &&
-         bytes < 2 * base.layers.back().bytes;
-}
-
-// Zero for all. An operator's own backup, and so all that follows it, is never removed unasked.
-std::size_t backups_to_keep(const Config& config, const Vault& vault,
-                            std::span<const Lsn> backups) {
-  if (config.backups_kept || !backup_interval_of(config)) {
-    return config.backups_kept.value_or(0);
-  }
-  while (backups.size() > kUsualBackupsKept &&
-         unless_damaged([&] {
-           return vault.read_manifest(backups.front()).is_scheduled;
-         }).value_or(false)) {
-    backups = backups.subspan(1);
-  }
-  return backups.size();
-}
-
-Dues find_dues(const Config& config, const Vault& vault) {
-  const std::vector<Lsn> backups = vault.backups();
-  if (vault.sound_head().value_or(ArchiveHead()).gap_end >
-      (backups.empty() ? Lsn{} : backups.back())) {
-    return {Duration::zero(), "the archive has a gap"};
-  }
-  const std::optional<BackupManifest> newest =
-      backups.empty() ? std::nullopt
-                      : unless_damaged([&] { return vault.read_manifest(backups.back()); });
-  Dues dues{.reason = "one is due", .may_be_incremental = newest && is_worth_building_on(*newest)};
-  if (const auto interval = backup_interval_of(config)) {
-    // One that a wrong clock has dated far ahead must not put the next off.
-    const std::chrono::microseconds age(
-        std::abs(absl::ToUnixMicros(absl::Now()) - (newest ? newest->began : 0)));
-    dues.until_backup = std::min<Duration>(dues.until_backup, *interval - age);
-  }
-  // The newest is read back first, so it must be in today's form.
-  if (const std::size_t kept = backups_to_keep(config, vault, backups);
-      kept != 0 && backups.size() > kept && newest && !newest->layers.empty()) {
-    dues.to_prune_to.assign(backups.end() - kept, backups.end());
-  }
-  return dues;
-}
-
-// Reading all that stay, as the command does, would cost each day what they cost together.
-void prune(const Vault& vault, Depot::Lock& lock, const std::vector<Lsn>& kept,
-           const BackupOrder& order) {
-  BackupChecker(vault, order.jobs, order.stop).check(vault.read_manifest(kept.back()));
-  vault.remove_before(kept.front(), lock);
-  spdlog::info("removed the backups and the log before {}", log::format_position(kept.front()));
-}
-
-// Returns how long nothing will be due. The backup after damage is a full one.
-Duration keep_backups(const Config& config, bool has_met_damage, const std::stop_token& stop) {
-  runtime::describe_thread("backup", runtime::Priority::kQueries);
-  const Vault vault(config.archive, stop);
-  if (const Dues dues = find_dues(config, vault); !dues.has_any()) {
-    return dues.until_backup;
-  }
-  const Vault::Lock lock = vault.begin_change(Depot::Waits::kNo);
-  if (!lock) {
-    return kPauseBetweenLooks;
-  }
-  BackupOrder order{.jobs = std::clamp<std::size_t>(memory_of(config) / kMemoryForEachJob, 1, 4),
-                    .is_scheduled = true,
-                    .stop = stop};
-  if (const Dues dues = find_dues(config, vault); dues.has_backup()) {
-    spdlog::info("taking a backup, since {}", dues.reason);
-    order.is_incremental = dues.may_be_incremental && !has_met_damage;
-    const TakenBackup taken = take_backup(config, vault, *lock, order);
-    spdlog::info("backed up {} at {}", taken.node, log::format_position(taken.manifest.facts.end));
-  }
-  if (const Dues dues = find_dues(config, vault); !dues.to_prune_to.empty()) {
-    prune(vault, *lock, dues.to_prune_to, order);
-  }
-  return kPauseBetweenLooks;
-}
 
 }  // namespace
 
+// The work itself, one round at a time. It outlives the keeper if it hangs.
+class BackupKeeper::Rounds {
+ public:
+  Rounds(Config config, const std::stop_token& stop)
+      : config_(std::move(config)), stop_(stop), vault_(config_.archive, stop) {}
+
+  const Config& config() const { return config_; }
+  Alarms alarms() const { return {has_flaw_, is_held_up_}; }
+  // While it copies, the nodes may have nothing to send for a long time, and have limits of their
+  // own.
+  bool is_copying() const { return is_copying_; }
+  std::uint64_t progress() const { return vault_.depot().progress(); }
+
+  // Returns how long nothing will be due.
+  Duration run(Schedule schedule, const ArchiveHead& head) {
+    runtime::describe_thread("backup", runtime::Priority::kQueries);
+    const auto look = [&] { return note(find_dues(config_, schedule, vault_, head)); };
+    const Deadline began = Clock::now();
+    BackupDues dues = look();
+    const Duration looking = Clock::now() - began;  // A large folder is listed less often.
+    if (!dues.has_any()) {
+      end_round(dues);
+      return std::min(dues.until_backup, dues.has_backups
+                                             ? std::max(kUsualPauseBetweenLooks, 20 * looking)
+                                             : kPauseBetweenLooks);
+    }
+    const Vault::Lock lock = vault_.begin_change(Depot::Waits::kNo);
+    if (!lock) {
+      wait_for_lock();
+      return std::max(kPauseBetweenLooks, 4 * looking);
+    }
+    const std::size_t jobs = std::clamp<std::size_t>(memory_of(config_) / kMemoryForEachJob, 1, 4);
+    BackupChecker checker(vault_, jobs, stop_);
+    if (dues = look(); dues.has_backup()) {
+      take(dues, jobs, checker, *lock);
+      dues = look();
+    }
+    if (!dues.flaw.empty()) {
+      throw SqlError(sqlstate::kDataCorrupted, "even after a backup, {}", dues.flaw);
+    }
+    if (!dues.to_prune_to.empty()) {
+      prune(dues.to_prune_to, checker, *lock);
+    }
+    end_round(dues);
+    return kPauseBetweenLooks;
+  }
+
+ private:
+  BackupDues note(BackupDues dues) {
+    if (!has_flaw_.exchange(!dues.flaw.empty()) && has_flaw_) {
+      spdlog::error("the newest commits cannot be restored until the next backup: {}", dues.flaw);
+    }
+    return dues;
+  }
+
+  void hold_up(const std::string& obstacle) {
+    if (!is_held_up_.exchange(!obstacle.empty()) && is_held_up_) {
+      spdlog::error("cannot take or prune backups: {}", obstacle);
+    }
+  }
+
+  void end_round(const BackupDues& dues) {
+    waits_since_ = kNever;
+    hold_up(dues.obstacle.empty()
+                ? ""
+                : dues.obstacle + ". That may be a backup by hand, so use baton backup prune");
+  }
+
+  void wait_for_lock() {
+    waits_since_ = std::min(waits_since_, Clock::now());
+    const auto interval = backup_interval_of(config_);
+    const Duration waited = Clock::now() - waits_since_;
+    if (waited > kLongestQuietWait || (interval && waited > 3 * *interval)) {
+      hold_up("another backup or prune keeps the lock of " + vault_.name());
+    }
+  }
+
+  void take(const BackupDues& dues, std::size_t jobs, BackupChecker& checker, Depot::Lock& lock) {
+    spdlog::info("taking a backup, since {}", dues.flaw.empty() ? "one is due" : dues.flaw);
+    BackupOrder order{.jobs = jobs, .is_scheduled = true, .stop = stop_};
+    if (dues.may_be_incremental) {
+      order.base = find_sound_base(vault_, checker);
+    }
+    is_copying_ = true;
+    const absl::Cleanup has_copied = [&] { is_copying_ = false; };
+    const TakenBackup taken = take_backup(config_, vault_, lock, order);
+    spdlog::info("backed up {} at {}", taken.node, log::format_position(taken.manifest.facts.end));
+  }
+
+  // Reading all that stay, as the command does, would cost each day what they cost together.
+  void prune(const std::vector<Lsn>& kept, BackupChecker& checker, Depot::Lock& lock) {
+    checker.check(vault_.read_manifest(kept.back()));
+    vault_.remove_before(kept.front(), lock);
+    spdlog::info("removed the backups and the log before {}", log::format_position(kept.front()));
+  }
+
+  const Config config_;
+  const std::stop_token stop_;
+  const Vault vault_;
+  Deadline waits_since_ = kNever;
+  std::atomic<bool> has_flaw_ = false;
+  std::atomic<bool> is_held_up_ = false;
+  std::atomic<bool> is_copying_ = false;
+};
+
+BackupKeeper::BackupKeeper(Config config)
+    : rounds_(std::make_shared<Rounds>(std::move(config), ending_.get_token())) {}
+
 BackupKeeper::~BackupKeeper() {
-  thread_.request_stop();
+  ending_.request_stop();
   if (outcome_.valid() && outcome_.wait_for(kEndingLimit) != std::future_status::ready) {
     thread_.detach();
   }
 }
 
-void BackupKeeper::attend(bool has_gap) {
+void BackupKeeper::attend(const ArchiveHead& head, bool has_gap) {
   const std::scoped_lock lock(mutex_);
   attended_ = Clock::now();
   collect();
-  if (std::exchange(had_gap_, has_gap) != has_gap) {
-    next_attempt_ = {};
+  if (outcome_.valid()) {
+    const std::uint64_t progress = rounds_->progress();
+    if (std::exchange(progress_, progress) != progress || rounds_->is_copying()) {
+      progressed_ = attended_;
+    }
+    if (!std::exchange(hangs_, attended_ > progressed_ + kLongestQuietWait) && hangs_) {
+      spdlog::error("cannot take or prune backups: their folder does not answer");
+    }
+    return;
   }
-  if (!has_gap && !config_.backups_kept &&
-      (config_.backup_interval.empty() ? attended_ < started_ + kGraceAfterStart
-                                       : !backup_interval_of(config_))) {
-    failures_ = 0;
-  } else if (!outcome_.valid() && attended_ >= next_attempt_) {
-    std::packaged_task<Duration(const std::stop_token&)> work(
-        [config = config_, has_met_damage = has_met_damage_](const std::stop_token& stop) {
-          return keep_backups(config, has_met_damage, stop);
-        });
-    outcome_ = work.get_future();
-    thread_ = std::jthread(std::move(work));
+  if (std::exchange(had_gap_, has_gap) == has_gap && attended_ < next_attempt_) {
+    return;
   }
+  const Config& config = rounds_->config();
+  const Schedule schedule{config.backups_kept || !config.backup_interval.empty() ||
+                          attended_ >= started_ + kGraceAfterStart};
+  std::packaged_task<Duration()> work(
+      [rounds = rounds_, schedule, head] { return rounds->run(schedule, head); });
+  outcome_ = work.get_future();
+  progressed_ = attended_;
+  thread_ = std::jthread(std::move(work));
 }
 
-bool BackupKeeper::is_failing() {
+BackupKeeper::Alarms BackupKeeper::alarms() {
   const std::scoped_lock lock(mutex_);
   collect();
-  return failures_ > 0 && Clock::now() < attended_ + kAttendanceLapse;
+  Alarms alarms = rounds_->alarms();
+  alarms.is_failing |= failures_ > 0 || hangs_;
+  return Clock::now() < attended_ + kAttendanceLapse ? alarms : Alarms();
 }
 
 void BackupKeeper::collect() {
@@ -158,13 +182,11 @@ void BackupKeeper::collect() {
     return;
   }
   thread_.join();
+  hangs_ = false;
   try {
     next_attempt_ = after(outcome_.get());
-    has_met_damage_ = false;
     failures_ = 0;
   } catch (const std::exception& error) {
-    const auto* known = dynamic_cast<const SqlError*>(&error);
-    has_met_damage_ |= known != nullptr && is_damage(*known);
     spdlog::error("cannot take or prune backups: {}", error.what());
     next_attempt_ = after(kPauseBetweenLooks * (1 << std::min(++failures_, kMostDoublings)));
   }

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/parallel.h"
 #include "server/admin.h"
 #include "server/backup/backup_parts.h"
@@ -11,6 +13,24 @@ namespace baton::server {
 namespace {
 
 using pages::ShardSet;
+
+constexpr int kMostFailuresInASlice = 16;
+constexpr Duration kShardSearchLimit = std::chrono::seconds(20);
+constexpr Duration kShardSearchPause = std::chrono::milliseconds(500);
+
+bool has_page_servers(const Config& any_node) {
+  return any_node.cluster && any_node.cluster->page_copies != 0;
+}
+
+PageGatherer::Holders page_holders(const Config& any_node) {
+  PageGatherer::Holders holders;
+  for (const cluster::NodeStatus& node : query_cluster(any_node)) {
+    for (const unsigned shard : node.shards) {
+      holders[node.name] = holders[node.name] | pages::only(shard);
+    }
+  }
+  return holders;
+}
 
 // Each shard goes to the holder that has got fewest. The same holders get the same shards each
 // time, and so know which of their pages are settled. Nothing if a shard has no holder.
@@ -39,8 +59,12 @@ std::optional<PageGatherer::Holders> deal_out(ShardSet shards,
 // Several servers' pages are stored by eighths of the shards, so that a server that is restored
 // need not read the others'.
 PageGatherer::PageGatherer(const Config& any_node, const Vault& vault, const BackupOrder& order,
-                           Holders holders)
-    : any_node_(any_node), vault_(vault), order_(order), holders_(std::move(holders)) {
+                           const std::string& source)
+    : any_node_(any_node),
+      vault_(vault),
+      order_(order),
+      holders_(has_page_servers(any_node) ? page_holders(any_node)
+                                          : Holders{{source, ShardSet::kAll}}) {
   const std::optional<Holders> dealt = deal_out(ShardSet::kAll, holders_);
   if (!dealt) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -67,7 +91,7 @@ PageLayer PageGatherer::gather(const std::string& copy, Lsn since, Lsn redo) {
       const auto& [node, shards] = shares_[i];
       PartRun& run = layer.runs[i] = {.first = (i + 1) << 32, .shards = shards};
       BackupPartsWriter parts(vault_, copy, run.first, order_.jobs / at_once, order_.part_bytes());
-      fetch(node, {shards, {}, since, redo}, holders_, [&](std::string_view batch) {
+      fetch(node, {shards, {}, since, redo}, {}, [&](std::string_view batch) {
         if (is_given_up_ || stop.stop_requested()) {
           throw SqlError(sqlstate::kQueryCanceled, "the backup has been given up");
         }
@@ -81,7 +105,34 @@ PageLayer PageGatherer::gather(const std::string& copy, Lsn since, Lsn redo) {
   return layer;
 }
 
-void PageGatherer::fetch(const std::string& node, pages::PageSelection selection, Holders others,
+PageGatherer::Holders PageGatherer::current_holders() const try {
+  return page_holders(any_node_);
+} catch (const std::exception& error) {
+  spdlog::debug("the backup goes by where the shards were: {}", error.what());
+  return holders_;
+}
+
+// A server that has failed may only have let one shard go, or have restarted. So it is asked again
+// if the others will not do.
+std::optional<PageGatherer::Holders> PageGatherer::deal_again(ShardSet shards,
+                                                              const Failures& failures,
+                                                              bool may_pass) {
+  if (!has_page_servers(any_node_)) {
+    return std::nullopt;
+  }
+  Holders others = current_holders();
+  std::erase_if(others, [&](const auto& each) { return failures.nodes.contains(each.first); });
+  std::optional<Holders> dealt = deal_out(shards, others);
+  const Deadline limit = after(kShardSearchLimit);
+  while (!dealt && may_pass && failures.count <= kMostFailuresInASlice && !is_given_up_ &&
+         Clock::now() < limit) {
+    std::this_thread::sleep_for(kShardSearchPause);
+    dealt = deal_out(shards, current_holders());
+  }
+  return dealt;
+}
+
+void PageGatherer::fetch(const std::string& node, pages::PageSelection selection, Failures failures,
                          TakeBatch take) {
   replication::LogProof proof;
   const absl::Cleanup keep_proof = [&] {
@@ -100,18 +151,25 @@ void PageGatherer::fetch(const std::string& node, pages::PageSelection selection
           if (ByteReader in(batch);
               in.fixed<pages::PageBatch::Kind>() == pages::PageBatch::Kind::kSlice) {
             selection.from = pages::slice_end(in.varint<PageId>());
+            failures = {};
           }
         });
   } catch (const std::exception& error) {
-    others.erase(node);
-    const std::optional<Holders> dealt = deal_out(selection.shards, others);
-    if (is_storing || !dealt) {
+    if (is_storing) {
+      throw;
+    }
+    failures.nodes.insert(node);
+    ++failures.count;
+    const auto* known = dynamic_cast<const SqlError*>(&error);
+    const std::optional<Holders> dealt =
+        deal_again(selection.shards, failures, known == nullptr || !is_damage(*known));
+    if (!dealt) {
       throw;
     }
     spdlog::warn("the backup goes on without {}: {}", node, error.what());
     for (const auto& [other, shards] : *dealt) {
       selection.shards = shards;
-      fetch(other, selection, others, take);
+      fetch(other, selection, failures, take);
     }
   }
 }

@@ -1,8 +1,9 @@
 // Stores one backup's pages, from a node that has them all or from several page servers at once. If
-// a server fails, another that has its shards goes on from the same slice.
+// a server fails or lets a shard go, those that have its shards by then go on from the same slice.
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "base/thread_mutex.h"
 #include "server/backup/taking.h"
@@ -13,9 +14,9 @@ class PageGatherer {
  public:
   using Holders = std::map<std::string, pages::ShardSet>;
 
-  // Throws SqlError if nobody has some shard.
+  // Throws SqlError if nobody has some shard. `source` serves if there are no page servers.
   PageGatherer(const Config& any_node, const Vault& vault, const BackupOrder& order,
-               Holders holders);
+               const std::string& source);
 
   // Blocks.
   PageLayer gather(const std::string& copy, Lsn since, Lsn redo);
@@ -28,8 +29,17 @@ class PageGatherer {
   using Shares = std::vector<std::pair<std::string, pages::ShardSet>>;
   using TakeBatch = absl::FunctionRef<void(std::string_view)>;
 
-  void fetch(const std::string& node, pages::PageSelection selection, Holders others,
+  // What has gone wrong since a share last got a slice further.
+  struct Failures {
+    std::set<std::string> nodes;
+    int count = 0;
+  };
+
+  void fetch(const std::string& node, pages::PageSelection selection, Failures failures,
              TakeBatch take);
+  std::optional<Holders> deal_again(pages::ShardSet shards, const Failures& failures,
+                                    bool may_pass);
+  Holders current_holders() const;
 
   const Config& any_node_;
   const Vault& vault_;

@@ -206,11 +206,11 @@ const BackupChecker::Contents& BackupChecker::contents_of(const PageLayer& layer
   return layers_.at(layer.copy);
 }
 
-void BackupChecker::check(const BackupManifest& manifest) {
+void BackupChecker::check(const BackupManifest& manifest, SeeChunk see_chunk) {
   std::erase_if(layers_, [&](const auto& known) {
     return std::ranges::count(manifest.layers, known.first, &PageLayer::copy) == 0;
   });
-  read_backup_chunks(vault_, manifest, jobs_, [](std::string_view /*chunk*/) {});
+  read_backup_chunks(vault_, manifest, jobs_, see_chunk);
   PageSet missing = contents_of(manifest.layers.front()).listed;
   for (const PageLayer& layer : manifest.layers) {
     missing.remove_all(contents_of(layer).stored);

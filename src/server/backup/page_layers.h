@@ -42,7 +42,8 @@ class BackupChecker {
       : vault_(vault), jobs_(jobs), stop_(std::move(stop)) {}
 
   // Throws SqlError unless a restore would find all that it needs.
-  void check(const BackupManifest& manifest);
+  using SeeChunk = absl::FunctionRef<void(std::string_view)>;
+  void check(const BackupManifest& manifest, SeeChunk see_chunk = [](std::string_view) {});
 
  private:
   struct Contents {

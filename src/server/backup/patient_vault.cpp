@@ -35,10 +35,14 @@ void PatientVault::run(std::function<void()> work) {
 }
 
 void PatientVault::await_call() {
-  std::uint64_t answers = vault_->depot().answers();
+  Deadline next_action = after(1s);
   while (running_.valid() && running_.wait_for(kPollInterval) != std::future_status::ready) {
-    if (!stop_.stop_requested() && answers != vault_->depot().answers()) {
-      answers = vault_->depot().answers();
+    if (const std::uint64_t progress = vault_->depot().progress();
+        std::exchange(progress_, progress) != progress && !stop_.stop_requested()) {
+      if (Clock::now() >= next_action) {
+        while_moving_();
+        next_action = after(1s);
+      }
       limit_ = after(kCallLimit);
     }
     limit_ = stop_.stop_requested() ? std::min(limit_, after(kLimitAfterStop)) : limit_;

@@ -24,6 +24,8 @@ class PatientVault {
   // For what needs no disk.
   const Vault& vault() const { return *vault_; }
   void give_up_at(std::stop_token stop) { stop_ = std::move(stop); }
+  // It runs on the caller's thread, about once a second, while a long call makes progress.
+  void while_moving(std::function<void()> action) { while_moving_ = std::move(action); }
 
   // `work` takes the vault, and must own all else that it uses. Throws SqlError (58030) if it, or
   // an earlier call, makes no progress for some time.
@@ -43,9 +45,11 @@ class PatientVault {
   std::stop_source ending_;
   const std::shared_ptr<const Vault> vault_;
   std::stop_token stop_;
+  std::function<void()> while_moving_ = [] {};
   std::thread thread_;
   std::future<void> running_;
   Deadline limit_{};  // Of that call.
+  std::uint64_t progress_ = 0;
 };
 
 }  // namespace baton::server

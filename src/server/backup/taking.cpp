@@ -9,6 +9,7 @@
 
 #include "server/admin.h"
 #include "server/backup/backup_parts.h"
+#include "server/backup/lineage.h"
 #include "server/backup/page_gatherer.h"
 
 namespace baton::server {
@@ -63,23 +64,9 @@ std::string choose_source(const Config& any_node, const std::string& named) {
                  named.empty() ? "" : " called " + named);
 }
 
-Lsn newest_position(const Vault& vault) {
+Lsn newest_position(const Vault& vault, const ArchiveTail& tail) {
   const std::vector<Lsn> backups = vault.backups();
-  return std::max(vault.head_by_pieces(0).value_or(ArchiveHead()).end,
-                  backups.empty() ? Lsn{} : backups.back());
-}
-
-PageGatherer::Holders page_holders(const Config& any_node, const std::string& source) {
-  if (!any_node.cluster || any_node.cluster->page_copies == 0) {
-    return {{source, pages::ShardSet::kAll}};
-  }
-  PageGatherer::Holders holders;
-  for (const cluster::NodeStatus& node : query_cluster(any_node)) {
-    for (const unsigned shard : node.shards) {
-      holders[node.name] = holders[node.name] | pages::only(shard);
-    }
-  }
-  return holders;
+  return std::max(tail.head.value_or(ArchiveHead()).end, backups.empty() ? Lsn{} : backups.back());
 }
 
 BackupManifest newest_manifest(const Vault& vault) {
@@ -90,11 +77,11 @@ BackupManifest newest_manifest(const Vault& vault) {
 }
 
 BackupManifest copy_node(const Config& any_node, const std::string& source, const Vault& vault,
-                         const BackupOrder& order) try {
+                         const BackupOrder& order, Seam& seam) try {
   BackupManifest manifest{.began = absl::ToUnixMicros(absl::Now()),
                           .is_scheduled = order.is_scheduled};
-  BackupManifest base = order.is_incremental ? newest_manifest(vault) : BackupManifest();
-  PageGatherer pages(any_node, vault, order, page_holders(any_node, source));
+  BackupManifest base = order.base;
+  PageGatherer pages(any_node, vault, order, source);
   const std::string copy = vault.begin_copy();
   replication::Channel channel = call_for_backup(any_node, source);
   replication::BackupLogReceiver log(channel, base.proof, any_node.backup_rate);
@@ -109,6 +96,7 @@ BackupManifest copy_node(const Config& any_node, const std::string& source, cons
   BackupPartsWriter parts(vault, copy, 0, 1, order.part_bytes());
   const auto take_chunk = [&](std::string_view chunk) {
     order.throw_if_stopped();
+    seam.see(chunk);
     parts.add(chunk);
   };
   do {
@@ -128,17 +116,54 @@ BackupManifest copy_node(const Config& any_node, const std::string& source, cons
 
 }  // namespace
 
+BackupManifest find_sound_base(const Vault& vault, BackupChecker& checker) try {
+  BackupManifest base = newest_manifest(vault);
+  if (!base.layers.empty()) {
+    checker.check(base);
+  }
+  return base;
+} catch (const SqlError& error) {
+  if (!is_damage(error)) {
+    throw;
+  }
+  spdlog::warn("the newest backup cannot be built on: {}", error.message);
+  return {};
+}
+
+// A replica may not yet know that the slot has been dropped.
+void require_archive_in_place(const Config& any_node, const Vault& vault,
+                              const std::string& named) {
+  if (!any_node.archive.is_at(vault.name())) {
+    return;
+  }
+  const std::vector<cluster::NodeStatus> nodes = query_cluster(any_node, named);
+  const auto best = std::ranges::max_element(nodes, {}, [](const cluster::NodeStatus& node) {
+    return std::tuple(node.serving, node.role == "primary", node.published);
+  });
+  const Lsn archived = best == nodes.end() ? Lsn{} : best->archived;
+  if (const auto head = vault.sound_head(); !head || head->end < archived) {
+    vault.require_reach(vault.tail(0, head).head, archived);
+  }
+}
+
 TakenBackup take_backup(const Config& any_node, const Vault& vault, Depot::Lock& lock,
                         const BackupOrder& order) {
-  const Lsn newest = newest_position(vault);
+  require_archive_in_place(any_node, vault, order.node);
+  const ArchiveTail tail = vault.tail(0, vault.sound_head());
+  const Lsn newest = newest_position(vault, tail);
+  const BackupManifest last = newest_manifest(vault);
+  Seam seam(vault, tail.pieces.empty() ? std::nullopt : std::optional(tail.pieces.back()));
   const std::string source = choose_source(any_node, order.node);
   BackupManifest manifest;
   try {
-    manifest = copy_node(any_node, source, vault, order);
+    manifest = copy_node(any_node, source, vault, order, seam);
     vault.require_owner(manifest.facts.cluster);
-    if (manifest.facts.end < newest) {  // Backups are ordered by position.
+    // Backups are ordered by position. Those of two histories may share a folder that has no log.
+    if (manifest.facts.end < newest || seam.is_torn(manifest) ||
+        (tail.head && has_parted_from(manifest, last))) {
       vault.throw_other_history();
     }
+    manifest.facts.has_archive &= tail.head || any_node.archive.is_at(vault.name());
   } catch (const SqlError&) {
     try {
       vault.remove_strays(lock);  // They may have filled the disk that the archive needs.
@@ -147,7 +172,7 @@ TakenBackup take_backup(const Config& any_node, const Vault& vault, Depot::Lock&
     }
     throw;
   }
-  if (const BackupManifest last = newest_manifest(vault); last.facts.end == manifest.facts.end) {
+  if (last.facts.end == manifest.facts.end) {
     manifest.is_scheduled &= last.is_scheduled;  // It takes that one's place.
   }
   vault.finish_backup(manifest, lock);

@@ -4,7 +4,7 @@
 #include <stop_token>
 #include <string>
 
-#include "server/backup/vault.h"
+#include "server/backup/page_layers.h"
 #include "server/config.h"
 
 namespace baton::server {
@@ -12,7 +12,9 @@ namespace baton::server {
 struct BackupOrder {
   std::string node;  // Empty for the one that commits depend on least.
   std::size_t jobs = 4;
-  bool is_incremental = false;  // It is full all the same if the newest cannot be built on.
+  // From find_sound_base(), for an incremental one. It is full all the same if that is of another
+  // history.
+  BackupManifest base;
   bool is_scheduled = false;
   std::stop_token stop;
 
@@ -29,6 +31,13 @@ struct TakenBackup {
   std::string node;
   BackupManifest manifest;
 };
+
+// The newest backup, once all of it has been read back. Otherwise an empty manifest.
+BackupManifest find_sound_base(const Vault& vault, BackupChecker& checker);
+
+// Throws if the vault is that node's archive_dir, but lacks what the cluster has archived, as an
+// empty mount point does. Changes nothing.
+void require_archive_in_place(const Config& any_node, const Vault& vault, const std::string& named);
 
 // `lock` is from Vault::begin_change(). If this throws, the earlier backups are unchanged.
 TakenBackup take_backup(const Config& any_node, const Vault& vault, Depot::Lock& lock,

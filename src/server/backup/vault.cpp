@@ -1,5 +1,6 @@
 #include "server/backup/vault.h"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/crypto.h"
 #include "log/file_format.h"
+#include "log/frame.h"
 
 namespace baton::server {
 namespace {
@@ -18,15 +20,18 @@ constexpr const char* kOldDraftDir = "unfinished";
 constexpr const char* kLogDir = "log";
 constexpr const char* kHeadFile = "log/head";
 constexpr const char* kBackupsDir = "backups";
+constexpr const char* kTakenDir = "taken";
 constexpr const char* kPartsDir = "parts";
 constexpr const char* kForksDir = "forks";
 constexpr std::uint64_t kLongestPieceBytes = 16 << 20;
+constexpr std::size_t kPiecesRemovedAtOnce = 1000;
 
 std::string inside(std::string_view folder, std::string_view name) {
   return fmt::format("{}/{}", folder, name);
 }
 std::string backup_dir(Lsn backup) { return inside(kBackupsDir, log::numbered_name(raw(backup))); }
 std::string manifest_file(Lsn backup) { return inside(backup_dir(backup), "manifest"); }
+std::string receipt_file(Lsn backup) { return inside(kTakenDir, log::numbered_name(raw(backup))); }
 std::string old_data_dir(Lsn backup) { return inside(backup_dir(backup), "data"); }
 std::string piece_file(PieceName name) { return inside(kLogDir, name.text()); }
 std::string part_file(const std::string& copy, std::uint64_t number) {
@@ -58,6 +63,21 @@ std::optional<PieceName> parse_piece_name(std::string_view name) {
   return from && to && from < to ? std::optional(PieceName{Lsn{*from}, Lsn{*to}}) : std::nullopt;
 }
 
+std::set<Lsn> positions_in(const Depot& depot, const char* folder) {
+  std::set<Lsn> positions;
+  depot.for_each(folder, "", [&](const std::string& name) {
+    if (const auto position = log::parse_numbered_name(name)) {
+      positions.insert(Lsn{*position});
+    }
+  });
+  return positions;
+}
+
+ArchiveHead decode_head(std::string_view body) {
+  ByteReader in(body);
+  return {in.varint(), in.varint<Lsn>(), in.varint<Lsn>()};
+}
+
 [[noreturn]] void throw_foreign(const std::string& full_name) {
   throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{} belongs to another cluster",
                  full_name)
@@ -83,29 +103,29 @@ Vault::Contents Vault::read(const std::string& name, std::string buffer) const {
   return {bytes.substr(kOldFormat.size(), checked - kOldFormat.size()), true};
 }
 
-std::optional<ArchiveHead> Vault::read_head() const {
-  if (!depot_->exists(kHeadFile) && pieces().empty()) {
-    return std::nullopt;
+std::optional<ArchiveHead> Vault::read_head() const try {
+  return decode_head(read(kHeadFile).body);
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kUndefinedFile || depot_->exists(kHeadFile) || !pieces().empty()) {
+    throw;
   }
-  const std::string body = read(kHeadFile).body;
-  ByteReader in(body);
-  return ArchiveHead{in.varint(), in.varint<Lsn>(), in.varint<Lsn>()};
+  return std::nullopt;
 }
 
 std::optional<ArchiveHead> Vault::sound_head() const {
-  return unless_damaged([&] { return read_head(); }).value_or(std::nullopt);
+  return unless_damaged([&] { return decode_head(read(kHeadFile).body); });
 }
 
-std::optional<ArchiveHead> Vault::head_by_pieces(std::uint64_t cluster) const {
-  std::optional<ArchiveHead> head = sound_head();
-  for (const PieceName piece : pieces(head ? head->end : Lsn{})) {
+ArchiveTail Vault::tail(std::uint64_t cluster, std::optional<ArchiveHead> head, Lsn wanted) const {
+  std::vector<PieceName> found = pieces(head ? std::min(head->end, wanted) : Lsn{});
+  for (const PieceName piece : found) {
     if (!head) {
       head = {cluster, piece.from, backups().empty() ? Lsn{} : piece.from};
     }
     head->gap_end = std::max(head->gap_end, piece.from > head->end ? piece.from : Lsn{});
     head->end = std::max(head->end, piece.to);
   }
-  return head;
+  return {head, std::move(found)};
 }
 
 void Vault::begin_log() const { depot_->make_folder(kLogDir); }
@@ -124,18 +144,19 @@ std::vector<PieceName> Vault::pieces(Lsn wanted) const {
   const std::string after =
       raw(wanted) > kLongestPieceBytes ? log::numbered_name(raw(wanted) - kLongestPieceBytes) : "";
   std::vector<PieceName> found;
-  for (const std::string& name : depot_->list(kLogDir, after)) {
+  depot_->for_each(kLogDir, after, [&](const std::string& name) {
     if (const std::optional<PieceName> piece = parse_piece_name(name)) {
       found.push_back(*piece);
     }
-  }
+  });
+  std::ranges::sort(found);
   return found;
 }
 
 Piece Vault::read_piece(std::uint64_t cluster, PieceName name) const {
   const std::string body = read(piece_file(name)).body;
   ByteReader in(body);
-  if (in.varint() != cluster) {
+  if (in.varint() != cluster && cluster != 0) {
     throw_foreign(depot_->full_name(piece_file(name)));
   }
   const auto from = in.varint<Lsn>();
@@ -153,8 +174,9 @@ void Vault::write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) con
   depot_->put(file, put_in_envelope(key_, file, start, piece.records));
 }
 
-bool Vault::contradicts(std::uint64_t cluster, Lsn from, std::string_view records) const {
-  return std::ranges::any_of(pieces(from), [&](PieceName name) {
+bool Vault::contradicts(std::uint64_t cluster, std::span<const PieceName> names, Lsn from,
+                        std::string_view records) const {
+  return std::ranges::any_of(names, [&](PieceName name) {
     const Lsn first = std::max(from, name.from);
     const Lsn last = std::min(from + records.size(), name.to);
     const std::optional<Piece> piece =
@@ -167,27 +189,31 @@ bool Vault::contradicts(std::uint64_t cluster, Lsn from, std::string_view record
 // Keeps the newest piece, which shows what history the log is of. It goes by the stem, so that what
 // a killed archiver was writing goes too.
 void Vault::remove_log_before(Lsn end) const {
-  const std::vector<PieceName> later = pieces(end);
-  const std::vector<PieceName> newest = later.empty() ? pieces() : later;
-  end = newest.empty() ? end : std::min(end, newest.back().from);
+  std::optional<PieceName> newest;
+  depot_->for_each(kLogDir, "", [&](const std::string& name) {
+    newest = std::max(newest, parse_piece_name(name));
+  });
+  end = newest ? std::min(end, newest->from) : end;
   std::vector<std::string> unwanted;
-  for (const std::string& name : depot_->list(kLogDir)) {
+  depot_->for_each(kLogDir, "", [&](const std::string& name) {
     if (const auto piece = parse_piece_name(name.substr(0, name.find('.')));
         piece && piece->to <= end) {
       unwanted.push_back(inside(kLogDir, name));
     }
-  }
+    if (unwanted.size() == kPiecesRemovedAtOnce) {
+      depot_->remove(std::exchange(unwanted, {}));
+    }
+  });
   depot_->remove(unwanted);
 }
 
+// A receipt follows its manifest, so the receipts are listed first. Backups are pruned from the
+// oldest on, so a receipt from before every manifest is only a leftover.
 std::vector<Lsn> Vault::backups() const {
-  std::vector<Lsn> ends;
-  for (const std::string& name : depot_->list(kBackupsDir)) {
-    if (const auto end = log::parse_numbered_name(name)) {
-      ends.push_back(Lsn{*end});
-    }
-  }
-  return ends;
+  const std::set<Lsn> taken = positions_in(*depot_, kTakenDir);
+  std::set<Lsn> ends = positions_in(*depot_, kBackupsDir);
+  ends.insert(taken.lower_bound(ends.empty() ? Lsn{} : *ends.begin()), taken.end());
+  return {ends.begin(), ends.end()};
 }
 
 BackupManifest Vault::read_manifest(Lsn backup) const {
@@ -197,6 +223,32 @@ BackupManifest Vault::read_manifest(Lsn backup) const {
     throw_damaged(depot_->full_name(manifest_file(backup)));
   }
   return manifest;
+}
+
+std::optional<BackupManifest> Vault::newest_sound_manifest() const {
+  std::optional<BackupManifest> found;
+  for (std::vector<Lsn> left = backups(); !found && !left.empty(); left.pop_back()) {
+    found = unless_damaged([&] { return read_manifest(left.back()); });
+  }
+  return found;
+}
+
+void Vault::require_parts(const BackupManifest& manifest) const {
+  for (const PageLayer& layer : manifest.layers) {
+    const std::vector<std::string> stored = depot_->list(inside(kPartsDir, layer.copy));
+    std::vector<PartRun> runs = layer.runs;
+    if (&layer == &manifest.layers.front()) {
+      runs.push_back({0, manifest.log_parts});
+    }
+    for (const PartRun& run : runs) {
+      for (std::uint64_t number = run.first; number < run.first + run.count; ++number) {
+        if (!std::ranges::binary_search(stored, log::numbered_name(number))) {
+          throw SqlError(sqlstate::kUndefinedFile, "{} is missing",
+                         depot_->full_name(part_file(layer.copy, number)));
+        }
+      }
+    }
+  }
 }
 
 std::string Vault::read_part(const std::string& copy, std::uint64_t number,
@@ -239,16 +291,21 @@ void Vault::finish_backup(const BackupManifest& manifest, Depot::Lock& lock) con
   const std::string file = manifest_file(manifest.facts.end);
   const std::string claim = claim_file(manifest.layers.front().copy, manifest.facts.end);
   depot_->put(claim, put_in_envelope(key_, claim, body));
-  try {
-    lock.confirm();
-  } catch (const SqlError&) {
-    depot_->remove({claim});
-    throw;
-  }
-  depot_->put_with_folder(file, put_in_envelope(key_, file, body));
+  do {
+    try {
+      lock.confirm();
+    } catch (const SqlError&) {
+      depot_->remove({claim});
+      throw;
+    }
+  } while (!depot_->put_with_folder(file, put_in_envelope(key_, file, body)));
   if (!depot_->exists(claim)) {
-    depot_->remove_folder(backup_dir(manifest.facts.end));  // It has been pruned meanwhile.
+    depot_->remove_folder(backup_dir(manifest.facts.end));
+    lock.confirm();
+    throw SqlError(sqlstate::kObjectInUse, "the backup was pruned before it was finished");
   }
+  depot_->make_folder(kTakenDir);
+  depot_->put(receipt_file(manifest.facts.end), "");
   depot_->remove({claim});
   depot_->remove_folder(old_data_dir(manifest.facts.end));
   remove_strays(lock);
@@ -263,6 +320,11 @@ void Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
   for (const Lsn backup : backups()) {
     if (backup < oldest) {
       depot_->remove_folder(backup_dir(backup));
+    }
+  }
+  for (const Lsn backup : positions_in(*depot_, kTakenDir)) {
+    if (backup < oldest) {
+      depot_->remove({receipt_file(backup)});
     }
   }
   remove_strays(lock);
@@ -312,6 +374,10 @@ std::vector<Fork> Vault::forks(std::uint64_t cluster) const {
   for (const std::string& name : depot_->list(kForksDir)) {
     const auto epoch = log::parse_numbered_name(name);
     const auto body = unless_damaged([&] { return read(inside(kForksDir, name)).body; });
+    if (epoch && !body) {
+      spdlog::warn("{} cannot be read, so sequences may repeat values of the cluster that left it",
+                   depot_->full_name(inside(kForksDir, name)));
+    }
     if (!epoch || !body) {
       continue;
     }
@@ -359,6 +425,15 @@ void Vault::require_owner(std::uint64_t cluster) const {
     if (manifest && manifest->facts.cluster != cluster) {
       throw_foreign(name());
     }
+  }
+}
+
+void Vault::require_reach(const std::optional<ArchiveHead>& head, Lsn archived) const {
+  if (head.value_or(ArchiveHead()).end < archived) {
+    throw SqlError(sqlstate::kUndefinedFile, "{} lacks the log that has been archived up to {}",
+                   name(), log::format_position(archived))
+        .with_hint(fmt::format("Is it mounted? To start a new archive there, drop the slot {}.",
+                               replication::kArchiveSlot));
   }
 }
 

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,12 @@ struct PieceName {
   auto operator<=>(const PieceName&) const = default;
 };
 
+// The end of the archive, as its pieces show it.
+struct ArchiveTail {
+  std::optional<ArchiveHead> head;
+  std::vector<PieceName> pieces;
+};
+
 // Whole, saved records.
 struct Piece {
   Lsn position{};  // Of their start in the log itself, which their checksums depend on.
@@ -88,8 +95,9 @@ class Vault {
   std::optional<ArchiveHead> read_head() const;
   // Empty too if it is missing or damaged.
   std::optional<ArchiveHead> sound_head() const;
-  // The same, moved on past any later pieces, or else made from them.
-  std::optional<ArchiveHead> head_by_pieces(std::uint64_t cluster) const;
+  // `head` moved on past any later pieces, or else made from them, and the pieces from `wanted` on.
+  ArchiveTail tail(std::uint64_t cluster, std::optional<ArchiveHead> head,
+                   Lsn wanted = Lsn{UINT64_MAX}) const;
   // Only this makes the log's folder, so a write fails while the folder's mount is away.
   void begin_log() const;
   void write_head(const ArchiveHead& head) const;
@@ -97,14 +105,20 @@ class Vault {
   // In order. They overlap if one archiver repeated another's last. Some that end before `wanted`
   // may be left out.
   std::vector<PieceName> pieces(Lsn wanted = {}) const;
+  // With a cluster of zero, any cluster's will do.
   Piece read_piece(std::uint64_t cluster, PieceName name) const;
   void write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) const;
-  // Whether a sound piece has other bytes at any of these positions.
-  bool contradicts(std::uint64_t cluster, Lsn from, std::string_view records) const;
+  // Whether a sound one of those pieces has other bytes at any of these positions.
+  bool contradicts(std::uint64_t cluster, std::span<const PieceName> names, Lsn from,
+                   std::string_view records) const;
 
-  // Where each whole backup ends, in order.
+  // Where each finished backup ends, in order, even if its manifest has been lost.
   std::vector<Lsn> backups() const;
   BackupManifest read_manifest(Lsn backup) const;
+  // Empty if none is sound.
+  std::optional<BackupManifest> newest_sound_manifest() const;
+  // Throws unless each of its parts is there. Reads none.
+  void require_parts(const BackupManifest& manifest) const;
   std::string read_part(const std::string& copy, std::uint64_t number, std::string buffer) const;
   // The depot's name for one of BackupManifest::files.
   static std::string name_of(Lsn backup, const BackupFile& file);
@@ -130,6 +144,8 @@ class Vault {
 
   // Throws if anything here is another cluster's.
   void require_owner(std::uint64_t cluster) const;
+  // Throws unless the head has reached what the cluster knows to be archived.
+  void require_reach(const std::optional<ArchiveHead>& head, Lsn archived) const;
   // For one who has found that the cluster's log does not continue what is here.
   [[noreturn]] void throw_other_history() const;
 

@@ -5,11 +5,11 @@
 #include <absl/strings/numbers.h>
 #include <openssl/evp.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
 #include <pugixml.hpp>
-#include <set>
 #include <sstream>
 #include <thread>
 
@@ -75,6 +75,23 @@ class BucketReader final : public Depot::Reader {
   }
 
  private:
+  // A store that lists the file, but keeps failing to give it, is like a disk with a bad sector.
+  S3Response send(const S3Request& request) {
+    try {
+      return client_.send(request);
+    } catch (const S3KeepsFailing& error) {
+      throw SqlError(is_store_well() ? sqlstate::kDataCorrupted : error.state, "{}", error.message);
+    }
+  }
+
+  bool is_store_well() try {
+    client_.send(
+        {.query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", key_}}, .may_repeat = false});
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+
   void fetch() {
     S3Request request{
         .key = key_,
@@ -85,7 +102,7 @@ class BucketReader final : public Depot::Reader {
     } else {
       request.headers.push_back("If-Match: " + version_);
     }
-    S3Response response = client_.send(request);
+    S3Response response = send(request);
     if (response.error == "NoSuchKey") {
       throw SqlError(sqlstate::kUndefinedFile, "{} is missing", client_.describe(key_));
     }
@@ -113,6 +130,17 @@ class BucketReader final : public Depot::Reader {
   std::uint64_t total_ = 0;
 };
 
+class RunningChecksum {
+ public:
+  RunningChecksum() { CHECK(XXH3_64bits_reset(state_.get()) == XXH_OK, "XXH3 failed"); }
+  void add(std::string_view bytes) { XXH3_64bits_update(state_.get(), bytes.data(), bytes.size()); }
+  XXH64_hash_t value() const { return XXH3_64bits_digest(state_.get()); }
+
+ private:
+  const std::unique_ptr<XXH3_state_t, XXH_errorcode (*)(XXH3_state_t*)> state_{XXH3_createState(),
+                                                                               XXH3_freeState};
+};
+
 class BucketWriter final : public Depot::Writer {
  public:
   BucketWriter(S3Client& client, std::string key) : client_(client), key_(std::move(key)) {}
@@ -132,6 +160,7 @@ class BucketWriter final : public Depot::Writer {
       send_part();
     }
     buffer_.append(bytes);
+    checksum_.add(bytes);
   }
 
   void finish() override {
@@ -145,12 +174,28 @@ class BucketWriter final : public Depot::Writer {
     const S3Response response = client_.send({.method = "POST",
                                               .key = key_,
                                               .query = {{"uploadId", upload_}},
-                                              .body = xml_text(completion_)});
-    const XmlAnswer whole(response, "CompleteMultipartUploadResult");
+                                              .body = xml_text(completion_),
+                                              .expected_errors = {"NoSuchUpload"}});
+    if (response.error.empty()) {
+      const XmlAnswer whole(response, "CompleteMultipartUploadResult");
+    } else if (!is_stored()) {  // The refusal may be the answer to a repeat of our own request.
+      throw SqlError(sqlstate::kIoError, "the store has given up the upload of {}",
+                     client_.describe(key_));
+    }
     upload_.clear();
   }
 
  private:
+  bool is_stored() {
+    BucketReader file(client_, key_);
+    RunningChecksum stored;
+    buffer_.resize(1 << 20);
+    while (const std::size_t bytes = file.read(buffer_)) {
+      stored.add(std::string_view(buffer_).substr(0, bytes));
+    }
+    return stored.value() == checksum_.value();
+  }
+
   void send_part() {
     if (upload_.empty()) {
       const XmlAnswer begun(
@@ -173,6 +218,7 @@ class BucketWriter final : public Depot::Writer {
   S3Client& client_;
   const std::string key_;
   std::string buffer_;
+  RunningChecksum checksum_;
   std::string upload_;  // Its ID, from the first part until it is whole.
   std::size_t parts_ = 0;
   pugi::xml_document completion_;
@@ -185,26 +231,21 @@ class BucketDepot final : public Depot {
   std::string full_name(const std::string& name) const override {
     return client_.describe(client_.key_of(name));
   }
-  std::uint64_t answers() const override { return client_.answers(); }
+  std::uint64_t progress() const override { return client_.progress(); }
 
-  // The answer to a HEAD would not tell a missing file from a missing bucket.
-  bool exists(const std::string& name) const override {
-    return client_
-               .send({.key = client_.key_of(name),
-                      .headers = {"Range: bytes=0-0"},
-                      .expected_errors = {"NoSuchKey", "InvalidRange"}})
-               .error != "NoSuchKey";
-  }
+  bool exists(const std::string& name) const override { return peek(name).error != "NoSuchKey"; }
 
   // With a delimiter the store would fold the keys, but some then show folders that are empty.
-  std::vector<std::string> list(const std::string& folder,
-                                const std::string& after) const override {
+  void for_each(const std::string& folder, const std::string& after, Visit visit) const override {
     const std::string prefix = prefix_of(folder);
-    std::set<std::string> names;
+    std::string last;
     for_each_key(prefix, after, [&](const std::string& key) {
-      names.insert(key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()));
+      const std::string name =
+          key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size());
+      if (name > after && std::exchange(last, name) != name) {
+        visit(name);
+      }
     });
-    return {names.upper_bound(after), names.end()};
   }
 
   std::unique_ptr<Reader> read(const std::string& name) const override {
@@ -217,18 +258,16 @@ class BucketDepot final : public Depot {
   void put(const std::string& name, std::string_view bytes) const override {
     client_.send({.method = "PUT", .key = client_.key_of(name), .body = bytes});
   }
-  void put_with_folder(const std::string& name, std::string_view bytes) const override {
-    put(name, bytes);
+  bool put_with_folder(const std::string& name, std::string_view bytes) const override {
+    S3Response found = peek(name);
+    if (found.error == "InvalidRange") {
+      found = client_.send({.key = client_.key_of(name)});
+    }
+    return found.error.empty() ? put_if("If-Match: " + found.headers["etag"], name, bytes)
+                               : put_new(name, bytes);
   }
-
-  // A refusal may be the answer to a repeat of our own request.
   bool put_new(const std::string& name, std::string_view bytes) const override {
-    const S3Response done = client_.send({.method = "PUT",
-                                          .key = client_.key_of(name),
-                                          .headers = {"If-None-Match: *"},
-                                          .body = bytes,
-                                          .expected_errors = {"PreconditionFailed"}});
-    return done.error.empty() || read(name)->read_rest() == bytes;
+    return put_if("If-None-Match: *", name, bytes);
   }
 
   void remove(const std::vector<std::string>& names) const override {
@@ -251,6 +290,23 @@ class BucketDepot final : public Depot {
   }
 
  private:
+  // The answer to a HEAD would not tell a missing file from a missing bucket.
+  S3Response peek(const std::string& name) const {
+    return client_.send({.key = client_.key_of(name),
+                         .headers = {"Range: bytes=0-0"},
+                         .expected_errors = {"NoSuchKey", "InvalidRange"}});
+  }
+
+  // A refusal may be the answer to a repeat of our own request.
+  bool put_if(const std::string& condition, const std::string& name, std::string_view bytes) const {
+    const S3Response done = client_.send({.method = "PUT",
+                                          .key = client_.key_of(name),
+                                          .headers = {condition},
+                                          .body = bytes,
+                                          .expected_errors = {"PreconditionFailed", "NoSuchKey"}});
+    return done.error.empty() || (exists(name) && read(name)->read_rest() == bytes);
+  }
+
   std::string prefix_of(const std::string& folder) const {
     return client_.key_of(folder.empty() ? "" : folder + "/");
   }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::chrono::seconds kLockRenewal{5};
 constexpr std::time_t kLockLapseSeconds = 30;
+constexpr std::string_view kFreeLock = "free\n";
 
 class BucketLock final : public Depot::Lock {
  public:
@@ -24,9 +25,7 @@ class BucketLock final : public Depot::Lock {
     }
     renewer_ = {};
     try {
-      if (renew()) {  // So that it is still ours a moment later.
-        client_.send({.method = "DELETE", .key = key_});
-      }
+      release();
     } catch (const SqlError& error) {
       spdlog::debug("a lock is left to lapse: {}", error.message);
     }
@@ -37,7 +36,8 @@ class BucketLock final : public Depot::Lock {
     const auto time_in = [&](const char* header) {
       return curl_getdate(found.headers[header].c_str(), nullptr);
     };
-    if (found.error.empty() && time_in("date") - time_in("last-modified") <= kLockLapseSeconds) {
+    if (found.error.empty() && found.body != kFreeLock &&
+        time_in("date") - time_in("last-modified") <= kLockLapseSeconds) {
       return false;
     }
     if (!replace(found)) {
@@ -63,14 +63,41 @@ class BucketLock final : public Depot::Lock {
   // A refusal may be the answer to a repeat of our own request.
   bool replace(S3Response& found) {
     const std::string body = fmt::format("{} {}\n", holder_, ++writes_);
-    const std::string condition =
-        found.error.empty() ? "If-Match: " + found.headers["etag"] : "If-None-Match: *";
-    const S3Response done = client_.send({.method = "PUT",
-                                          .key = key_,
-                                          .headers = {condition},
-                                          .body = body,
-                                          .expected_errors = {"PreconditionFailed", "NoSuchKey"}});
-    return done.error.empty() || is_ours(fetch());
+    return overwrite(found, body) || is_ours(fetch());
+  }
+
+  bool overwrite(S3Response& found, std::string_view body) {
+    return client_
+        .send({.method = "PUT",
+               .key = key_,
+               .headers = {unless_changed(found)},
+               .body = body,
+               .expected_errors = {"PreconditionFailed", "NoSuchKey"}})
+        .error.empty();
+  }
+
+  static std::string unless_changed(S3Response& found) {
+    return found.error.empty() ? "If-Match: " + found.headers["etag"] : "If-None-Match: *";
+  }
+
+  // Not every store honours the condition of a DELETE, so a repeat could remove the next holder's
+  // lock. A write can be repeated safely.
+  void release() {
+    if (!renew()) {  // So that it is still ours a moment later.
+      return;
+    }
+    S3Response found = fetch();
+    if (!is_ours(found)) {
+      return;
+    }
+    try {
+      client_.send({.method = "DELETE",
+                    .key = key_,
+                    .headers = {unless_changed(found)},
+                    .may_repeat = false});
+    } catch (const SqlError&) {
+      overwrite(found, kFreeLock);
+    }
   }
 
   bool renew() {

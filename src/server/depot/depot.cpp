@@ -1,5 +1,7 @@
 #include "server/depot/depot.h"
 
+#include <algorithm>
+
 #include "server/depot/bucket_depot.h"
 #include "server/depot/folder_depot.h"
 
@@ -14,6 +16,14 @@ std::string Depot::Reader::read_rest() {
     bytes.resize(bytes.size() - kStepBytes + got);
   }
   return bytes;
+}
+
+std::vector<std::string> Depot::list(const std::string& folder) const {
+  std::vector<std::string> names;
+  for_each(folder, "", [&](const std::string& name) { names.push_back(name); });
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+  return names;
 }
 
 std::unique_ptr<Depot> Depot::open(const Place& place, const std::stop_token& stop) {

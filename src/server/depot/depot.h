@@ -1,8 +1,11 @@
 // Named files in a folder or a bucket. Thread-safe. Every call blocks, and a failure throws
-// SqlError: 58P01 only for a file that cannot be had, and never for a store that does not answer.
+// SqlError: 58P01 or XX001 only for a file that cannot be had, and never for a store that does not
+// answer.
 //
 // A name is relative, such as "log/head". What a call has stored is durable when it returns.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <memory>
@@ -48,13 +51,16 @@ class Depot {
 
   // For messages.
   virtual std::string full_name(const std::string& name = {}) const = 0;
-  // Rises while a call of many steps makes progress.
-  virtual std::uint64_t answers() const { return 0; }
+  // Rises whenever bytes or names move, also within a call.
+  virtual std::uint64_t progress() const = 0;
 
   virtual bool exists(const std::string& name) const = 0;
-  // The files and folders directly in it, in order, from the first that comes after `after`.
-  virtual std::vector<std::string> list(const std::string& folder,
-                                        const std::string& after = {}) const = 0;
+  // The files and folders directly in it that come after `after`, in any order. `visit` may remove
+  // those that it has been given.
+  using Visit = absl::FunctionRef<void(const std::string&)>;
+  virtual void for_each(const std::string& folder, const std::string& after, Visit visit) const = 0;
+  // All of them, in order.
+  std::vector<std::string> list(const std::string& folder) const;
   virtual std::unique_ptr<Reader> read(const std::string& name) const = 0;
 
   // A file can be written only to a folder that was made, so not while its mount is away.
@@ -62,8 +68,9 @@ class Depot {
   virtual std::unique_ptr<Writer> write(const std::string& name) const = 0;
   // The file is old or new, and never partly either.
   virtual void put(const std::string& name, std::string_view bytes) const = 0;
-  // The same for a file whose folder must not be seen without it.
-  virtual void put_with_folder(const std::string& name, std::string_view bytes) const = 0;
+  // The same for a file whose folder must not be seen without it. However late it takes effect, it
+  // undoes no later write. False if one has come between.
+  virtual bool put_with_folder(const std::string& name, std::string_view bytes) const = 0;
   // False if the name is taken, even at the same moment.
   virtual bool put_new(const std::string& name, std::string_view bytes) const = 0;
 

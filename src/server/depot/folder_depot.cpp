@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <system_error>
@@ -25,8 +25,10 @@ std::string errno_text() { return std::generic_category().message(errno); }
 
 class FolderReader final : public Depot::Reader {
  public:
-  explicit FolderReader(fs::path path)
-      : path_(std::move(path)), stream_(std::fopen(path_.c_str(), "re"), std::fclose) {
+  FolderReader(fs::path path, std::atomic<std::uint64_t>& progress)
+      : path_(std::move(path)),
+        progress_(progress),
+        stream_(std::fopen(path_.c_str(), "re"), std::fclose) {
     if (!stream_) {
       throw SqlError(sqlstate::kUndefinedFile, "{} is missing or cannot be read: {}",
                      path_.string(), errno_text());
@@ -38,11 +40,13 @@ class FolderReader final : public Depot::Reader {
     if (std::ferror(stream_.get()) != 0) {
       throw SqlError(sqlstate::kDataCorrupted, "cannot read {}: {}", path_.string(), errno_text());
     }
+    ++progress_;
     return bytes;
   }
 
  private:
   const fs::path path_;
+  std::atomic<std::uint64_t>& progress_;
   const Stream stream_;
 };
 
@@ -83,23 +87,30 @@ class FolderDepot final : public Depot {
   explicit FolderDepot(fs::path root) : root_(std::move(root)) {}
 
   std::string full_name(const std::string& name) const override { return path_of(name); }
+  std::uint64_t progress() const override { return progress_; }
   bool exists(const std::string& name) const override {
     return system_disk().exists(path_of(name));
   }
 
-  std::vector<std::string> list(const std::string& folder,
-                                const std::string& after) const override {
-    std::vector<std::string> names;
-    if (exists(folder)) {
-      names = system_disk().list(path_of(folder));
+  void for_each(const std::string& folder, const std::string& after, Visit visit) const override {
+    if (!exists(folder)) {
+      return;
     }
-    std::erase_if(names, [&](const std::string& name) { return name <= after; });
-    std::ranges::sort(names);
-    return names;
+    std::error_code error;
+    for (fs::directory_iterator each(path_of(folder), error), end; !error && each != end;
+         each.increment(error)) {
+      ++progress_;
+      if (const std::string name = each->path().filename(); name > after) {
+        visit(name);
+      }
+    }
+    if (error) {
+      throw SqlError(sqlstate::kIoError, "cannot list {}: {}", full_name(folder), error.message());
+    }
   }
 
   std::unique_ptr<Reader> read(const std::string& name) const override {
-    return std::make_unique<FolderReader>(path_of(name));
+    return std::make_unique<FolderReader>(path_of(name), progress_);
   }
   void make_folder(const std::string& folder) const override {
     system_disk().create_folder(path_of(folder));
@@ -111,15 +122,17 @@ class FolderDepot final : public Depot {
     io::write_private_file(path_of(name), bytes);
   }
 
-  void put_with_folder(const std::string& name, std::string_view bytes) const override {
+  bool put_with_folder(const std::string& name, std::string_view bytes) const override {
     const fs::path folder = path_of(name).parent_path();
     if (system_disk().exists(folder)) {
-      return put(name, bytes);
+      put(name, bytes);
+      return true;
     }
     system_disk().create_folder(draft_of(folder));
     io::write_private_file(draft_of(folder) / fs::path(name).filename(), bytes);
     system_disk().rename(draft_of(folder), folder);
     system_disk().sync_folder(folder.parent_path());
+    return true;
   }
 
   bool put_new(const std::string& name, std::string_view bytes) const override {
@@ -137,6 +150,7 @@ class FolderDepot final : public Depot {
   void remove(const std::vector<std::string>& names) const override {
     for (const std::string& name : names) {
       system_disk().remove(path_of(name));
+      ++progress_;
     }
   }
 
@@ -147,6 +161,11 @@ class FolderDepot final : public Depot {
     if (system_disk().exists(path)) {
       system_disk().rename(path, draft_of(path));
       system_disk().sync_folder(path.parent_path());
+      if (std::error_code unused; fs::is_directory(fs::symlink_status(draft_of(path), unused))) {
+        for_each(draft_of(folder), "", [&](const std::string& name) {  // So as to show progress.
+          system_disk().remove(draft_of(path) / name);
+        });
+      }
       system_disk().remove(draft_of(path));
     }
   }
@@ -168,6 +187,7 @@ class FolderDepot final : public Depot {
   static fs::path draft_of(fs::path path) { return path.concat(".new"); }
 
   const fs::path root_;
+  mutable std::atomic<std::uint64_t> progress_ = 0;
 };
 
 }  // namespace

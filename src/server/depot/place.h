@@ -23,6 +23,8 @@ struct Place {
   S3Access s3;
 
   bool is_bucket() const { return location.starts_with("s3://"); }
+  // Whether that names the same folder or prefix, however each is spelt.
+  bool is_at(const std::string& other) const;
 };
 
 }  // namespace baton::server

@@ -7,6 +7,8 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <curl/curl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -26,7 +28,8 @@ namespace {
 constexpr int kS3Attempts = 8;
 constexpr std::chrono::milliseconds kFirstS3Pause{100};
 constexpr long kConnectSeconds = 10;
-constexpr long kSilentSeconds = 30;
+constexpr Duration kS3SilenceLimit = std::chrono::seconds(30);
+constexpr std::size_t kMostUnreadableKeys = 100;
 constexpr std::size_t kLongestPrefix = 900;  // A key has at most 1,024 bytes.
 
 void require_s3(bool holds, const Place& place, std::string_view need) {
@@ -55,9 +58,40 @@ std::size_t take_header(char* bytes, std::size_t /*one*/, std::size_t count, voi
   return count;
 }
 
-int abort_if_stopped(void* stop, curl_off_t /*unused*/, curl_off_t /*unused*/,
-                     curl_off_t /*unused*/, curl_off_t /*unused*/) {
-  return static_cast<std::stop_token*>(stop)->stop_requested() ? 1 : 0;
+// libcurl's own limit is a rate, but a store that is at work may send one byte in many seconds.
+struct TransferWatch {
+  bool is_silent() const { return Clock::now() > silent_at; }
+
+  const std::stop_token& stop;
+  std::atomic<std::uint64_t>& progress;
+  curl_off_t moved = 0;
+  Deadline silent_at = after(kS3SilenceLimit);
+};
+
+int watch_transfer(void* state, curl_off_t /*to_receive*/, curl_off_t received,
+                   curl_off_t /*to_send*/, curl_off_t sent) {
+  TransferWatch& watch = *static_cast<TransferWatch*>(state);
+  if (std::exchange(watch.moved, received + sent) != received + sent) {
+    watch.silent_at = after(kS3SilenceLimit);
+    ++watch.progress;
+  }
+  return watch.stop.stop_requested() || watch.is_silent() ? 1 : 0;
+}
+
+// Otherwise megabytes wait in the kernel, and a slow link seems silent while they drain.
+int keep_little_unsent(void* /*unused*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+  const int bytes = 128 << 10;
+  ::setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
+  return CURL_SOCKOPT_OK;
+}
+
+// The end of an upload in parts, or one key of a bulk delete, can fail under a status of 200.
+pugi::xml_node error_in(const pugi::xml_document& answer) {
+  const pugi::xml_node of_a_key = answer.child("DeleteResult").find_child([](pugi::xml_node each) {
+    return std::string_view(each.name()) == "Error" &&
+           std::string_view(each.child_value("Code")) != "NoSuchKey";
+  });
+  return of_a_key.empty() ? answer.child("Error") : of_a_key;
 }
 
 bool may_pass(CURLcode code) {
@@ -67,7 +101,8 @@ bool may_pass(CURLcode code) {
 
 bool may_pass(const S3Response& response) {
   return (response.status >= 500 && response.status != 501) || response.status == 429 ||
-         response.status == 200 || response.error == "RequestTimeout" ||
+         response.status == 408 || (response.status == 200 && response.error != "AccessDenied") ||
+         response.error == "RequestTimeout" || response.error == "OperationAborted" ||
          response.error == "ConditionalRequestConflict";
 }
 
@@ -100,7 +135,8 @@ S3Client::S3Client(const Place& place, std::stop_token stop)
   require_s3(
       RE2::FullMatch(access_.access_key + access_.secret_key + access_.session_token, "[!-~]+"),
       place, "credentials without spaces or line ends");
-  require_s3(scheme == "https" || !place.key.empty() || runtime::Address{host}.is_loopback(), place,
+  is_on_loopback_ = runtime::Address{host}.is_loopback();
+  require_s3(scheme == "https" || !place.key.empty() || is_on_loopback_, place,
              "an https endpoint or a key, since nothing leaves the machine unencrypted");
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   CHECK(started == CURLE_OK, "libcurl failed");
@@ -177,13 +213,16 @@ S3Client::Attempt S3Client::attempt(const S3Request& request) {
   if (!access_.authority.empty()) {
     set(CURLOPT_CAINFO, access_.authority.c_str());
   }
+  if (is_on_loopback_) {
+    set(CURLOPT_PROXY, "");  // Whatever the environment says, since a proxy is another machine.
+  }
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
-  set(CURLOPT_LOW_SPEED_LIMIT, 1L);
-  set(CURLOPT_LOW_SPEED_TIME, kSilentSeconds);
+  set(CURLOPT_SOCKOPTFUNCTION, keep_little_unsent);
+  TransferWatch watch{stop_, progress_};
   set(CURLOPT_NOPROGRESS, 0L);
-  set(CURLOPT_XFERINFOFUNCTION, abort_if_stopped);
-  set(CURLOPT_XFERINFODATA, &stop_);
+  set(CURLOPT_XFERINFOFUNCTION, watch_transfer);
+  set(CURLOPT_XFERINFODATA, &watch);
   set(CURLOPT_WRITEFUNCTION, take_body);
   set(CURLOPT_WRITEDATA, &response);
   set(CURLOPT_HEADERFUNCTION, take_header);
@@ -191,15 +230,16 @@ S3Client::Attempt S3Client::attempt(const S3Request& request) {
   set(CURLOPT_ERRORBUFFER, reason.data());
   if (const CURLcode code = curl_easy_perform(handle.get()); code != CURLE_OK) {
     result.problem = reason.front() != 0 ? reason.data() : curl_easy_strerror(code);
-    result.may_pass = may_pass(code);
+    result.problem = watch.is_silent() ? "the store went silent" : result.problem;
+    result.may_pass = watch.is_silent() || may_pass(code);
     return result;
   }
+  ++progress_;
   curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
-  // The end of an upload in parts can fail after its status has said 200.
   if (response.status / 100 != 2 || method == "POST") {
     pugi::xml_document document;
     document.load_buffer(response.body.data(), response.body.size());
-    const pugi::xml_node error = document.child("Error");
+    const pugi::xml_node error = error_in(document);
     if (response.status / 100 != 2 || !error.empty()) {
       response.error = error.child("Code").text().as_string("an error");
       result.problem = fmt::format("the store answered {} ({}). {}", response.error,
@@ -210,18 +250,42 @@ S3Client::Attempt S3Client::attempt(const S3Request& request) {
   return result;
 }
 
+int S3Client::attempts_for(const S3Request& request) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_hopeless =
+      std::string_view(request.method) == "GET" && unreadable_.contains(request.key);
+  return request.may_repeat && !is_hopeless ? kS3Attempts : 1;
+}
+
+void S3Client::note_outcome(const S3Request& request, bool keeps_failing) {
+  if (std::string_view(request.method) != "GET" || request.key.empty()) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!keeps_failing) {
+    unreadable_.erase(request.key);
+  } else if (unreadable_.size() < kMostUnreadableKeys) {
+    unreadable_.insert(request.key);
+  }
+}
+
 S3Response S3Client::send(const S3Request& request) {
   thread_local std::minstd_rand jitter(std::random_device{}());
   auto pause = kFirstS3Pause;
-  for (int attempts = 1;; ++attempts, pause *= 2) {
+  for (int left = attempts_for(request) - 1;; --left, pause *= 2) {
     Attempt done = attempt(request);
     if (done.problem.empty() || std::ranges::count(request.expected_errors, done.response.error)) {
-      ++answers_;
+      note_outcome(request, false);
       return std::move(done.response);
     }
-    if (!done.may_pass || attempts == kS3Attempts || stop_.stop_requested()) {
-      throw SqlError(sqlstate::kIoError, "cannot {} {}: {}", request.method,
-                     describe(request.key.empty() ? prefix_ : request.key), done.problem);
+    const SqlError error(sqlstate::kIoError, "cannot {} {}: {}", request.method,
+                         describe(request.key.empty() ? prefix_ : request.key), done.problem);
+    if (!done.may_pass || stop_.stop_requested()) {
+      throw SqlError(error);
+    }
+    if (left == 0) {
+      note_outcome(request, true);
+      throw S3KeepsFailing(error);
     }
     std::mutex unused;
     std::unique_lock lock(unused);

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -26,6 +27,12 @@ struct S3Request {
   std::vector<std::string> headers;
   std::string_view body;
   std::vector<std::string> expected_errors;  // Codes that the caller wants back, such as NoSuchKey.
+  bool may_repeat = true;
+};
+
+// What failed in a way that should have passed, but did not.
+struct S3KeepsFailing : SqlError {
+  explicit S3KeepsFailing(SqlError error) : SqlError(std::move(error)) {}
 };
 
 struct S3Response {
@@ -44,9 +51,10 @@ class S3Client {
   std::string key_of(const std::string& name) const { return prefix_ + name; }
   std::string describe(const std::string& key) const;
 
-  // Throws SqlError (58030) for any error that is not expected, once retries have not helped.
+  // Throws SqlError (58030) for any error that is not expected, once retries have not helped. A
+  // read that has used up its tries gets only one from then on, until it works.
   S3Response send(const S3Request& request);
-  std::uint64_t answers() const { return answers_; }
+  std::uint64_t progress() const { return progress_; }
 
  private:
   using Handle = std::unique_ptr<void, void (*)(void*)>;
@@ -59,14 +67,18 @@ class S3Client {
   Attempt attempt(const S3Request& request);
   std::string url_of(const S3Request& request) const;
   Handle take_handle();
+  int attempts_for(const S3Request& request);
+  void note_outcome(const S3Request& request, bool keeps_failing);
 
   S3Access access_;
   std::string bucket_;
   std::string prefix_;  // Empty, or with a slash at its end.
+  bool is_on_loopback_ = false;
   std::stop_token stop_;
-  std::atomic<std::uint64_t> answers_ = 0;
+  std::atomic<std::uint64_t> progress_ = 0;
   ThreadMutex mutex_;
   std::vector<Handle> idle_ GUARDED_BY_LOCK(mutex_);  // Each keeps its connection open.
+  std::set<std::string> unreadable_ GUARDED_BY_LOCK(mutex_);
 };
 
 }  // namespace baton::server

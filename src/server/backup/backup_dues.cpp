@@ -1,0 +1,97 @@
+#include "server/backup/backup_dues.h"
+
+#include <absl/time/clock.h>
+
+#include "log/frame.h"
+
+namespace baton::server {
+namespace {
+
+constexpr unsigned kUsualBackupsKept = 7;
+constexpr std::size_t kMostLayers = 7;
+
+// A restore then reads at most about three times the data, and a damaged file costs a week at most.
+bool is_worth_building_on(const BackupManifest& base) {
+  std::uint64_t bytes = 0;
+  for (const PageLayer& layer : base.layers) {
+    bytes += layer.bytes;
+  }
+  return !base.layers.empty() && base.layers.size() < kMostLayers &&
+         bytes < 2 * base.layers.back().bytes;
+}
+
+// Says what is missing or damaged, or nothing.
+std::string damage_in(absl::FunctionRef<void()> read) try {
+  read();
+  return {};
+} catch (const SqlError& error) {
+  if (!is_damage(error)) {
+    throw;
+  }
+  return error.message;
+}
+
+void require_log(const Vault& vault, Lsn from, Lsn to) {
+  for (const PieceName piece : vault.pieces(from)) {
+    from = piece.from <= from ? std::max(from, piece.to) : from;
+  }
+  if (from < to) {
+    throw SqlError(sqlstate::kUndefinedFile, "the archive lacks log from {} on",
+                   log::format_position(from));
+  }
+}
+
+// An operator's own backup, and so all that follows it, is never removed unasked. One whose
+// manifest cannot be read may be such.
+void plan_prune(const Config& config, const Vault& vault, std::span<const Lsn> all,
+                BackupDues& dues) {
+  std::span<const Lsn> kept = all;
+  if (config.backups_kept.value_or(0) != 0) {
+    kept = all.last(std::min<std::size_t>(all.size(), *config.backups_kept));
+  } else if (!config.backups_kept && backup_interval_of(config)) {
+    dues.obstacle = damage_in([&] {
+      while (kept.size() > kUsualBackupsKept && vault.read_manifest(kept.front()).is_scheduled) {
+        kept = kept.subspan(1);
+      }
+    });
+  }
+  if (kept.size() < all.size()) {
+    dues.to_prune_to.assign(kept.begin(), kept.end());
+  }
+}
+
+}  // namespace
+
+BackupDues find_dues(const Config& config, Schedule schedule, const Vault& vault,
+                     const ArchiveHead& head) {
+  const std::vector<Lsn> backups = vault.backups();
+  BackupDues dues{.has_backups = !backups.empty()};
+  BackupManifest newest;
+  if (head.gap_end > (backups.empty() ? Lsn{} : backups.back())) {
+    dues.flaw = "the archive has a gap";
+  } else if (!backups.empty()) {
+    dues.flaw = damage_in([&] {
+      newest = vault.read_manifest(backups.back());
+      vault.require_parts(newest);
+      require_log(vault, backups.back(), head.end);
+    });
+  }
+  if (!dues.flaw.empty()) {
+    dues.until_backup = Duration::zero();
+  }
+  if (!dues.flaw.empty() || schedule == Schedule::kNotYet) {
+    return dues;
+  }
+  dues.may_be_incremental = is_worth_building_on(newest);
+  if (const auto interval = backup_interval_of(config)) {
+    // One that a wrong clock has dated far ahead must not put the next off.
+    const std::chrono::microseconds age(std::abs(absl::ToUnixMicros(absl::Now()) - newest.began));
+    dues.until_backup = *interval - age;
+  }
+  if (!newest.layers.empty()) {  // It is read back first, so it must be in today's form.
+    plan_prune(config, vault, backups, dues);
+  }
+  return dues;
+}
+
+}  // namespace baton::server
