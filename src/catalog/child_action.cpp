@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "catalog/column_set.h"
 #include "catalog/partitions.h"
+#include "catalog/triggers.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
 #include "types/cast.h"
@@ -40,6 +41,8 @@ ChildAction::ChildAction(const Catalog& catalog, const Table& child, const Forei
     : catalog_(catalog),
       child_(child),
       key_(key),
+      declarer_(*declarer_of(catalog, child, key)),
+      declared_columns_(positions_in(declarer_, child, key.columns)),
       compiler_(compiler),
       referenced_(changed != nullptr
                       ? positions_in(*changed, catalog.table(key.parent), key.parent_columns)
@@ -61,7 +64,7 @@ bool ChildAction::interferes_with(const ChildAction& other) const {
          !(only_refuses(key_) && only_refuses(other.key_));
 }
 
-void ChildAction::note(const WriteContext& context, std::uint64_t row_number,
+void ChildAction::note(const WriteContext& context, std::uint64_t turn,
                        std::span<const Value> before, std::span<const Value> after) {
   if (gather_key(referenced_, before, values_) != 0) {
     return;
@@ -77,40 +80,34 @@ void ChildAction::note(const WriteContext& context, std::uint64_t row_number,
   }
   if (defers) {
     deferred.queue({DeferredChecks::Kind::kHasNoChild, child_.oid, key_.oid, key_.parent})
-        .add(0, packed_, deferred.make_overflow);
+        .add(turn, packed_, deferred.make_overflow);
   } else {
-    noted_.add(row_number, packed_, deferred.make_overflow);
+    noted_.add(turn, packed_, deferred.make_overflow);
   }
 }
 
-TableWriter* ChildAction::act_through(const WriteContext& context, std::uint64_t last_row) {
-  act(context, noted_, last_row);
+TableWriter* ChildAction::act_through(const WriteContext& context, std::uint64_t last_turn) {
+  act(context, noted_, last_turn);
   noted_.clear_if_empty();
   return std::exchange(changed_child_, false) ? writer_.get() : nullptr;
 }
 
-void ChildAction::verify(const WriteContext& context, KeyQueue& queued) {
-  act(context, queued, UINT64_MAX);
-}
-
-void ChildAction::abandon() {
-  noted_.go_back({});
-  changed_child_ = false;
-  writer_ = nullptr;
+void ChildAction::verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn) {
+  act(context, queued, last_turn);
 }
 
 // All rounds search one view, so a child that has been given another noted key stays there.
-void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row) {
-  if (!noted.has_due(last_row)) {
+void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn) {
+  if (!noted.has_due(last_turn)) {
     return;
   }
   Arena scratch;
   const txn::View searched = context.transaction().newest_view();
   const txn::View view = context.transaction().begin_statement(txn::Transaction::Intent::kWrite);
   const WriteContext changing{context.session, view, scratch, context.printing};
-  while (noted.has_due(last_row)) {
+  while (noted.has_due(last_turn)) {
     Round round{searched, changing, {child_, key_, context.session.deferred().make_overflow}};
-    unpack(round, noted, last_row);
+    unpack(round, noted, last_turn);
     if (round.changes.empty()) {
       continue;
     }
@@ -122,9 +119,9 @@ void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_
   }
 }
 
-void ChildAction::unpack(Round& round, KeyQueue& noted, std::uint64_t last_row) {
+void ChildAction::unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn) {
   const std::size_t width = key_.columns.size();
-  for (; noted.has_due(last_row) && !round.children.is_full(); runtime::yield_point()) {
+  for (; noted.has_due(last_turn) && !round.children.is_full(); runtime::yield_point()) {
     ByteReader in(noted.take());
     Change change{.deleted = in.fixed<char>() != 0};
     change.action = change.deleted ? key_.on_delete : key_.on_update;
@@ -148,7 +145,8 @@ void ChildAction::act_on(Round& round, std::string row_key) {
   if (transaction.follow(round.searched, child_.tree, row_key,
                          only_refuses ? txn::LockMode::kKeyShare : txn::LockMode::kNoKeyUpdate,
                          txn::WaitPolicy::kWait, newest) != txn::Outcome::kDone) {
-    return;
+    // A child that a trigger has changed since the search may still have the key.
+    return refuse_later_change(round.context.view, child_, row_key);
   }
   std::optional<std::size_t> number;
   if (only_refuses) {
@@ -163,19 +161,33 @@ void ChildAction::act_on(Round& round, std::string row_key) {
   round.context.arena.reset();
 }
 
+TableWriter& ChildAction::writer() {
+  if (!writer_) {
+    const RowChanges changes{.table = &child_,
+                             .erases = key_.on_delete == KeyAction::kCascade,
+                             .assigned = key_.columns};
+    writes_ = std::make_unique<StatementWrites>(catalog_, std::span(&changes, 1), false);
+    writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns, *writes_,
+                                            &declarer_);
+  }
+  return *writer_;
+}
+
 void ChildAction::apply(const Round& round, const txn::Entry& child, const Change& change) {
   const WriteContext& context = round.context;
   const auto still_referenced = [&] {
     return Violations(catalog_, child_, context.printing).still_referenced(key_, change.before);
   };
-  if (refuses(change.action)) {
+  const bool erases = change.action == KeyAction::kCascade && change.deleted;
+  // A rule keeps the child as it is.
+  if (refuses(change.action) ||
+      std::ranges::count(declarer_.rules, erases ? kDeleteChange : kUpdateChange, &Rule::ignored) !=
+          0) {
     throw still_referenced();
   }
   const Session::AsOwner as_owner(context.session, child_);  // Who wrote its defaults and checks.
-  if (!writer_) {
-    writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns,
-                                            declarer_of(catalog_, child_, key_));
-  }
+  const TriggerHost::Level level(context.session.has_triggers() ? &context.session.triggers()
+                                                                : nullptr);
   std::string unused;
   txn::Transaction& transaction = context.transaction();
   if (transaction.isolation() == txn::Isolation::kRepeatableRead) {
@@ -184,8 +196,8 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
                      txn::WaitPolicy::kWait, txn::Basis::kView, unused);
   }
   txn::Outcome outcome{};
-  if (change.action == KeyAction::kCascade && change.deleted) {
-    outcome = writer_->erase(context, child, txn::Basis::kNewest, unused);
+  if (erases) {
+    outcome = writer().erase(context, child, txn::Basis::kNewest, unused);
   } else {
     values_.resize(key_.columns.size());
     for (std::size_t i = 0; i < values_.size(); ++i) {
@@ -195,14 +207,14 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
         !finder_.exists(round.searched, change.before)) {
       throw still_referenced();
     }
-    outcome = writer_->update(context, child, values_, txn::Basis::kNewest, unused);
+    outcome = writer().update(context, child, values_, txn::Basis::kNewest, unused);
   }
   CHECK(outcome == txn::Outcome::kDone, "a locked row of table {} changed", child_.oid);
   changed_child_ = true;
 }
 
 Value ChildAction::new_value(const WriteContext& context, const Change& change, std::size_t i) {
-  const Column& column = child_.columns[key_.columns[i]];
+  const Column& column = declarer_.columns[declared_columns_[i]];
   types::Context casting = context.printing;
   casting.arena = &context.arena;
   if (column.identity != Identity::kNone && change.action == KeyAction::kSetDefault) {
@@ -223,8 +235,9 @@ Value ChildAction::new_value(const WriteContext& context, const Change& change, 
   if (change.action == KeyAction::kSetNull || column.default_sql.empty()) {
     return Value::null();
   }
+  const Session::AsOwner as_owner(context.session, declarer_);
   if (!defaults_[i]) {
-    defaults_[i] = compiler_.compile(child_, column.default_sql, column.type);
+    defaults_[i] = compiler_.compile(declarer_, column.default_sql, column.type);
   }
   return defaults_[i]->evaluate({}, context.arena);
 }

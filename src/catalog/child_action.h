@@ -36,16 +36,15 @@ class ChildAction {
   // Whether one of the two could change a child before the other looks at it.
   bool interferes_with(const ChildAction& other) const;
 
-  // `row_number` counts the statement's parent rows. `after` is empty if the row was deleted.
-  void note(const WriteContext& context, std::uint64_t row_number,
-            std::span<const types::Value> before, std::span<const types::Value> after);
-  // Deals with the keys of the rows up to this one. If that changes any child, it gives the writer,
-  // whose own checks and actions are then due.
-  TableWriter* act_through(const WriteContext& context, std::uint64_t last_row);
-  bool has_work() const { return !noted_.empty(); }
-  void abandon();
+  // `after` is empty if the row was deleted.
+  void note(const WriteContext& context, std::uint64_t turn, std::span<const types::Value> before,
+            std::span<const types::Value> after);
+  // Deals with the keys of the rows up to this turn. If that changes any child, it gives the
+  // writer, whose own checks and actions are then due.
+  TableWriter* act_through(const WriteContext& context, std::uint64_t last_turn);
+  std::uint64_t next_turn() { return noted_.next_turn(); }
   // Runs checks that note() deferred.
-  void verify(const WriteContext& context, KeyQueue& queued);
+  void verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn);
 
  private:
   struct Change {
@@ -64,19 +63,25 @@ class ChildAction {
     std::vector<Change> changes;
   };
 
-  void act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row);
-  void unpack(Round& round, KeyQueue& noted, std::uint64_t last_row);
+  void act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn);
+  void unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn);
   void act_on(Round& round, std::string row_key);
+  TableWriter& writer();
   void apply(const Round& round, const txn::Entry& child, const Change& change);
   types::Value new_value(const WriteContext& context, const Change& change, std::size_t i);
 
   const Catalog& catalog_;
   const Table& child_;
   const ForeignKey& key_;
+  const Table& declarer_;  // The child, or the table whose key this partition has a copy of.
+  std::vector<ColumnPosition> declared_columns_;
   ExpressionCompiler& compiler_;
   std::vector<ColumnPosition> referenced_;
   ParentFinder finder_;
-  std::unique_ptr<TableWriter> writer_;  // Made when first needed, as keys may form a cycle.
+  // An action is a statement of its own. These are made when first needed, as keys may form a
+  // cycle.
+  std::unique_ptr<StatementWrites> writes_;
+  std::unique_ptr<TableWriter> writer_;
   std::vector<std::unique_ptr<RowExpression>> defaults_;
   std::vector<types::Value> values_;
   std::string packed_;

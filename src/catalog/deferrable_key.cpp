@@ -14,7 +14,8 @@ std::string key_aside(const txn::Entry& entry) { return std::string(entry.key) +
 
 }  // namespace
 
-void DeferrableKey::set_aside(const txn::Entry& entry) const {
+void DeferrableKey::set_aside(const txn::Entry& entry, std::uint64_t turn,
+                              KeyQueue& immediate) const {
   const std::string key = key_aside(entry);
   check_key_size(index_, key);
   if (!context_.transaction().insert(context_.view, index_.tree, key, entry.value)) {
@@ -24,8 +25,11 @@ void DeferrableKey::set_aside(const txn::Entry& entry) const {
   std::string item;
   ByteWriter(item).sized(entry.key).sized(entry.value);
   DeferredChecks& deferred = context_.session.deferred();
-  deferred.queue({DeferredChecks::Kind::kUnique, table_.oid, index_.constraint_oid, table_.oid})
-      .add(0, item, deferred.make_overflow);
+  KeyQueue& queue = deferred.defers(index_.constraint_oid, index_.timing)
+                        ? deferred.queue({DeferredChecks::Kind::kUnique, table_.oid,
+                                          index_.constraint_oid, table_.oid})
+                        : immediate;
+  queue.add(turn, item, deferred.make_overflow);
 }
 
 bool DeferrableKey::erase_aside(const txn::Entry& entry) const {
@@ -36,9 +40,10 @@ bool DeferrableKey::erase_aside(const txn::Entry& entry) const {
                                       unused) == txn::Outcome::kDone;
 }
 
-void DeferrableKey::verify(const Catalog& catalog, KeyQueue& queued) const {
+void DeferrableKey::verify(const Catalog& catalog, KeyQueue& queued,
+                           std::uint64_t last_turn) const {
   txn::Transaction& transaction = context_.transaction();
-  for (; queued.has_due(); runtime::yield_point()) {
+  for (; queued.has_due(last_turn); runtime::yield_point()) {
     ByteReader in(queued.take());
     const txn::Entry entry{in.sized(), in.sized()};
     if (!erase_aside(entry) ||

@@ -15,12 +15,12 @@ class DeferrableKey {
   DeferrableKey(const WriteContext& context, const Table& table, const Index& index)
       : context_(context), table_(table), index_(index) {}
 
-  // Also queues its check.
-  void set_aside(const txn::Entry& entry) const;
+  // Also queues its check: for the commit if the key is deferred, and otherwise in `immediate`.
+  void set_aside(const txn::Entry& entry, std::uint64_t turn, KeyQueue& immediate) const;
   // False if the entry had not been set aside.
   bool erase_aside(const txn::Entry& entry) const;
   // Runs queued checks. Throws 23505.
-  void verify(const Catalog& catalog, KeyQueue& queued) const;
+  void verify(const Catalog& catalog, KeyQueue& queued, std::uint64_t last_turn) const;
 
  private:
   const WriteContext& context_;

@@ -25,11 +25,15 @@ bool DeferredChecks::awaits(Oid changed_table) const {
   });
 }
 
-void DeferredChecks::run(Which which, Session& session, ExpressionCompiler& compiler,
-                         const types::Context& printing) {
+bool DeferredChecks::has_due(std::uint64_t last_turn) {
+  return std::ranges::any_of(queues_, [&](Queue& queue) { return queue.keys.has_due(last_turn); });
+}
+
+void DeferredChecks::run(Which which, std::uint64_t last_turn, Session& session,
+                         ExpressionCompiler& compiler, const types::Context& printing) {
   const CatalogPtr catalog = session.newest_catalog();
   for (Queue& queue : queues_) {
-    if (queue.keys.empty()) {
+    if (!queue.keys.has_due(last_turn)) {
       continue;
     }
     Arena arena;
@@ -38,14 +42,15 @@ void DeferredChecks::run(Which which, Session& session, ExpressionCompiler& comp
     const txn::View view = which == Which::kAll
                                ? transaction.newest_view()
                                : transaction.begin_statement(txn::Transaction::Intent::kWrite);
-    if (run(which, queue, *catalog, {session, view, arena, printing}, compiler)) {
+    if (run(which, last_turn, queue, *catalog, {session, view, arena, printing}, compiler) &&
+        queue.keys.empty()) {
       queue.keys.go_back({queue.marked, queue.marked});
     }
   }
 }
 
 // False if the checks stay queued. Those of a constraint that has been dropped just go.
-bool DeferredChecks::run(Which which, Queue& queue, const Catalog& catalog,
+bool DeferredChecks::run(Which which, std::uint64_t last_turn, Queue& queue, const Catalog& catalog,
                          const WriteContext& context, ExpressionCompiler& compiler) const {
   const Subject& subject = queue.subject;
   const Table* table = catalog.find_table(subject.table);
@@ -63,12 +68,11 @@ bool DeferredChecks::run(Which which, Queue& queue, const Catalog& catalog,
     return false;
   }
   if (is_unique) {
-    DeferrableKey(context, *table, *index).verify(catalog, queue.keys);
+    DeferrableKey(context, *table, *index).verify(catalog, queue.keys, last_turn);
   } else if (subject.kind == Kind::kHasParent) {
-    const std::uint64_t no_rows = 0;
-    ParentCheck(catalog, *table, *key, no_rows).verify(context, queue.keys);
+    ParentCheck(catalog, *table, *key).verify(context, queue.keys, last_turn);
   } else {
-    ChildAction(catalog, *table, *key, compiler).verify(context, queue.keys);
+    ChildAction(catalog, *table, *key, compiler).verify(context, queue.keys, last_turn);
   }
   return true;
 }

@@ -51,13 +51,18 @@ class DeferredChecks {
   void set_all(bool deferred) { modes_ = {deferred}; }
   void set(Oid constraint, bool deferred) { modes_.named[constraint] = deferred; }
 
+  // Gives a changed row its turn. All that waits for a statement's end, or for the commit, runs in
+  // the order of turns. The next number is left for the triggers that follow the row's keys.
+  std::uint64_t new_turn() { return last_turn_ += 2; }
+
   // To append to, in whatever form the check reads. Valid until the next call.
   KeyQueue& queue(const Subject& subject);
   bool empty() const { return queues_.empty(); }
   bool awaits(Oid changed_table) const;
+  bool has_due(std::uint64_t last_turn);
 
   enum class Which : bool { kImmediate, kAll };
-  void run(Which which, Session& session, ExpressionCompiler& compiler,
+  void run(Which which, std::uint64_t last_turn, Session& session, ExpressionCompiler& compiler,
            const types::Context& printing);
 
   Mark mark();
@@ -76,11 +81,12 @@ class DeferredChecks {
   };
 
   bool is_deferred(Oid constraint, Timing timing) const;
-  bool run(Which which, Queue& queue, const Catalog& catalog, const WriteContext& context,
-           ExpressionCompiler& compiler) const;
+  bool run(Which which, std::uint64_t last_turn, Queue& queue, const Catalog& catalog,
+           const WriteContext& context, ExpressionCompiler& compiler) const;
 
   Modes modes_;
   std::vector<Queue> queues_;
+  std::uint64_t last_turn_ = 0;
 };
 
 }  // namespace baton::catalog

@@ -6,7 +6,7 @@
 
 namespace baton::catalog {
 
-void KeyQueue::add(std::uint64_t row, std::string_view key, const MakeOverflow& make_overflow) {
+void KeyQueue::add(std::uint64_t turn, std::string_view key, const MakeOverflow& make_overflow) {
   if (tail_.size() >= kBlockBytes) {
     if (!overflow_) {
       overflow_ = make_overflow();
@@ -15,7 +15,7 @@ void KeyQueue::add(std::uint64_t row, std::string_view key, const MakeOverflow& 
     tail_start_ += tail_.size();
     tail_.clear();
   }
-  ByteWriter(tail_).varint(row).sized(key);
+  ByteWriter(tail_).varint(turn).sized(key);
 }
 
 std::string_view KeyQueue::rest_of_block() {
@@ -33,9 +33,7 @@ std::string_view KeyQueue::rest_of_block() {
   return std::string_view(loaded_).substr(taken_ - loaded_start_);
 }
 
-bool KeyQueue::has_due(std::uint64_t last_row) {
-  return !empty() && ByteReader(rest_of_block()).varint() <= last_row;
-}
+std::uint64_t KeyQueue::first_turn() { return ByteReader(rest_of_block()).varint(); }
 
 std::string_view KeyQueue::take() {
   const std::string_view rest = rest_of_block();

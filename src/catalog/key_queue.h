@@ -27,6 +27,7 @@ using MakeOverflow = std::function<std::unique_ptr<Overflow>()>;
 class KeyQueue {
  public:
   static constexpr std::size_t kBlockBytes = 1 << 20;
+  static constexpr std::uint64_t kNever = UINT64_MAX;  // Later than any turn.
 
   // The bytes of all its keys, and of those that have been taken.
   struct Place {
@@ -37,10 +38,11 @@ class KeyQueue {
   Place place() const { return {taken_, tail_start_ + tail_.size()}; }
   bool empty() const { return taken_ == place().end; }
 
-  // `row` is the number of the changed row that it came from, and must not fall.
-  void add(std::uint64_t row, std::string_view key, const MakeOverflow& make_overflow);
-  // Whether a key is left, from a row up to that one.
-  bool has_due(std::uint64_t last_row = UINT64_MAX);
+  // `turn` is that of the changed row that it came from (deferred_checks.h).
+  void add(std::uint64_t turn, std::string_view key, const MakeOverflow& make_overflow);
+  // Of the first key that is left, or kNever.
+  std::uint64_t next_turn() { return empty() ? kNever : first_turn(); }
+  bool has_due(std::uint64_t last_turn = kNever) { return !empty() && first_turn() <= last_turn; }
   // Call only if one is due. It is valid until the next call of any member.
   std::string_view take();
 
@@ -59,6 +61,7 @@ class KeyQueue {
   };
 
   std::string_view rest_of_block();
+  std::uint64_t first_turn();
 
   std::unique_ptr<Overflow> overflow_;
   std::vector<Block> blocks_;

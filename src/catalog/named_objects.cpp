@@ -137,13 +137,4 @@ bool calls_routines(const Index& index) {
          std::ranges::any_of(index.parts, names_routine, &IndexPart::expression_sql);
 }
 
-bool calls_routines(const Table& table) {
-  return std::ranges::any_of(table.triggers, &Trigger::before) ||
-         std::ranges::any_of(table.checks, names_routine, &Check::sql) ||
-         std::ranges::any_of(table.columns, names_routine, &Column::default_sql) ||
-         std::ranges::any_of(table.columns, names_routine, &Column::generated_sql) ||
-         std::ranges::any_of(table.indexes,
-                             [](const Index& index) { return calls_routines(index); });
-}
-
 }  // namespace baton::catalog

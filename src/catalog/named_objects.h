@@ -23,9 +23,7 @@ std::vector<Oid> objects_used_by(const Routine& routine);
 std::vector<std::string_view> stored_texts(const Table& table);
 
 bool names_routine(std::string_view sql);
-// Whether computing its entries, or writing a row of it before its statement ends, can run a user's
-// function.
+// Whether computing its entries can run a user's function.
 bool calls_routines(const Index& index);
-bool calls_routines(const Table& table);
 
 }  // namespace baton::catalog

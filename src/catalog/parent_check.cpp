@@ -138,15 +138,10 @@ bool ParentFinder::lock_newest(txn::Transaction& transaction, const txn::View& v
   return false;
 }
 
-ParentCheck::ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key,
-                         const std::uint64_t& changed_rows)
-    : catalog_(catalog),
-      child_(child),
-      key_(key),
-      changed_rows_(changed_rows),
-      finder_(catalog, key) {}
+ParentCheck::ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key)
+    : catalog_(catalog), child_(child), key_(key), finder_(catalog, key) {}
 
-void ParentCheck::check(const WriteContext& context, std::span<const Value> row,
+void ParentCheck::check(const WriteContext& context, std::uint64_t turn, std::span<const Value> row,
                         std::string_view row_key) {
   // Past this much, a transaction is a bulk load. Only what fails now is left for later.
   constexpr std::size_t kMostUntriedBytes = 1 << 20;
@@ -159,10 +154,10 @@ void ParentCheck::check(const WriteContext& context, std::span<const Value> row,
     KeyQueue& queue =
         deferred.queue({DeferredChecks::Kind::kHasParent, child_.oid, key_.oid, child_.oid});
     if (queue.place().end < kMostUntriedBytes || !passes(context)) {
-      note(context, queue, 0, row_key);
+      note(context, queue, turn, row_key);
     }
   } else if (contested_ || !passes(context)) {
-    note(context, noted_, changed_rows_, row_key);
+    note(context, noted_, turn, row_key);
   }
 }
 
@@ -170,7 +165,7 @@ bool ParentCheck::passes(const WriteContext& context) {
   return std::ranges::none_of(values_, &Value::is_null) && finder_.lock(context, values_);
 }
 
-void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64_t row,
+void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64_t turn,
                        std::string_view row_key) {
   packed_.clear();
   for (const Value value : values_) {
@@ -179,7 +174,7 @@ void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64
   if (follows_rows()) {
     ByteWriter(packed_).sized(row_key);
   }
-  queue.add(row, packed_, context.session.deferred().make_overflow);
+  queue.add(turn, packed_, context.session.deferred().make_overflow);
 }
 
 bool ParentCheck::still_has_key(const WriteContext& context, std::string_view row_key) const {
@@ -193,27 +188,27 @@ bool ParentCheck::still_has_key(const WriteContext& context, std::string_view ro
   return finder.number_of({row_key, row}, view).has_value();
 }
 
-void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_row,
+void ParentCheck::check_through(const WriteContext& context, std::uint64_t last_turn,
                                 bool may_be_outdated) {
-  while (noted_.has_due(last_row)) {
-    run(context, noted_, last_row, may_be_outdated);
+  while (noted_.has_due(last_turn)) {
+    run(context, noted_, last_turn, may_be_outdated);
   }
   noted_.clear_if_empty();
 }
 
-void ParentCheck::verify(const WriteContext& context, KeyQueue& queued) {
-  while (queued.has_due()) {
-    run(context, queued, UINT64_MAX, true);
+void ParentCheck::verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn) {
+  while (queued.has_due(last_turn)) {
+    run(context, queued, last_turn, true);
   }
 }
 
 // A key without a parent is no fault if its child has been deleted or changed since. This stops
 // once it has as many of those as one search can take.
-void ParentCheck::run(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row,
+void ParentCheck::run(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn,
                       bool may_be_outdated) {
   std::optional<ChildFinder> orphans;
   values_.resize(key_.columns.size());
-  for (; noted.has_due(last_row) && !(orphans && orphans->is_full()); runtime::yield_point()) {
+  for (; noted.has_due(last_turn) && !(orphans && orphans->is_full()); runtime::yield_point()) {
     const std::string_view packed = noted.take();
     ByteReader in(packed);
     unpack_key(in, values_);

@@ -64,44 +64,40 @@ std::span<const types::Value> unpack_key(ByteReader& in, std::size_t width, Aren
 
 class ParentCheck {
  public:
-  // `changed_rows` counts the rows that the statement has updated or deleted.
-  ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key,
-              const std::uint64_t& changed_rows);
+  ParentCheck(const Catalog& catalog, const Table& child, const ForeignKey& key);
 
   const ForeignKey& key() const { return key_; }
 
   // Says that the statement may take keys from the parent, with an action that changes children.
   // Then whether a child passes depends on whose turn comes first, so every key is kept for its.
   void contest() { contested_ = true; }
-  bool has_work() const { return !noted_.empty(); }
-  bool is_contested() const { return contested_ && has_work(); }
+  std::uint64_t next_turn() { return noted_.next_turn(); }
+  bool is_contested() const { return contested_ && !noted_.empty(); }
 
   // A key that is NOT VALID may have older orphans, which are no fault of this transaction. So its
   // checks name their rows, and a row that may have one waiting needs another when it moves.
   bool follows_rows() const { return !key_.validated; }
 
   // A missing parent is looked for again by check_through(), since the statement may yet insert it.
-  void check(const WriteContext& context, std::span<const types::Value> row,
+  void check(const WriteContext& context, std::uint64_t turn, std::span<const types::Value> row,
              std::string_view row_key);
   // `may_be_outdated` says that actions may have changed these rows again meanwhile.
-  void check_through(const WriteContext& context, std::uint64_t last_row, bool may_be_outdated);
-  void abandon() { noted_.go_back({}); }
+  void check_through(const WriteContext& context, std::uint64_t last_turn, bool may_be_outdated);
   // Runs checks that check() deferred.
-  void verify(const WriteContext& context, KeyQueue& queued);
+  void verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn);
 
  private:
   bool passes(const WriteContext& context);
-  void note(const WriteContext& context, KeyQueue& queue, std::uint64_t row,
+  void note(const WriteContext& context, KeyQueue& queue, std::uint64_t turn,
             std::string_view row_key);
   bool still_has_key(const WriteContext& context, std::string_view row_key) const;
-  void run(const WriteContext& context, KeyQueue& noted, std::uint64_t last_row,
+  void run(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn,
            bool may_be_outdated);
   SqlError failure(const WriteContext& context, std::span<const types::Value> values) const;
 
   const Catalog& catalog_;
   const Table& child_;
   const ForeignKey& key_;
-  const std::uint64_t& changed_rows_;
   ParentFinder finder_;
   bool contested_ = false;
   std::vector<types::Value> values_;

@@ -124,13 +124,6 @@ bool can_move_rows(const Catalog& catalog, const Table& table, Columns assigned)
          });
 }
 
-bool refers_to_own_tree(const Catalog& catalog, const Table& table) {
-  return !table.foreign_keys.empty() &&
-         std::ranges::any_of(lineage_of(catalog, table), [&](const Table* each) {
-           return std::ranges::count(table.foreign_keys, each->oid, &ForeignKey::parent) != 0;
-         });
-}
-
 std::vector<PartitionSlot> slots_for(const Partitioning& partitioning, const PartitionBound& bound,
                                      Oid table) {
   std::vector<PartitionSlot> slots;

@@ -30,8 +30,6 @@ const Index* part_of_index(const Catalog& catalog, const Table& table, Oid index
 
 // Whether an update of these columns can take a row from one partition to another.
 bool can_move_rows(const Catalog& catalog, const Table& table, Columns assigned);
-// Whether it has a foreign key to itself or to an ancestor.
-bool refers_to_own_tree(const Catalog& catalog, const Table& table);
 
 std::vector<PartitionSlot> slots_for(const Partitioning& partitioning, const PartitionBound& bound,
                                      Oid table);

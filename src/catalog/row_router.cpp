@@ -6,26 +6,23 @@
 namespace baton::catalog {
 
 RowRouter::RowRouter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-                     Columns assigned)
+                     Columns assigned, const StatementWrites& writes)
     : catalog_(catalog),
       table_(table),
       compiler_(compiler),
+      writes_(writes),
       assigned_(assigned.begin(), assigned.end()),
       live_(table.live_columns()) {
-  // One partition's trigger may read what was written to another.
-  runs_functions_ = std::ranges::any_of(family_of(catalog, table),
-                                        [](const Table* each) { return !each->triggers.empty(); });
   if (can_move_rows(catalog, table, assigned)) {
     whole_rows_.emplace(table, live_);
     moved_.resize(table.columns.size());
-    erases_ = true;
   }
 }
 
 RowRouter::Leaf& RowRouter::add_leaf(const Table& partition) {
   Leaf& leaf = leaves_.emplace_back(
       partition, TableWriter(catalog_, partition, compiler_,
-                             positions_in(partition, table_, assigned_), &table_));
+                             positions_in(partition, table_, assigned_), writes_, &table_));
   const std::vector<ColumnPosition> own = positions_in(partition, table_, live_);
   leaf.has_same_positions = own == live_ && partition.columns.size() == table_.columns.size();
   leaf.positions.resize(table_.columns.size());
@@ -38,40 +35,12 @@ RowRouter::Leaf& RowRouter::add_leaf(const Table& partition) {
   if (whole_rows_) {
     leaf.writer.allow_moves();
   }
-  if (erases_) {
-    leaf.writer.expect_erasures();
-  }
-  if (runs_functions_) {
-    leaf.writer.expect_functions();
-  }
-  for (TableWriter* peer : peers_) {
-    leaf.writer.share_statement(*peer);
-  }
-  if (refers_to_own_tree(catalog_, partition)) {
-    for (std::size_t i = 0; i + 1 < leaves_.size(); ++i) {
-      leaf.writer.share_statement(leaves_[i].writer);
-    }
-  }
   by_oid_[partition.oid] = &leaf;
   return leaf;
 }
 
 void RowRouter::begin(const WriteContext& context, ChangeKind kind) {
   begin_statement_triggers(context.session.triggers(), table_, kind, assigned_, context.printing);
-}
-
-void RowRouter::expect_functions() {
-  runs_functions_ = true;
-  for (Leaf& leaf : leaves_) {
-    leaf.writer.expect_functions();
-  }
-}
-
-void RowRouter::share_statement(TableWriter& other) {
-  peers_.push_back(&other);
-  for (Leaf& leaf : leaves_) {
-    leaf.writer.share_statement(other);
-  }
 }
 
 void RowRouter::turn_to(const WriteContext& context, const Table& partition) {
@@ -87,12 +56,14 @@ void RowRouter::turn_to(const WriteContext& context, const Table& partition) {
   }
 }
 
-void RowRouter::take_used(std::vector<TableWriter*>& writers) {
+std::vector<TableWriter*> RowRouter::take_used() {
+  std::vector<TableWriter*> writers;
   for (Leaf* leaf : used_) {
     leaf->is_used = false;
     writers.push_back(&leaf->writer);
   }
   used_.clear();
+  return writers;
 }
 
 const Table& RowRouter::partition_for(const WriteContext& context, Row row) {

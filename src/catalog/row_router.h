@@ -16,7 +16,7 @@ class RowRouter {
   using Row = std::span<const types::Value>;
 
   RowRouter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-            Columns assigned);
+            Columns assigned, const StatementWrites& writes);
 
   // These make a partition the current one. The second gives the row in its positions.
   void turn_to(const WriteContext& context, const Table& partition);
@@ -42,12 +42,9 @@ class RowRouter {
   const types::Value* written_value(ColumnPosition column) const;
   void begin(const WriteContext& context, ChangeKind kind);
   void count_as_assigned(Columns columns) { merge_columns(also_assigned_, columns); }
-  void expect_functions();
-  void expect_erasures() { erases_ = true; }
-  void share_statement(TableWriter& other);
   std::size_t partitions_met() const { return leaves_.size(); }
-  // Adds the writers that the statement has used, and forgets them.
-  void take_used(std::vector<TableWriter*>& writers);
+  // Gives the writers that the statement has used, and forgets them.
+  std::vector<TableWriter*> take_used();
 
  private:
   struct Leaf final : EntrySink {
@@ -75,6 +72,7 @@ class RowRouter {
   const Catalog& catalog_;
   const Table& table_;
   ExpressionCompiler& compiler_;
+  const StatementWrites& writes_;
   const std::vector<ColumnPosition> assigned_;
   const std::vector<ColumnPosition> live_;
   std::vector<ColumnPosition> also_assigned_;
@@ -85,9 +83,6 @@ class RowRouter {
   std::vector<Leaf*> trees_;
   std::vector<Leaf*> used_;
   Leaf* current_ = nullptr;
-  std::vector<TableWriter*> peers_;
-  bool erases_ = false;
-  bool runs_functions_ = false;
   bool upserts_ = false;
   bool has_moved_ = false;  // The last row.
   std::vector<types::Value> placed_;

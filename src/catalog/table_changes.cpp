@@ -247,6 +247,7 @@ void TableWriter::Impl::change_tokens(const WriteContext& context, IndexEntries&
 
 void TableWriter::Impl::follow_update(const WriteContext& context, std::string_view old_key,
                                       std::string_view new_key, bool moves_own_row) {
+  turn_ = context.session.deferred().new_turn();
   for (IndexEntries* index : update_->indexes) {
     if (index->index().is_inverted()) {
       change_tokens(context, *index, old_key, new_key);
@@ -264,16 +265,15 @@ void TableWriter::Impl::follow_update(const WriteContext& context, std::string_v
       insert_entry(context, *index, after_, *now);
     }
   }
-  ++changed_rows_;
   for (ParentCheck* parent : update_->parents) {
     if (differ(parent->key().columns, before_, after_) ||
         (moves_own_row && parent->follows_rows())) {
-      parent->check(context, after_, new_key);
+      parent->check(context, turn_, after_, new_key);
     }
   }
   for (ChildAction* child : update_->children) {
     if (child->takes_key(before_, after_)) {
-      child->note(context, changed_rows_, before_, after_);
+      child->note(context, turn_, before_, after_);
     }
   }
 }
@@ -314,14 +314,14 @@ Outcome TableWriter::Impl::erase_row(const WriteContext& context, const txn::Ent
       erase(*entry);
     }
   }
-  ++changed_rows_;
+  turn_ = context.session.deferred().new_turn();
   for (ChildAction& child : children_) {
     // To a key whose table still has the row, a move is an update.
     if (move == nullptr || std::ranges::count(lineage_of(catalog_, move->destination),
                                               child.key().parent, &Table::oid) == 0) {
-      child.note(context, changed_rows_, before_, {});
+      child.note(context, turn_, before_, {});
     } else if (child.takes_key(before_, move->row)) {
-      child.note(context, changed_rows_, before_, move->row);
+      child.note(context, turn_, before_, move->row);
     }
   }
   return outcome;

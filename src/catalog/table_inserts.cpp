@@ -44,6 +44,7 @@ TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& co
   if (bounds_ && !bounds_->passes(row, context.arena)) [[unlikely]] {
     throw violations(context).out_of_bounds(row);
   }
+  turn_ = context.session.deferred().new_turn();
   return row;
 }
 
@@ -74,7 +75,8 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
     return;
   }
   if (shape.is_deferrable()) {
-    return DeferrableKey(context, table_, shape).set_aside(entry);
+    return DeferrableKey(context, table_, shape)
+        .set_aside(entry, turn_, set_aside_[&index - indexes_.data()]);
   }
   if (!shape.unique) {
     throw stale_entry(shape);
@@ -89,13 +91,13 @@ void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
   }
   encoder_.write_large_values(context);
   for (ParentCheck& parent : parents_) {
-    parent.check(context, row, stored.key);
+    parent.check(context, turn_, row, stored.key);
   }
   if (triggers_) [[unlikely]] {
     for (const ColumnPosition column : generated_.positions()) {
       triggers_->new_row()[column] = row[column];
     }
-    triggers_->fire_after(context);
+    triggers_->fire_after(context, turn_);
   }
 }
 
@@ -164,7 +166,7 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
                                [&](const txn::Entry& entry) { later.add(i + 1, entry); });
   }
   for (ParentCheck& parent : parents_) {
-    parent.check(context, row, stored.key);
+    parent.check(context, turn_, row, stored.key);
   }
 }
 

@@ -3,24 +3,6 @@
 
 namespace baton::catalog {
 
-// A function may look in any index, and take any parent away.
-void TableWriter::Impl::expect_functions() {
-  runs_functions_ = true;
-  is_acted_on_ = !parents_.empty();
-  std::ranges::for_each(parents_, &ParentCheck::contest);
-}
-
-void TableWriter::Impl::refuse_later_change(const txn::View& view, std::string_view key) const {
-  if (view.has_later_change(table_.tree, key)) {
-    throw SqlError(SqlState{"27000"},
-                   "tuple to be updated or deleted was already modified by an operation triggered "
-                   "by the current command")
-        .with_hint(
-            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to "
-            "other rows.");
-  }
-}
-
 void TableWriter::Impl::begin(const WriteContext& context, ChangeKind kind) {
   if (triggers_) {
     triggers_->begin(context, kind);
@@ -96,7 +78,7 @@ txn::Outcome TableWriter::Impl::update_with_triggers(const WriteContext& context
       const types::Value* computed = generated_.last_value(column);
       row[column] = computed != nullptr ? *computed : triggers_->old_row()[column];
     }
-    triggers_->fire_after(context);
+    triggers_->fire_after(context, turn_);
   }
   return outcome;
 }
@@ -130,7 +112,7 @@ txn::Outcome TableWriter::Impl::erase_with_triggers(const WriteContext& context,
     outcome = erase_row(context, old, basis, newest, nullptr, move);
     if (outcome == txn::Outcome::kDone && fires) {
       context.transaction().leave_lock_to_stamp(lock_for_triggers_);
-      triggers_->fire_after(context);
+      triggers_->fire_after(context, turn_);
     }
   }
   return outcome;

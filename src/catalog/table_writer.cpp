@@ -4,8 +4,6 @@
 #include <utility>
 
 #include "catalog/domains.h"
-#include "catalog/key_reach.h"
-#include "catalog/named_objects.h"
 #include "catalog/postponed.h"
 #include "catalog/row_router.h"
 #include "catalog/table_writer_impl.h"
@@ -17,27 +15,26 @@ using txn::Basis;
 using txn::Outcome;
 using types::Value;
 
-constexpr int kMaxActionDepth = 500;
-
-// Not while an index is being built, nor if keys may clash for now, nor if a row may be the parent
-// of a later one.
-bool can_hold_back(const Catalog& catalog, const Table& table) {
+// Not while an index is being built, nor if keys may clash for now.
+bool can_hold_back(const Table& table) {
   return std::ranges::all_of(table.indexes, &Index::readable) &&
          std::ranges::none_of(table.indexes, &Index::is_deferrable) &&
-         std::ranges::none_of(table.indexes, &Index::is_exclusion) &&
-         !refers_to_own_tree(catalog, table);
+         std::ranges::none_of(table.indexes, &Index::is_exclusion);
 }
 
 }  // namespace
 
 TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-                        Columns assigned, const Table& target)
+                        Columns assigned, const StatementWrites& writes, const Table& target)
     : catalog_(catalog),
       table_(table),
+      target_(target),
+      writes_(writes),
+      is_shared_(writes.is_shared(catalog, table)),
       compiler_(compiler),
       assigned_(changeable_columns(table, assigned)),
       primary_key_(table.primary_key()),
-      can_hold_back_(can_hold_back(catalog, table)),
+      can_hold_back_(can_hold_back(table)),
       encoder_(table),
       generated_(table, compiler),
       recorder_(table.listings.empty() ? nullptr
@@ -58,8 +55,10 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     }
     if (!index.is_primary() && index.fault != IndexFault::kPostponed) {
       indexes_.emplace_back(table, index, compiler);
-      has_deferrable_key_ |= index.is_deferrable();
     }
+  }
+  if (std::ranges::any_of(table.indexes, &Index::is_deferrable)) {
+    set_aside_.resize(indexes_.size());
   }
   for (const Check& check : domain_checks_ = checks_of_domains(table, catalog)) {
     checks_.push_back({&check, nullptr});
@@ -69,15 +68,11 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
   }
   std::ranges::sort(checks_, {}, [](const CompiledCheck& each) { return each.check->name; });
   for (const ForeignKey& key : table.foreign_keys) {
-    parents_.emplace_back(catalog, table, key, changed_rows_);
-  }
-  contest_keys_taken_by(*this);
-  const auto calls_through_domain = [&](const Check& check) {
-    return std::ranges::any_of(domains_of(table.columns[check.uses[0]].type, catalog),
-                               [](const Table* domain) { return calls_routines(*domain); });
-  };
-  if (calls_routines(table) || std::ranges::any_of(domain_checks_, calls_through_domain)) {
-    expect_functions();
+    ParentCheck& parent = parents_.emplace_back(catalog, table, key);
+    if (writes.is_contested(key)) {
+      parent.contest();
+      is_acted_on_ = true;
+    }
   }
   if (table.partition_of != kNoOid) {
     bounds_.emplace(catalog, table, table, compiler);
@@ -98,33 +93,6 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
   }
 }
 
-bool TableWriter::Impl::is_referenced_by(Oid table) const {
-  return std::ranges::any_of(children_,
-                             [&](const ChildAction& each) { return each.child().oid == table; });
-}
-
-void TableWriter::Impl::share_statement(const Impl& other) {
-  contest_keys_taken_by(other);
-  if (other.runs_functions_) {
-    expect_functions();
-  }
-  shares_indexes_ |= other.table_.oid == table_.oid || is_referenced_by(other.table_.oid);
-}
-
-void TableWriter::Impl::contest_keys_taken_by(const Impl& writer) {
-  if (parents_.empty() || (!writer.erases_ && writer.assigned_.empty())) {
-    return;
-  }
-  const KeyReach reach = reach_of(
-      catalog_, {.table = &writer.table_, .erases = writer.erases_, .assigned = writer.assigned_});
-  for (ParentCheck& parent : parents_) {
-    if (std::ranges::count(reach.acting_keys, parent.key().oid) != 0) {
-      parent.contest();
-      is_acted_on_ = true;
-    }
-  }
-}
-
 bool TableWriter::Impl::passes(CompiledCheck& check, std::span<const Value> row, Arena& arena) {
   if (!check.expression) {
     check.expression = compiler_.compile(table_, check.check->sql, types::TypeId::kBool);
@@ -133,55 +101,13 @@ bool TableWriter::Impl::passes(CompiledCheck& check, std::span<const Value> row,
   return result.is_null() || result.as_bool();
 }
 
-void TableWriter::Impl::queue_turn(Turns& turns) {
-  if (std::ranges::none_of(children_, &ChildAction::has_work) &&
-      std::ranges::none_of(parents_, &ParentCheck::has_work)) {
-    finished_rows_ = changed_rows_;
-    return;
-  }
-  if (!turns.empty() && turns.back().writer == this) {
-    turns.pop_back();
-  }
-  turns.push_back({this, changed_rows_});
-}
-
-void TableWriter::Impl::take_turn(const WriteContext& context, std::uint64_t last_row, int depth,
-                                  Turns& later) {
-  if (depth > kMaxActionDepth) {
-    throw SqlError(sqlstate::kStatementTooComplex,
-                   "foreign key actions are nested more than {} levels deep", kMaxActionDepth);
-  }
-  // Each key takes all the rows at once, unless the outcome could tell that from PostgreSQL's
-  // order.
-  const bool row_by_row =
-      children_interfere_ || std::ranges::any_of(parents_, &ParentCheck::is_contested);
-  for (std::uint64_t row = row_by_row ? finished_rows_ : last_row; row <= last_row; ++row) {
-    for (ChildAction& child : children_) {
-      if (TableWriter* changed = child.act_through(context, row)) {
-        changed->impl_->queue_turn(later);
-      }
-    }
-    for (ParentCheck& parent : parents_) {
-      if (row == last_row || parent.is_contested()) {
-        parent.check_through(context, row, depth > 0 || is_acted_on_);
-      }
-    }
-  }
-  finished_rows_ = last_row;
-}
-
-void TableWriter::Impl::abandon() {
-  finished_rows_ = changed_rows_;
-  std::ranges::for_each(children_, &ChildAction::abandon);
-  std::ranges::for_each(parents_, &ParentCheck::abandon);
-}
-
 TableWriter::TableWriter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-                         Columns assigned, const Table* target)
+                         Columns assigned, const StatementWrites& writes, const Table* target)
     : impl_(table.partitioning ? nullptr
-                               : std::make_unique<Impl>(catalog, table, compiler, assigned,
+                               : std::make_unique<Impl>(catalog, table, compiler, assigned, writes,
                                                         target != nullptr ? *target : table)),
-      router_(impl_ ? nullptr : std::make_unique<RowRouter>(catalog, table, compiler, assigned)) {}
+      router_(impl_ ? nullptr
+                    : std::make_unique<RowRouter>(catalog, table, compiler, assigned, writes)) {}
 TableWriter::TableWriter(TableWriter&&) noexcept = default;
 TableWriter::~TableWriter() = default;
 
@@ -288,69 +214,6 @@ bool TableWriter::was_skipped() const {
 
 void TableWriter::count_as_assigned(Columns columns) {
   router_ ? router_->count_as_assigned(columns) : impl_->count_as_assigned(columns);
-}
-
-void TableWriter::expect_functions() {
-  router_ ? router_->expect_functions() : impl_->expect_functions();
-}
-
-void TableWriter::expect_erasures() {
-  router_ ? router_->expect_erasures() : impl_->expect_erasures();
-}
-
-void TableWriter::share_statement(TableWriter& other) {
-  if (router_) {
-    router_->share_statement(other);
-  } else if (other.router_) {
-    other.router_->share_statement(*this);
-  } else {
-    impl_->share_statement(*other.impl_);
-    other.impl_->share_statement(*impl_);
-  }
-}
-
-void TableWriter::finish(std::span<TableWriter* const> writers, const WriteContext& context) {
-  if (std::ranges::any_of(writers, [](const TableWriter* each) { return !each->impl_; })) {
-    std::vector<TableWriter*> direct;
-    for (TableWriter* writer : writers) {
-      writer->router_ ? writer->router_->take_used(direct) : direct.push_back(writer);
-    }
-    finish(direct, context);
-    if (context.session.has_triggers()) {  // The statement's own are not those of a partition.
-      context.session.triggers().end_statement();
-    }
-    return;
-  }
-  Impl::Turns due;
-  bool may_have_keys_aside = false;
-  bool has_triggers = false;
-  for (TableWriter* writer : writers) {
-    writer->impl_->queue_turn(due);
-    may_have_keys_aside |= writer->impl_->may_set_keys_aside();
-    has_triggers |= writer->impl_->has_triggers();
-  }
-  for (int depth = 0; !due.empty(); ++depth) {
-    for (const auto& [writer, last_row] : std::exchange(due, {})) {
-      writer->take_turn(context, last_row, depth, due);
-    }
-  }
-  if (DeferredChecks& deferred = context.session.deferred();
-      may_have_keys_aside && !deferred.empty()) {
-    deferred.run(DeferredChecks::Which::kImmediate, context.session,
-                 writers.front()->impl_->compiler(), context.printing);
-  }
-  // A foreign key's action may have fired those of another table.
-  if ((has_triggers || may_have_keys_aside) && context.session.has_triggers()) {
-    context.session.triggers().end_statement();
-  }
-}
-
-void TableWriter::abandon() {
-  std::vector<TableWriter*> direct;
-  router_ ? router_->take_used(direct) : direct.push_back(this);
-  for (TableWriter* writer : direct) {
-    writer->impl_->abandon();
-  }
 }
 
 }  // namespace baton::catalog

@@ -18,6 +18,7 @@
 #include "catalog/batch_encoder.h"
 #include "catalog/catalog.h"
 #include "catalog/row_expression.h"
+#include "catalog/statement_writes.h"
 #include "catalog/write_context.h"
 #include "types/value.h"
 
@@ -37,10 +38,12 @@ inline constexpr std::string_view kMovedToOtherPartition;
 
 class TableWriter {
  public:
-  // `assigned` is the columns that update() sets. The catalog and compiler must outlive the writer.
-  // For a partition, `target` may be the table above it that the statement names.
+  // `assigned` is the columns that update() sets. The catalog, compiler and `writes` must outlive
+  // the writer. For a partition, `target` may be the table above it that the statement names.
   TableWriter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
-              std::span<const ColumnPosition> assigned = {}, const Table* target = nullptr);
+              std::span<const ColumnPosition> assigned = {},
+              const StatementWrites& writes = StatementWrites::unknown(),
+              const Table* target = nullptr);
   TableWriter(TableWriter&&) noexcept;
   ~TableWriter();
 
@@ -116,20 +119,11 @@ class TableWriter {
   void begin(const WriteContext& context, ChangeKind kind);
   // Call first with what other actions of a MERGE assign, for triggers with UPDATE OF.
   void count_as_assigned(std::span<const ColumnPosition> columns);
-  // Call if the statement's expressions can run statements of their own.
-  void expect_functions();
 
-  // Call if the statement will erase(), and then for each other writer that it has.
-  void expect_erasures();
-  void share_statement(TableWriter& other);
-
-  // Call at the end of every statement, with its writers in the order in which they made their
-  // changes. Checks foreign keys and runs their actions. What an action's changes call for in turn
-  // waits behind all that was due before it, as in PostgreSQL.
+  // Call at the end of every statement, with all its writers. Checks keys, and runs actions and
+  // AFTER triggers. What an action's changes call for in turn waits behind all that was due before
+  // it, as in PostgreSQL.
   static void finish(std::span<TableWriter* const> writers, const WriteContext& context);
-
-  // Call before reusing a writer whose statement failed.
-  void abandon();
 
  private:
   class Impl;

@@ -1,8 +1,9 @@
-// The inside of TableWriter, which table_writer.cpp, table_inserts.cpp and table_changes.cpp share.
+// The inside of TableWriter, which the files table_*.cpp share.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -25,15 +26,15 @@ class TableWriter::Impl {
  public:
   using Row = std::span<const types::Value>;
 
-  // The checks and actions that a writer's changes call for, up to one of its rows.
   struct Turn {
     Impl* writer;
-    std::uint64_t last_row;
+    int depth;  // How many actions led to it.
   };
-  using Turns = absl::InlinedVector<Turn, 4>;
+  // Each writer that has checks or actions left, by the first turn of those.
+  using Turns = std::map<std::uint64_t, Turn>;
 
   Impl(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler, Columns assigned,
-       const Table& target);
+       const StatementWrites& writes, const Table& target);
 
   void insert(const WriteContext& context, Row row);
   void insert_later(const WriteContext& context, Row row, EntrySink& later);
@@ -57,13 +58,11 @@ class TableWriter::Impl {
                      std::span<const std::string_view> keys);
   bool is_overtaken(const txn::View& view, std::string_view key) const {
     require_no_later_change(view, key);
-    return shares_indexes_ && view.has_changed(table_.tree, key);
+    return is_shared_ && view.has_changed(table_.tree, key);
   }
-  void share_statement(const Impl& other);
   const Table& table() const { return table_; }
   GeneratedColumns& generated() { return generated_; }
   void begin(const WriteContext& context, ChangeKind kind);
-  void expect_functions();
   bool has_triggers() const { return triggers_ != nullptr; }
   bool has_triggers_before_update() const {
     return triggers_ && triggers_->runs_before(kUpdateChange);
@@ -78,13 +77,8 @@ class TableWriter::Impl {
   bool skipped() const { return skipped_; }
   const types::Value* written_value(ColumnPosition column) const;
   std::span<const types::Value> triggered_row() const { return triggers_->new_row(); }
-  void expect_erasures() { erases_ = true; }
-  void queue_turn(Turns& turns);
-  // `depth` counts the actions that led to it.
-  void take_turn(const WriteContext& context, std::uint64_t last_row, int depth, Turns& later);
-  ExpressionCompiler& compiler() const { return compiler_; }
-  bool may_set_keys_aside() const { return has_deferrable_key_ || !children_.empty(); }
-  void abandon();
+  void queue_turn(Turns& turns, int depth);
+  static void take_all_turns(const WriteContext& context, Turns& turns);
 
  private:
   struct CompiledCheck {
@@ -109,9 +103,8 @@ class TableWriter::Impl {
     return {catalog_, table_, context.printing};
   }
   bool may_hold_back() const {
-    return can_hold_back_ && !shares_indexes_ && !runs_functions_ && !triggers_;
+    return can_hold_back_ && !is_shared_ && !writes_.runs_user_code() && !triggers_;
   }
-  void contest_keys_taken_by(const Impl& writer);
   Duties plan_update();
   Duties plan_erase();
 
@@ -124,13 +117,18 @@ class TableWriter::Impl {
   txn::Outcome erase_row(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
                          std::string& newest, EntrySink* later, const Move* move);
 
+  // table_turns.cpp
+  bool needs_a_turn_for_each_row() const;
+  std::uint64_t first_turn_of_another(const Turns& turns) const;
+  void take_turns(const WriteContext& context, std::uint64_t last, int depth, bool may_be_outdated,
+                  Turns& later);
+
   // table_triggers.cpp
   void require_no_later_change(const txn::View& view, std::string_view key) const {
-    if (runs_functions_) [[unlikely]] {
-      refuse_later_change(view, key);
+    if (writes_.runs_user_code()) [[unlikely]] {
+      refuse_later_change(view, table_, key);
     }
   }
-  void refuse_later_change(const txn::View& view, std::string_view key) const;
   bool fire_before_insert(const WriteContext& context, Row& row);
   txn::Outcome lock_for_triggers(const WriteContext& context, ChangeKind kind, std::string_view key,
                                  txn::Basis basis, std::string& newest);
@@ -148,7 +146,6 @@ class TableWriter::Impl {
   void check_update(const WriteContext& context, const txn::Entry& old, Row values,
                     txn::Basis basis);
   void assign(Row values);
-  bool is_referenced_by(Oid table) const;
 
   void write_row(const WriteContext& context, Row row, const txn::Entry& stored);
   SqlError duplicate(const WriteContext& context, std::size_t tree, const txn::Entry& entry);
@@ -172,6 +169,9 @@ class TableWriter::Impl {
 
   const Catalog& catalog_;
   const Table& table_;
+  const Table& target_;
+  const StatementWrites& writes_;
+  const bool is_shared_;
   ExpressionCompiler& compiler_;
   const std::vector<ColumnPosition> assigned_;
   const Index* primary_key_;
@@ -180,7 +180,6 @@ class TableWriter::Impl {
   GeneratedColumns generated_;
   std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
   std::unique_ptr<RowTriggers> triggers_;     // Null unless it has any.
-  bool runs_functions_ = false;               // That can change rows between two of this writer's.
   bool skipped_ = false;
   bool allows_moves_ = false;
   bool must_move_ = false;
@@ -195,12 +194,9 @@ class TableWriter::Impl {
   std::vector<ParentCheck> parents_;
   std::vector<ChildAction> children_;
   bool children_interfere_ = false;
-  bool is_acted_on_ = false;  // An action of the statement may change this table's rows.
-  bool erases_ = false;
-  bool shares_indexes_ = false;  // With another writer of the statement, which looks in them.
-  bool has_deferrable_key_ = false;
-  std::uint64_t changed_rows_ = 0;
-  std::uint64_t finished_rows_ = 0;  // Of those, the ones that have had their turn.
+  bool is_acted_on_ = false;         // An action of the statement may change this table's rows.
+  std::vector<KeyQueue> set_aside_;  // For each of `indexes_`, if one is deferrable.
+  std::uint64_t turn_ = 0;           // Of the last row.
   std::optional<Duties> update_;
   std::optional<Duties> erase_;
 

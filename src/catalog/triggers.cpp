@@ -10,6 +10,9 @@
 namespace baton::catalog {
 namespace {
 
+// A row's triggers fire in the order of their names, and PostgreSQL's foreign keys have this one.
+constexpr std::string_view kNameOfKeyTriggers = "RI_ConstraintTrigger_";
+
 bool watches(const Table& table, const Trigger& trigger, ChangeKind kind, Columns assigned) {
   return trigger.is_enabled() && (trigger.events & kind) != 0 &&
          (kind != kUpdateChange || trigger.columns.empty() ||
@@ -17,6 +20,17 @@ bool watches(const Table& table, const Trigger& trigger, ChangeKind kind, Column
 }
 
 }  // namespace
+
+void refuse_later_change(const txn::View& view, const Table& table, std::string_view key) {
+  if (view.has_later_change(table.tree, key)) {
+    throw SqlError(SqlState{"27000"},
+                   "tuple to be updated or deleted was already modified by an operation triggered "
+                   "by the current command")
+        .with_hint(
+            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to "
+            "other rows.");
+  }
+}
 
 bool has_trigger_before_update(const Table& table) {
   return std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
@@ -140,14 +154,16 @@ void RowTriggers::add_to_transition_tables(const WriteContext& context, ChangeKi
       {target_, kind, in_target(event().old_row), in_target(event().new_row)});
 }
 
-void RowTriggers::fire_after(const WriteContext& context) {
+void RowTriggers::fire_after(const WriteContext& context, std::uint64_t turn) {
   if (const ChangeKind kind = context.moves_row ? kUpdateChange : kind_;
       (in_transition_tables_ & kind) != 0) {
     add_to_transition_tables(context, kind);
   }
   for (Candidate& candidate : candidates_) {
     if (applies(candidate, false, context)) {
-      context.session.triggers().queue_after(*candidate.trigger, event());
+      const bool follows_keys = candidate.trigger->name > kNameOfKeyTriggers;
+      context.session.triggers().queue_after(*candidate.trigger, event(),
+                                             follows_keys ? turn + 1 : turn);
     }
   }
 }

@@ -23,7 +23,25 @@ struct TriggerEvent {
 
 class TriggerHost {
  public:
+  // Adds one to depth() while it lives. A foreign key's action counts as a trigger.
+  class [[nodiscard]] Level {
+   public:
+    explicit Level(TriggerHost* host) : host_(host) { add(1); }
+    Level(const Level&) = delete;
+    Level& operator=(const Level&) = delete;
+    ~Level() { add(-1); }
+
+   private:
+    void add(int levels) {
+      if (host_ != nullptr) {
+        host_->depth_ += levels;
+      }
+    }
+    TriggerHost* const host_;
+  };
+
   virtual ~TriggerHost() = default;
+  int depth() const { return depth_; }
 
   // Its WHEN, over the old row and then the new. The context must outlive the result.
   virtual std::unique_ptr<RowExpression> compile_condition(const Table& table,
@@ -33,15 +51,25 @@ class TriggerHost {
   // none.
   virtual bool run_before(const Trigger& trigger, const TriggerEvent& event,
                           std::span<types::Value> new_row, Arena& arena) = 0;
-  virtual void queue_after(const Trigger& trigger, const TriggerEvent& event) = 0;
+  virtual void queue_after(const Trigger& trigger, const TriggerEvent& event,
+                           std::uint64_t turn) = 0;
+  // Of the first row trigger that the statement has queued, or KeyQueue::kNever.
+  virtual std::uint64_t next_turn() = 0;
+  virtual void fire_through(std::uint64_t last_turn) = 0;
   // Runs or queues a statement's trigger, unless the statement has already done so.
   virtual void note_statement(const Trigger& trigger, const TriggerEvent& event) = 0;
   virtual void add_to_transition_tables(const TriggerEvent& event) = 0;
-  // Runs the statement's AFTER triggers.
+  // Runs the statement's AFTER triggers that are left.
   virtual void end_statement() = 0;
   // Whether a deferred trigger of the table has yet to run.
   virtual bool awaits(Oid table) const = 0;
+
+ private:
+  int depth_ = 0;
 };
+
+// Throws 27000 if the row has been changed by a statement that the view's own has led to.
+void refuse_later_change(const txn::View& view, const Table& table, std::string_view key);
 
 bool has_trigger_before_update(const Table& table);
 
@@ -75,7 +103,7 @@ class RowTriggers {
   // Returns false if a trigger skips the row.
   bool fire_before(const WriteContext& context);
   // Call once the row is written, and new_row() has its generated columns.
-  void fire_after(const WriteContext& context);
+  void fire_after(const WriteContext& context, std::uint64_t turn);
 
   std::span<const types::Value> old_row() const { return std::span(rows_).first(width_); }
   std::span<types::Value> new_row() { return std::span(rows_).last(width_); }

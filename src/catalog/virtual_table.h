@@ -43,7 +43,7 @@ struct VirtualContext {
   const txn::View& view;
   Session& session;
   const SessionFacts& facts;
-  Arena& arena;  // Holds whatever the rows' values point to, unless the catalog does.
+  Arena& arena;  // For the rows' values.
   // The query will throw away every row that lacks one of these, so such rows need not be made.
   std::span<const std::pair<ColumnPosition, types::Value>> equalities;
 };
@@ -51,7 +51,7 @@ struct VirtualContext {
 class RowSink {
  public:
   virtual ~RowSink() = default;
-  // One value for each column. The span itself is valid only during the call.
+  // One value for each column. It copies what it keeps, with the bytes.
   virtual void add(std::span<const types::Value> row) = 0;
 };
 

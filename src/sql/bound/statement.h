@@ -29,7 +29,8 @@ struct OutputColumn {
   std::int16_t number = 0;
 };
 
-struct Statement {
+// All of it that can be copied. A copy still points into the arena of the original.
+struct StatementParts {
   Command command = Command::kSelect;
   RelPtr root;
   std::vector<OutputColumn> output;
@@ -41,6 +42,9 @@ struct Statement {
   std::vector<types::Type> parameters;
   std::vector<ColumnInfo> columns;   // By ColumnId.
   std::vector<catalog::Need> needs;  // The privileges that running it takes.
+};
+
+struct Statement : StatementParts {
   Arena arena;
 
   ColumnId add_column(types::Type type, std::string name = {}) {

@@ -33,7 +33,8 @@ class Merge final : public Modify {
         const bool updates = source.kind == ModifyKind::kUpdate;
         add_writer(action.writer.emplace(
             *state.plan->catalog, table_, compiler_,
-            updates ? action.assignments.positions() : std::span<const catalog::ColumnPosition>()));
+            updates ? action.assignments.positions() : std::span<const catalog::ColumnPosition>(),
+            state.plan->writes));
       }
     }
     for (Action& action : actions_) {

@@ -57,7 +57,7 @@ Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
       step_(step),
       table_(*step.change->table),
       compiler_(*state.plan->catalog, state.functions, ShapeCompiler::RunAs::kCaller),
-      writer_(*state.plan->catalog, table_, compiler_, assigned(updated)),
+      writer_(*state.plan->catalog, table_, compiler_, assigned(updated), state.plan->writes),
       table_row_(table_.columns.size()),
       inserted_check_(make_policy_check(*step.change, step.change->inserted_check, state)),
       updated_check_(make_policy_check(*step.change, step.change->updated_check, state)),
@@ -71,23 +71,10 @@ Modify::Modify(const plan::Modify& step, const plan::Node& node, State& state,
       passed_.push_back(position_of(input().layout(), id));
     }
   }
-  if (step.change->kind == bound::ModifyKind::kDelete ||
-      std::ranges::count(step.change->actions, std::optional(bound::ModifyKind::kDelete),
-                         &bound::MergeAction::kind) != 0) {
-    writer_.expect_erasures();
-  }
   add_writer(writer_);
 }
 
-void Modify::add_writer(catalog::TableWriter& writer) {
-  for (catalog::TableWriter* other : state_.writers) {
-    writer.share_statement(*other);
-  }
-  if (state_.plan->statement.calls_volatile_routine) {
-    writer.expect_functions();
-  }
-  state_.writers.push_back(&writer);
-}
+void Modify::add_writer(catalog::TableWriter& writer) { state_.writers.push_back(&writer); }
 
 void Modify::turn_to_row(catalog::TableWriter& writer, Value row) {
   if (table_.partitioning) {
@@ -107,7 +94,8 @@ void Modify::begin_changes() {
 
 Batch Modify::produce(std::size_t wanted) {
   // As in PostgreSQL, a WITH goes only as far as it is read, until the main statement has ended.
-  const std::size_t rows = step_.returns_rows && !step_.counts_rows ? wanted : kBatchRows;
+  // And RETURNING may want each row before the next is changed.
+  const std::size_t rows = step_.returns_rows ? wanted : kBatchRows;
   if (!table_.triggers.empty() &&
       std::exchange(begun_in_run_, state_.run_number) != state_.run_number) {
     begin_changes();
@@ -117,8 +105,6 @@ Batch Modify::produce(std::size_t wanted) {
     const Batch batch = input().next(rows);
     if (!batch) {
       end_changes();
-      const auto own = std::ranges::find(state_.writers, &writer_);
-      std::rotate(own, own + 1, state_.writers.end());
       return {};
     }
     arena_.reset();

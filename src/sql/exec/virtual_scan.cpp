@@ -67,14 +67,18 @@ class VirtualScan final : public Operator, private catalog::RowSink {
     return batch;
   }
 
-  void store_rows() { stored_->append(rows_.batch(std::exchange(count_, 0))); }
+  void store_rows() {
+    stored_->append(rows_.batch(std::exchange(count_, 0)));
+    unstored_bytes_.reset();
+  }
 
   void add(std::span<const Value> row) override {
+    constexpr std::size_t kMostUnstoredBytes = 1 << 20;
     rows_.reserve(count_ + 1, count_);
     for (std::size_t column = 0; column < positions_.size(); ++column) {
-      rows_[column][count_] = row[positions_[column]];
+      rows_[column][count_] = row[positions_[column]].copy_to(unstored_bytes_);
     }
-    if (++count_ == kBatchRows) {
+    if (++count_ == kBatchRows || unstored_bytes_.reserved_bytes() > kMostUnstoredBytes) {
       store_rows();
     }
   }
@@ -87,6 +91,7 @@ class VirtualScan final : public Operator, private catalog::RowSink {
   std::vector<std::pair<catalog::ColumnPosition, EvaluatorPtr>> equalities_;
   Arena bytes_;
   Columns rows_;  // The `count_` that are not stored yet.
+  Arena unstored_bytes_;
   std::size_t count_ = 0;
   std::optional<RowStore> stored_;
   RowStore::Reader reader_;

@@ -61,7 +61,7 @@ PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> pa
       simplify(plan->statement.root, plan->catalog->functions(), plan->statement.arena, parameters);
   plan_within_stack(*plan, view);
   plan->reveals = what_count_reveals(*plan);
-  keep_calls_in_order(*plan);
+  allow_for_side_effects(*plan);
   plan->is_large = is_worth_splitting(*plan);
   const auto is_costly = [](const NodePtr& root) {
     return root->estimate.total > kWorthPlanningAgain || may_read_far(*root);
@@ -90,16 +90,9 @@ PlanPtr make_plan(bound::Statement statement, catalog::CatalogPtr catalog, const
 
 PlanPtr plan_for_values(const PlanPtr& generic, std::span<const types::Value> parameters,
                         const txn::View& view) {
-  const bound::Statement& statement = generic->statement;
   auto plan = std::make_shared<Plan>();
   plan->catalog = generic->catalog;
-  plan->statement = {.command = statement.command,
-                     .root = statement.root,
-                     .output = statement.output,
-                     .returns_rows = statement.returns_rows,
-                     .parameters = statement.parameters,
-                     .columns = statement.columns,
-                     .needs = statement.needs};
+  static_cast<bound::StatementParts&>(plan->statement) = generic->statement;
   plan->statistics = generic->statistics;
   plan->generic = generic;
   return finish_plan(std::move(plan), parameters, view);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/statement_writes.h"
 #include "sql/bound/statement.h"
 #include "txn/types.h"
 #include "txn/view.h"
@@ -66,6 +67,7 @@ struct Plan {
   // catalog::Session::lock_for_write.
   std::vector<catalog::Oid> written_tables;
   std::vector<catalog::Oid> target_tables;  // Those of them that it names.
+  catalog::StatementWrites writes;
   // What its row count tells the client.
   txn::Reveals reveals = txn::Reveals::kContents;
 
@@ -75,6 +77,7 @@ struct Plan {
   std::vector<Arena> constants;          // Of stored expressions that nodes use.
   std::vector<TableSize> assumed_sizes;
   bool has_calls_in_order = false;  // So even a stable call may change from row to row.
+  bool is_volatile = false;         // It matters when, and how far, it runs.
   bool is_large = false;            // It may be worth running in parallel.
 
   UseOfValues use_of_values = UseOfValues::kNone;

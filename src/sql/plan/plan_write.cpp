@@ -7,6 +7,7 @@
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/recheck_builder.h"
+#include "sql/plan/side_effects.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -57,6 +58,10 @@ void add_once(std::vector<catalog::Oid>& tables, catalog::Oid table) {
 }
 
 }  // namespace
+
+std::vector<catalog::RowChanges> writers_of(const bound::Modify& change) {
+  return {change.kind == bound::ModifyKind::kMerge ? 2U : 1U, changes_of(change)};
+}
 
 txn::Reveals what_count_reveals(const Plan& plan) {
   const Node& root = *plan.root;

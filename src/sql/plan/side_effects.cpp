@@ -4,21 +4,74 @@
 
 #include <utility>
 
+#include "catalog/routine_reach.h"
+#include "sql/bound/routine_call.h"
 #include "sql/plan/planner.h"
 
 namespace baton::sql::plan {
 namespace {
 
+// What a plan changes, and what it calls.
+struct Contents {
+  explicit Contents(const Plan& plan) {
+    add(*plan.root);
+    for (const auto& [query, subquery] : plan.subqueries) {
+      add(*subquery.root);
+    }
+  }
+
+  void add(const Node& node) {
+    if (const auto* modify = node.as<Modify>()) {
+      std::ranges::move(writers_of(*modify->change), std::back_inserter(writers));
+      ++changes;
+    }
+    for_each_expression(node, [&](const Expr& expr) { add(expr); });
+    for (const NodePtr& input : node.inputs) {
+      add(*input);
+    }
+  }
+
+  void add(const Expr& expr) {
+    if (const auto* call = expr.as<bound::Call>()) {
+      has_volatile_call |= call->function->volatility == types::Volatility::kVolatile;
+      for (const catalog::Oid oid : {bound::called_routine(expr), types::object_of(expr.type.id),
+                                     types::object_of(expr.type.domain)}) {
+        if (oid != catalog::kNoOid && std::ranges::count(objects, oid) == 0) {
+          objects.push_back(oid);
+        }
+      }
+    }
+    for (const ExprPtr& arg : expr.args) {
+      add(*arg);
+    }
+  }
+
+  std::vector<catalog::RowChanges> writers;
+  std::size_t changes = 0;
+  std::vector<catalog::Oid> objects;  // Users' functions, and the types of the values it makes.
+  bool has_volatile_call = false;
+};
+
+// What has effects besides the volatile calls.
+struct Suspects {
+  bool routines = false;  // The stable ones.
+  bool changes = false;
+};
+
 // What some calls do to the session's state, and whether any two of them could tell their order.
 class Effects {
  public:
-  Effects(const Node& root, const Plan& plan) : plan_(plan) { add(root); }
+  Effects(const Node& root, const Plan& plan, Suspects suspects)
+      : plan_(plan), suspects_(suspects) {
+    add(root);
+  }
 
   bool interact() const { return interact_; }
   bool any() const { return changes_ || observes_ || !advanced_.empty(); }
 
  private:
   void add(const Node& node) {
+    changes_ |= suspects_.changes && node.as<Modify>() != nullptr;
     // VALUES is computed row by row anyway, so its cells count only against other nodes.
     const bool is_in_order = node.as<Values>() != nullptr;
     const std::optional<Effects> others = is_in_order ? std::optional(*this) : std::nullopt;
@@ -43,7 +96,8 @@ class Effects {
 
   void add(const types::Function& function, const Expr& call, const Effects& others,
            bool skips_rows) {
-    const bool is_volatile = function.volatility == types::Volatility::kVolatile;
+    const bool is_volatile = function.volatility == types::Volatility::kVolatile ||
+                             (suspects_.routines && bound::called_routine(call) != catalog::kNoOid);
     if (!is_volatile && !function.needs_session) {
       return;
     }
@@ -63,6 +117,7 @@ class Effects {
   }
 
   const Plan& plan_;
+  const Suspects suspects_;
   absl::flat_hash_set<std::int64_t> advanced_;  // Sequences, which are apart from each other.
   bool changes_ = false;                        // It may read or change anything.
   bool observes_ = false;                       // As the clock, random() and settings do.
@@ -78,19 +133,19 @@ NodePtr one_row_at_a_time(const NodePtr& input, const Plan& plan) {
   return make_node(passing(std::move(project), input));
 }
 
-NodePtr paced(const NodePtr& node, const Plan& plan) {
-  if (node->as<Either>() != nullptr || !Effects(*node, plan).any()) {
+NodePtr paced(const NodePtr& node, const Plan& plan, Suspects suspects) {
+  if (node->as<Either>() != nullptr || !Effects(*node, plan, suspects).any()) {
     return node;
   }
   Node result = *node;
   for (NodePtr& input : result.inputs) {
-    input = one_row_at_a_time(paced(input, plan), plan);
+    input = one_row_at_a_time(paced(input, plan, suspects), plan);
   }
   return make_node(std::move(result));
 }
 
 // Then every row gets to the calls, and no change or lock of the statement comes between two.
-bool only_feeds_a_total(const Plan& plan) {
+bool only_feeds_a_total(const Plan& plan, Suspects suspects) {
   const Node* node = plan.root.get();
   const auto skip_projections = [&] {
     while (node->as<Project>() != nullptr) {
@@ -105,18 +160,35 @@ bool only_feeds_a_total(const Plan& plan) {
   }
   node = &node->input(0);
   skip_projections();
-  return !Effects(*node, plan).any();
+  return !Effects(*node, plan, suspects).any();
 }
 
 }  // namespace
 
-void keep_calls_in_order(Plan& plan) {
-  const bool interact = Effects(*plan.root, plan).interact();
-  plan.has_calls_in_order = plan.statement.calls_volatile_routine || interact;
-  if (plan.has_calls_in_order && (interact || !only_feeds_a_total(plan))) {
-    plan.root = paced(plan.root, plan);
+void allow_for_side_effects(Plan& plan) {
+  const catalog::Catalog& catalog = *plan.catalog;
+  const bound::Statement& statement = plan.statement;
+  const Contents contents(plan);
+  if (contents.changes != 0) {
+    plan.writes = {catalog, contents.writers,
+                   statement.calls_volatile_routine || statement.calls_stable_routine ||
+                       catalog::leads_to_routine(catalog, contents.objects)};
+  }
+  const bool writes_among_calls = contents.changes != 0 && plan.writes.runs_user_code();
+  const Suspects suspects{
+      .routines = statement.calls_stable_routine &&
+                  std::ranges::any_of(catalog::routines_reached(catalog, contents.objects),
+                                      &catalog::Routine::is_volatile),
+      .changes = writes_among_calls && contents.changes > 1};
+  const bool interact = Effects(*plan.root, plan, suspects).interact();
+  plan.has_calls_in_order =
+      statement.calls_volatile_routine || suspects.routines || writes_among_calls || interact;
+  plan.is_volatile =
+      plan.has_calls_in_order || contents.has_volatile_call || !plan.written_tables.empty();
+  if (plan.has_calls_in_order && (interact || !only_feeds_a_total(plan, suspects))) {
+    plan.root = paced(plan.root, plan, suspects);
     for (auto& [query, subquery] : plan.subqueries) {
-      subquery.root = paced(subquery.root, plan);
+      subquery.root = paced(subquery.root, plan, suspects);
     }
   }
 }

@@ -6,7 +6,12 @@
 
 namespace baton::sql::plan {
 
-// If the plan has two such calls, makes each row pass through all its calls before the next starts.
-void keep_calls_in_order(Plan& plan);
+// The one look at a whole statement that decides what may go in batches. It sets the plan's
+// `writes`, `has_calls_in_order` and `is_volatile`. If the order could show, it makes each row pass
+// through all its calls and changes before the next starts.
+void allow_for_side_effects(Plan& plan);
+
+// What it may do to its table. A MERGE, which has several writers, is listed twice.
+std::vector<catalog::RowChanges> writers_of(const bound::Modify& change);
 
 }  // namespace baton::sql::plan

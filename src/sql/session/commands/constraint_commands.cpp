@@ -86,12 +86,16 @@ bool may_see_keys(Environment& env, const catalog::Catalog& catalog, const SqlEr
          });
 }
 
-void check_deferred_keys(Environment& env, catalog::DeferredChecks::Which which) {
+void check_deferred_keys(Environment& env, catalog::DeferredChecks::Which which,
+                         std::uint64_t last_turn) {
+  if (!env.catalogs.deferred().has_due(last_turn)) {
+    return;
+  }
   env.use_newest_catalog();
   const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
   exec::ShapeCompiler compiler(*catalog, env.functions);
   try {
-    env.catalogs.deferred().run(which, env.catalogs, compiler, env.functions);
+    env.catalogs.deferred().run(which, last_turn, env.catalogs, compiler, env.functions);
   } catch (SqlError& error) {
     if (!error.constraint.empty() && !may_see_keys(env, *catalog, error)) {
       error.detail.clear();
@@ -105,11 +109,11 @@ void check_deferred_keys(Environment& env, catalog::DeferredChecks::Which which)
 // A trigger may change rows, and so leave more keys to check.
 void run_deferred_checks(Environment& env, catalog::DeferredChecks::Which which) {
   env.replies.reveal_contents();
-  check_deferred_keys(env, which);
-  if (env.triggers.has_deferred()) {
-    env.triggers.run_deferred(which);
-    check_deferred_keys(env, which);
-  }
+  const auto check_keys = [&](std::uint64_t last_turn) {
+    check_deferred_keys(env, which, last_turn);
+  };
+  env.triggers.run_deferred(which, check_keys);
+  check_keys(catalog::KeyQueue::kNever);
 }
 
 void start(Environment& env, Portal& portal, const ast::SetConstraints& set) {

@@ -1,5 +1,5 @@
 // DECLARE, FETCH, MOVE and CLOSE. A cursor runs its query as rows are fetched, and only goes
-// forward. A SCROLL cursor runs it at once and keeps the rows.
+// forward. A SCROLL cursor keeps the rows that it has given.
 #include "sql/session/commands/cursor_commands.h"
 
 #include <algorithm>
@@ -80,11 +80,15 @@ void check_declaration(Environment& env, const ast::DeclareCursor& declare) {
 
 // Rows are numbered from one, and a cursor can also stand before the first or after the last.
 std::unique_ptr<StoredRows> scroll(Environment& env, Portal& cursor, const ast::Fetch& fetch) {
-  StoredRows& all = *cursor.scrollable_rows;
-  const auto end = static_cast<std::int64_t>(all.size()) + 1;
   const std::int64_t count = count_of(fetch);
   const std::int64_t from = cursor.scroll_position;
-  const std::int64_t origin = fetch.direction != Direction::kAbsolute ? from : count < 0 ? end : 0;
+  const bool is_relative = fetch.direction != Direction::kAbsolute;
+  cursor.keep_rows(is_relative ? std::max<std::int64_t>(from + count, 0)
+                   : count < 0 ? kAllRows
+                               : count);
+  StoredRows& all = *cursor.scrollable_rows;
+  const auto end = static_cast<std::int64_t>(all.size()) + 1;
+  const std::int64_t origin = is_relative ? from : count < 0 ? end : 0;
   const std::int64_t to = std::clamp<std::int64_t>(origin + count, 0, end);
   const std::int64_t step = to < from ? -1 : 1;
   auto rows = std::make_unique<StoredRows>(env.engine.workspace, cursor.columns->size());
@@ -113,9 +117,7 @@ void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare) 
   cursor->formats = {declare.binary ? Format::kBinary : Format::kText};
   cursor->outlives_transaction = declare.hold;
   if (declare.scroll) {
-    auto rows = std::make_unique<StoredRows>(env.engine.workspace, cursor->columns->size());
-    rows->add_all(*cursor);
-    cursor->scrollable_rows = std::move(rows);
+    cursor->make_scrollable(env);
   }
   portal.start_command("DECLARE CURSOR");
 }

@@ -97,6 +97,17 @@ void lock_table(Environment& env, const ast::QualifiedName& name, const ast::Loc
   }
 }
 
+// By a statement that this one runs inside. A write through a table is one to all its partitions.
+bool is_being_written(Environment& env, const catalog::Table& table) {
+  if (env.frame().depth() == 0) {
+    return false;
+  }
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  return std::ranges::any_of(catalog::lineage_of(*newest, table), [&](const catalog::Table* each) {
+    return env.frame().is_being_written(each->oid);
+  });
+}
+
 void check_vacuum_option(const ast::Option& option, std::string_view command) {
   constexpr auto kKnown = std::to_array<std::string_view>(
       {"analyze", "disable_page_skipping", "freeze", "full", "index_cleanup", "parallel",
@@ -125,7 +136,7 @@ ddl::Context ddl_context(Environment& env) {
                          run();
                        }};
   context.require_unused = [&env](const catalog::Table& table) {
-    if (env.frame().is_being_written(table.oid)) {
+    if (is_being_written(env, table)) {
       throw SqlError(
           sqlstate::kObjectInUse,
           "cannot alter \"{}\" because it is being used by active queries in this session",
@@ -165,10 +176,11 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
       std::holds_alternative<ast::CreateTableAs>(ddl) || std::holds_alternative<ast::Truncate>(ddl)
           ? SchemaChange::kOfShapes
           : SchemaChange::kOverRows;
-  absl::Cleanup end = [&] {
+  const auto leave = [&] {
     env.frame().schema_change = SchemaChange::kNone;
     env.use_newest_catalog();
   };
+  const absl::Cleanup end = leave;
   env.block.mark_as_queried();
   env.use_newest_catalog();
   ddl::Context context = ddl_context(env);
@@ -178,17 +190,27 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
     context.parameter_types.push_back(type.id);
   }
   context.saved = &event.saved;
-  portal.start_command(ddl::execute(ddl, context));
-  std::move(end).Invoke();
-  for (const catalog::CatalogPtr now = env.catalogs.newest_catalog();
-       const catalog::Oid oid : event.saved) {
-    if (const catalog::Table* table = now->find_table(oid);
-        table != nullptr && table->is_temporary()) {
-      ddl::note_meanings(*table, *now, env.catalogs.temporary());
+  const auto finish = [&] {
+    if (std::exchange(event.has_ended, true)) {
+      return;
     }
-  }
-  event.has_ended = true;
-  routines::fire_event_triggers(env, event);
+    leave();
+    for (const catalog::CatalogPtr now = env.catalogs.newest_catalog();
+         const catalog::Oid oid : event.saved) {
+      if (const catalog::Table* table = now->find_table(oid);
+          table != nullptr && table->is_temporary()) {
+        ddl::note_meanings(*table, *now, env.catalogs.temporary());
+      }
+    }
+    routines::fire_event_triggers(env, event);
+  };
+  // Event triggers belong to the change's last transaction, whoever commits that.
+  context.commit = [&] {
+    finish();
+    env.block.commit_if_implicit();
+  };
+  portal.start_command(ddl::execute(ddl, context));
+  finish();
   if (stands_alone) {
     env.block.commit_if_implicit();
   }

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "runtime/heap.h"
+#include "sql/session/access/put_off_work.h"
 #include "sql/session/environment.h"
 
 namespace baton::sql {
@@ -18,7 +19,16 @@ constexpr std::size_t kFewPortals = 16;
 
 void Portal::start_query(Environment& env, const PreparedPtr& query) {
   query_.emplace(env, *query, parameters);
-  planned_ = query->planned();
+  note_query(env, query->planned());
+}
+
+void Portal::start_query(Environment& env, txn::View&& view, const PlannedQueryPtr& planned) {
+  query_.emplace(env, std::move(view), planned, parameters);
+  note_query(env, planned);
+}
+
+void Portal::note_query(Environment& env, const PlannedQueryPtr& planned) {
+  planned_ = planned;
   started_as_ = env.identity.assumed();
   const bound::Command command = query_->plan().statement.command;
   // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
@@ -80,6 +90,7 @@ exec::Batch Portal::next_for_client(std::size_t limit) {
   if (!scrollable_rows) [[likely]] {
     return next(limit);
   }
+  keep_rows(scroll_position + std::min(limit, exec::kBatchRows));
   const auto size = static_cast<std::int64_t>(scrollable_rows->size());
   if (scroll_position >= size) {
     scroll_position = size + 1;
@@ -91,7 +102,35 @@ exec::Batch Portal::next_for_client(std::size_t limit) {
   return batch;
 }
 
+void Portal::make_scrollable(Environment& env) {
+  opener_ = std::make_unique<Opener>(Opener{&env, env.current_role(), env.settings.current()});
+  scrollable_rows = std::make_unique<StoredRows>(env.engine.workspace, columns->size());
+  if (!query_ || !query_->plan().is_volatile) {
+    keep_rows(SIZE_MAX);
+  }
+}
+
+void Portal::keep_rows(std::size_t count) {
+  if (std::exchange(is_keeping_rows_, true)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "a cursor cannot be moved by its own query");
+  }
+  const absl::Cleanup end = [&] { is_keeping_rows_ = false; };
+  const auto run = [&] {
+    for (; state_ == State::kStarted && scrollable_rows->size() < count; runtime::yield_point()) {
+      if (const exec::Batch batch =
+              next(std::min(count - scrollable_rows->size(), exec::kBatchRows))) {
+        scrollable_rows->add(batch);
+      }
+    }
+  };
+  run_for(*opener_->env, opener_->role, *opener_->settings, run);
+}
+
 void Portal::store_rest(Environment& env) {
+  if (scrollable_rows) {
+    return keep_rows(SIZE_MAX);
+  }
   if (state_ != State::kStarted || stored_) {
     return;
   }
@@ -134,6 +173,7 @@ void Portal::close() {
   planned_.reset();
   stored_ = false;
   scrollable_rows.reset();
+  opener_.reset();
   state_ = State::kClosed;
 }
 
@@ -157,6 +197,7 @@ const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& stateme
   portal.arena.reset();
   portal.parameters.clear();
   portal.formats.clear();
+  portal.columns.reset();
   portal.statement_ = statement;
   portal.position_ = 0;
   portal.earlier_microseconds = 0;
@@ -189,6 +230,9 @@ const PortalPtr& Portals::get(std::string_view name, std::string_view noun) cons
 
 void Portals::close(std::string_view name) {
   if (const PortalPtr* slot = find_open(name)) {
+    if ((*slot)->is_keeping_rows_) {
+      throw SqlError(SqlState{"24000"}, "cannot drop active portal \"{}\"", name);
+    }
     (*slot)->close();
     named_.erase(std::string(name));
   }

@@ -5,6 +5,8 @@
 // transaction ends.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -17,6 +19,7 @@
 #include "base/cpu.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
+#include "sql/session/settings/settings.h"
 
 namespace baton::sql {
 
@@ -42,6 +45,7 @@ class Portal final : public exec::RowSource {
 
   // Starting it is one of these. A query takes `parameters`.
   void start_query(Environment& env, const PreparedPtr& query);
+  void start_query(Environment& env, txn::View&& view, const PlannedQueryPtr& planned);
   void start_command(std::string_view tag, std::unique_ptr<exec::RowSource> rows = nullptr);
   // The same, for BEGIN, COMMIT and their kin, whose tags show no data.
   void start_transaction_command(std::string_view tag);
@@ -57,6 +61,11 @@ class Portal final : public exec::RowSource {
   exec::Batch next(std::size_t limit) override;
   // The same for Execute, which moves a SCROLL cursor as FETCH does.
   exec::Batch next_for_client(std::size_t limit);
+  // From now on it keeps its rows in `scrollable_rows`. A query runs to its end at once, unless
+  // that could show. Then it runs as the present role, whoever comes to fetch.
+  void make_scrollable(Environment& env);
+  // Runs such a one until it has kept so many rows, or all.
+  void keep_rows(std::size_t count);
   // Runs it to its end, and keeps the rows that are left.
   void store_rest(Environment& env);
   // `rows` is how many the client has just been sent.
@@ -80,6 +89,13 @@ class Portal final : public exec::RowSource {
   friend class Portals;
   enum class Count { kNone, kRowsSent, kRowsChanged };
 
+  struct Opener {
+    Environment* env;
+    catalog::Oid role;
+    SettingsPtr settings;
+  };
+
+  void note_query(Environment& env, const PlannedQueryPtr& planned);
   void end_rows();
 
   State state_ = State::kClosed;
@@ -90,6 +106,8 @@ class Portal final : public exec::RowSource {
   AssumedRoles started_as_;
   std::unique_ptr<exec::RowSource> rows_;
   bool stored_ = false;
+  bool is_keeping_rows_ = false;
+  std::unique_ptr<Opener> opener_;  // Of a scrollable one.
   std::uint64_t position_ = 0;
   std::string tag_;
   Count count_ = Count::kNone;
@@ -119,6 +137,9 @@ class Portals {
   void close_opened_after(std::uint64_t opened);
   void close_uncommitted() { close_opened_after(opened_before_transaction_); }
   void prepare_to_commit();
+  // A FOR loop is a cursor with no name. Each that is in progress lists here what makes it
+  // independent of the transaction, which is called before a procedure ends that.
+  std::vector<absl::FunctionRef<void()>> loops;
   void end_transaction(bool /*committed*/) { opened_before_transaction_ = opened_; }
 
   // Lets go of what the unnamed portal last held.

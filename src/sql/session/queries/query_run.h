@@ -36,6 +36,14 @@ class QueryRun final : public exec::RowSource {
   exec::Batch next(std::size_t limit) override;
   std::uint64_t rows_changed() const { return execution_->rows_changed(); }
 
+  // Ends the run, and gives its view away. Does nothing if the view is its caller's.
+  std::optional<txn::View> take_view() {
+    if (own_view_) {
+      execution_->finish();
+    }
+    return std::move(own_view_);
+  }
+
  private:
   void start(std::span<const types::Value> parameters);
 

@@ -126,14 +126,6 @@ void type_parameters(Compiled& compiled, const Usage& usage) {
   }
 }
 
-bool reaches_commit(const pl::Program& program, const std::string& body) {
-  const std::string lower = absl::AsciiStrToLower(body);
-  return lower.find("commit") != std::string::npos || lower.find("rollback") != std::string::npos ||
-         std::ranges::any_of(program.sql, [](const pl::Sql& sql) {
-           return sql.statement && (sql.statement->as<ast::Call>() || sql.statement->as<ast::Do>());
-         });
-}
-
 void check_sql_result(const Compiled& compiled, const ShapePtr& given) {
   const auto fits = [](const types::RowField& from, const types::RowField& to) {
     return from.type.id == TypeId::kText ||  // As a literal of unknown type has become.
@@ -187,7 +179,6 @@ CompiledPtr compile(Environment& env, const catalog::CatalogPtr& catalog, const 
             ? VariableType{TypeId::kText}
             : variable_type(declared_type(variable, *compiled), *compiled->catalog));
   }
-  compiled->may_reach_commit = routine.is_procedure && reaches_commit(program, routine.body);
   compiled->plans.resize(program.sql.size());
   return compiled;
 }

@@ -52,7 +52,6 @@ struct Compiled {
   VariableType result;
   std::vector<catalog::Table> transition_tables;
   bool reads_trigger_variables = false;
-  bool may_reach_commit = false;
   std::optional<Foresight> foresight;  // Once it has changed rows. It holds no keys.
   std::vector<EmbeddedPlanPtr> plans;
   std::vector<std::vector<Variable>> spare_variables;  // Left by earlier calls.

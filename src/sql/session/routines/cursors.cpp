@@ -1,5 +1,6 @@
-// OPEN, FETCH, MOVE and CLOSE. OPEN runs its query to the end and keeps the rows, as DECLARE SCROLL
-// does. So no query runs later, with the rights of whoever fetches.
+// OPEN, FETCH, MOVE and CLOSE. A body's cursors are like those of DECLARE SCROLL.
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/session/commands/cursor_commands.h"
 #include "sql/session/routines/interpreter.h"
 
@@ -13,6 +14,15 @@ Value cursor_name(const Variable& variable, std::string_view name, Arena& arena)
   }
   return variable.get(arena);
 }
+
+class BorrowedRows final : public exec::RowSource {
+ public:
+  explicit BorrowedRows(exec::RowSource& rows) : rows_(rows) {}
+  exec::Batch next(std::size_t limit) override { return rows_.next(limit); }
+
+ private:
+  exec::RowSource& rows_;
+};
 
 }  // namespace
 
@@ -35,8 +45,6 @@ Interpreter::Flow Interpreter::run(const pl::OpenCursor& step) {
     for (const types::RowField& field : *require_rows(statement)) {
       columns->push_back({.name = field.name, .type = field.type});
     }
-    auto rows = std::make_unique<StoredRows>(env_.engine.workspace, columns->size());
-    rows->add_all(statement);
     const Value given =
         cursor_name(variables_[step.cursor], program_.variables[step.cursor].name, call_.scratch);
     std::string name(given.as_bytes());
@@ -48,8 +56,14 @@ Interpreter::Flow Interpreter::run(const pl::OpenCursor& step) {
         name, std::make_shared<Prepared>(std::make_shared<const std::string>(statement.sql().text),
                                          statement.sql().statement, std::nullopt));
     cursor.columns = std::move(columns);
-    cursor.scrollable_rows = std::move(rows);
-    cursor.start_counted("SELECT", nullptr);
+    absl::Cleanup on_error = [&] { cursor.close(); };
+    // Transition tables end with the trigger's call, which the cursor may outlive.
+    if (!statement.only_reads() || !around_.transition_tables.empty() ||
+        !statement.hand_over(env_, cursor)) {
+      cursor.start_counted("SELECT", std::make_unique<BorrowedRows>(statement));
+    }
+    cursor.make_scrollable(env_);
+    std::move(on_error).Cancel();
     set(step.cursor, {Value::of_bytes(name), TypeId::kRefCursor});
   });
   return Flow::kNext;
@@ -60,12 +74,12 @@ Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
   if (step.count != pl::kNone) {
     fetch.count = evaluate_integer(step.count, "relative or absolute cursor position");
   }
-  Portal& cursor = *env_.portals.get(name_of_open_cursor(step.cursor), "cursor");
-  const std::unique_ptr<StoredRows> rows = scroll(env_, cursor, fetch);
+  const PortalPtr cursor = env_.portals.get(name_of_open_cursor(step.cursor), "cursor");
+  const std::unique_ptr<StoredRows> rows = scroll(env_, *cursor, fetch);
   row_count_ = rows->size();
   if (!step.into.empty()) {
-    set(step.into, shape_of(*cursor.columns),
-        row_count_ != 0 ? row_of(rows->next(1), 0, cursor.columns->size()) : Row());
+    set(step.into, shape_of(*cursor->columns),
+        row_count_ != 0 ? row_of(rows->next(1), 0, cursor->columns->size()) : Row());
   }
   set_found(row_count_ != 0);
   return Flow::kNext;

@@ -282,6 +282,29 @@ bool EmbeddedStatement::changes_rows() const {
   return query_ && query_->plan().statement.command != bound::Command::kSelect;
 }
 
+bool EmbeddedStatement::only_reads() const {
+  const auto* query = sql_.statement->as<ast::QueryPtr>();
+  return query == nullptr || !sql::changes_rows(**query);
+}
+
+void EmbeddedStatement::end() {
+  query_.reset();
+  portal_.reset();
+}
+
+bool EmbeddedStatement::hand_over(Environment& env, Portal& cursor) {
+  std::optional<txn::View> view = query_ ? query_->take_view() : std::nullopt;
+  if (!view) {
+    return false;
+  }
+  end();
+  for (const Value parameter : parameters_) {
+    cursor.parameters.push_back(parameter.copy_to(cursor.arena));
+  }
+  cursor.start_query(env, *std::move(view), plan_->planned);
+  return true;
+}
+
 catalog::Oid EmbeddedStatement::called_procedure() const {
   return query_ ? query_->plan().statement.called_procedure : catalog::kNoOid;
 }

@@ -121,9 +121,15 @@ class EmbeddedStatement final : public exec::RowSource {
   const pl::Sql& sql() const { return sql_; }
   bool is_query() const { return !portal_; }
   bool changes_rows() const;
+  bool only_reads() const;  // Its WITH changes none either.
   catalog::Oid called_procedure() const;
 
   exec::Batch next(std::size_t limit) override;
+  // Lets go of its view. Nothing else may be asked of it afterwards.
+  void end();
+  // The same, before its first row, with the cursor taking over. False, having done nothing, if it
+  // is not a query with a view of its own.
+  bool hand_over(Environment& env, Portal& cursor);
   // Given or changed, so far.
   std::uint64_t rows_handled() const;
 

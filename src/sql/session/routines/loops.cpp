@@ -5,6 +5,23 @@
 #include "sql/session/routines/interpreter.h"
 
 namespace baton::sql::routines {
+namespace {
+
+// For a loop that goes on after its transaction.
+std::unique_ptr<StoredRows> store_rest(Environment& env, EmbeddedStatement& statement) {
+  if (!statement.only_reads()) {
+    throw SqlError(
+        sqlstate::kObjectNotInPrerequisiteState,
+        "cannot perform transaction commands inside a cursor loop that is not read-only");
+  }
+  auto rows = std::make_unique<StoredRows>(env.engine.workspace, statement.shape()->size(),
+                                           StoredRows::Spill::kIfNeeded);
+  rows->add_all(statement);
+  statement.end();
+  return rows;
+}
+
+}  // namespace
 
 Interpreter::Flow Interpreter::run(const pl::Exit& step) {
   if (step.condition != pl::kNone && !is_true(step.condition)) {
@@ -65,9 +82,25 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
 [[gnu::noinline]] void Interpreter::repeat(const pl::OverRows& loop, Round go_round) {
   std::ranges::for_each(loop.arguments, [&](const pl::Assign& each) { run(each); });
   bool found = false;
-  const auto go_through = [&](exec::RowSource& rows, const ShapePtr& shape) {
-    constexpr std::size_t kRowsAtOnce = 50;
-    while (const exec::Batch batch = rows.next(kRowsAtOnce)) {
+  open(loop.source, [&](EmbeddedStatement& statement) {
+    const ShapePtr shape = require_rows(statement);
+    std::unique_ptr<StoredRows> rest;
+    const auto hold = [&] {
+      if (!rest) {
+        rest = store_rest(env_, statement);
+      }
+    };
+    env_.portals.loops.emplace_back(hold);
+    const absl::Cleanup leave = [&] { env_.portals.loops.pop_back(); };
+    // As in PostgreSQL, it reads ahead unless the transaction may end, or the query is a cursor's.
+    constexpr std::size_t kFirstRows = 10;
+    constexpr std::size_t kLaterRows = 50;
+    const bool reads_ahead = !env_.frame().may_commit && !loop.is_over_cursor;
+    const auto next_rows = [&] {
+      const std::size_t wanted = !reads_ahead ? 1 : found ? kLaterRows : kFirstRows;
+      return rest ? rest->next(wanted) : statement.next(wanted);
+    };
+    while (const exec::Batch batch = next_rows()) {
       found = true;
       for (std::size_t row = 0; row < batch.rows; ++row) {
         set(loop.targets, shape, row_of(batch, row, shape->size()));
@@ -79,23 +112,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
     if (!found) {
       set(loop.targets, shape, {});
     }
-  };
-  std::unique_ptr<StoredRows> stored;
-  ShapePtr shape;
-  open(loop.source, [&](EmbeddedStatement& statement) {
-    shape = require_rows(statement);
-    if (!compiled_.may_reach_commit || !env_.frame().may_commit) {
-      const bool may_commit = std::exchange(env_.frame().may_commit, false);
-      const absl::Cleanup restore = [&] { env_.frame().may_commit = may_commit; };
-      return go_through(statement, shape);
-    }
-    stored = std::make_unique<StoredRows>(env_.engine.workspace, shape->size(),
-                                          StoredRows::Spill::kIfNeeded);
-    stored->add_all(statement);
   });
-  if (stored) {
-    go_through(*stored, shape);
-  }
   set_found(found);
 }
 

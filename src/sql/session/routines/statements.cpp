@@ -192,6 +192,10 @@ Interpreter::Flow Interpreter::run(const pl::EndTransaction& step) {
   if (!env_.frame().may_commit) {
     throw SqlError(SqlState{"2D000"}, "invalid transaction termination");
   }
+  // Their queries may call functions with loops of their own.
+  for (const absl::FunctionRef<void()> hold : std::vector(env_.portals.loops)) {
+    hold();
+  }
   env_.block.end_inside_procedure(step.commits, step.chain);
   return Flow::kNext;
 }

@@ -8,6 +8,7 @@
 
 #include "sql/bind/trigger_condition.h"
 #include "sql/exec/row_expression.h"
+#include "sql/session/access/put_off_work.h"
 #include "sql/session/routines/activation.h"
 
 namespace baton::sql::routines {
@@ -150,8 +151,7 @@ bool Triggers::fire(const Trigger& trigger, const Event& event, std::span<Value>
   if (routine == nullptr) {
     throw catalog::outdated_shape(event.table.name);
   }
-  ++depth_;
-  const absl::Cleanup leave = [this] { --depth_; };
+  const Level level(this);
   Activation call(env_, *routine, {.table = &event.table, .trigger = &trigger});
   for (const auto& [id, row] : {std::pair(kNewRow, event.new_row), {kOldRow, event.old_row}}) {
     if (!row.empty()) {
@@ -195,7 +195,7 @@ bool Triggers::run_before(const Trigger& trigger, const Event& event, std::span<
   return fire(trigger, event, event.new_row.empty() ? std::span<Value>() : new_row, &arena);
 }
 
-void Triggers::queue_after(const Trigger& trigger, const Event& event) {
+void Triggers::queue_after(const Trigger& trigger, const Event& event, std::uint64_t turn) {
   catalog::DeferredChecks& checks = env_.catalogs.deferred();
   const bool defers = checks.defers(trigger.constraint_oid, trigger.timing);
   if (defers) {
@@ -205,7 +205,7 @@ void Triggers::queue_after(const Trigger& trigger, const Event& event) {
     deferred_tables_.push_back(event.table.oid);
   }
   (defers ? deferred_ : running_statement().events)
-      .add(0, pack(event, trigger.oid), checks.make_overflow);
+      .add(turn, pack(event, trigger.oid), checks.make_overflow);
 }
 
 void Triggers::note_statement(const Trigger& trigger, const Event& event) {
@@ -242,13 +242,7 @@ void Triggers::fire_after(const Trigger& trigger, const Event& event, std::size_
   if (!trigger.old_table.empty() || !trigger.new_table.empty()) {
     transition_ = &change_of(event);
   }
-  const auto run = [&] { fire(trigger, event); };
-  if (const auto& [role, settings] = actors_[actor]; role == env_.current_role()) {
-    run();
-  } else {
-    env_.run_as(role, env_.settings.current()->with("search_path", *settings->find("search_path")),
-                run);
-  }
+  run_for(env_, actors_[actor].role, *actors_[actor].settings, [&] { fire(trigger, event); });
 }
 
 // Those of a trigger that has been dropped just go.
@@ -264,15 +258,26 @@ void Triggers::fire_queued(const std::string& packed, ShouldFire should_fire) {
   }
 }
 
+std::uint64_t Triggers::next_turn() {
+  const auto depth = static_cast<std::size_t>(env_.frame().depth());
+  return depth < statements_.size() ? statements_[depth].events.next_turn()
+                                    : catalog::KeyQueue::kNever;
+}
+
+void Triggers::fire_through(std::uint64_t last_turn) {
+  catalog::KeyQueue& events = running_statement().events;
+  for (std::string packed; events.has_due(last_turn);) {
+    fire_queued(packed = events.take(), [](const Trigger& /*trigger*/) { return true; });
+  }
+}
+
 // Of one table's statement triggers, those for DELETE go first and those for INSERT last.
 void Triggers::end_statement() {
   if (statements_.size() <= static_cast<std::size_t>(env_.frame().depth())) {
     return;
   }
   Statement& statement = running_statement();
-  for (std::string packed; statement.events.has_due();) {
-    fire_queued(packed = statement.events.take(), [](const Trigger& /*trigger*/) { return true; });
-  }
+  fire_through(catalog::KeyQueue::kNever);
   statement.events.go_back({});
   std::vector<const Change*> ordered;
   for (const Change& change : statement.changes) {
@@ -302,16 +307,19 @@ bool Triggers::awaits(catalog::Oid table) const {
 }
 
 // An event that stays deferred goes round to the end of the queue.
-void Triggers::run_deferred(catalog::DeferredChecks::Which which) {
+void Triggers::run_deferred(catalog::DeferredChecks::Which which,
+                            absl::FunctionRef<void(std::uint64_t)> check_keys) {
   catalog::DeferredChecks& checks = env_.catalogs.deferred();
   const bool takes_all = which == catalog::DeferredChecks::Which::kAll;
   const std::uint64_t end = deferred_.place().end;
   for (std::string packed; deferred_.has_due() && (takes_all || deferred_.place().taken < end);) {
+    const std::uint64_t turn = deferred_.next_turn();
+    check_keys(turn - 1);
     env_.use_newest_catalog();
     fire_queued(packed = deferred_.take(), [&](const Trigger& trigger) {
       const bool stays = !takes_all && checks.defers(trigger.constraint_oid, trigger.timing);
       if (stays) {
-        deferred_.add(0, packed, checks.make_overflow);
+        deferred_.add(turn, packed, checks.make_overflow);
       }
       return !stays;
     });

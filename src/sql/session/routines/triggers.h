@@ -5,6 +5,8 @@
 // forgets later events, and queues again the earlier ones that have run since.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <vector>
 
@@ -30,16 +32,20 @@ class Triggers final : public catalog::TriggerHost {
                                                             const types::Context& context) override;
   bool run_before(const catalog::Trigger& trigger, const Event& event,
                   std::span<types::Value> new_row, Arena& arena) override;
-  void queue_after(const catalog::Trigger& trigger, const Event& event) override;
+  void queue_after(const catalog::Trigger& trigger, const Event& event,
+                   std::uint64_t turn) override;
+  std::uint64_t next_turn() override;
+  void fire_through(std::uint64_t last_turn) override;
   void note_statement(const catalog::Trigger& trigger, const Event& event) override;
   void add_to_transition_tables(const Event& event) override;
   void end_statement() override;
   bool awaits(catalog::Oid table) const override;
 
   bool has_deferred() const { return !deferred_.empty(); }
-  void run_deferred(catalog::DeferredChecks::Which which);
+  // Before each, `check_keys` is given the last turn that comes before it.
+  void run_deferred(catalog::DeferredChecks::Which which,
+                    absl::FunctionRef<void(std::uint64_t)> check_keys);
 
-  int depth() const { return depth_; }
   void read_transition_table(bool is_new, catalog::RowSink& sink);
 
   // As a TransactionPart.
@@ -86,7 +92,6 @@ class Triggers final : public catalog::TriggerHost {
   std::vector<catalog::Oid> deferred_tables_;
   Change* transition_ = nullptr;  // Of the trigger that is running.
   std::string packed_;
-  int depth_ = 0;
 };
 
 // The tables that the trigger's function can read its statement's rows from.
