@@ -5,6 +5,7 @@
 
 #include "base/crypto.h"
 #include "cluster/peers/call.h"
+#include "cluster/recovery/given_up.h"
 #include "io/reserve.h"
 #include "replication/backup.h"
 
@@ -26,6 +27,7 @@ Standalone::Standalone(const Config& config, const txn::StoreOptions& options, c
   txn::StoreOptions alone = options;
   alone.storage.mirrors_log = true;
   store_ = txn::Store::open_standalone(alone);
+  cluster::part_from_cluster(config.data_dir, *store_);
   runtime::Listener listener({config.host, config.peer_port});
   folder_.publish_peer_port(listener.port());
   io::regain_reserve(config.data_dir);

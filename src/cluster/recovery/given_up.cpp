@@ -9,6 +9,8 @@
 #include "io/lodged_folder.h"
 #include "io/waiting_disk.h"
 #include "pages/folder.h"
+#include "txn/store.h"
+#include "txn/token.h"
 
 namespace baton::cluster {
 namespace {
@@ -16,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array kFoldersOfData = {"log", "pages"};
+constexpr const char* kGivenUpMark = "was-given-up";  // An empty folder.
 
 void link_folder(const fs::path& from, const fs::path& to) {
   if (fs::is_symlink(from)) {  // To another device.
@@ -49,6 +52,7 @@ fs::path set_aside(const fs::path& dir, Epoch epoch, Lsn end) {
     if (fs::exists(dir / pages::kCheckpointFile)) {
       fs::create_hard_link(dir / pages::kCheckpointFile, aside / pages::kCheckpointFile);
     }
+    io::system_disk().create_folder(aside / kGivenUpMark);
     io::system_disk().sync_folder(aside);
     claim.finish();
   } catch (const fs::filesystem_error& error) {
@@ -58,6 +62,15 @@ fs::path set_aside(const fs::path& dir, Epoch epoch, Lsn end) {
                    error.what());
   }
   return aside;
+}
+
+void part_from_cluster(const fs::path& dir, txn::Store& store) {
+  if (fs::exists(dir / kGivenUpMark)) {
+    txn::replace_token_key(store);
+    store.log().wait_saved(store.log().appended(), kNever, runtime::Interruptible::kNo);
+    io::system_disk().remove(dir / kGivenUpMark);
+    io::system_disk().sync_folder(dir);
+  }
 }
 
 }  // namespace baton::cluster

@@ -8,6 +8,10 @@
 
 #include "base/ids.h"
 
+namespace baton::txn {
+class Store;
+}
+
 namespace baton::cluster {
 
 // Whether the disk can hold a copy of about the same size beside the folder's data.
@@ -16,5 +20,10 @@ bool has_room_to_set_aside(const std::filesystem::path& dir);
 // For a closed store whose log ends there, and that is replaced next. Returns the new folder, which
 // shares its files. Safe to repeat. Throws SqlError.
 std::filesystem::path set_aside(const std::filesystem::path& dir, Epoch epoch, Lsn end);
+
+// Call before a store that has opened alone runs any session. If its folder was set aside, it gets
+// an identifier of its own, as a restored backup does, and so leaves the cluster's subscriptions
+// be.
+void part_from_cluster(const std::filesystem::path& dir, txn::Store& store);
 
 }  // namespace baton::cluster
