@@ -55,6 +55,32 @@ types::Value read_cell(const types::Storage& storage, std::string_view bytes) {
   return storage.load_fixed(stored.data());
 }
 
+std::vector<std::pair<types::TypeId, types::Value>> enums_inside(types::TypeId id,
+                                                                 types::Value value) {
+  std::vector<std::pair<types::TypeId, types::Value>> found;
+  for (std::vector left{std::pair(id, value)}; !left.empty();) {
+    const auto [type, part] = left.back();
+    left.pop_back();
+    if (part.is_null()) {
+      continue;
+    }
+    if (types::is_enum(type)) {
+      found.emplace_back(type, part);
+    } else if (types::is_record(type)) {
+      for (const types::Field& field : types::record_fields(part)) {
+        left.emplace_back(field.type, field.value);
+      }
+    } else if (types::object_of(type) != kNoOid) {
+      const types::Array array = types::Array::unpack(part);
+      for (const types::Value element : array.elements) {
+        left.emplace_back(array.element_type, element);
+      }
+    }
+  }
+  std::ranges::reverse(found);
+  return found;
+}
+
 void encode_labels(const types::EnumType& type, types::TypeId id, types::Value value,
                    std::string& out) {
   absl::InlinedVector<const types::EnumLabel*, 1> used;

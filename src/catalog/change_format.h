@@ -5,12 +5,15 @@
 //   update     kind, shape ID, whether an old row follows, [old row,] new row
 //   delete     kind, shape ID, old row
 //   truncate   kind, options, shape IDs
+//   rewrite    kind, shape ID
+//   naming     kind, a publication's name, its OID, whether it is dropped
 //
 // A new row has a cell for each column, and an old one for each column of the replica identity. A
 // cell is a varint tag, then the value as a row stores it, less the trailing zeros of a fixed
 // width. After a value of an enum, or an array of one, comes the number of labels that it uses, and
 // each one's text and rank in order of rank. Version 1 had all the labels in the shape instead.
 // After a regclass value or its kin come its names (logged_names.h), which version 1 lacked.
+// After a composite value come the labels of each enum inside it, in the same form.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +22,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/release.h"
 #include "catalog/catalog.h"
 #include "txn/change_log.h"
 #include "types/storage.h"
@@ -30,6 +34,12 @@ enum CellTag : std::uint8_t {
   kUnchangedCell,  // A large value that the update left alone.
   kBytesCell,      // Plus the number of bytes.
 };
+
+// From this version on, the log may have the next two kinds, and enums inside composite values.
+inline constexpr ClusterVersion kVersionOfDdlChanges{5};
+// These stand in the place of a ChangeKind.
+inline constexpr std::uint8_t kRewriteChange = 17;  // ALTER TABLE has changed values.
+inline constexpr std::uint8_t kNamingChange = 18;   // A publication is made, renamed or dropped.
 
 enum TruncateOption : std::uint8_t { kTruncateCascade = 1, kTruncateRestartIdentity = 2 };
 
@@ -72,6 +82,10 @@ struct StreamShape {
 };
 
 types::Value read_cell(const types::Storage& storage, std::string_view bytes);
+
+// The values of enums inside a composite value or an array, in order, with their types.
+std::vector<std::pair<types::TypeId, types::Value>> enums_inside(types::TypeId id,
+                                                                 types::Value value);
 
 // The labels that follow a cell.
 void encode_labels(const types::EnumType& type, types::TypeId id, types::Value value,

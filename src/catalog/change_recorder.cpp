@@ -2,6 +2,7 @@
 
 #include "catalog/generated_columns.h"
 #include "catalog/logged_names.h"
+#include "txn/store.h"
 
 #include <algorithm>
 #include <array>
@@ -128,7 +129,8 @@ void ChangeRecorder::add_labels(const WriteContext& context, ColumnPosition posi
                                 std::size_t cell_start) {
   const types::Type type = table_.columns[position].type;
   const Oid enum_type = raw(types::enum_of(type.id));
-  if (enum_type == kNoOid && !holds_object_names(type.id)) [[likely]] {
+  if (enum_type == kNoOid && !holds_object_names(type.id) && !types::holds_rows(type.id))
+      [[likely]] {
     return;
   }
   ByteReader cell(std::string_view(change_).substr(cell_start));
@@ -137,6 +139,10 @@ void ChangeRecorder::add_labels(const WriteContext& context, ColumnPosition posi
     const Value value = read_cell(types::Storage(type), cell.rest());
     if (enum_type != kNoOid) {
       encode_labels(*newest.find_enum(enum_type), type.id, value, change_);
+    } else if (types::holds_rows(type.id)) {
+      for (const auto& [id, inner] : enums_inside(type.id, value)) {
+        encode_labels(*newest.find_enum(raw(id)), id, inner, change_);
+      }
     } else {
       LoggedNames::encode(newest, type.id, value, change_);
     }
@@ -198,6 +204,32 @@ void record_truncation(txn::Transaction& transaction, const Catalog& catalog,
   }
   if (change.size() > head_bytes) {
     transaction.log_change(change);
+  }
+}
+
+bool can_record_ddl(txn::Transaction& transaction) {
+  return transaction.store().log().version() >= kVersionOfDdlChanges;
+}
+
+void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const Table& table) {
+  if (can_record_ddl(transaction)) {
+    const txn::ChangeShapePtr shape = StreamShape::describe(catalog, table);
+    std::string change;
+    ByteWriter(change).fixed(kRewriteChange).fixed(shape->id);
+    transaction.name_shape(shape);
+    transaction.log_message(change);
+  }
+}
+
+void record_naming(txn::Transaction& transaction, const Publication& publication, Naming naming) {
+  if (can_record_ddl(transaction)) {
+    std::string change;
+    ByteWriter(change)
+        .fixed(kNamingChange)
+        .sized(publication.name)
+        .varint(publication.oid)
+        .varint(naming == Naming::kDropped);
+    transaction.log_message(change);
   }
 }
 

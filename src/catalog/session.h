@@ -68,6 +68,7 @@ class Session {
 
   // Lets it write to that subscription's Subscription::filling, which lock_for_write() refuses.
   void copy_for(Oid subscription) { copies_for_ = subscription; }
+  void refuse_tables_being_filled(const Catalog& newest, std::span<const Oid> tables) const;
 
   // The view's catalog, with this transaction's own DDL. While nothing changes this is two
   // comparisons and touches no shared memory. The reference is valid until the next call.
@@ -136,7 +137,6 @@ class Session {
 
   void refresh(const txn::View& view);
   const CatalogPtr& with_own_changes(const txn::View& view, Own& own);
-  void refuse_tables_being_filled(const Catalog& newest, std::span<const Oid> tables) const;
   bool is_newest(const Table& table, const Catalog& newest) const;
   bool is_newest_in_tree(const Catalog& catalog, const Table& table, const Catalog& newest) const;
   void adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest);

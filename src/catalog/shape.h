@@ -255,6 +255,9 @@ struct Publication {
   // Empty until it is renamed, and in a Listing. Changes of format 1 know it only by this name.
   std::string first_name;
   bool via_partition_root = false;
+  // The log's end when it was made, as clients number it. Zero in a Listing, and if release 0.4.0
+  // or an earlier one wrote it last.
+  Lsn made_at{};
 };
 
 // A table's place in a publication. It repeats the publication, so that a writer needs nothing but

@@ -256,6 +256,7 @@ Shape decode_shape(std::string_view bytes) {
     case ShapeKind::kPublication: {
       auto publication = decode_as<Publication>(in);
       publication->first_name = in.done() ? "" : in.sized();
+      publication->made_at = in.done() ? Lsn{} : in.varint<Lsn>();
       return publication;
     }
     case ShapeKind::kEnum:
@@ -395,7 +396,7 @@ void write_shape(Session& session, const Role& role) {
 
 void write_shape(Session& session, const Publication& publication) {
   std::string bytes = encode(ShapeKind::kPublication, publication);
-  ByteWriter(bytes).sized(publication.first_name);
+  ByteWriter(bytes).sized(publication.first_name).varint(publication.made_at);
   replace_pieces(session, publication.oid, bytes);
 }
 

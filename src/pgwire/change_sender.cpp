@@ -61,9 +61,15 @@ bool ChangeSender::read_changes() {
   send_time_ = types::current_timestamp();
   const Lsn limit = changes_.log().saved();
   check_role_();  // Only now, so that nothing is sent that came after a revocation.
-  changes_.read(limit);
+  try {
+    changes_.read(limit);
+  } catch (const SqlError&) {  // Every try may end here, so the consumer needs what came before.
+    channel_.write_raw(std::string_view(messages_).substr(0, message_start_));
+    throw;
+  }
   channel_.write_raw(messages_);
   messages_.clear();
+  message_start_ = 0;
   if (messages_.capacity() > kKeptBytes) {
     messages_.shrink_to_fit();
   }
@@ -71,7 +77,6 @@ bool ChangeSender::read_changes() {
 }
 
 std::string& ChangeSender::begin_message(Lsn position, TxnId /*transaction*/) {
-  message_start_ = messages_.size();
   messages_.append("d\0\0\0\0w", 6);
   put_integer(raw(position), messages_);
   put_integer(raw(position), messages_);
@@ -86,6 +91,7 @@ void ChangeSender::end_message() {
     throw SqlError(sqlstate::kProgramLimitExceeded, "a change cannot be sent if it exceeds 1 GB");
   }
   store(&messages_[message_start_ + 1], swap_bytes(static_cast<std::uint32_t>(length)));
+  message_start_ = messages_.size();
 }
 
 // A consumer confirms the log that held nothing for it only once it has been told of it.
@@ -150,6 +156,7 @@ void ChangeSender::handle(Message message) {
 }
 
 void ChangeSender::wait_for_log() {
+  changes_.claim().require_primary_lately();
   static constexpr runtime::WaitEvent kWait{"Client", "WalSenderWaitForWAL"};
   const runtime::Waiting waiting(kWait);
   runtime::sleep_for(kBatchPause, Interruptible::kYes);

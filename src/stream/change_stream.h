@@ -15,6 +15,7 @@ struct StreamRequest {
   // Commits up to its number are skipped, as are those that the slot has confirmed.
   ConsumersWord start;
   OutputOptions output;
+  FollowedPublications publications;
 };
 
 class ChangeStream final : private ChangeSink {
@@ -26,7 +27,8 @@ class ChangeStream final : private ChangeSink {
         claim_(user, request.slot, request.start),
         start_(log_.numbering().position_of(request.start.number)),
         reader_(log_, claim_.slot().restart, std::max(start_, claim_.consumed())),
-        output_(reader_, request.output, printing, sink) {
+        publications_(request.publications),
+        output_(reader_, request.output, publications_, printing, sink) {
     if (!request.start.confirms) {
       log::Numbering::require_within_reach(start_, claim_.saved());
     }
@@ -43,13 +45,14 @@ class ChangeStream final : private ChangeSink {
     return reader_.read(limit, *this);
   }
   // Every commit up to here has been given to the sink.
-  Lsn position() const { return reader_.position(); }
+  Lsn position() const { return before_any_drop(reader_.position()); }
   // The same, as the consumer knows it.
   Lsn number() const { return log_.numbering().number_of(position()); }
 
   // The consumer will never again need the commits up to `position`.
   void confirm(Lsn position) {
-    const Lsn confirmed = std::max(claim_.slot().confirmed, std::min(position, log_.saved()));
+    const Lsn confirmed =
+        std::max(claim_.slot().confirmed, before_any_drop(std::min(position, log_.saved())));
     claim_.confirm(confirmed, reader_.restart_for(confirmed),
                    log_.numbering().position_of(output_.last_sent()));
   }
@@ -62,6 +65,11 @@ class ChangeStream final : private ChangeSink {
   void let_log_go() { reader_.let_log_go(); }
 
  private:
+  Lsn before_any_drop(Lsn position) const {
+    const Lsn drop = publications_.dropped_at();
+    return drop == Lsn{} ? position
+                         : std::min(position, Lsn{raw(log_.numbering().position_of(drop)) - 1});
+  }
   Commit as_known(const Commit& commit) const {
     return {commit.id, log_.numbering().number_of(commit.position), commit.time};
   }
@@ -70,11 +78,13 @@ class ChangeStream final : private ChangeSink {
   }
   bool is_full() const override { return output_.is_full(); }
   bool end(const Commit& commit) override { return output_.end(as_known(commit)); }
+  void pass(Lsn commit) override { publications_.end(log_.numbering().number_of(commit), false); }
 
   log::Log& log_;
   SlotClaim claim_;
   const Lsn start_;
   CommitReader reader_;
+  FollowedPublications publications_;
   Pgoutput output_;
 };
 

@@ -143,6 +143,9 @@ bool CommitReader::end_transaction(const log::Record& record, ChangeSink& sink) 
   const txn::Ending ending = txn::decode_ending(record);
   const auto found = open_.find(ending.id);
   if (found == open_.end()) {
+    if (record.type == RecordType::kCommit && record.end > after_) {
+      sink.pass(record.end);
+    }
     position_ = record.end;
     return true;
   }

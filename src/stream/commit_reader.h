@@ -38,6 +38,8 @@ class ChangeSink {
   virtual bool is_full() const = 0;
   // Returns whether to go on reading.
   virtual bool end(const Commit& commit) = 0;
+  // For a commit that has logged no changes.
+  virtual void pass(Lsn /*commit*/) {}
 };
 
 class CommitReader {

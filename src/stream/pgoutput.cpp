@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "base/error.h"
 #include "catalog/virtual_table.h"
@@ -84,6 +85,8 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
       options.binary = is_on(option);
     } else if (name == "messages") {
       options.messages = is_on(option);
+    } else if (name == "baton_rewrites") {
+      options.rewrites = is_on(option);
     } else if (name == "origin") {
       options.only_local = absl::AsciiStrToLower(value.value_or("")) == "none";
     } else if (name != "streaming" && name != "two_phase") {
@@ -100,9 +103,11 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
 }
 
 Pgoutput::Pgoutput(const CommitReader& reader, OutputOptions options,
-                   const types::Context& printing, MessageSink& sink)
+                   FollowedPublications& publications, const types::Context& printing,
+                   MessageSink& sink)
     : reader_(reader),
       options_(std::move(options)),
+      publications_(publications),
       printing_(printing),
       session_(printing.host),
       sink_(sink) {
@@ -118,12 +123,19 @@ void Pgoutput::change(const Commit& commit, Lsn position, std::string_view chang
   change_position_ = position;
   ByteReader in(change);
   const auto kind = in.fixed<ChangeKind>();
+  if (kind == catalog::kNamingChange) [[unlikely]] {
+    publications_.take_naming(in, commit.position);
+    return relations_.clear();
+  }
   if (kind == kOriginMark || commit.position == left_out_) [[unlikely]] {
     left_out_ = options_.only_local ? commit.position : Lsn{};
     return;
   }
   if (kind == LogicalMessage::kKind) [[unlikely]] {
     return send_message(commit, in);
+  }
+  if (kind == catalog::kRewriteChange) [[unlikely]] {
+    return send_rewrite(commit, in);
   }
   if (kind == catalog::kTruncateChange) [[unlikely]] {
     return send_truncate(commit, in);
@@ -147,6 +159,7 @@ void Pgoutput::change(const Commit& commit, Lsn position, std::string_view chang
 }
 
 bool Pgoutput::end(const Commit& commit) {
+  publications_.end(commit.position, begun_);
   if (!std::exchange(begun_, false)) {
     return last_sent_ != commit.position || sink_.wants_more();
   }
@@ -166,9 +179,10 @@ const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t
   const StreamShape& shape = reader_.shape(shape_id);
   Relation& relation = relations_[shape.oid];
   if (relation.shape_id != shape_id) [[unlikely]] {
-    relation = plan(shape_id, shape);
+    relation = plan(commit, shape_id, shape);
   }
   if ((relation.kinds & kind) == 0) {
+    publications_.require_not_missed(shape, kind, commit.position);
     return nullptr;
   }
   if (!std::exchange(begun_, true)) {
@@ -182,24 +196,16 @@ const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t
   return &relation;
 }
 
-Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& shape) {
+Pgoutput::Relation Pgoutput::plan(const Commit& commit, std::uint64_t shape_id,
+                                  const StreamShape& shape) {
   Relation relation{
       .shape_id = shape_id,
       .oid = shape.oid,
       .old_row_marker = shape.identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K'};
-  std::vector<catalog::Oid>& followed = options_.publication_oids;
-  for (const auto& [name, kinds, oid, root] : shape.publications) {
-    const bool is_named = std::ranges::count(options_.publications, name) != 0;
-    const bool is_followed = oid != catalog::kNoOid
-                                 ? std::ranges::count(followed, oid) != 0
-                                 : std::ranges::count(options_.first_names, name) != 0;
-    if (is_named && !is_followed && oid != catalog::kNoOid) {
-      followed.push_back(oid);
-    }
-    relation.kinds |= is_named || is_followed ? kinds : 0;
-    if ((is_named || is_followed) && root &&
-        (!relation.root || root->depth < relation.root->depth)) {
-      relation.root = root;
+  for (const StreamShape::Publication* followed : publications_.among(shape, commit.position)) {
+    relation.kinds |= followed->kinds;
+    if (followed->root && (!relation.root || followed->root->depth < relation.root->depth)) {
+      relation.root = followed->root;
     }
   }
   if (relation.root) {
@@ -215,6 +221,9 @@ Pgoutput::Relation Pgoutput::plan(std::uint64_t shape_id, const StreamShape& sha
     if (shape.cells_have_labels) {
       relation.columns.back().labelled_by_cells = column.enum_type.oid;
       relation.columns.back().named_by_cells = catalog::holds_object_names(column.type.id);
+      if (types::holds_rows(column.type.id)) {
+        relation.columns.back().composite = column.type.id;
+      }
     } else if (column.enum_type.oid != catalog::kNoOid) {
       relation.columns.back().labels = std::make_shared<types::OneEnum>(column.enum_type, session_);
     }
@@ -319,6 +328,33 @@ void Pgoutput::send_truncate(const Commit& commit, ByteReader& in) {
   sink_.end_message();
 }
 
+// It stands for updates, so a consumer that wants none is not told.
+void Pgoutput::send_rewrite(const Commit& commit, ByteReader& in) {
+  if (!options_.rewrites) {
+    return;
+  }
+  if (const Relation* relation =
+          announce(commit, in.fixed<std::uint64_t>(), catalog::kUpdateChange)) {
+    put_integer(relation->oid, start(commit, 'W'));
+    sink_.end_message();
+  }
+}
+
+types::Host* Pgoutput::read_inner_labels(types::TypeId type, types::Value value, ByteReader& in) {
+  std::map<types::TypeId, std::vector<types::EnumLabel>> labels;
+  for (const auto& [id, inner] : catalog::enums_inside(type, value)) {
+    std::ranges::move(catalog::decode_labels(in), std::back_inserter(labels[id]));
+  }
+  inner_labels_.clear();
+  types::Host* host = session_;
+  for (auto& [id, used] : labels) {
+    std::ranges::sort(used, {}, &types::EnumLabel::rank);
+    host = &inner_labels_.emplace_back(types::EnumType{.oid = raw(id), .labels = std::move(used)},
+                                       host);
+  }
+  return host;
+}
+
 void Pgoutput::write_row(const Relation& relation, Row row, ByteReader& in, std::string& out) {
   out.push_back(row == Row::kOld ? relation.old_row_marker : 'N');
   put_integer<std::uint16_t>(relation.columns.size(), out);
@@ -336,6 +372,8 @@ void Pgoutput::write_row(const Relation& relation, Row row, ByteReader& in, std:
     if (column.labelled_by_cells != catalog::kNoOid) {
       printing_.host = &cell_labels_.emplace(
           types::EnumType{.oid = column.labelled_by_cells, .labels = catalog::decode_labels(in)});
+    } else if (column.composite != types::TypeId::kInvalid) {
+      printing_.host = read_inner_labels(column.composite, value, in);
     } else if (column.named_by_cells) {
       const auto* facts = dynamic_cast<const catalog::SessionFacts*>(session_);
       printing_.host =

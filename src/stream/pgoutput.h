@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,6 +16,7 @@
 #include "base/arena.h"
 #include "catalog/logged_names.h"
 #include "stream/commit_reader.h"
+#include "stream/followed.h"
 #include "types/io.h"
 #include "types/storage.h"
 
@@ -30,12 +32,10 @@ struct OutputOptions {
   static OutputOptions parse(const NamedOptions& given);
 
   std::vector<std::string> publications;
-  // Those that have had one of these names, and are followed whatever they are called.
-  std::vector<catalog::Oid> publication_oids;
-  std::vector<std::string> first_names;  // Theirs, for changes that have no publication's OID.
   bool binary = false;
   bool messages = false;
   bool only_local = false;  // Leaves out what subscriptions have applied.
+  bool rewrites = false;    // The consumer knows input::Rewrite.
 };
 
 // Throws 42601 unless the value is a boolean. An option without a value is true.
@@ -55,8 +55,8 @@ class MessageSink {
 
 class Pgoutput final : public ChangeSink {
  public:
-  Pgoutput(const CommitReader& reader, OutputOptions options, const types::Context& printing,
-           MessageSink& sink);
+  Pgoutput(const CommitReader& reader, OutputOptions options, FollowedPublications& publications,
+           const types::Context& printing, MessageSink& sink);
 
   void change(const Commit& commit, Lsn position, std::string_view change) override;
   bool is_full() const override;
@@ -74,6 +74,7 @@ class Pgoutput final : public ChangeSink {
     std::shared_ptr<types::OneEnum> labels;
     catalog::Oid labelled_by_cells = catalog::kNoOid;
     bool named_by_cells = false;
+    types::TypeId composite = types::TypeId::kInvalid;  // Its type, if it holds rows.
   };
   // A table as the consumer was last told of it.
   struct Relation {
@@ -89,22 +90,26 @@ class Pgoutput final : public ChangeSink {
   enum class Row : bool { kNew, kOld };
 
   const Relation* announce(const Commit& commit, std::uint64_t shape_id, catalog::ChangeKind kind);
-  Relation plan(std::uint64_t shape_id, const catalog::StreamShape& shape);
+  Relation plan(const Commit& commit, std::uint64_t shape_id, const catalog::StreamShape& shape);
   static void go_via_root(const catalog::StreamShape& shape, Relation& relation);
   void send_begin(const Commit& commit);
   void send_relation(const Commit& commit, const Relation& relation,
                      const catalog::StreamShape& shape);
   void send_message(const Commit& commit, ByteReader& in);
   void send_truncate(const Commit& commit, ByteReader& in);
+  void send_rewrite(const Commit& commit, ByteReader& in);
+  types::Host* read_inner_labels(types::TypeId type, types::Value value, ByteReader& in);
   void write_row(const Relation& relation, Row row, ByteReader& in, std::string& out);
   std::string& start(const Commit& commit, char type);
 
   const CommitReader& reader_;
-  OutputOptions options_;
+  const OutputOptions options_;
+  FollowedPublications& publications_;
   Arena arena_;
   types::Context printing_;
   types::Host* const session_;
   std::optional<types::OneEnum> cell_labels_;
+  std::deque<types::OneEnum> inner_labels_;  // Each leaves other enums to the one before it.
   std::optional<catalog::LoggedNames> cell_names_;
   MessageSink& sink_;
   absl::flat_hash_map<catalog::Oid, Relation> relations_;

@@ -22,6 +22,7 @@ using runtime::Interruptible;
 constexpr Duration kRenewalPeriod = 1s;
 constexpr Duration kProgressPeriod = 200ms;
 constexpr Duration kLongestPause = 50ms;
+constexpr Duration kLongestWithoutPrimary = 30s;
 constexpr Duration kSureClaimLength = txn::kSlotClaimLength - 1s;
 
 bool lacks_primary(const SqlError& error) {
@@ -198,6 +199,12 @@ void SlotClaim::lift_doubt(const ConsumersWord& word) {
   if (position + 1 < slot_.delivered || (word.confirms && position < slot_.confirmed)) {
     throw txn::slot_in_doubt(slot_, "It has confirmed more than the position that it gave.");
   }
+  if (word.leaves_out_copies) {
+    throw txn::slot_in_doubt(slot_, "Its position says nothing of the tables that it has copied.")
+        .with_hint(
+            "Pass the subscriber's greatest srsublsn to baton_require_position. If that succeeds, "
+            "pg_replication_slot_advance lets it go on.");
+  }
   if (!lies_between_commits(position)) {
     throw txn::slot_in_doubt(slot_, "Its position is inside a transaction.");
   }
@@ -257,6 +264,12 @@ void SlotClaim::renew_if_due() {
       throw txn::primary_unavailable().with_detail("The slot may have passed to another consumer.");
     }
     runtime::sleep_for(kLongestPause, Interruptible::kYes);
+  }
+}
+
+void SlotClaim::require_primary_lately() const {
+  if (renewed_at_ > granted_at_ + kLongestWithoutPrimary) {
+    throw txn::primary_unavailable().with_detail("This node may be cut off from its cluster.");
   }
 }
 

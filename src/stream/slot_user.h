@@ -19,7 +19,8 @@ class SlotClaim;
 // What a consumer says that it has.
 struct ConsumersWord {
   Lsn number{};  // Of its last commit, or any later one that it was told. Zero if it says nothing.
-  bool confirms = false;  // It is moving the slot there.
+  bool confirms = false;           // It is moving the slot there.
+  bool leaves_out_copies = false;  // It may have later commits too, from a copy of a table.
 };
 
 class SlotUser {
@@ -81,6 +82,9 @@ class SlotClaim {
   // Call at least once a second. Throws if the slot is lost or has passed to another user. It goes
   // on quietly while there is no primary, but not beside one that it cannot reach.
   void renew_if_due();
+  // For a stream with nothing left to send. Throws 08006 once no primary has been reached for
+  // longer than a failover takes, since another node may have commits that this one will never get.
+  void require_primary_lately() const;
   // Returns once the progress is saved. The destructor does the same, but keeps quiet if it fails.
   void release();
   // In place of release(): the user keeps the claim, and this progress, until its statement ends.

@@ -6,11 +6,13 @@ from pathlib import Path
 import psutil
 import psycopg
 import psycopg2
+import publishers
 import pytest
 from consumer import Consumer, parse_position
 from harness import wait_until
-from oracle import postgres_session
 from publishers import await_error, catch_up, subscribe
+
+start_postgres = publishers.start_postgres
 
 TABLE = "CREATE TABLE t (id int PRIMARY KEY)"
 PEEK = ("SELECT lsn::text FROM pg_logical_slot_peek_binary_changes("
@@ -94,7 +96,7 @@ def test_a_stream_outlives_a_voter_that_loses_power_while_the_primary_is_down(cl
         assert take(consumer) == [("3",)]
 
 
-def test_postgresql_goes_on_subscribing(cluster, baton):
+def test_postgresql_goes_on_once_its_copies_are_vouched_for(cluster, baton, start_postgres):
     def arrives(row):
         insert(cluster, row)
         wait_until(lambda: postgres.execute("SELECT count(*) FROM t").fetchone() == (row,), "sent")
@@ -102,7 +104,8 @@ def test_postgresql_goes_on_subscribing(cluster, baton):
     publish(cluster)
     env = cluster.env()
     ports = ",".join(str(cluster.port + node) for node in range(3))
-    with postgres_session() as postgres:
+    subscriber = start_postgres()
+    with subscriber.connect() as postgres:
         postgres.execute("ALTER SYSTEM SET wal_retrieve_retry_interval = '50ms'")
         postgres.execute(f"SELECT pg_reload_conf(); {TABLE}")
         postgres.execute(f"""CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1,127.0.0.1,127.0.0.1
@@ -111,6 +114,17 @@ def test_postgresql_goes_on_subscribing(cluster, baton):
         arrives(1)
         settle(cluster)
         recover_from_a_power_cut(cluster, baton)
+        log = subscriber.folder / "log"
+        wait_until(lambda: "tables that it has copied" in log.read_text(), "it is refused")
+        position, = postgres.execute(
+            "SELECT remote_lsn::text FROM pg_replication_origin_status").fetchone()
+        postgres.execute("ALTER SUBSCRIPTION s DISABLE")
+        wait_until(lambda: postgres.execute("SELECT pid FROM pg_stat_subscription").fetchone()
+                   == (None,) and not cluster.rows("SELECT FROM pg_replication_slots WHERE active"),
+                   "the slot is free")
+        cluster.psql(f"""SELECT pg_replication_slot_advance(
+            's', greatest('{position}', confirmed_flush_lsn)) FROM pg_replication_slots""")
+        postgres.execute("ALTER SUBSCRIPTION s ENABLE")
         arrives(2)
         postgres.execute("DROP SUBSCRIPTION s")
 

@@ -62,7 +62,8 @@ ExprList bind_written_arguments(Scope& scope, const ast::FunctionCall& call) {
 }
 
 ExprList for_built_in(const ast::FunctionCall& call, ExprList args) {
-  if (call.variadic) {
+  // That one has a form for an array.
+  if (call.variadic && call.name.name != "pg_get_publication_tables") {
     throw unsupported(fmt::format("calling {} with VARIADIC", call.name.name));
   }
   if (call.name.name == "make_interval") {

@@ -2,6 +2,7 @@
 #include "catalog/large_values.h"
 #include "catalog/row_layout.h"
 
+#include "catalog/change_recorder.h"
 #include "catalog/domains.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
@@ -17,6 +18,8 @@
 #include "sql/exec/row_expression.h"
 #include "sql/parse/parse.h"
 #include "types/cast.h"
+#include "types/io.h"
+#include "types/likeness.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -84,6 +87,39 @@ void require_unused_by_views(const catalog::Catalog& catalog, const Table& table
                                  catalog.table(views.front()).name, table.columns[position].name));
   }
 }
+
+// Notes whether a conversion gives any row another value than a subscriber would read from the old.
+class WatchedConversion final : public catalog::RowExpression {
+ public:
+  WatchedConversion(ColumnChange change, TypeId from, TypeId to, const types::Context& context,
+                    bool& has_changed)
+      : change_(std::move(change)),
+        from_(from),
+        to_(to),
+        context_(context),
+        has_changed_(has_changed) {}
+
+  types::Value evaluate(std::span<const types::Value> row, Arena& arena) override {
+    const types::Value value = change_.value->evaluate(row, arena);
+    context_.arena = &arena;
+    has_changed_ = has_changed_ || !is_same(row[change_.column], value);
+    return value;
+  }
+
+ private:
+  bool is_same(types::Value old, types::Value value) {
+    return old.is_null() || value.is_null()
+               ? old.is_null() == value.is_null()
+               : types::read_alike(types::to_text(old, from_, context_),
+                                   types::to_text(value, to_, context_), to_, context_);
+  }
+
+  const ColumnChange change_;
+  const TypeId from_;
+  const TypeId to_;
+  types::Context context_;
+  bool& has_changed_;
+};
 
 }  // namespace
 
@@ -247,6 +283,7 @@ void ColumnChanges::change_rows() {
   const CatalogPtr newest = edit_.catalog();
   exec::ShapeCompiler compiler(*newest, edit_.context().functions,
                                exec::ShapeCompiler::RunAs::kAuthor);
+  bool changes_published_values = false;
   RowSource source{original_};
   std::vector<ColumnPosition> changed;
   for (const auto& [position, sql] : values_) {
@@ -255,9 +292,19 @@ void ColumnChanges::change_rows() {
     source.changes.push_back(
         {position, compiler.compile(is_derived ? table : original_, sql, column.type), is_derived});
     changed.push_back(position);
+    if (!table.listings.empty() && position < original_.columns.size()) {
+      ColumnChange& change = source.changes.back();
+      change = {position, std::make_unique<WatchedConversion>(
+                              std::move(change), original_.columns[position].type.id,
+                              column.type.id, edit_.context().functions, changes_published_values)};
+    }
   }
+  edit_.context().session.refuse_tables_being_filled(*newest, {&table.oid, 1});
   rewrite_table(edit_, Table(table), table, source);
   edit_.save(table);
+  if (changes_published_values) {
+    catalog::record_rewrite(edit_.transaction(), *edit_.catalog(), table);
+  }
   revalidate_constraints(edit_, table, changed);
 }
 

@@ -12,6 +12,7 @@
 #include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/temporary_space.h"
 
@@ -409,6 +410,7 @@ void Edit::save(Table& table) {
     context_.require_unused(table);
   }
   rely_on_objects(*this, table);
+  keep_streams_right(*this, table);
   require_policies_hold(*catalog(), table);
   if (table.revision == 0) {
     create_access(*this, table);

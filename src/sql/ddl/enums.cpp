@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/change_recorder.h"
 #include "catalog/named_objects.h"
 #include "catalog/shape_rows.h"
 #include "sql/bind/enum_names.h"
@@ -152,7 +153,8 @@ void rename_label(EnumType& type, const ast::AlterEnum& statement) {
 }
 
 // A stored record has its fields' names and types in it, so those must never change.
-void require_fit_for_column(const catalog::Catalog& catalog, const Table& table, types::Type type) {
+void require_fit_for_column(Edit& edit, const catalog::Catalog& catalog, const Table& table,
+                            types::Type type) {
   const Table* rows =
       types::holds_rows(type.id) ? catalog.find_table(types::object_of(type.id)) : nullptr;
   if (rows == nullptr) {
@@ -168,11 +170,25 @@ void require_fit_for_column(const catalog::Catalog& catalog, const Table& table,
   for (const ColumnPosition position : rows->live_columns()) {
     const types::Type field = rows->columns[position].type;
     const types::TypeId scalar = types::is_array(field.id) ? types::element_of(field.id) : field.id;
-    if (!table.listings.empty() && (types::is_enum(scalar) || types::is_object_id(scalar))) {
-      throw unsupported("publishing a column of a composite type that has an enum or an OID");
+    if (!table.listings.empty() && types::is_object_id(scalar)) {
+      throw unsupported("publishing a column of a composite type that has an OID");
     }
-    require_fit_for_column(catalog, table, field);
+    if (!table.listings.empty() && types::is_enum(scalar) &&
+        !catalog::can_record_ddl(edit.transaction())) {
+      throw unsupported("publishing a column of a composite type that has an enum")
+          .with_hint("Raise the cluster's version first.");
+    }
+    require_fit_for_column(edit, catalog, table, field);
   }
+}
+
+bool has_in_a_composite(const catalog::Catalog& catalog, const Table& table, Oid type) {
+  return std::ranges::any_of(table.live_columns(), [&](ColumnPosition position) {
+    const types::TypeId id = table.columns[position].type.id;
+    const Table* rows = types::holds_rows(id) ? catalog.find_table(types::object_of(id)) : nullptr;
+    return rows != nullptr ? has_in_a_composite(catalog, *rows, type)
+                           : types::object_of(id) == type;
+  });
 }
 
 bool are_fields_relied_on(const catalog::Catalog& catalog, Oid type) {
@@ -307,7 +323,8 @@ void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
 void revise_published_users(Edit& edit, Oid type) {
   std::vector<Oid> users = relations_where(*edit.catalog(), [&](const Table& table) {
     return !table.listings.empty() &&
-           std::ranges::count(catalog::objects_used_by(table), type) != 0;
+           (std::ranges::count(catalog::objects_used_by(table), type) != 0 ||
+            has_in_a_composite(*edit.catalog(), table, type));
   });
   edit.lock_together(users);
   for (const Oid oid : users) {
@@ -347,7 +364,7 @@ void rely_on_objects(Edit& edit, const Table& table) {
   }
   for (const Column& column : table.columns) {
     if (!column.dropped) {
-      require_fit_for_column(*before, table, column.type);
+      require_fit_for_column(edit, *before, table, column.type);
     }
   }
   const Table* saved = before->find_table(table.oid);

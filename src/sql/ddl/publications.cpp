@@ -5,9 +5,11 @@
 
 #include <algorithm>
 
+#include "catalog/change_recorder.h"
 #include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/ownership.h"
+#include "txn/store.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -194,7 +196,10 @@ void create_publication(Edit& edit, const ast::CreatePublication& statement) {
          statement.all_tables ? members_of(edit, publication)
                               : resolve_tables(edit, statement.tables, publication),
          {});
+  const log::Log& log = edit.transaction().store().log();
+  publication.made_at = log.numbering().number_of(log.appended());
   save(edit, publication);
+  catalog::record_naming(edit.transaction(), publication, catalog::Naming::kTaken);
 }
 
 void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
@@ -212,6 +217,7 @@ void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
       publication.first_name = publication.name;
     }
     publication.name = statement.new_name;
+    catalog::record_naming(edit.transaction(), publication, catalog::Naming::kTaken);
   } else if (statement.kind == PublicationChange::kSetOptions) {
     set_options(publication, statement.options);
   } else {
@@ -232,6 +238,7 @@ void drop_publications(Edit& edit, const ast::DropPublication& statement) {
     const Publication& publication = newest->resolve_publication(name);
     relist(edit, publication, {}, members_of(edit, publication));
     edit.erase(publication.oid);
+    catalog::record_naming(edit.transaction(), publication, catalog::Naming::kDropped);
   }
 }
 
@@ -244,6 +251,36 @@ void publish_new_table(Edit& edit, Table& table) {
   for (const Publication& publication : newest->publications()) {
     if (publication.all_tables) {
       table.listings.push_back({edit.new_oid(), publication});
+    }
+  }
+}
+
+void keep_streams_right(Edit& edit, const Table& table) {
+  const CatalogPtr newest = edit.catalog();
+  const Table* saved = table.listings.empty() ? nullptr : newest->find_table(table.oid);
+  if (saved == nullptr) {
+    return;
+  }
+  if (saved->listings.empty()) {
+    edit.context().session.refuse_tables_being_filled(*newest, {&table.oid, 1});
+  }
+  if (saved->name != table.name || saved->schema != table.schema) {
+    revise_published_partitions(edit, table);
+  }
+}
+
+void revise_published_partitions(Edit& edit, const Table& table) {
+  if (std::ranges::none_of(table.listings, [](const Listing& each) {
+        return each.publication.via_partition_root;
+      })) {
+    return;
+  }
+  edit.lock_family(table.oid);
+  for (const CatalogPtr newest = edit.catalog();
+       const Table* member : catalog::family_of(*newest, newest->table(table.oid))) {
+    if (member->oid != table.oid) {
+      Table partition = *member;
+      edit.save(partition);
     }
   }
 }

@@ -15,6 +15,11 @@ void drop_publications(Edit& edit, const ast::DropPublication& statement);
 
 // Lists a new table in each publication FOR ALL TABLES.
 void publish_new_table(Edit& edit, Table& table);
+// Called as any table is saved, so that no change stream gets a part of a first copy or an old
+// name.
+void keep_streams_right(Edit& edit, const Table& table);
+// Waits for the writers of partitions whose changes are logged under this table's name.
+void revise_published_partitions(Edit& edit, const Table& table);
 
 // Brings the listings that the table and its partitions have through their parents up to date.
 void inherit_listings(Edit& edit, Oid table);

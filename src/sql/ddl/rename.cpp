@@ -6,6 +6,7 @@
 #include "sql/ddl/inherited_actions.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/temporary_meanings.h"
@@ -71,6 +72,7 @@ void rename_schema(Edit& edit, const ast::Rename& statement) {
   for (const Oid member : tables_in(*newest, schema->oid)) {
     if (std::optional<Table> shape = edit.lock(member)) {
       edit.save(*shape);  // Its new revision fails a view that was bound before the lock.
+      revise_published_partitions(edit, *shape);
     }
   }
 }

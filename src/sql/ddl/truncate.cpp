@@ -15,6 +15,7 @@ namespace baton::sql::ddl {
 void empty_tables(Edit& edit, std::vector<Table> tables, const ast::Truncate& statement) {
   for (Table& table : tables) {
     edit.require_no_deferred_checks(table, "TRUNCATE");
+    edit.context().session.refuse_tables_being_filled(*edit.catalog(), {&table.oid, 1});
     renew_storage(edit, table);
     edit.save(table);
     if (statement.restart_identity) {

@@ -28,7 +28,8 @@ SqlError may_not_set(std::string_view name) {
 // The client's overrule the role's, and those the node's.
 SettingsPtr login_settings(const Engine& engine, const Identity& identity, const Login& login,
                            Client& client) {
-  SettingsPtr settings = engine.options.settings;
+  SettingsPtr settings =
+      login.replication ? engine.options.settings->for_replication() : engine.options.settings;
   std::string role = "none";
   bool client_chose_role = false;
   const auto add = [&](std::string_view name, std::string_view text) {
@@ -58,6 +59,13 @@ SettingsPtr login_settings(const Engine& engine, const Identity& identity, const
     client.notify(Severity::kWarning, error);  // The role has gone since the setting was stored.
     return settings;
   }
+}
+
+// Nothing else names it: its application_name is the subscription's.
+bool is_of_postgresql_subscriber(const Login& login) {
+  const decltype(Login::settings) marks = {
+      {"datestyle", "ISO"}, {"intervalstyle", "postgres"}, {"extra_float_digits", "3"}};
+  return login.replication && !std::ranges::search(login.settings, marks).empty();
 }
 
 void require_room(Activities& activities, const catalog::Role& role) {
@@ -92,6 +100,7 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
       block(*this),
       statement_timeout(statement_timed_out),
       takes_replication_commands(login.replication),
+      is_postgresql_subscriber(is_of_postgresql_subscriber(login)),
       slots(engine.store, login.pid),
       replicas_(login.replicas) {
   if (login.replication) {

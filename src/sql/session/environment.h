@@ -171,6 +171,7 @@ class Environment final : public system::Host,
   TransactionBlock block;
   runtime::Timeout statement_timeout;
   const bool takes_replication_commands;
+  const bool is_postgresql_subscriber;
   stream::SlotUser slots;
   std::unique_ptr<txn::Transaction> slot_snapshot;  // Pins a new slot's, until the next command.
   mutable std::int64_t read_slots_at = 0;  // The start of the last statement that listed them.

@@ -1,5 +1,8 @@
 // What the catalog shows of publications, which is how a subscriber learns what to copy.
+#include <set>
+
 #include "catalog/change_format.h"
+#include "catalog/partitions.h"
 #include "sql/system/functions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
@@ -31,16 +34,29 @@ bool is_streamed(const catalog::Catalog& catalog, const Table& table, const List
              : !table.partitioning;
 }
 
-void list_tables(types::Row row, types::RowList& rows) {
-  const catalog::Catalog& catalog = host_of(row.call).statement_catalog();
-  const types::Oid publication = catalog.resolve_publication(row[0].as_bytes()).oid;
+// A partition is left out if one of the publications gives its changes as a table's above it.
+void list_tables(const types::Call& call, std::span<const Value> names, types::RowList& rows) {
+  const catalog::Catalog& catalog = host_of(call).statement_catalog();
+  std::set<types::Oid> publications;
+  for (const Value name : names) {
+    if (!name.is_null()) {
+      publications.insert(catalog.resolve_publication(name.as_bytes()).oid);
+    }
+  }
+  std::set<types::Oid> tables;
   for_each_listing(catalog, [&](const Table& table, const Listing& listing) {
-    if (listing.publication.oid == publication && is_streamed(catalog, table, listing)) {
-      rows.add(Value::of_int(table.oid));
+    if (publications.contains(listing.publication.oid) && is_streamed(catalog, table, listing)) {
+      tables.insert(table.oid);
+    }
+  });
+  for (const types::Oid table : tables) {
+    if (std::ranges::count_if(catalog::lineage_of(catalog, catalog.table(table)),
+                              [&](const Table* each) { return tables.contains(each->oid); }) == 1) {
+      rows.add(Value::of_int(table));
       rows.add(Value::null());  // Every column,
       rows.add(Value::null());  // and every row.
     }
-  });
+  }
 }
 
 }  // namespace
@@ -89,12 +105,17 @@ void pg_publication_tables_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void add_publication_functions(types::Registry& registry) {
-  registry
-      .set_function(
-          "pg_get_publication_tables", {kText}, kRecord,
-          types::list_opener([](types::Row row, types::RowList& rows) { list_tables(row, rows); }))
-      .with_columns({{"relid", kOid}, {"attrs", kInt2Vector}, {"qual", kNodeTree}})
-      .stable();
+  const auto add_lister = [&](types::TypeId names, types::RowSourceOpener open) {
+    registry.set_function("pg_get_publication_tables", {names}, kRecord, open)
+        .with_columns({{"relid", kOid}, {"attrs", kInt2Vector}, {"qual", kNodeTree}})
+        .stable();
+  };
+  add_lister(kText, types::list_opener([](types::Row row, types::RowList& rows) {
+               list_tables(row.call, std::array{row[0]}, rows);
+             }));
+  add_lister(types::array_of(kText), types::list_opener([](types::Row row, types::RowList& rows) {
+               list_tables(row.call, types::Array::unpack(row[0]).elements, rows);
+             }));
   registry
       .function("pg_get_replica_identity_index", {kRegClass}, kRegClass,
                 [](const types::Call& call, types::Oid oid) -> std::optional<types::Oid> {

@@ -33,6 +33,12 @@ Value read_binary_interval(std::string_view bytes, Type type, Context& context) 
   BinaryInput in(bytes);
   const Interval interval{in.read<std::int64_t>(), in.read<std::int32_t>(),
                           in.read_last<std::int32_t>()};
+  // PostgreSQL 17 and later send these for the infinities.
+  if (interval.days == interval.months &&
+      ((interval.micros == INT64_MAX && interval.days == INT32_MAX) ||
+       (interval.micros == INT64_MIN && interval.days == INT32_MIN))) {
+    throw SqlError(sqlstate::kDatetimeFieldOverflow, "interval out of range");
+  }
   return to_value(apply_interval_typmod(interval, type.typmod), context.arena);
 }
 

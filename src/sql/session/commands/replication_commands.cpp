@@ -1,5 +1,7 @@
 #include "sql/session/commands/replication.h"
 
+#include "catalog/change_recorder.h"
+
 namespace baton::sql {
 namespace {
 
@@ -95,8 +97,13 @@ void start_streaming(Environment& env, const ast::ReplicationCommand& command) {
       types::from_text(command.position, TypeId::kLsn, env.functions).as_int())};
   const stream::StreamRequest request = make_request(env, command.slot, start, command.options);
   env.block.commit_if_implicit();
-  env.replies.client().send_changes(env.slots, request, env.functions,
-                                    [&] { env.require_replication("stream changes"); });
+  const bool meets_drops = catalog::can_record_ddl(env.transaction);
+  env.replies.client().send_changes(env.slots, request, env.functions, [&] {
+    env.require_replication("stream changes");
+    if (!meets_drops) {
+      request.publications.require_in(*env.catalogs.newest_catalog());
+    }
+  });
   env.replies.client().complete("COPY 0");
 }
 
@@ -148,13 +155,11 @@ stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start
     named.emplace_back(option.name, option.value);
   }
   stream::StreamRequest request{std::move(slot), {start}, stream::OutputOptions::parse(named)};
-  // A misspelt name would otherwise give an empty stream, which the consumer would confirm.
+  request.start.leaves_out_copies = env.is_postgresql_subscriber;
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
-  for (const std::string& name : request.output.publications) {
-    const catalog::Publication& publication = newest->resolve_publication(name);
-    request.output.publication_oids.push_back(publication.oid);
-    request.output.first_names.push_back(publication.first_name);
-  }
+  const log::Log& log = env.engine.store.log();
+  request.publications = {*newest, request.output.publications,
+                          log.numbering().number_of(log.appended())};
   return request;
 }
 

@@ -79,6 +79,14 @@ SettingsPtr Settings::with(AssumedRoles roles) const {
   return next;
 }
 
+SettingsPtr Settings::for_replication() const {
+  auto next = std::make_shared<Settings>(*this);
+  for (const char* name : {"server_version", "server_version_num"}) {
+    next->changed_[name] = fmt::format("16{}", find_setting(name)->initial.substr(2));
+  }
+  return next;
+}
+
 std::string_view canonical_setting_name(std::string_view name) {
   const SettingDefinition* definition = find_setting(name);
   return definition != nullptr ? definition->name : name;

@@ -1,0 +1,57 @@
+// Which publications a stream follows, at each point of the log that it reads. Not thread-safe.
+// Positions are as clients number them.
+//
+// A name means the publication that had it when the stream began, whatever that is called before or
+// after. It means another only where that one cannot answer: in an earlier change that it did not
+// have, or once it has been dropped.
+//
+// Invariant: a stream never passes a commit that it would have sent, had the publication existed.
+// It stops there with 42704.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
+#include <vector>
+
+#include "catalog/change_format.h"
+
+namespace baton::stream {
+
+class FollowedPublications {
+ public:
+  FollowedPublications() = default;
+  // Throws 42704 if the catalog lacks one. Its last change lies before `now`.
+  FollowedPublications(const catalog::Catalog& catalog, std::span<const std::string> names,
+                       Lsn now);
+
+  // Those of the shape's that are followed.
+  std::vector<const catalog::StreamShape::Publication*> among(const catalog::StreamShape& shape,
+                                                              Lsn commit) const;
+  // For a change that none of them sends.
+  void require_not_missed(const catalog::StreamShape& shape, catalog::ChangeKind kind,
+                          Lsn commit) const;
+
+  // Takes a catalog::kNamingChange, after its kind.
+  void take_naming(ByteReader& in, Lsn commit);
+  // Call at the end of every commit. `is_sent` says whether the consumer gets any of it.
+  void end(Lsn commit, bool is_sent);
+  // A commit that dropped one, whose successor is still to come. It must not be confirmed, or the
+  // next stream would not know. Zero if there is none.
+  Lsn dropped_at() const;
+
+  // For a log that has no kNamingChange. Throws if one has been dropped.
+  void require_in(const catalog::Catalog& newest) const;
+
+ private:
+  struct Followed {
+    catalog::Publication publication;
+    absl::flat_hash_set<catalog::Oid> tables;  // When the stream began.
+    Lsn dropped_at{};
+  };
+
+  std::vector<Followed> all_;
+  Lsn began_at_{};
+};
+
+}  // namespace baton::stream

@@ -1,0 +1,29 @@
+#include "types/likeness.h"
+
+#include "base/error.h"
+#include "types/io.h"
+#include "types/ordering.h"
+
+namespace baton::types {
+
+bool read_alike(std::string_view left, std::string_view right, TypeId type, Context& context) try {
+  if (left == right) {
+    return true;
+  }
+  const TypeInfo* info = find_type(type);
+  if (info == nullptr) {
+    return false;
+  }
+  type = info->category == Category::kNumeric ? TypeId::kNumeric : type;
+  const Ordering* ordering = find_ordering(type);
+  return ordering != nullptr &&
+         ordering->compare(from_text(left, type, context), from_text(right, type, context)) == 0;
+} catch (const SqlError& error) {
+  // The second is from an array whose elements have no order.
+  if (!error.state.code.starts_with("22") && error.state != sqlstate::kUndefinedFunction) {
+    throw;
+  }
+  return false;
+}
+
+}  // namespace baton::types
