@@ -146,6 +146,9 @@ Message decode_message(std::string_view bytes) {
     case 'T':
       message = decode_truncation(in);
       break;
+    case 'W':
+      message = Rewrite{in.number<catalog::Oid>()};
+      break;
     case 'M':
     case 'O':
     case 'Y':

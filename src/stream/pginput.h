@@ -69,8 +69,13 @@ struct Truncation {
   std::vector<catalog::Oid> relations;
 };
 
+// Baton's own: ALTER TABLE has changed values, which the stream does not carry.
+struct Rewrite {
+  catalog::Oid relation = catalog::kNoOid;
+};
+
 // The first stands for what a subscriber has no use for: a type, an origin or a logical message.
-using Message = std::variant<std::monostate, Begin, End, Relation, RowChange, Truncation>;
+using Message = std::variant<std::monostate, Begin, End, Relation, RowChange, Truncation, Rewrite>;
 
 Frame decode_frame(std::string_view bytes);
 Message decode_message(std::string_view bytes);

@@ -39,8 +39,14 @@ Progress read_progress(const txn::View& view, const catalog::Subscription& subsc
     return {};
   }
   ByteReader in(stored);
-  return {in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<Lsn>(),
-          in.varint<Lsn>(), std::string(in.sized()),   in.varint()};
+  return {in.varint<Lsn>(),
+          in.varint<std::int64_t>(),
+          in.varint<Lsn>(),
+          in.varint<Lsn>(),
+          std::string(in.sized()),
+          in.varint(),
+          !in.done() && in.varint<bool>(),
+          !in.done() && in.varint<bool>()};
 }
 
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription) {
@@ -62,6 +68,7 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
   ByteWriter out(value);
   out.varint(progress.applied).varint(progress.applied_time).varint(progress.passed);
   out.varint(progress.listed).sized(progress.system).varint(progress.timeline);
+  out.varint(progress.has_parted).varint(progress.can_be_resent);
   replace_progress_row(transaction, subscription.progress, catalog::kNoOid, value);
 }
 

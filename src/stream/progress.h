@@ -24,6 +24,9 @@ struct Progress {
   Lsn listed{};        // When the publications' tables were last asked for.
   std::string system;  // These two name the history that the positions are of.
   std::uint64_t timeline = 0;
+  // Release 0.4.0 reads past these two, and leaves them out when it writes.
+  bool has_parted = false;     // The publisher was once found to lack what the subscriber has.
+  bool can_be_resent = false;  // A stream from before `applied` would have that transaction again.
 };
 
 // For each table, the position from which its changes are applied. Its copy has those before.

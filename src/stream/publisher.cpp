@@ -2,8 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <libpq-fe.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "runtime/foreign_socket.h"
@@ -55,13 +58,15 @@ SqlState nearest_state(std::string_view code) {
 
 // Only libpq's blocking call gives each host its time and then tries the next, and any call waits
 // for the name server. So it gets a thread, which an interrupt leaves behind.
-std::shared_ptr<PGconn> connect_by(const Publisher::Route& route) {
+template <typename Outcome>
+Outcome call_server(const Publisher::Route& route,
+                    Outcome (*call)(const char* const* keywords, const char* const* values)) {
   struct Attempt {
-    std::shared_ptr<PGconn> connection;
+    Outcome outcome{};
     runtime::Watermark finished;
   };
   const auto attempt = std::make_shared<Attempt>();
-  std::thread([attempt, route] {
+  std::thread([attempt, route, call] {
     runtime::describe_thread("connector");
     std::vector<const char*> keywords(route.size() + 1);
     std::vector<const char*> values(route.size() + 1);
@@ -69,17 +74,42 @@ std::shared_ptr<PGconn> connect_by(const Publisher::Route& route) {
       keywords[i] = route[i].first;
       values[i] = route[i].second.c_str();
     }
-    attempt->connection.reset(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
+    attempt->outcome = call(keywords.data(), values.data());
     attempt->finished.advance(1);
   }).detach();
   static constexpr runtime::WaitEvent kWait{"Client", "LibPQWalReceiverConnect"};
   const runtime::Waiting waiting(kWait);
   attempt->finished.wait(1, kNever, runtime::Interruptible::kYes);
-  if (PQstatus(attempt->connection.get()) != CONNECTION_OK) {
+  return std::move(attempt->outcome);
+}
+
+std::shared_ptr<PGconn> connect_by(const Publisher::Route& route) {
+  auto connection = call_server<std::shared_ptr<PGconn>>(route, [](auto keywords, auto values) {
+    return std::shared_ptr<PGconn>(PQconnectdbParams(keywords, values, 1), PQfinish);
+  });
+  if (PQstatus(connection.get()) != CONNECTION_OK) {
     throw SqlError(sqlstate::kConnectionFailure, "could not connect to the publisher: {}",
-                   readable_message(PQerrorMessage(attempt->connection.get())));
+                   readable_message(PQerrorMessage(connection.get())));
   }
-  return std::move(attempt->connection);
+  return connection;
+}
+
+// A refusal is an answer too.
+bool server_answers(const Publisher::Route& route) {
+  return call_server<bool>(route, [](auto keywords, auto values) {
+    return PQpingParams(keywords, values, 1) != PQPING_NO_RESPONSE;
+  });
+}
+
+using ConnectionOptions = std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
+
+std::string option_named(const ConnectionOptions& options, std::string_view keyword) {
+  for (const auto* each = options.get(); each != nullptr && each->keyword != nullptr; ++each) {
+    if (each->keyword == keyword && each->val != nullptr) {
+      return each->val;
+    }
+  }
+  return "";
 }
 
 }  // namespace
@@ -102,13 +132,32 @@ Publisher::Route Publisher::route_to(const std::string& connection,
           {"client_encoding", "UTF8"},   {"replication", "database"}};
 }
 
-// PostgreSQL allows few replication connections. Baton gives a generated key only to those.
-Publisher::Route Publisher::route_for_copies() const {
+Publisher::Route Publisher::route_to(const std::string& connection, const std::string& application,
+                                     std::size_t hosts_passed_over) {
+  Route route = route_to(connection, application);
+  const ConnectionOptions options(PQconninfoParse(connection.c_str(), nullptr), PQconninfoFree);
+  for (const char* keyword : {"host", "hostaddr", "port"}) {
+    std::vector<std::string> items = absl::StrSplit(option_named(options, keyword), ',');
+    if (items.size() > 1) {
+      std::ranges::rotate(items, items.begin() + hosts_passed_over % items.size());
+      route.emplace_back(keyword, absl::StrJoin(items, ","));
+    }
+  }
+  return route;
+}
+
+Publisher::Route Publisher::route_to_same_server() const {
   Route route = route_;
   route.insert(route.end(), {{"host", PQhost(connection_.get())},
                              {"hostaddr", PQhostaddr(connection_.get())},
-                             {"port", PQport(connection_.get())},
-                             {"replication", is_baton_ ? "database" : "false"}});
+                             {"port", PQport(connection_.get())}});
+  return route;
+}
+
+// PostgreSQL allows few replication connections. Baton gives a generated key only to those.
+Publisher::Route Publisher::route_for_copies() const {
+  Route route = route_to_same_server();
+  route.emplace_back("replication", is_baton_ ? "database" : "false");
   return route;
 }
 
@@ -131,6 +180,35 @@ void Publisher::throw_lost() const {
                  readable_message(PQerrorMessage(connection_.get())));
 }
 
+// A query may rightly be silent for hours, and the kernel of a frozen server answers TCP's
+// keepalives. So the server itself is called, after the same pause and with the same patience.
+bool Publisher::await_socket(bool or_room, Deadline deadline) const {
+  const auto is_ready_by = [&](Deadline end) {
+    return runtime::await_foreign_socket(socket(), or_room, end);
+  };
+  constexpr Duration kMoment = std::chrono::milliseconds(100);
+  if (deadline != kNever) {
+    return is_ready_by(deadline);
+  }
+  if (is_ready_by(after(kMoment))) {
+    return true;
+  }
+  const ConnectionOptions options(PQconninfo(connection_.get()), PQconninfoFree);
+  const auto number = [&](std::string_view keyword) -> std::int64_t {
+    int value = 0;
+    return absl::SimpleAtoi(option_named(options, keyword), &value) && value > 0 ? value : 30;
+  };
+  Route route = route_to_same_server();
+  route.emplace_back("connect_timeout",
+                     std::to_string(number("keepalives_interval") * number("keepalives_count")));
+  while (!is_ready_by(after(std::chrono::seconds(number("keepalives_idle"))))) {
+    if (!server_answers(route) && !is_ready_by(after(kMoment))) {
+      throw SqlError(sqlstate::kConnectionFailure, "the publisher has stopped answering");
+    }
+  }
+  return true;
+}
+
 bool Publisher::take_input(Deadline deadline) {
   static constexpr runtime::WaitEvent kWait{"Client", "LibPQWalReceiverReceive"};
   const runtime::Waiting waiting(kWait);
@@ -138,8 +216,7 @@ bool Publisher::take_input(Deadline deadline) {
   if (unsent < 0 || socket() < 0) {
     throw_lost();
   }
-  const bool is_in_time =
-      Clock::now() < deadline && runtime::await_foreign_socket(socket(), unsent != 0, deadline);
+  const bool is_in_time = Clock::now() < deadline && await_socket(unsent != 0, deadline);
   if (input_.watch([&] { return PQconsumeInput(connection_.get()); }) == 0) {
     throw_lost();
   }
@@ -232,6 +309,14 @@ std::optional<std::string_view> Publisher::receive(Deadline deadline) {
       return std::nullopt;
     }
   }
+}
+
+std::optional<std::string_view> Publisher::receive_frame(Deadline deadline) {
+  const std::optional<std::string_view> frame = receive(deadline);
+  if (frame && frame->empty()) {
+    throw SqlError(sqlstate::kConnectionFailure, "the publisher has ended the stream");
+  }
+  return frame;
 }
 
 void Publisher::send(std::string_view message) {

@@ -1,6 +1,8 @@
 // A connection to a publisher, which is PostgreSQL or Baton. It belongs to one task, whose waits
 // are interruptible and block no worker. Failures throw SqlError, which is 08006
 // if the connection is lost. No message repeats the connection string, which may hold a password.
+//
+// A wait without a deadline lasts as long as the server takes new connections, and no longer.
 #pragma once
 
 #include <memory>
@@ -28,7 +30,12 @@ class Publisher {
   static void check_syntax(const std::string& connection);
   // For a connection that takes replication commands and SQL.
   static Route route_to(const std::string& connection, const std::string& application);
-  // For one that reads tables from the very server that this one has reached.
+  // The same, but that many of the listed hosts go to the end of the list.
+  static Route route_to(const std::string& connection, const std::string& application,
+                        std::size_t hosts_passed_over);
+  // For another like this one, to the very server that this one has reached.
+  Route route_to_same_server() const;
+  // For one that reads tables from there.
   Route route_for_copies() const;
 
   explicit Publisher(Route route);
@@ -44,6 +51,8 @@ class Publisher {
   // The next message of a COPY or a stream, until the next call. It is empty at the end, and there
   // is none at the deadline.
   std::optional<std::string_view> receive(Deadline deadline);
+  // The same for a stream, whose end is a lost connection.
+  std::optional<std::string_view> receive_frame(Deadline deadline);
   void send(std::string_view message);
 
  private:
@@ -51,6 +60,7 @@ class Publisher {
 
   Result next_result();
   bool take_input(Deadline deadline);
+  bool await_socket(bool or_room, Deadline deadline) const;
   [[noreturn]] void throw_lost() const;
 
   Route route_;

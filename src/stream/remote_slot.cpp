@@ -48,29 +48,20 @@ Lsn end_of_timeline(Publisher& publisher, const RemoteSystem& system, std::uint6
   return {};
 }
 
-Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
-  const std::vector<Publisher::Row> rows = publisher.query(
-      "SELECT confirmed_flush_lsn FROM pg_replication_slots "
-      "WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = " +
-          in_quotes(slot, "'"),
-      1);
-  if (rows.empty()) {
-    throw SqlError(sqlstate::kUndefinedObject,
-                   "replication slot \"{}\" does not exist on the publisher", slot);
-  }
-  return parse_position(rows[0][0]);
-}
-
-[[noreturn]] void throw_discontinuity(const std::string& message) {
-  throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{}", message)
+SqlError discontinuity(const std::string& message) {
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState, "{}", message)
       .with_hint(
           "Drop the subscription, empty its tables and subscribe again. To go on regardless, name "
           "the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
 }
 
+bool is_in_recovery(Publisher& publisher) {
+  return publisher.query_row("SELECT pg_is_in_recovery()", 1)[0] == "t";
+}
+
 // Only a primary that lacks a commit has lost it.
 void require_no_lag(Publisher& publisher, const Progress& progress, Lsn newest) {
-  if (publisher.query_row("SELECT pg_is_in_recovery()", 1)[0] != "t") {
+  if (!is_in_recovery(publisher)) {
     return;
   }
   const RemoteSystem system = identify_system(publisher);
@@ -112,8 +103,26 @@ bool drop_remote_slot(Publisher& publisher, const std::string& slot) {
 
 Lsn current_position(Publisher& publisher) { return identify_system(publisher).position; }
 
-void require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
-                        Progress& progress, TableStarts& starts) {
+Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
+  const std::vector<Publisher::Row> rows = publisher.query(
+      "SELECT confirmed_flush_lsn FROM pg_replication_slots "
+      "WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = " +
+          in_quotes(slot, "'"),
+      1);
+  if (rows.empty()) {
+    throw SqlError(sqlstate::kUndefinedObject,
+                   "replication slot \"{}\" does not exist on the publisher", slot);
+  }
+  return parse_position(rows[0][0]);
+}
+
+LostCommits::LostCommits(const std::string& message) : SqlError(discontinuity(message)) {}
+
+StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
+                              Progress& progress, TableStarts& starts) {
+  if (progress.has_parted && progress.passed != Lsn{}) {
+    throw discontinuity("the publisher has lost changes that the subscriber has");
+  }
   Lsn newest = progress.applied;
   for (const auto& [table, start] : starts) {
     newest = std::max(newest, start);
@@ -121,20 +130,26 @@ void require_continuity(Publisher& publisher, const catalog::Subscription& subsc
   require_no_lag(publisher, progress, newest);
   const Lsn confirmed = confirmed_position(publisher, subscription.slot);
   const RemoteSystem system = identify_system(publisher);
-  const Lsn shared =
-      system.id == progress.system ? end_of_timeline(publisher, system, progress.timeline) : Lsn{};
+  const Lsn shared = system.id != progress.system ? Lsn{}
+                     : progress.has_parted        ? confirmed
+                                           : end_of_timeline(publisher, system, progress.timeline);
   if (progress.passed == Lsn{}) {
     for (auto& [table, start] : starts) {
       start = std::min(start, std::max(shared, kWithoutCopy));
     }
     progress.applied = std::min(progress.applied, shared);
     progress.passed = confirmed;
+    progress.can_be_resent = false;
   } else if (system.id != progress.system) {
-    throw_discontinuity("the publisher is not the system that this subscription has followed");
+    throw discontinuity("the publisher is not the system that this subscription has followed");
   } else if (newest > shared) {
-    throw_discontinuity(
+    const std::string message =
         fmt::format("the subscriber has changes up to {}, and the publisher only up to {}",
-                    format_position(newest), format_position(shared)));
+                    format_position(newest), format_position(shared));
+    if (system.timeline == progress.timeline) {
+      throw LostCommits(message);
+    }
+    throw discontinuity(message);
   } else if (publisher.is_baton() && shared - newest > kHalfARecoverysJump) {
     // Starting the stream would show only that the last transaction was kept, and not a copy's.
     publisher.query(fmt::format("SELECT baton_require_position('{}')", format_position(newest)));
@@ -142,27 +157,49 @@ void require_continuity(Publisher& publisher, const catalog::Subscription& subsc
     progress.passed = std::min(progress.passed, shared);
   }
   if (confirmed > progress.passed) {
-    throw_discontinuity(fmt::format(
+    throw discontinuity(fmt::format(
         "replication slot \"{}\" is at {}, and the subscriber lacks the changes since {}",
         subscription.slot, format_position(confirmed), format_position(progress.passed)));
   }
-  if (!progress.system.empty() &&
-      (system.id != progress.system || system.timeline != progress.timeline)) {
+  if (std::exchange(progress.has_parted, false) ||
+      (!progress.system.empty() &&
+       (system.id != progress.system || system.timeline != progress.timeline))) {
     progress.listed = std::min(progress.listed, shared);
   }
   progress.system = system.id;
   progress.timeline = system.timeline;
+  // A cluster that has been recovered gives nothing without the position, and checks that itself.
+  const bool was_recovered =
+      publisher.is_baton() && shared - progress.applied > kHalfARecoverysJump;
+  return progress.can_be_resent && confirmed < progress.applied && !was_recovered
+             ? StreamFrom::kSlot
+             : StreamFrom::kLastApplied;
+}
+
+TimelineWatch::TimelineWatch(Publisher& publisher) {
+  if (!publisher.is_baton() && is_in_recovery(publisher)) {
+    standby_.emplace(publisher.route_to_same_server());
+  }
+}
+
+void TimelineWatch::update(Progress& progress) {
+  if (standby_) {
+    progress.timeline = identify_system(*standby_).timeline;
+  }
 }
 
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription, Lsn applied) {
   const std::string names =
       absl::StrJoin(subscription.publications, ",",
                     [](std::string* out, const std::string& name) { *out += in_quotes(name); });
+  // Release 0.4.0 calls itself version 15.
+  const bool tells_of_rewrites = publisher.is_baton() && publisher.major_version() > 15;
   publisher.query(fmt::format(
-      "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{})",
+      "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{}{})",
       in_quotes(subscription.slot), format_position(applied), in_quotes(names, "'"),
       subscription.binary ? ", binary 'true'" : "",
-      subscription.any_origin ? "" : ", origin 'none'"));
+      subscription.any_origin ? "" : ", origin 'none'",
+      tells_of_rewrites ? ", baton_rewrites 'true'" : ""));
 }
 
 SnapshotSlot create_snapshot_slot(Publisher& publisher) {

@@ -12,14 +12,42 @@ Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& s
 bool drop_remote_slot(Publisher& publisher, const std::string& slot);
 
 Lsn current_position(Publisher& publisher);
+Lsn confirmed_position(Publisher& publisher, const std::string& slot);
+
+// 55000. The publisher has lost commits that the subscriber has, and uses their positions again.
+// The evidence may not last, so whoever catches this stores Progress::has_parted.
+struct LostCommits : SqlError {
+  explicit LostCommits(const std::string& message);
+};
+
+// Where a stream starts.
+enum class StreamFrom : bool {
+  kLastApplied,
+  // The slot is before the last transaction that was applied. So is that of a publisher whose disk
+  // has been put back, and only getting that transaction again tells the two apart.
+  kSlot,
+};
 
 // Throws 55000 unless the slot would give every change that the subscriber lacks, and the publisher
 // has every one that the subscriber has: it may be another server, or have failed over to a standby
 // that was behind. Brings `progress` and `starts` up to date with its history.
-void require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
-                        Progress& progress, TableStarts& starts);
+StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
+                              Progress& progress, TableStarts& starts);
 
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription, Lsn applied);
+
+// A PostgreSQL standby goes on to a new timeline without a word to those that it serves. So it is
+// asked, over a connection of its own.
+class TimelineWatch {
+ public:
+  explicit TimelineWatch(Publisher& publisher);
+
+  // Call before storing a position that the publisher has given.
+  void update(Progress& progress);
+
+ private:
+  std::optional<Publisher> standby_;
+};
 
 // The snapshot can be imported until the connection's next command, which should drop the slot.
 struct SnapshotSlot {

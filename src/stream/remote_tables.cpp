@@ -64,6 +64,10 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
   return found;
 }
 
+bool needs_query_in_baton(const RemoteTable& table) {
+  return table.is_partitioned || table.has_unpublished_columns;
+}
+
 std::vector<std::string> bounds_in_baton(Publisher& publisher, const RemoteTable& table) {
   std::vector<std::string> bounds;
   for (const Publisher::Row& row : publisher.query(
@@ -129,6 +133,28 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
   return tables;
 }
 
+std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& table,
+                                            absl::FunctionRef<bool(const std::string&)> wanted) {
+  std::vector<std::uint32_t> types(table.columns.size());
+  for (const Publisher::Row& row : publisher.query(
+           fmt::format(
+               R"(SELECT attname, CASE typbasetype WHEN 0 THEN atttypid ELSE typbasetype END,
+                            attgenerated <> '' AND has_column_privilege(attrelid, attnum, 'SELECT')
+                          FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+                          WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped)",
+               table.oid),
+           3)) {
+    if (const auto known = std::ranges::find(table.columns, row[0]); known != table.columns.end()) {
+      types[known - table.columns.begin()] = parse_count(row[1]);
+    } else if (row[2] == "t" && wanted(row[0])) {
+      table.columns.push_back(row[0]);
+      table.has_unpublished_columns = true;
+      types.push_back(parse_count(row[1]));
+    }
+  }
+  return types;
+}
+
 std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot) {
   return publisher.query_row(begin_in(snapshot) + "; SELECT pg_export_snapshot()", 1)[0];
 }
@@ -136,7 +162,7 @@ std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot
 std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable& table,
                                          const std::string& snapshot) {
   const bool is_baton = publisher.is_baton();
-  if (is_baton && table.is_partitioned) {
+  if (is_baton && needs_query_in_baton(table)) {
     return {""};
   }
   publisher.query(begin_in(snapshot));
@@ -151,13 +177,18 @@ std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable
   return ranges;
 }
 
+TableRewritten::TableRewritten(const RemoteTable& table)
+    : SqlError(sqlstate::kSerializationFailure,
+               "table {}.{} was rewritten on the publisher while it was being copied",
+               delimited(table.schema), delimited(table.name)) {}
+
 void start_reading(Publisher& publisher, const RemoteTable& table, const std::string& snapshot,
                    const std::string& range) {
   const std::string name = delimited(table.schema) + "." + delimited(table.name);
   const std::string columns = listed_as(table.columns, delimited);
   if (publisher.is_baton()) {
     publisher.query(begin_in(snapshot));
-    publisher.query(table.is_partitioned
+    publisher.query(needs_query_in_baton(table)
                         ? fmt::format("COPY (SELECT {} FROM {}) TO STDOUT", columns, name)
                         : fmt::format("COPY {} {} TO STDOUT (SPLIT_ROWS{})", name,
                                       columns.empty() ? "" : "(" + columns + ")", range));
@@ -173,8 +204,8 @@ void start_reading(Publisher& publisher, const RemoteTable& table, const std::st
                               begin_in(snapshot), rows, table.oid, table.oid,
                               types::quote_literal(name), table.oid))
            .empty()) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "table {} was rewritten on the publisher while it was being copied", name);
+    publisher.query("COMMIT");
+    throw TableRewritten(table);
   }
   publisher.query(fmt::format("COPY ({} WHERE ({}){}) TO STDOUT", rows,
                               table.filter.empty() ? "true" : table.filter, range));

@@ -1,8 +1,11 @@
 // The tables that a publisher publishes, and the statements that read them in one snapshot.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 
+#include "base/error.h"
 #include "stream/publisher.h"
 
 namespace baton::stream {
@@ -13,12 +16,18 @@ struct RemoteTable {
   std::string name;
   bool is_partitioned = false;
   std::vector<std::string> columns;
-  std::string filter;  // SQL. Empty for all rows.
+  std::string filter;                    // SQL. Empty for all rows.
+  bool has_unpublished_columns = false;  // From complete_columns().
 };
 
 // Throws 42704 if one of the publications does not exist.
 std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
                                             std::span<const std::string> publications);
+
+// Adds the `wanted` generated columns, which are not published. Gives each column's type, or for a
+// domain the one beneath it.
+std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& table,
+                                            absl::FunctionRef<bool(const std::string&)> wanted);
 
 // Keeps the snapshot for as long as this connection lasts, under the name that it returns.
 std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot);
@@ -28,8 +37,13 @@ std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot
 std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable& table,
                                          const std::string& snapshot);
 
-// Starts a transaction and a COPY of the range's `columns`, as text. Throws 40001 if PostgreSQL has
-// rewritten the table since the snapshot, in which it would look empty.
+// 40001. PostgreSQL has rewritten the table since the snapshot, in which it would look empty.
+struct TableRewritten : SqlError {
+  explicit TableRewritten(const RemoteTable& table);
+};
+
+// Starts a transaction and a COPY of the range's `columns`, as text. If it throws TableRewritten,
+// the connection is ready for another table.
 void start_reading(Publisher& publisher, const RemoteTable& table, const std::string& snapshot,
                    const std::string& range);
 

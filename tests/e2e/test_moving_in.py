@@ -29,6 +29,44 @@ def contents(server):
         return [sorted(printed_rows(session, table)) for table in ("accounts", "payments")]
 
 
+def manual_for(old, new, build, folder):
+    return ManualPage("subscriptions.md", build, folder, OLD=conninfo_of(old), NEW=conninfo_of(new))
+
+
+def test_the_first_step_lists_tables_that_have_no_way_back(standalone, start_postgres, build,
+                                                           tmp_path):
+    old = start_postgres()
+    old.psql("CREATE TYPE noted AS (note json); CREATE TYPE source AS (origin regclass)")
+    columns = {"derived": "int GENERATED ALWAYS AS (1) STORED", "nested": "noted[]",
+               "sourced": "source", "plain": "jsonb"}
+    for table, column in columns.items():
+        old.psql(f"CREATE TABLE {table} (v {column}); ALTER TABLE {table} REPLICA IDENTITY FULL")
+    manual = manual_for(old, standalone, build, tmp_path)
+    assert columns.keys() - manual.run(manual.steps[0]).split() == {"plain"}
+
+
+def test_sequences_ids_and_composites_go_there_and_back(standalone, start_postgres, build,
+                                                        tmp_path):
+    old = start_postgres()
+    old.psql("""CREATE TYPE currency AS ENUM ('EUR', 'USD'); CREATE TYPE side AS ENUM ('buy');
+        CREATE TYPE price AS (cents int, currencies currency[], side side);
+        CREATE TABLE t (id serial PRIMARY KEY, prices price[])""")
+    manual = manual_for(old, standalone, build, tmp_path)
+    define, *move, go_back = manual.steps
+    manual.run(define)
+    old.psql("SELECT setval('t_id_seq', 1001, false)")
+    for step in move:
+        manual.run(step)
+    (row,) = standalone.rows("""INSERT INTO t (prices)
+        VALUES (ARRAY[(5, '{USD,NULL,EUR,USD}', 'buy')::price, NULL]) RETURNING id, prices::text""")
+    assert row[0] == 1001
+    standalone.psql("""ALTER TYPE side RENAME VALUE 'buy' TO 'bid';
+                       SELECT baton_skip_transaction_ids('20000')""")
+    manual.run(go_back)
+    assert old.rows("SELECT id, prices::text FROM t") == [row]
+    assert old.rows("SELECT txid_current() > 20000") == [(True,)]
+
+
 def test_moving_in_and_back(standalone, start_postgres, build, tmp_path):
     def await_payments(server):
         count = "SELECT count(*) FROM payments"
@@ -36,8 +74,7 @@ def test_moving_in_and_back(standalone, start_postgres, build, tmp_path):
         wait_until(lambda: server.rows(count)[0][0] >= wanted, "payments are made")
 
     old = start_postgres()
-    manual = ManualPage("subscriptions.md", build, tmp_path, OLD=conninfo_of(old),
-                        NEW=conninfo_of(standalone))
+    manual = manual_for(old, standalone, build, tmp_path)
     define, follow, compare, prepare, switch, go_back = manual.steps
     run = manual.run
     old.psql(BANK + "; CREATE TABLE keyless (n int)")

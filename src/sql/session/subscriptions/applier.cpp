@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/domains.h"
+#include "catalog/partitions.h"
+#include "sql/bind/definition.h"
+#include "sql/parse/parse.h"
 #include "sql/session/commands/commands.h"
 
 namespace baton::sql::subscriptions {
@@ -11,6 +15,27 @@ namespace input = stream::input;
 
 bool is_interrupt(const SqlError& error) {
   return error.ends_session || error.state == sqlstate::kQueryCanceled;
+}
+
+// Whether a change runs anything that may depend on where its transaction begins and ends, such as
+// a notification or now().
+bool sees_its_transaction(Environment& env, const catalog::CatalogPtr& catalog, Oid oid,
+                          const input::Relation& remote) {
+  const catalog::CatalogPtr adapted = for_replica_writes(catalog, oid);
+  const catalog::Table& table = adapted->table(oid);
+  const auto has_varying_default = [&](catalog::ColumnPosition position) {
+    const catalog::Column& column = table.columns[position];
+    const std::string sql(catalog::default_of(column, *adapted));
+    return !sql.empty() &&
+           std::ranges::count(remote.columns, column.name, &input::Relation::Column::name) == 0 &&
+           define_expression(*parse_expression(sql), ExpressionUse::kDefault, table,
+                             env.bind_context(adapted), &column)
+                   .volatility != types::Volatility::kImmutable;
+  };
+  return std::ranges::any_of(
+             catalog::family_of(*adapted, table),
+             [&](auto* member) { return may_write_elsewhere(*adapted, *member); }) ||
+         std::ranges::any_of(table.live_columns(), has_varying_default);
 }
 
 }  // namespace
@@ -31,6 +56,7 @@ void Applier::take(const input::Begin& begin) {
       runtime::sleep_for(std::chrono::hours(1), runtime::Interruptible::kYes);
     }
   }
+  confirmable_ = confirmable();
   session_.begin();
   open_.emplace(env_.block);
   commit_ = begin.commit;
@@ -53,12 +79,14 @@ void Applier::take(const input::End& end) {
   if (end.position > progress_.applied) {
     progress_.applied = end.position;
     progress_.applied_time = end.time;
+    progress_.can_be_resent = true;
   }
   pass(end.position);
 }
 
 void Applier::pass(Lsn position) {
   if (!open_) {
+    reached_ = std::max(reached_, position);
     progress_.passed = std::max(progress_.passed, position);
   }
 }
@@ -74,8 +102,26 @@ Applier::Relation& Applier::relation_of(Oid remote) {
   return found->second;
 }
 
-// A table that has no start was not published when the tables were last listed. Its changes from
-// before that are those of one that had left, and any later one would be lost if it were left out.
+// A table that has left has no start. But its rows may be in the copy of a table above or below it,
+// under whose name they are published now.
+Lsn Applier::start_of(const catalog::Table& table) const {
+  if (const auto own = starts_.find(table.oid); own != starts_.end()) {
+    return own->second;
+  }
+  Lsn start{};
+  for (const auto& relatives :
+       {catalog::lineage_of(*catalog_, table), catalog::family_of(*catalog_, table)}) {
+    for (const catalog::Table* relative : relatives) {
+      if (const auto found = starts_.find(relative->oid); found != starts_.end()) {
+        start = std::max(start, found->second);
+      }
+    }
+  }
+  return start;
+}
+
+// A change is left out only if a copy has it. Of a table that was not listed, one from before the
+// listing was published before the table left, and a later one shows that it has joined.
 bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catalog) {
   if (catalog_ != catalog) [[unlikely]] {
     catalog_ = catalog;
@@ -85,18 +131,19 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
     }
   }
   if (relation.table.empty()) [[unlikely]] {
-    relation.table = {
-        SubscriberSession::find_target(*catalog, relation.remote.schema, relation.remote.name).oid};
-    const auto start = starts_.find(relation.table.front());
-    relation.start = start != starts_.end() ? std::optional(start->second) : std::nullopt;
+    const catalog::Table& table =
+        SubscriberSession::find_target(*catalog, relation.remote.schema, relation.remote.name);
+    relation.table = {table.oid};
+    relation.is_listed = starts_.contains(table.oid);
+    relation.start = start_of(table);
   }
-  if (!relation.start && commit_ >= progress_.listed) [[unlikely]] {
+  if (!relation.is_listed && commit_ >= progress_.listed) [[unlikely]] {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "table \"{}.{}\" is published, but is not yet part of the subscription",
                    relation.remote.schema, relation.remote.name)
         .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
   }
-  return relation.start && commit_ >= *relation.start;
+  return commit_ >= relation.start;
 }
 
 void Applier::take(const input::RowChange& change) {
@@ -128,7 +175,10 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
       if (!relation.target) {
         relation.target = std::make_unique<TargetTable>(session_, catalog_, relation.table.front(),
                                                         relation.remote);
+        relation.ends_batch =
+            sees_its_transaction(env_, catalog_, relation.table.front(), relation.remote);
       }
+      must_end_batch_ |= relation.ends_batch;
       is_done = relation.target->apply(view, change);
     });
     if (is_done) {
@@ -174,6 +224,16 @@ void Applier::take(const input::Truncation& truncation) {
   }
 }
 
+void Applier::take(const input::Rewrite& rewrite) {
+  if (Relation& relation = relation_of(rewrite.relation);
+      !is_skipping_ && wants_changes(relation, env_.catalogs.newest_catalog())) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "ALTER TABLE has changed values in \"{}.{}\" on the publisher",
+                   relation.remote.schema, relation.remote.name)
+        .with_hint("Make the changes of that transaction here, and then SKIP it.");
+  }
+}
+
 void Applier::foresee(std::string_view message) try {
   const input::Message decoded = input::decode_message(message);
   const auto* change = std::get_if<input::RowChange>(&decoded);
@@ -188,10 +248,13 @@ void Applier::foresee(std::string_view message) try {
 }
 
 void Applier::save() {
+  if (timeline_ != nullptr) {
+    timeline_->update(progress_);
+  }
   session_.commit(
       [&] { stream::write_progress(env_.transaction, session_.subscription(), progress_); });
   saved_ = progress_;
-  has_own_trees_ = false;
+  has_own_trees_ = must_end_batch_ = false;
 }
 
 Lsn Applier::give_up() {

@@ -1,26 +1,30 @@
 // Applies pgoutput's messages, in order.
 //
 // Several of the publisher's transactions share one of ours, which also records where the last of
-// them ends. So each is applied whole and once, and the wait for a commit is shared.
+// them ends. So each is applied whole and once, and the wait for a commit is shared. One that could
+// tell, since it has run a trigger or the like, is the last of its batch.
 #pragma once
 
 #include "sql/session/subscriptions/leaf_fetch.h"
 #include "sql/session/subscriptions/target_table.h"
+#include "stream/remote_slot.h"
 
 namespace baton::sql::subscriptions {
 
 class Applier {
  public:
   Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
-          Lsn held_at = {})
+          Lsn held_at = {}, stream::TimelineWatch* timeline = nullptr)
       : session_(session),
         saved_(saved),
         progress_(saved),
         starts_(std::move(starts)),
-        held_at_(held_at) {}
+        held_at_(held_at),
+        timeline_(timeline) {}
 
   // If this throws, call give_up() and nothing else.
   void take(std::string_view message);
+  void take(const stream::input::Relation& remote);
   // Notes that the publisher has nothing more before this position.
   void pass(Lsn position);
   // Notes the leaves that a message to come will need. It only guesses, and throws only interrupts.
@@ -32,29 +36,37 @@ class Applier {
   std::int64_t commit_time() const { return commit_time_; }
   bool has_unsaved_changes() const { return env_.block.is_active(); }
   bool has_unsaved_position() const { return progress_.passed != saved_.passed; }
+  bool must_end_batch() const { return must_end_batch_; }
   // Between transactions.
   void save();
   // Saves the transactions that are whole. Returns the one that is not, if any.
   Lsn give_up();
-  const stream::Progress& saved() const { return saved_; }
+  // What the publisher may be told. One that has lost log may have new commits below the position
+  // that an earlier stream reached, so this stream must have reached it too.
+  Lsn confirmable() const {
+    return has_unsaved_changes() ? confirmable_ : std::min(reached_, saved_.passed);
+  }
 
  private:
   struct Relation {
     stream::input::Relation remote;
 
     std::vector<Oid> table;  // Has one, once it has been looked up in catalog_.
-    std::optional<Lsn> start;
+    bool is_listed = false;
+    bool ends_batch = false;
+    Lsn start{};
     std::unique_ptr<TargetTable> target;
   };
 
   void take(std::monostate /*unused*/) {}
   void take(const stream::input::Begin& begin);
   void take(const stream::input::End& end);
-  void take(const stream::input::Relation& remote);
   void take(const stream::input::RowChange& change);
   void take(const stream::input::Truncation& truncation);
+  void take(const stream::input::Rewrite& rewrite);
 
   Relation& relation_of(Oid remote);
+  Lsn start_of(const catalog::Table& table) const;
   bool wants_changes(Relation& relation, const catalog::CatalogPtr& catalog);
   void apply(Relation& relation, const stream::input::RowChange& change);
   void explain(SqlError& error, const Relation& relation, catalog::ChangeKind kind);
@@ -65,6 +77,10 @@ class Applier {
   stream::Progress progress_;
   const stream::TableStarts starts_;
   const Lsn held_at_;
+  stream::TimelineWatch* const timeline_;
+  Lsn reached_{};      // By this stream, between transactions.
+  Lsn confirmable_{};  // When the unsaved changes began.
+  bool must_end_batch_ = false;
   absl::node_hash_map<Oid, Relation> relations_;
   catalog::CatalogPtr catalog_;
   Lsn schema_version_{};        // Of the last view that a target was used in.

@@ -7,6 +7,7 @@
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/receiver.h"
 #include "stream/remote_slot.h"
+#include "stream/resent.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -46,18 +47,34 @@ class FollowingAttempt {
   }
 
  private:
-  void follow() {
-    stream::Publisher publisher(
-        stream::Publisher::route_to(subscription_.connection, subscription_.name));
+  void follow() try {
+    stream::Publisher publisher(stream::Publisher::route_to(
+        subscription_.connection, subscription_.name,
+        env_.engine.subscribers->status_of(subscription_.oid).hosts_passed_over));
+    stream::TimelineWatch timeline(publisher);
     check_slot(publisher);
     counter_ = "sync_error_count";
-    copy_new_tables(session_, publisher, starts_);
+    copy_new_tables(session_, publisher, starts_, timeline);
     counter_ = "apply_error_count";
-    check_slot(publisher);
-    stream::start_stream(publisher, subscription_, progress_.applied);
+    if (check_slot(publisher) == stream::StreamFrom::kSlot) {
+      stream::start_stream(publisher, subscription_, Lsn{});
+      relations_ = stream::pass_resent(publisher, subscription_, progress_);
+    } else {
+      stream::start_stream(publisher, subscription_, progress_.applied);
+    }
+    apply(publisher, timeline);
+  } catch (const stream::LostCommits&) {
+    session_.change_progress([](stream::Progress& progress) { progress.has_parted = true; });
+    throw;
+  }
+
+  void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline) {
     session_.describe("applying changes");
     Applier applier(session_, progress_, starts_,
-                    env_.engine.subscribers->status_of(subscription_.oid).held_at);
+                    env_.engine.subscribers->status_of(subscription_.oid).held_at, &timeline);
+    for (const auto& [oid, relation] : relations_) {
+      applier.take(relation);
+    }
     try {
       receive_changes(session_, publisher, applier);
     } catch (const SqlError& error) {
@@ -70,7 +87,7 @@ class FollowingAttempt {
   }
 
   // Its commit also waits until what it has read is saved.
-  void check_slot(stream::Publisher& publisher) {
+  stream::StreamFrom check_slot(stream::Publisher& publisher) {
     session_.commit([&] {
       const txn::View view = env_.transaction.newest_view();
       progress_ = stream::read_progress(view, subscription_);
@@ -79,9 +96,10 @@ class FollowingAttempt {
     });
     const stream::Progress stored = progress_;
     const stream::TableStarts stored_starts = starts_;
-    stream::require_continuity(publisher, subscription_, progress_, starts_);
+    const stream::StreamFrom from =
+        stream::require_continuity(publisher, subscription_, progress_, starts_);
     if (progress_ == stored) {
-      return;
+      return from;
     }
     session_.commit([&] {
       stream::write_progress(env_.transaction, subscription_, progress_);
@@ -91,6 +109,7 @@ class FollowingAttempt {
         }
       }
     });
+    return from;
   }
 
   // The log gets each error once, and without its detail or inner context, which may show a row.
@@ -107,6 +126,7 @@ class FollowingAttempt {
       earlier_failures = status.failures_in_a_row;
       status.failures_in_a_row = std::min(earlier_failures + 1, kMostRetryDoublings);
       ++status.counts[counter_];
+      status.hosts_passed_over += may_pass_by_itself(error) ? 1 : 0;
     });
     if (!is_repeated) {
       std::string line = error.message;
@@ -134,6 +154,7 @@ class FollowingAttempt {
   const catalog::Subscription& subscription_ = session_.subscription();
   stream::Progress progress_;
   stream::TableStarts starts_;
+  stream::DescribedRelations relations_;
   std::string_view counter_ = "apply_error_count";
   Lsn failed_commit_{};
 };

@@ -3,11 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
+#include <set>
+
 #include "catalog/partitions.h"
 #include "catalog/row_reader.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
 #include "stream/remote_slot.h"
 #include "txn/scan.h"
+#include "types/likeness.h"
 #include "types/row_list.h"
 
 namespace baton::sql::subscriptions {
@@ -25,13 +28,23 @@ struct ComparedTable {
   std::vector<catalog::ColumnPosition> positions;
   RowsDigest theirs;
   RowsDigest ours;
+  std::vector<std::uint32_t> their_types;
+  std::atomic<bool> has_misfits = false;  // A column here cannot hold one of their values as it is.
+  std::atomic<bool> was_rewritten = false;  // So this snapshot says nothing of it.
 };
+
+// Prints values as a Publisher's session does.
+types::Context like_the_publishers(types::Context context) {
+  context.zone = {};
+  context.date_style = {};
+  return context;
+}
 
 // Adds one task's rows to a digest as it ends.
 class RowHasher {
  public:
   RowHasher(const ComparedTable& compared, const types::Context& context, RowsDigest& digest)
-      : context_(context), digest_(digest) {
+      : context_(like_the_publishers(context)), digest_(digest) {
     for (const catalog::ColumnPosition position : compared.positions) {
       writers_.push_back(types::codec_of(compared.table->columns[position].type.id).write_text);
     }
@@ -53,7 +66,7 @@ class RowHasher {
   }
 
  private:
-  const types::Context& context_;
+  const types::Context context_;
   RowsDigest& digest_;
   std::vector<types::Writer> writers_;
   std::string text_;
@@ -70,19 +83,28 @@ class SubscriptionComparison {
         transaction_(engine.store, "the comparison of " + subscription_.name),
         view_(take_snapshots()) {}
 
-  void run(types::RowList& rows) {
+  // Compares the tables that are not yet `done`, and adds them to those. Returns one that needs a
+  // later snapshot, if any does.
+  std::optional<stream::RemoteTable> run(std::set<Oid>& done, types::RowList& rows) {
     const stream::Publisher::Route route = publisher_.route_for_copies();
     stream::Publisher keeper(route);
     slot_.snapshot = stream::take_over_snapshot(keeper, slot_.snapshot);
     stream::drop_remote_slot(publisher_, slot_.name);  // It would keep hours of log.
-    run_readers(engine_, subscription_, route, plan(stream::Publisher(route)));
+    run_readers(engine_, subscription_, route, plan(stream::Publisher(route), done));
+    std::optional<stream::RemoteTable> rewritten;
     for (const auto& [oid, each] : tables_) {
+      if (each.was_rewritten) {
+        rewritten = each.remote;
+        continue;
+      }
+      done.insert(oid);
       rows.add(types::Value::of_int(oid));
       rows.add(types::Value::of_int(each.theirs.rows));
       rows.add(types::Value::of_int(each.ours.rows));
       rows.add(types::Value::of_bool(each.theirs.rows == each.ours.rows &&
-                                     each.theirs.sum == each.ours.sum));
+                                     each.theirs.sum == each.ours.sum && !each.has_misfits));
     }
+    return rewritten;
   }
 
  private:
@@ -130,17 +152,20 @@ class SubscriptionComparison {
     }
   }
 
-  std::vector<ReadingJob> plan(stream::Publisher publisher) {
+  std::vector<ReadingJob> plan(stream::Publisher publisher, const std::set<Oid>& done) {
     constexpr std::size_t kMostOwnRanges = 64;
     for (const stream::RemoteTable& remote :
          stream::list_remote_tables(publisher, subscription_.publications)) {
       SubscriberSession::find_target(*catalog_, remote.schema, remote.name);
     }
     std::vector<ReadingJob> jobs;
-    for (auto& [oid, remote] :
-         match_tables(publisher, subscription_, *catalog_, [](Oid /*table*/) { return true; })) {
+    for (auto& [oid, remote] : match_tables(publisher, subscription_, *catalog_,
+                                            [&](Oid table) { return !done.contains(table); })) {
       ComparedTable& each = tables_[oid];
       each.table = &catalog_->table(oid);
+      each.their_types = stream::complete_columns(publisher, remote, [&](const std::string& name) {
+        return each.table->find_column(name).has_value();
+      });
       each.positions = positions_of(*catalog_, *each.table, remote);
       each.remote = std::move(remote);
       for (const std::string& range :
@@ -168,15 +193,46 @@ class SubscriptionComparison {
   void read_theirs(SubscriberSession& session, stream::Publisher& publisher, ComparedTable& each,
                    const std::string& range) const {
     session.describe("comparing", each.table->oid);
-    stream::start_reading(publisher, each.remote, slot_.snapshot, range);
-    const auto rows = remote_rows(publisher, *each.table, each.positions, session);
+    try {
+      stream::start_reading(publisher, each.remote, slot_.snapshot, range);
+    } catch (const stream::TableRewritten&) {
+      each.was_rewritten = true;
+      return;
+    }
+    std::vector<copy::Column> texts;
+    texts.reserve(each.remote.columns.size());
+    for (const std::string& name : each.remote.columns) {
+      texts.push_back({name, types::TypeId::kText});
+    }
+    const auto rows = remote_rows(publisher, each.table->name, std::move(texts), session);
+    Arena arena;
+    types::Context context = like_the_publishers(session.parsing());
+    context.arena = &arena;
     RowHasher hasher(each, session.env().functions, each.theirs);
     while (const exec::Batch batch = rows->next(exec::kBatchRows)) {
       for (std::size_t row = 0; row < batch.rows; ++row) {
-        hasher.add([&](std::size_t column) { return batch.columns[column][row]; });
+        arena.reset();
+        hasher.add([&](std::size_t column) {
+          return as_ours(batch.columns[column][row], each, column, context);
+        });
       }
     }
     publisher.query("COMMIT");
+  }
+
+  // Reading may round a value, and then it is not the publisher's.
+  static types::Value as_ours(types::Value text, ComparedTable& each, std::size_t column,
+                              types::Context& context) {
+    if (text.is_null()) {
+      return text;
+    }
+    const types::Type type = each.table->columns[each.positions[column]].type;
+    const types::Value value = types::from_text(text.as_bytes(), type, context);
+    if (!types::read_alike(text.as_bytes(), types::to_text(value, type.id, context),
+                           types::TypeId{each.their_types[column]}, context)) {
+      each.has_misfits = true;
+    }
+    return value;
   }
 
   void read_ours(SubscriberSession& session, ComparedTable& each, const catalog::Table& member,
@@ -207,6 +263,19 @@ class SubscriptionComparison {
   std::map<Oid, ComparedTable> tables_;
 };
 
+// Each round has fewer tables to read, and so less time for one to be truncated before its turn.
+void compare_in_rounds(Engine& engine, const catalog::Subscription& subscription,
+                       types::RowList& rows) {
+  constexpr int kMostRounds = 10;
+  std::set<Oid> done;
+  for (int round = 1;
+       const auto left = SubscriptionComparison(engine, subscription).run(done, rows); ++round) {
+    if (round == kMostRounds) {
+      throw stream::TableRewritten(*left);
+    }
+  }
+}
+
 void compare_subscription(Environment& env, std::string_view name, types::RowList& rows) {
   env.require_superuser("compare a subscription");
   env.block.require_writable("baton_compare_subscription()");
@@ -214,7 +283,7 @@ void compare_subscription(Environment& env, std::string_view name, types::RowLis
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   for (const catalog::Subscription& subscription : newest->subscriptions()) {
     if (subscription.name == name) {
-      return SubscriptionComparison(env.engine, subscription).run(rows);
+      return compare_in_rounds(env.engine, subscription, rows);
     }
   }
   throw SqlError(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", name);

@@ -3,14 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
-
-#include "catalog/named_objects.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
+#include "sql/session/subscriptions/target_table.h"
 #include "stream/remote_slot.h"
 #include "txn/scan.h"
 
@@ -26,26 +24,14 @@ void change_filling(SubscriberSession& session, absl::FunctionRef<void(std::vect
   catalog::write_shape(env.catalogs, changed);
 }
 
-// By a trigger, default or check, also of a column's type. Then emptying the table would not undo
-// its copy. A stable function may call one that writes.
-bool may_write_elsewhere(catalog::CatalogPtr catalog, Oid oid) {
-  catalog = for_replica_writes(std::move(catalog), oid);
-  catalog::Table table = catalog->table(oid);
-  table.row_security.policies.clear();
-  std::set<Oid> seen{oid};
-  for (std::vector<Oid> left = catalog::objects_used_by(table); !left.empty();) {
-    const Oid used = left.back();
-    left.pop_back();
-    if (const catalog::Routine* routine = catalog->find_routine(used);
-        routine != nullptr && routine->volatility != 'i') {
-      return true;
-    }
-    if (const catalog::Table* type = catalog->find_table(used);
-        type != nullptr && seen.insert(used).second) {
-      std::ranges::copy(catalog::objects_used_by(*type), std::back_inserter(left));
-    }
-  }
-  return !table.triggers.empty();
+// Emptying the table must undo all that its ranges have done, which rules out consumers and users'
+// code. An exclusion constraint's locks last as long as a range, so ranges would deadlock.
+bool can_be_split(const catalog::CatalogPtr& catalog, Oid oid) {
+  const catalog::CatalogPtr adapted = for_replica_writes(catalog, oid);
+  const catalog::Table& table = adapted->table(oid);
+  return !table.partitioning && table.listings.empty() &&
+         std::ranges::none_of(table.indexes, &catalog::Index::is_exclusion) &&
+         !may_write_elsewhere(*adapted, table);
 }
 
 // False if it must be copied in one transaction.
@@ -53,8 +39,7 @@ bool start_filling(SubscriberSession& session, Oid oid) {
   session.begin();
   const ddl::Context context = ddl_context(session.env());
   const std::optional<catalog::Table> table = ddl::Edit(context).lock(oid);
-  bool may_fill = table && !table->partitioning &&
-                  !may_write_elsewhere(session.env().catalogs.newest_catalog(), oid);
+  bool may_fill = table && can_be_split(session.env().catalogs.newest_catalog(), oid);
   if (may_fill) {
     const txn::View view = session.env().transaction.newest_view();
     may_fill = txn::Scan(view, table->tree, {}, txn::Direction::kForward).next(1).empty();
@@ -72,6 +57,7 @@ struct TableCopy {
   stream::RemoteTable remote;
   bool is_filling = false;
   std::atomic<std::size_t> ranges_left = 0;
+  std::atomic<bool> was_rewritten = false;
 };
 
 // Inserts what the publisher's COPY gives.
@@ -83,8 +69,7 @@ void load_rows(SubscriberSession& session, const TableCopy& copy, stream::Publis
   std::vector<catalog::ColumnPosition> positions;
   const txn::View view = open_statement(env, nullptr, [&](const txn::View& candidate) -> auto& {
     catalog = env.catalogs.catalog(candidate);
-    if (catalog->find_table(oid) == nullptr ||
-        (copy.is_filling && may_write_elsewhere(catalog, oid))) {
+    if (catalog->find_table(oid) == nullptr || (copy.is_filling && !can_be_split(catalog, oid))) {
       throw catalog::outdated_shape(copy.remote.name);
     }
     const catalog::CatalogPtr adapted = for_replica_writes(catalog, oid);
@@ -95,7 +80,13 @@ void load_rows(SubscriberSession& session, const TableCopy& copy, stream::Publis
     return *plan;
   });
   session.mark_origin(*catalog);
-  const auto rows = remote_rows(publisher, catalog->table(oid), positions, session);
+  const catalog::Table& table = catalog->table(oid);
+  std::vector<copy::Column> columns;
+  columns.reserve(positions.size());
+  for (const catalog::ColumnPosition position : positions) {
+    columns.push_back({table.columns[position].name, table.columns[position].type});
+  }
+  const auto rows = remote_rows(publisher, table.name, std::move(columns), session);
   exec::Context context = env.execution_context(view, {});
   context.external_rows = rows.get();
   const StatementFrame::Running running(env.frame(), catalog, view, &plan->written_tables);
@@ -118,6 +109,9 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
     session.begin();
     session.work_on(table.oid, [&] { load_rows(session, table, publisher); });
     publisher.query("COMMIT");
+  } catch (const stream::TableRewritten&) {
+    table.was_rewritten = true;  // The other tables are finished first.
+    return;
   } catch (SqlError& error) {
     error.context += (error.context.empty() ? "" : "\n") + work;
     throw;
@@ -146,6 +140,10 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     TableCopy& table = tables.at(oid);
     table.oid = oid;
     table.remote = std::move(remote);
+    const catalog::Table& own = catalog->table(oid);
+    std::erase_if(table.remote.columns, [&](const std::string& name) {
+      return own.columns[find_replicated_column(*catalog, own, name)].is_generated();
+    });
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
     table.is_filling = ranges.size() > 1 && start_filling(session, oid);
@@ -165,7 +163,7 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
 }  // namespace
 
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
-                     const stream::TableStarts& starts) {
+                     const stream::TableStarts& starts, stream::TimelineWatch& timeline) {
   std::map<Oid, TableCopy> tables;
   for (const auto& [table, start] : starts) {
     if (start == stream::kAwaitsCopy) {
@@ -179,6 +177,7 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
   session.describe("copying tables");
   const stream::Publisher::Route route = publisher.route_for_copies();
   const stream::SnapshotSlot slot = stream::create_snapshot_slot(publisher);
+  session.change_progress([&](stream::Progress& progress) { timeline.update(progress); });
   const std::vector<ReadingJob> jobs =
       plan_first_copy(session, stream::Publisher(route), slot, tables);
   session.update_status([](Status& status) {
@@ -195,13 +194,24 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
     }
   });
   stream::drop_remote_slot(publisher, slot.name);
+  for (const auto& [oid, table] : tables) {
+    if (table.was_rewritten) {
+      throw stream::TableRewritten(table.remote);
+    }
+  }
+}
+
+void empty_unfinished_tables(Environment& env, const catalog::Subscription& subscription) {
+  env.catalogs.copy_for(subscription.oid);
+  const absl::Cleanup end = [&] { env.catalogs.copy_for(catalog::kNoOid); };
+  truncate_as_replica(env, subscription.filling);
 }
 
 void discard_unfinished_copies(SubscriberSession& session) {
   if (!session.subscription().filling.empty()) {
     session.begin();
     session.mark_origin(*session.env().catalogs.newest_catalog());
-    truncate_as_replica(session.env(), session.subscription().filling);
+    empty_unfinished_tables(session.env(), session.subscription());
     session.commit([&] { change_filling(session, [](std::vector<Oid>& all) { all.clear(); }); });
   }
 }

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "runtime/heap.h"
+#include "stream/heartbeat.h"
 #include "stream/trickle.h"
 
 namespace baton::sql::subscriptions {
@@ -35,14 +36,17 @@ class Receiver {
       if (stretches_.empty() && Clock::now() < gathers_until_) {
         runtime::sleep_for(gathers_until_ - Clock::now(), runtime::Interruptible::kYes);
       }
-      if (Clock::now() >= gathers_until_) {
+      if (refusal_ && stretches_.empty()) {
+        throw SqlError(*refusal_);
+      }
+      if (!refusal_ && Clock::now() >= gathers_until_) {
         read_ahead(has_work ? Deadline() : after(kPauseBetweenIdleSaves));
         if (is_drained_ && is_behind_ && trickle_.has_trickled()) {
           gathers_until_ = after(kGathering);
         }
       }
       if (!stretches_.empty()) {
-        take(stretches_.front());
+        heartbeat_.beat_during([&] { take(stretches_.front()); });
         stretches_.pop_front();
         heard_at_ = Clock::now();
       }
@@ -50,12 +54,12 @@ class Receiver {
       if (applier_.has_unsaved_changes()
               ? is_drained_ && stretches_.empty()
               : applier_.has_unsaved_position() && now > saved_at_ + kPauseBetweenIdleSaves) {
-        save_between_transactions();
+        heartbeat_.beat_during([&] { save_between_transactions(); });
       }
       if (now > heard_at_ + kPublisherSilenceLimit) {
         throw SqlError(sqlstate::kConnectionFailure, "the publisher has been silent for a minute");
       }
-      if (owes_report_ || now > reported_at_ + kPauseBetweenReports) {
+      if (!refusal_ && (owes_report_ || now > reported_at_ + kPauseBetweenReports)) {
         report(now > heard_at_ + kPublisherSilenceLimit / 6);
       }
     }
@@ -91,15 +95,23 @@ class Receiver {
     }
   }
 
+  // What came before a missing publication is applied first, since every try would end there.
+  std::optional<std::string_view> next_frame(Deadline deadline) try {
+    return publisher_.receive_frame(deadline);
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kUndefinedObject) {
+      throw;
+    }
+    refusal_ = error;
+    return std::nullopt;
+  }
+
   void receive(Stretch& stretch, Deadline deadline) {
     for (; stretch.bytes < kBytesInAStretch; deadline = {}) {
-      const std::optional<std::string_view> message = publisher_.receive(deadline);
+      const std::optional<std::string_view> message = next_frame(deadline);
       if (!message) {
         is_drained_ = true;
         break;
-      }
-      if (message->empty()) {
-        throw SqlError(sqlstate::kConnectionFailure, "the publisher has ended the stream");
       }
       const runtime::heap::Refusable refusable;
       stretch.frames.push_back(stream::input::decode_frame(stretch.arena.copy(*message)));
@@ -144,7 +156,7 @@ class Receiver {
     is_behind_ = absl::int128(frame.time) - applier_.commit_time() > kBacklog.count();
     pace_.step(kStepsForAMessage);
     if (!applier_.is_in_transaction() && applier_.has_unsaved_changes() &&
-        Clock::now() > saved_at_ + kLongestBatch) {
+        (applier_.must_end_batch() || Clock::now() > saved_at_ + kLongestBatch)) {
       save_between_transactions();
     }
   }
@@ -160,8 +172,8 @@ class Receiver {
   }
 
   void report(bool wants_reply) {
-    const Lsn saved = applier_.saved().passed;
-    publisher_.send(stream::input::encode_feedback(std::max(received_, saved), saved, wants_reply));
+    const Lsn saved = applier_.confirmable();
+    heartbeat_.report(std::max(received_, saved), saved, wants_reply);
     reported_at_ = Clock::now();
     owes_report_ = false;
     session_.update_status([&](Status& status) {
@@ -174,6 +186,7 @@ class Receiver {
         status.error.reset();
         status.failed_commit = {};
         status.failures_in_a_row = 0;
+        status.hosts_passed_over = 0;
       }
     });
   }
@@ -183,7 +196,9 @@ class Receiver {
   SubscriberSession& session_;
   stream::Publisher& publisher_;
   Applier& applier_;
+  stream::Heartbeat heartbeat_{publisher_};
   stream::TrickleWatch trickle_{publisher_};
+  std::optional<SqlError> refusal_;
   bool is_behind_ = false;
   Deadline gathers_until_{};
   runtime::Pace pace_;

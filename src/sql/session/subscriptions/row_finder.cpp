@@ -45,7 +45,7 @@ RowFinder::Member& RowFinder::member_for(const catalog::Table& table) {
   return member;
 }
 
-// A deferrable key's index may lack a row for now.
+// A deferrable key's index may lack a row for now, and an inverted one has no whole values.
 void RowFinder::choose_index(const catalog::Table& table, Member& member) const {
   const std::vector<catalog::ColumnPosition> own = catalog::positions_in(table, table_, identity_);
   std::tuple<bool, bool, std::size_t> best;
@@ -60,7 +60,8 @@ void RowFinder::choose_index(const catalog::Table& table, Member& member) const 
     }
     const bool is_whole_key = index.unique && prefix.size() == index.parts.size();
     const std::tuple merit(is_whole_key, is_whole_key && index.is_primary(), prefix.size());
-    if (merit > best && index.readable && !index.is_partial() && !index.is_deferrable()) {
+    if (merit > best && index.readable && !index.is_partial() && !index.is_deferrable() &&
+        !index.is_inverted()) {
       best = merit;
       member.index = &index;
       member.prefix = std::move(prefix);

@@ -28,9 +28,6 @@ std::map<Oid, stream::RemoteTable> match_tables(stream::Publisher& publisher,
        stream::list_remote_tables(publisher, subscription.publications)) {
     const catalog::Table* table = catalog.find_relation(remote.schema, remote.name, {}).table;
     if (table != nullptr && wanted(table->oid)) {
-      std::erase_if(remote.columns, [&](const std::string& name) {
-        return table->columns[find_replicated_column(catalog, *table, name)].is_generated();
-      });
       matched.emplace(table->oid, std::move(remote));
     }
   }
@@ -48,15 +45,11 @@ std::vector<catalog::ColumnPosition> positions_of(const catalog::Catalog& catalo
 }
 
 // The loader drops a byte order mark at the start, where a value may have one. So it is given one.
-std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const catalog::Table& table,
-                                          std::span<const catalog::ColumnPosition> positions,
+std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const std::string& table,
+                                          std::vector<copy::Column> columns,
                                           const SubscriberSession& session) {
-  std::vector<copy::Column> columns;
-  for (const catalog::ColumnPosition position : positions) {
-    columns.push_back({table.columns[position].name, table.columns[position].type});
-  }
   return std::make_unique<copy::Loader>(
-      table.name, std::move(columns), copy::Options(), session.parsing(),
+      table, std::move(columns), copy::Options(), session.parsing(),
       [&publisher, is_first = true]() mutable {
         return std::exchange(is_first, false) ? copy::kByteOrderMark : *publisher.receive(kNever);
       });

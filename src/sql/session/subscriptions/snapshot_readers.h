@@ -9,7 +9,7 @@
 
 namespace baton::sql::subscriptions {
 
-// The published tables whose local ones are `wanted`, without the columns that are generated here.
+// The published tables whose local ones are `wanted`.
 std::map<Oid, stream::RemoteTable> match_tables(stream::Publisher& publisher,
                                                 const catalog::Subscription& subscription,
                                                 const catalog::Catalog& catalog,
@@ -21,8 +21,8 @@ std::vector<catalog::ColumnPosition> positions_of(const catalog::Catalog& catalo
                                                   const stream::RemoteTable& remote);
 
 // After stream::start_reading(): gives its rows, with the types of those columns.
-std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const catalog::Table& table,
-                                          std::span<const catalog::ColumnPosition> positions,
+std::unique_ptr<copy::Loader> remote_rows(stream::Publisher& publisher, const std::string& table,
+                                          std::vector<copy::Column> columns,
                                           const SubscriberSession& session);
 
 // Each reader has a session and a connection of its own, and takes the jobs in order. The first

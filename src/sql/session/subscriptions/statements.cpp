@@ -4,6 +4,7 @@
 #include "catalog/shape_rows.h"
 #include "sql/ddl/ownership.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "stream/remote_slot.h"
@@ -89,10 +90,12 @@ class SubscriptionEditor {
     return listing;
   }
 
+  // A table that has left keeps its start while changes that its copy has may still come.
   void record(Listing listing, stream::Progress progress, bool copies) {
     for (const auto& [table, start] :
          stream::read_table_starts(env_.transaction.newest_view(), subscription_)) {
-      if (listing.tables.erase(table) == 0) {
+      if (listing.tables.erase(table) == 0 &&
+          start <= std::max(progress.passed, stream::kWithoutCopy)) {
         stream::write_table_start(env_.transaction, subscription_, table, {});
       }
     }
@@ -166,6 +169,7 @@ class SubscriptionEditor {
 
   void alter() {
     using enum Command::Kind;
+    const catalog::Subscription before = subscription_;
     subscription_.enabled = subscription_.is_enabled_in(cluster_);
     const Wishes wishes = read_options(command_, subscription_);
     subscription_.cluster = subscription_.enabled ? cluster_ : subscription_.cluster;
@@ -190,6 +194,12 @@ class SubscriptionEditor {
       trusting.passed = {};
       stream::write_progress(env_.transaction, subscription_, trusting);
     }
+    if (subscription_.publications != before.publications ||
+        subscription_.any_origin != before.any_origin) {
+      stream::Progress changed = progress();
+      changed.can_be_resent = false;
+      stream::write_progress(env_.transaction, subscription_, changed);
+    }
     if (wishes.refresh) {
       env_.block.require_alone("ALTER SUBSCRIPTION with refresh");
       Listing listing = list_tables();
@@ -212,7 +222,7 @@ class SubscriptionEditor {
       }
     }
     env_.engine.subscribers->restart(subscription_.oid);
-    truncate_as_replica(env_, subscription_.filling);
+    empty_unfinished_tables(env_, subscription_);
     env_.transaction.drop_tree(subscription_.progress);
     catalog::erase_shape(env_.catalogs, subscription_.oid);
     if (has_slot && stream::drop_remote_slot(*publisher_, subscription_.slot)) {

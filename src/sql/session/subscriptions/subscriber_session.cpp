@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <set>
+
 #include "base/check.h"
+#include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/truncate.h"
 #include "sql/session/commands/commands.h"
@@ -82,7 +85,7 @@ const types::Context& SubscriberSession::parsing() const {
   return env_.functions;
 }
 
-void SubscriberSession::commit(absl::FunctionRef<void()> record) {
+void SubscriberSession::commit(absl::FunctionRef<void()> record) try {
   begin();
   env_.transaction.lock_table(subscription_.oid, txn::TableLock::kWrite);
   const catalog::Subscription* newest =
@@ -93,6 +96,20 @@ void SubscriberSession::commit(absl::FunctionRef<void()> record) {
   record();
   env_.portals.close_opened_after(0);  // A trigger's cursor would run on with our rights.
   env_.block.commit_if_implicit();
+} catch (const SqlError& error) {
+  if (!error.ends_session) {
+    env_.block.fail();
+  }
+  throw;
+}
+
+void SubscriberSession::change_progress(absl::FunctionRef<void(stream::Progress&)> change) {
+  commit([&] {
+    stream::Progress progress =
+        stream::read_progress(env_.transaction.newest_view(), subscription_);
+    change(progress);
+    stream::write_progress(env_.transaction, subscription_, progress);
+  });
 }
 
 const catalog::Table& SubscriberSession::find_target(const catalog::Catalog& catalog,
@@ -141,6 +158,25 @@ catalog::CatalogPtr for_replica_writes(catalog::CatalogPtr catalog, Oid table) {
     changed.push_back({shape->oid, catalog::TablePtr(shape)});
   }
   return changed.empty() ? std::move(catalog) : catalog->with(changed);
+}
+
+// A stable function may call one that writes.
+bool may_write_elsewhere(const catalog::Catalog& catalog, catalog::Table table) {
+  table.row_security.policies.clear();
+  std::set<Oid> seen{table.oid};
+  for (std::vector<Oid> left = catalog::objects_used_by(table); !left.empty();) {
+    const Oid used = left.back();
+    left.pop_back();
+    if (const catalog::Routine* routine = catalog.find_routine(used);
+        routine != nullptr && routine->volatility != 'i') {
+      return true;
+    }
+    if (const catalog::Table* type = catalog.find_table(used);
+        type != nullptr && seen.insert(used).second) {
+      std::ranges::copy(catalog::objects_used_by(*type), std::back_inserter(left));
+    }
+  }
+  return !table.triggers.empty();
 }
 
 void truncate_as_replica(Environment& env, std::vector<Oid> tables, const ast::Truncate& options) {

@@ -34,8 +34,11 @@ class SubscriberSession {
   void work_on(Oid table, absl::FunctionRef<void()> work);
   // For reading a publisher's values, which may be done only inside that.
   const types::Context& parsing() const;
-  // `record` runs last, under the lock, and may write the subscription's progress.
+  // `record` runs last, under the lock, and may write the subscription's progress. If this
+  // throws, the transaction is over: no part of it is left for a later commit.
   void commit(absl::FunctionRef<void()> record);
+  // Commits a change to the stored progress.
+  void change_progress(absl::FunctionRef<void(stream::Progress&)> change);
 
   // The table that takes a publisher's rows. Throws if there is none.
   static const catalog::Table& find_target(const catalog::Catalog& catalog, std::string_view schema,
@@ -57,6 +60,10 @@ bool may_pass_by_itself(const SqlError& error);
 // The catalog as a subscriber writes to this table by it: with no foreign keys, whose actions come
 // as changes of their own, and only those row triggers that are enabled for replicas.
 catalog::CatalogPtr for_replica_writes(catalog::CatalogPtr catalog, Oid table);
+
+// Whether writing a row may do more than that, by a trigger, default or check, also of a column's
+// type. The catalog is from for_replica_writes(). It does not look at partitions.
+bool may_write_elsewhere(const catalog::Catalog& catalog, catalog::Table table);
 
 // Empties the tables, with their partitions, unless they have been dropped.
 void truncate_as_replica(Environment& env, std::vector<Oid> tables,

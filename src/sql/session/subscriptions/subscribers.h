@@ -34,6 +34,7 @@ struct Status {
   Lsn failed_commit{};            // Zero if no transaction was to blame.
   std::int64_t failed_at = 0;
   int failures_in_a_row = 0;
+  std::size_t hosts_passed_over = 0;  // One that takes connections may still be unable to serve.
   std::map<std::string_view, std::uint64_t> counts;  // By pg_stat_subscription_stats' columns.
 };
 
