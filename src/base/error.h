@@ -40,6 +40,8 @@ class SqlError : public std::exception {
   }
 
   const char* what() const noexcept override { return message.c_str(); }
+  // A real cancel or statement timeout, and no function's error with that code.
+  bool is_cancel() const { return state == sqlstate::kQueryCanceled && !is_raised; }
 
   SqlState state;
   std::string message;
@@ -53,6 +55,7 @@ class SqlError : public std::exception {
   std::string routine;
   int offset = -1;  // Zero-based byte offset in the query text, or -1.
   bool ends_session = false;
+  bool is_raised = false;  // By a user's function, which chose its SQLSTATE and its text.
 };
 
 inline SqlError unsupported(std::string_view feature) {

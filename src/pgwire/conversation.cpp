@@ -257,22 +257,36 @@ void Conversation::judge_stall(Duration stalled) const {
 }
 
 void Conversation::write_notifications(sql::Notifications& notifications) {
-  for (const auto& each : notifications.take()) {
-    channel_.write('A').int32(each->sender).string(each->channel).string(each->payload).finish();
+  notifications.take([&](const stream::Notification& each) {
+    channel_.write('A').int32(each.sender).string(each.channel).string(each.payload).finish();
     ignoring_cancel([&] { channel_.flush_if_full(); });
+  });
+}
+
+// The request's outcome is settled, and an error before ReadyForQuery would be taken for it. So
+// whatever ends the session meanwhile comes after that.
+void Conversation::end_answer(sql::Notifications* notifications) {
+  const auto write_ready = [this] {
+    session_.report_settings([&](std::string_view name, std::string_view value) {
+      channel_.write('S').string(name).string(value).finish();
+    });
+    channel_.write('Z').byte(raw(session_.status())).finish();
+  };
+  try {
+    if (notifications != nullptr) [[unlikely]] {
+      notifications->listener()->catch_up();
+      write_notifications(*notifications);
+    }
+  } catch (const SqlError&) {
+    write_ready();
+    throw;
   }
+  write_ready();
 }
 
 void Conversation::become_ready() {
   sql::Notifications* const notifications = session_.notifications();
-  if (notifications != nullptr) [[unlikely]] {
-    notifications->listener()->catch_up();
-    write_notifications(*notifications);
-  }
-  session_.report_settings([&](std::string_view name, std::string_view value) {
-    channel_.write('S').string(name).string(value).finish();
-  });
-  channel_.write('Z').byte(raw(session_.status())).finish();
+  end_answer(notifications);
   session_.begin_idle();
   ignoring_cancel([&] { channel_.flush(); });
   if (request_began_ != Deadline{}) {

@@ -31,6 +31,7 @@ class Conversation {
   void flush_as_idle_time();
   void flush_between_steps();
   void write_notifications(sql::Notifications& notifications);
+  void end_answer(sql::Notifications* notifications);
   void become_ready();
   void look_ahead();
   template <typename Wait>

@@ -114,6 +114,7 @@ class Timeout {
       task_.timeouts_.erase(std::ranges::find(task_.timeouts_, this));
     }
   }
+  Deadline deadline() const { return deadline_; }  // kNever unless it is running.
 
  private:
   friend class Task;

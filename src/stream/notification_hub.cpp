@@ -10,7 +10,7 @@ namespace baton::stream {
 namespace {
 
 constexpr std::size_t kMostQueuedBytes = 32 << 20;
-constexpr std::size_t kBytesInQueue = sizeof(Notifications::value_type);
+constexpr std::size_t kBytesInQueue = sizeof(NotificationPtr);
 
 using PackedByWriter = absl::flat_hash_map<TxnId, std::string>;
 
@@ -48,7 +48,7 @@ NotificationHub::Listener::Listener(NotificationHub& hub) : hub_(hub) {
 
 NotificationHub::Listener::~Listener() {
   const std::scoped_lock lock(hub_.mutex_);
-  hub_.take_queue(*this);
+  hub_.clear_queue(*this);
   hub_.listeners_.erase(this);
   for (auto& [channel, listeners] : hub_.channels_) {
     listeners.erase(this);
@@ -75,9 +75,20 @@ void NotificationHub::Listener::catch_up() {
                        runtime::Interruptible::kNo);
 }
 
-Notifications NotificationHub::Listener::take() {
+std::size_t NotificationHub::Listener::waiting() {
   const std::scoped_lock lock(hub_.mutex_);
-  return hub_.take_queue(*this);
+  return queue_.size();
+}
+
+NotificationPtr NotificationHub::Listener::take() {
+  const std::scoped_lock lock(hub_.mutex_);
+  if (queue_.empty()) {
+    return nullptr;
+  }
+  NotificationPtr oldest = std::move(queue_.front());
+  queue_.pop_front();
+  hub_.queued_bytes_ -= kBytesInQueue;
+  return oldest;
 }
 
 bool NotificationHub::Listener::start_interrupting() {
@@ -100,13 +111,13 @@ double NotificationHub::share_used() const {
   return static_cast<double>(queued_bytes_) / kMostQueuedBytes;
 }
 
-Notifications NotificationHub::take_queue(Listener& listener) {
+void NotificationHub::clear_queue(Listener& listener) {
   queued_bytes_ -= listener.queue_.size() * kBytesInQueue;
-  return std::exchange(listener.queue_, {});
+  listener.queue_.clear();
 }
 
 void NotificationHub::end(Listener& listener, const SqlError& cause) {
-  take_queue(listener);
+  clear_queue(listener);
   listener.has_missed_ = true;
   listener.task_.interrupt(
       SqlError(cause.state, "terminating connection because it has missed notifications")

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <condition_variable>
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -29,7 +30,7 @@ struct Notification {
   std::string payload;
   Lsn commit{};
 };
-using Notifications = std::vector<std::shared_ptr<const Notification>>;
+using NotificationPtr = std::shared_ptr<const Notification>;
 
 class NotificationHub {
  public:
@@ -45,7 +46,9 @@ class NotificationHub {
     void remove(const std::string& channel);
     // Waits a little for those of all the commits that can be read by now.
     void catch_up();
-    Notifications take();
+    std::size_t waiting();
+    // The oldest, or null. The rest stay in its queue, which shows how far behind it is.
+    NotificationPtr take();
     // Makes the next to come interrupt the task, with an error that it should ignore. False, and no
     // effect, if there are some already.
     bool start_interrupting();
@@ -57,7 +60,7 @@ class NotificationHub {
     NotificationHub& hub_;
     runtime::Task& task_ = runtime::Task::current();
     // Guarded by the hub's mutex.
-    Notifications queue_;
+    std::deque<NotificationPtr> queue_;
     bool wants_interrupt_ = false;
     bool has_missed_ = false;
   };
@@ -73,7 +76,7 @@ class NotificationHub {
   bool has_listeners();
   void deliver(std::string_view packed, Lsn commit);
   void end(Listener& listener, const SqlError& cause);
-  Notifications take_queue(Listener& listener);
+  void clear_queue(Listener& listener);
 
   txn::Store& store_;
   std::atomic<std::size_t> queued_bytes_ = 0;

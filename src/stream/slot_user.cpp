@@ -135,6 +135,15 @@ void SlotUser::drop(const std::string& name, bool wait) {
   }
 }
 
+// The claims stay, since a query outside may be reading the same slot.
+void SlotUser::rollback_to(const Mark& mark) {
+  for (auto& [id, release] : held_) {
+    const auto earlier = mark.find(id);
+    release.slot.confirmed = earlier != mark.end() ? earlier->second.slot.confirmed : Lsn{};
+    release.slot.restart = earlier != mark.end() ? earlier->second.slot.restart : Lsn{};
+  }
+}
+
 void SlotUser::release_held(bool with_progress) {
   for (auto& [id, release] : std::exchange(held_, {})) {
     has_news_ = has_news_ || with_progress;

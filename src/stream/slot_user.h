@@ -44,6 +44,12 @@ class SlotUser {
   // Neither throws: progress that cannot be saved only means that those commits come again.
   void keep_progress() { release_held(true); }
   void discard_progress() { release_held(false); }
+  // Progress that is not yet kept follows its transaction, as when a function handles an error or a
+  // procedure commits.
+  using Mark = std::map<Lsn, txn::SlotRequest>;
+  Mark mark() const { return held_; }
+  void rollback_to(const Mark& mark);
+  void end_transaction(bool committed) { release_held(committed); }
   // Whether a slot has been made, moved or dropped since the last call. No error could undo that.
   bool take_news() { return std::exchange(has_news_, false); }
 

@@ -83,10 +83,14 @@ Pin Transaction::pin_published() {
   return pin;
 }
 
-View Transaction::make_view() {
+void Transaction::require_not_doomed() const {
   if (failed_undo_) {
     throw SqlError(*failed_undo_);
   }
+}
+
+View Transaction::make_view() {
+  require_not_doomed();
   if (statements_ == std::numeric_limits<std::uint32_t>::max()) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "cannot have more than 2^32-1 commands in a transaction");

@@ -96,6 +96,7 @@ class Transaction {
   // After a partial rollback that could not be finished, it can only be rolled back. Its own
   // changes are then in no state to be read, so the only view that it gives is one without them.
   bool is_doomed() const { return failed_undo_ != nullptr; }
+  void require_not_doomed() const;  // Throws what stopped that rollback.
   View newest_committed_view();
 
   // Call before bytes leave for the client. Waits until the commits that they depend on are saved.

@@ -5,7 +5,7 @@ import threading
 
 import psycopg
 import pytest
-from harness import PATIENCE_SECONDS, paused
+from harness import PATIENCE_SECONDS, paused, wait_until
 
 
 class Listener:
@@ -104,3 +104,30 @@ def test_a_listener_that_takes_none_is_ended_and_holds_up_nobody(standalone):
                                  "FROM generate_series(1, 500) i")) == 500
         with pytest.raises(psycopg.OperationalError):
             stuck.execute("COMMIT")
+
+
+def test_renewing_a_channel_in_one_transaction_leaves_no_gap(standalone):
+    with standalone.connect() as session, standalone.connect() as other:
+        own = Listener(session)
+        session.execute("BEGIN")
+        other.execute("NOTIFY paid, 'meanwhile'")
+        assert own.after("UNLISTEN *; LISTEN paid; COMMIT") == ["meanwhile"]
+
+
+def test_listeners_that_stop_reading_are_ended_before_one_that_keeps_up(standalone):
+    send = "SELECT count(pg_notify(%s, rpad(i::text, 7900))) FROM generate_series(1, %s::int) i"
+    writing = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"
+    with (standalone.connect() as first, standalone.connect() as second,
+          standalone.connect() as session):
+        own = Listener(session)
+        for stalled, channel in (first, "first"), (second, "second"):
+            stalled.execute(f"LISTEN {channel}")
+            stalled.execute("BEGIN")
+            session.execute(send, [channel, 2030])
+        for stalled in first, second:
+            stalled.pgconn.send_query(b"COMMIT")
+        wait_until(lambda: session.execute(writing).fetchone() == (2,), "both have stalled")
+        session.execute(send, ["paid", 1800])
+        assert len(own.heard) == 1800
+        first.close()
+        second.close()

@@ -85,6 +85,16 @@ TEST_F(Unsaved, RowsAreWithheld) {
   EXPECT_EQ(replies_before_stop("SELECT balance FROM a"), "E(57P01) (closed)");
 }
 
+TEST_F(Unsaved, ASettingThatABodyMakesIsNotShown) {
+  next->send(query(
+      "DO $$ BEGIN EXECUTE format('SET application_name = %L', (SELECT balance FROM a)); END $$"));
+  await_activity(*observer, *next, "wait_event = 'SyncRep'");
+  EXPECT_EQ(observer->exchange(query("SELECT FROM pg_stat_activity WHERE application_name = '78'")),
+            "T C(SELECT 0) Z(I)");
+  replica.resume();
+  EXPECT_EQ(next->receive('C'), "C(DO)");
+}
+
 TEST_F(Unsaved, ACountThatDependsOnContentsIsWithheld) {
   EXPECT_EQ(replies_before_stop("DELETE FROM a WHERE balance = 78"), "E(57P01) (closed)");
 }

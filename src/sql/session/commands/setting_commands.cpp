@@ -65,6 +65,9 @@ void start(Environment& env, Portal& portal, const ast::Set& set) {
   if (set.local) {
     env.block.warn_unless_block("SET LOCAL");
   }
+  if (env.frame().depth() > 0) {  // As in set_config(), the value may be an unsaved commit's.
+    env.transaction.await_saved(txn::Reveals::kContents);
+  }
   env.set(set.name, joined_values(set), set.local);
   portal.start_command("SET");
 }

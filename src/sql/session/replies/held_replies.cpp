@@ -10,6 +10,8 @@ namespace baton::sql {
 namespace {
 
 constexpr Duration kLeastWait = std::chrono::seconds(1);
+// A statement that goes on for longer is doing something else, which must be possible to stop.
+constexpr Duration kTimeToEnd = std::chrono::seconds(1);
 
 SqlError unsaved_holder_timed_out() {
   return txn::lock_timed_out().with_detail(
@@ -22,6 +24,7 @@ HeldReplies::HeldReplies(Environment& env, Client& client)
     : env_(env), client_(client), lease_(env.engine.store.core().read_lease) {}
 
 void HeldReplies::complete(std::string_view tag) {
+  require_not_withdrawn();
   client_.complete(tag);
   if (gate_.has_unreleased_commit() && may_leave()) {
     gate_.release_commit();
@@ -36,6 +39,8 @@ void HeldReplies::begin_exchange() {
 
 void HeldReplies::begin_step() {
   gate_.begin_step();
+  withdrawal_.reset();
+  commits_spared_until_ = kNever;
   runtime::Task::current().resume_interrupts();
   reopen();
 }
@@ -51,13 +56,28 @@ void HeldReplies::note_lock(const txn::AdvisoryLock& lock) {
   gate_.take_lock();
 }
 
-// A statement that goes on for longer is doing something else, which must be possible to stop.
 void HeldReplies::note_irreversible() {
-  constexpr Duration kTimeToEnd = std::chrono::seconds(1);
   schedule_point("effect.made");
   gate_.make_irreversible_effect();
   locks_.clear();
   runtime::Task::current().defer_interrupts(kTimeToEnd);
+}
+
+// Each commit gives the statement new time to end. So one that keeps committing is stopped just
+// before a commit, where the error is true of that commit.
+void HeldReplies::before_inner_commit() {
+  if (Clock::now() >= commits_spared_until_) {
+    runtime::Task::current().resume_interrupts();
+    runtime::Task::current().check_interrupt();
+  }
+}
+
+void HeldReplies::after_inner_commit(bool had_effect) {
+  commits_spared_until_ = std::min(commits_spared_until_, after(kTimeToEnd));
+  runtime::Task::current().defer_interrupts(kTimeToEnd);
+  if (had_effect) {
+    note_irreversible();
+  }
 }
 
 bool HeldReplies::may_leave() const {
@@ -101,7 +121,7 @@ void HeldReplies::await_while_withdrawable() {
 
 // The statement's own time may be up, so its error gets some more.
 std::optional<SqlError> HeldReplies::await_error(const SqlError& error) {
-  const bool is_cancel = error.state == sqlstate::kQueryCanceled;
+  const bool is_cancel = error.is_cancel();
   std::optional<SqlError> instead;
   const ReplyGate::Action action = gate_.after_error(is_cancel, may_leave());
   if (action == ReplyGate::Action::kWithdraw) {
@@ -118,6 +138,7 @@ std::optional<SqlError> HeldReplies::await_error(const SqlError& error) {
         throw;
       }
       instead = is_cancel ? error : interrupt;
+      withdrawal_.reset();
     }
     env_.statement_timeout.stop();
   }
@@ -131,7 +152,8 @@ std::optional<SqlError> HeldReplies::await_error(const SqlError& error) {
 }
 
 void HeldReplies::note_error(const SqlError& error) {
-  if (error.state == sqlstate::kQueryCanceled && !lacks_confirmation()) {
+  withdrawal_.reset();
+  if (error.is_cancel() && !lacks_confirmation()) {
     round_ = {};  // It says nothing about the data.
   }
   reveal_contents();
@@ -159,6 +181,7 @@ void HeldReplies::await_or_withdraw() {
   } catch (const SqlError& error) {
     if (!error.ends_session) {
       withdraw();
+      withdrawal_ = std::make_unique<SqlError>(error);
     }
     throw;
   }

@@ -7,11 +7,15 @@
 // Invariant: an error that takes the place of replies leaves nothing behind that no rollback
 // undoes. Advisory locks that they took are given back. Other effects keep them from being
 // withdrawn.
+//
+// Invariant: a statement whose replies have been withdrawn fails. Even if something catches the
+// error, the statement cannot go on after a handler, write a reply or commit.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -32,6 +36,7 @@ class HeldReplies {
 
   // To write to. Use the result at once, and do not keep it.
   Client& client() {
+    require_not_withdrawn();
     reveal_contents();
     return client_;
   }
@@ -59,6 +64,9 @@ class HeldReplies {
   // and timeouts, so that the statement can end.
   void note_irreversible();
   void note_commit(bool wrote) { gate_.commit(wrote); }
+  // Call around a procedure's COMMIT. It puts off cancels and timeouts in the same way.
+  void before_inner_commit();
+  void after_inner_commit(bool had_effect);
   void note_error(const SqlError& error);
   void finalize() { gate_.finalize(); }
   void finalize_new_replies() { gate_.finalize_new_replies(); }
@@ -69,6 +77,12 @@ class HeldReplies {
 
   const ReplyGate& gate() const { return gate_; }
   bool may_leave() const;
+  // Throws the error that has taken the place of the running statement's replies, if one has.
+  void require_not_withdrawn() const {
+    if (withdrawal_) [[unlikely]] {
+      throw SqlError(*withdrawal_);
+    }
+  }
 
   // Lets the replies so far go, if they may, so that only later ones can be withdrawn.
   void reopen();
@@ -95,6 +109,8 @@ class HeldReplies {
   ReplyGate gate_;
   txn::ReadLease::Round round_{};  // Of the newest request.
   std::optional<Duration> time_limit_;
+  std::unique_ptr<SqlError> withdrawal_;
+  Deadline commits_spared_until_ = kNever;  // Set by the step's first inner commit.
   absl::flat_hash_map<txn::AdvisoryLock, std::uint64_t> locks_;  // How often each was taken.
   std::set<std::string, std::less<>> moved_cursors_;
 };

@@ -121,9 +121,12 @@ Interpreter::Flow Interpreter::run(const pl::Block& block) {
   std::move(restore).Invoke();
   const auto handler = std::ranges::find_if(
       block.handlers, [&](const pl::Handler& each) { return handles(each, *caught); });
-  if (caught->ends_session || handler == block.handlers.end() || !subtransaction.roll_back()) {
+  if (caught->ends_session || handler == block.handlers.end()) {
     throw *std::move(caught);
   }
+  subtransaction.roll_back();
+  env_.transaction.require_not_doomed();
+  env_.replies.require_not_withdrawn();
   add_context(*caught);
   set(block.sqlstate, {Value::of_bytes(caught->state.code), TypeId::kText});
   set(block.sqlstate + 1, {Value::of_bytes(caught->message), TypeId::kText});

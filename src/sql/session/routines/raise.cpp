@@ -80,6 +80,7 @@ void raise(Environment& env, const pl::Raise& step, TextOf text_of) {
     error.message = condition.empty() ? error.state.code : condition;
   }
   if (step.level == Level::kException) {
+    error.is_raised = true;
     throw std::move(error);
   }
   if (step.level == Level::kInfo) {

@@ -70,13 +70,14 @@ void Notifications::unlisten(const std::string& channel) {
   }
 }
 
-stream::Notifications Notifications::take() {
-  stream::Notifications taken = listener_->take();
-  std::erase_if(taken, [&](const auto& each) {
-    const auto channel = channels_.find(each->channel);
-    return channel == channels_.end() || each->commit <= channel->second;
-  });
-  return taken;
+void Notifications::take(absl::FunctionRef<void(const stream::Notification&)> send) {
+  for (std::size_t left = listener_->waiting(); left > 0; --left) {
+    const stream::NotificationPtr next = listener_->take();
+    if (const auto channel = next ? channels_.find(next->channel) : channels_.end();
+        channel != channels_.end() && next->commit > channel->second) {
+      send(*next);
+    }
+  }
 }
 
 void Notifications::log_pending() {
@@ -100,14 +101,18 @@ void Notifications::rollback_to(Mark mark) {
 void Notifications::settle(bool committed) {
   const std::unique_ptr<Pending> own = std::move(pending_);
   std::set<std::string>& doubtful = own->added;
+  // The changes take effect together, so a channel that is left and entered again has had no gap.
+  std::map<std::string, Lsn> left;
   for (const auto& [listens, channel] : committed ? own->changes : std::vector<Change>()) {
     if (listens) {
-      channels_.try_emplace(channel, own->listened_from);
+      const auto earlier = left.find(channel);
+      channels_.try_emplace(channel, earlier != left.end() ? earlier->second : own->listened_from);
       continue;
     }
     const auto [first, end] = channel.empty() ? std::pair(channels_.begin(), channels_.end())
                                               : channels_.equal_range(channel);
     std::for_each(first, end, [&](const auto& each) { doubtful.insert(each.first); });
+    left.insert(first, end);
     channels_.erase(first, end);
   }
   for (const std::string& channel : doubtful) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <map>
@@ -27,8 +28,8 @@ class Notifications {
 
   // Null unless it has a channel, or is about to.
   stream::NotificationHub::Listener* listener() { return listener_.get(); }
-  // As the listener's, between transactions.
-  stream::Notifications take();
+  // Takes those that the listener has by now, one at a time. Call between transactions.
+  void take(absl::FunctionRef<void(const stream::Notification&)> send);
 
   // Nothing but the commit or a whole rollback may follow.
   void prepare_to_commit() {

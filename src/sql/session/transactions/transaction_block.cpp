@@ -44,7 +44,7 @@ txn::Isolation engine_isolation(Isolation isolation) {
 TransactionBlock::TransactionBlock(Environment& env)
     : env_(env),
       parts_(env.portals, {env.transaction}, {env.catalogs}, env.triggers, env.notifications,
-             env.settings),
+             env.settings, env.slots),
       timeout_(transaction_timed_out) {}
 
 TransactionBlock::Modes TransactionBlock::default_modes() const {
@@ -93,9 +93,10 @@ void TransactionBlock::commit() {
     }
     env_.catalogs.temporary().close_if_unused();
   }
+  env_.replies.require_not_withdrawn();
   env_.notifications.prepare_to_commit();
   runtime::Task& task = runtime::Task::current();
-  const absl::Cleanup resume = [&] { task.resume_interrupts(); };
+  absl::Cleanup resume = [&] { task.resume_interrupts(); };
   if (env_.transaction.id() == TxnId{}) {
     // A cancel has nothing left to stop or undo, and its error would wait for the same log.
     task.resume_interrupts();
@@ -109,6 +110,7 @@ void TransactionBlock::commit() {
   const Lsn number = env_.engine.store.log().numbering().number_of(position);
   env_.replies.note_commit(number > last_commit_);
   last_commit_ = std::max(last_commit_, number);
+  std::move(resume).Invoke();
   ended(true);
 }
 
@@ -136,15 +138,21 @@ void TransactionBlock::commit_if_implicit() {
 
 // The statement's timeout goes on from where the commit stopped it.
 void TransactionBlock::end_inside_procedure(bool commits, bool chain) {
-  commits ? commit() : rollback();
+  const Deadline deadline = env_.statement_timeout.deadline();
+  if (commits) {
+    const Lsn earlier = last_commit_;
+    env_.replies.before_inner_commit();
+    commit();
+    env_.replies.after_inner_commit(env_.slots.take_news() || last_commit_ != earlier);
+  } else {
+    rollback();
+  }
   env_.replies.finalize();
   start(chain ? modes_ : default_modes());
   env_.functions.transaction_start = types::current_timestamp();
   env_.use_newest_catalog();
-  if (const std::optional<Duration> limit = env_.settings.values().statement_timeout) {
-    env_.statement_timeout.start(*limit -
-                                 std::chrono::microseconds(env_.functions.transaction_start -
-                                                           env_.functions.statement_start));
+  if (deadline != kNever) {
+    env_.statement_timeout.start(deadline - Clock::now());
   }
   runtime::yield_point();
 }

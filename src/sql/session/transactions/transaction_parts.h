@@ -10,6 +10,7 @@
 #include "sql/session/routines/triggers.h"
 #include "sql/session/settings/setting_scopes.h"
 #include "sql/session/transactions/notifications.h"
+#include "stream/slot_user.h"
 #include "txn/transaction.h"
 
 namespace baton::sql {
@@ -64,6 +65,6 @@ struct ShapesAndChecks {
 
 // In the order of undoing. Portals come first, since their views must end before rows are restored.
 using TransactionParts = PartList<Portals&, RowsAndLocks, ShapesAndChecks, routines::Triggers&,
-                                  Notifications&, SettingScopes&>;
+                                  Notifications&, SettingScopes&, stream::SlotUser&>;
 
 }  // namespace baton::sql
