@@ -4,8 +4,10 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <set>
 
 #include "catalog/named_objects.h"
+#include "catalog/partitions.h"
 #include "runtime/task.h"
 
 namespace baton::catalog {
@@ -68,6 +70,37 @@ std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector
     }
   }
   return found;
+}
+
+std::vector<Oid> objects_reached(const Catalog& catalog, std::vector<Oid> objects) {
+  std::set<Oid> found;
+  for (std::size_t next = 0; next < objects.size(); ++next) {
+    const Table* type = catalog.find_table(objects[next]);
+    if (found.insert(objects[next]).second && type != nullptr &&
+        (type->kind == TableKind::kDomain || type->kind == TableKind::kComposite)) {
+      std::ranges::copy(objects_used_by(*type), std::back_inserter(objects));
+    }
+  }
+  for (const Routine* routine : routines_reached(catalog, {found.begin(), found.end()})) {
+    found.insert(routine->oid);
+  }
+  return {found.begin(), found.end()};
+}
+
+bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& newest) {
+  std::vector<Oid> used;
+  for (const Table* member : family_of(seen, table)) {
+    std::ranges::copy(objects_used_by(*member), std::back_inserter(used));
+  }
+  used = objects_reached(newest, objects_reached(seen, std::move(used)));
+  const auto runs_alike = [&](Oid oid) {
+    const Routine* was = seen.find_routine(oid);
+    const Routine* now = newest.find_routine(oid);
+    return was == nullptr || now == nullptr ||
+           (was->volatility == now->volatility && was->security_definer == now->security_definer);
+  };
+  return hash_of_routines(seen, used) == hash_of_routines(newest, used) &&
+         std::ranges::all_of(used, runs_alike);
 }
 
 std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects) {

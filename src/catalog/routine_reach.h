@@ -13,7 +13,13 @@ std::vector<const Routine*> callers_of(const Catalog& catalog, Oid changed);
 // The routines among `objects`, and all that they may call.
 std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects);
 
-// Of all that decides the results of those.
+// The objects, with all that their domains and composite types use and their routines may call.
+std::vector<Oid> objects_reached(const Catalog& catalog, std::vector<Oid> objects);
+
+// Whether a write to the table, or to a partition of it, runs the same functions in both catalogs.
+bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& newest);
+
+// Of all that decides the results of routines_reached().
 std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects);
 
 }  // namespace baton::catalog

@@ -98,8 +98,25 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
       tables, [&](Oid oid) { return !is_newest_in_tree(catalog, catalog.table(oid), newest); });
   if (outdated != tables.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
     adopt(catalog, catalog.table(*outdated), newest);
+  } else if (transaction_.isolation() == txn::Isolation::kRepeatableRead) {
+    for (const Oid table : tables) {
+      require_same_routines(catalog, catalog.table(table));
+    }
   }
   return outdated == tables.end();
+}
+
+// Its triggers, checks, defaults and indexes run the snapshot's functions. A temporary table's are
+// no other session's concern.
+void Session::require_same_routines(const Catalog& catalog, const Table& table) {
+  const CatalogPtr newest = newest_catalog();
+  if (table.is_temporary() || routines_checked_[table.oid] == newest_version_) {
+    return;
+  }
+  if (!runs_same_routines(table, catalog, *newest)) {
+    throw outdated_shape(table.name);
+  }
+  routines_checked_[table.oid] = newest_version_;
 }
 
 void Session::refuse_tables_being_filled(const Catalog& newest, std::span<const Oid> tables) const {
@@ -166,13 +183,7 @@ void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog
         domains_of(outdated.columns[column].type, catalog),
         [&](const Table* domain) { return has_same_definition(*domain, newest); });
   };
-  // Its indexes may have been rebuilt for bodies that the snapshot does not have.
-  const auto has_same_routines = [&] {
-    const std::vector<Oid> used = objects_used_by(*shape);
-    return hash_of_routines(catalog, used) == hash_of_routines(newest, used);
-  };
-  if (!shape || !has_same_routines() ||
-      !std::ranges::all_of(outdated.live_columns(), has_same_domains)) {
+  if (!shape || !std::ranges::all_of(outdated.live_columns(), has_same_domains)) {
     throw outdated_shape(outdated.name);
   }
   adopted_[outdated.oid] = {std::move(shape), newest.table(outdated.oid).revision};
@@ -184,6 +195,7 @@ void Session::end_transaction() {
   temporary_.forget_unused_counters();
   rolled_back_to_savepoint();
   wrote_catalog_ = false;
+  routines_checked_.clear();
   if (!adopted_.empty()) {
     adopted_.clear();
     catalog_ = nullptr;

@@ -79,10 +79,22 @@ class Session {
     return catalog_;
   }
 
+  // The same for a new view.
+  const CatalogPtr& snapshot_catalog() {
+    return catalog(transaction_.begin_statement(txn::Transaction::Intent::kRead));
+  }
+  // Whether a new view would surely have that catalog. It is much cheaper than making one.
+  bool is_current(const Catalog* catalog) const {
+    return catalog == catalog_.get() && (transaction_.isolation() == txn::Isolation::kRepeatableRead
+                                             ? transaction_.has_snapshot()
+                                             : version_ == transaction_.newest_schema_version());
+  }
+
   // Takes the writers' lock on tables: those that a statement writes or locks rows of, and those
   // that it can reach (key_reach.h). `catalog` is what catalog() last gave. Returns false if one of
   // them has a newer shape, and the statement must start again with a new view. Under REPEATABLE
   // READ the transaction's catalog then takes in that shape, or this throws 40001 (newer_shape.h).
+  // It also throws that if a function that one of them runs has changed since the snapshot.
   [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables,
                                     SearchPath path = {});
   // For a relation that is about to be changed. Under REPEATABLE READ, throws 40001 if its name has
@@ -140,6 +152,7 @@ class Session {
   bool is_newest(const Table& table, const Catalog& newest) const;
   bool is_newest_in_tree(const Catalog& catalog, const Table& table, const Catalog& newest) const;
   void adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest);
+  void require_same_routines(const Catalog& catalog, const Table& table);
   void forget_catalogs();
   const Table& lock_sequence(const Table* sequence);
   SequenceUse& use_of(const Table& sequence);
@@ -159,6 +172,7 @@ class Session {
   Own own_;
   Own own_newest_;
   absl::flat_hash_map<Oid, Adopted> adopted_;
+  absl::flat_hash_map<Oid, Lsn> routines_checked_;  // For each table, against which schema version.
   absl::flat_hash_map<Oid, SequenceUse> sequences_;
   Oid last_sequence_ = kNoOid;
 };

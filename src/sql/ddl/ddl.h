@@ -47,6 +47,10 @@ struct Context {
   std::function<void()> watch_room;
   // If set, it gets each relation, routine and schema that is saved.
   std::vector<catalog::Oid>* saved = nullptr;
+  // If set, it gets each relation as it is locked to be changed.
+  std::vector<catalog::Oid>* altered = nullptr;
+  // A change of temporary objects goes by the snapshot's shapes, and so does the host's catalog.
+  bool defines_by_snapshot = false;
 };
 
 // Returns the command tag. The session's transaction must have begun, and have no view open for

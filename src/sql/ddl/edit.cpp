@@ -70,6 +70,12 @@ BindContext Edit::binding(const catalog::Catalog& catalog) const {
   return {catalog, context_.facts.search_path(), context_.functions};
 }
 
+const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {
+  const catalog::Catalog& newest =
+      is_by_snapshot() ? **rights_used_.insert(context_.session.newest_catalog()).first : catalog;
+  return newest.rights().acting(context_.facts.current_role());
+}
+
 const Table& Edit::resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name) {
   const Table& table = catalog.resolve_table(name.schema, name.name, context_.facts.search_path());
   authority(catalog).require(*catalog.find_schema(table.schema), catalog::kUsage);
@@ -156,6 +162,13 @@ Table Edit::lock_table(const ast::QualifiedName& name, Demand demand) {
   return std::move(locked.table);
 }
 
+void Edit::lock_to_alter(Oid table) {
+  transaction().lock_table(table, TableLock::kExclusive);
+  if (context_.altered != nullptr && std::ranges::count(*context_.altered, table) == 0) {
+    context_.altered->push_back(table);
+  }
+}
+
 // During a wait it may be attached to another table.
 void Edit::lock_lineage(Oid table) {
   for (std::vector<Oid> locked;;) {
@@ -170,7 +183,7 @@ void Edit::lock_lineage(Oid table) {
       return;
     }
     for (const Oid each : lineage) {
-      transaction().lock_table(each, TableLock::kExclusive);
+      lock_to_alter(each);
     }
     locked = std::move(lineage);
   }
@@ -217,7 +230,7 @@ void Edit::lock_together(std::vector<Oid>& tables) {
     runtime::Timeout patience(gave_way);
     patience.start(next == tables.begin() ? std::nullopt : std::optional(kWaitWhileHolding));
     try {
-      transaction().lock_table(*next, TableLock::kExclusive);
+      lock_to_alter(*next);
       ++next;
     } catch (const SqlError& error) {
       if (error.message != gave_way().message) {
@@ -472,10 +485,6 @@ void Edit::require_schema_in_snapshot(Oid schema) {
   if (const catalog::Schema* seen = snapshot->find_schema(schema); !seen || seen->name != name) {
     throw catalog::outdated_shape(name);
   }
-}
-
-CatalogPtr Edit::snapshot_catalog() {
-  return context_.session.catalog(transaction().begin_statement(txn::Transaction::Intent::kRead));
 }
 
 void Edit::require_same_in_snapshot(const Table& table) {

@@ -5,7 +5,8 @@
 // name is taken only under the lock of that name. So concurrent statements queue, and each sees
 // what the one before it did. Under REPEATABLE READ whatever is locked must also look the same in
 // the transaction's snapshot, or the statement fails with 40001: the transaction would otherwise go
-// on to see a mixture of two catalogs.
+// on to see a mixture of two catalogs. So must all that a definition uses. Temporary objects are
+// no other session's concern, and are defined by the snapshot's catalog.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -57,13 +58,14 @@ class Edit {
   txn::Transaction& transaction() const { return context_.session.transaction(); }
   BindContext binding(const catalog::Catalog& catalog) const;
 
-  // The newest catalog, with everything saved so far.
-  CatalogPtr catalog() const { return context_.session.newest_catalog(); }
-
-  // The current role's.
-  const catalog::Authority& authority(const catalog::Catalog& catalog) const {
-    return catalog.rights().acting(context_.facts.current_role());
+  // The newest catalog, or for temporary objects a fixed snapshot's, with everything saved so far.
+  CatalogPtr catalog() const {
+    return is_by_snapshot() ? context_.session.snapshot_catalog()
+                            : context_.session.newest_catalog();
   }
+
+  // The current role's. Rights never go by a snapshot.
+  const catalog::Authority& authority(const catalog::Catalog& catalog) const;
   // As Catalog::resolve_table, if the current role may look into the schema. Takes no lock.
   const Table& resolve_table(const catalog::Catalog& catalog, const ast::QualifiedName& name);
   // Throws Outdated if a name that it resolved has passed to another relation, as during a wait.
@@ -146,17 +148,20 @@ class Edit {
   bool has_fixed_snapshot() const;
   // Throws 40001 unless that snapshot has the schema, under its newest name.
   void require_schema_in_snapshot(Oid schema);
+  void require_same_in_snapshot(const Table& table);
 
  private:
+  bool is_by_snapshot() const { return is_temporary() && context_.defines_by_snapshot; }
+  void lock_to_alter(Oid table);
   Oid open_temporary_schema();
   void lock_lineage(Oid table);
-  CatalogPtr snapshot_catalog();
-  void require_same_in_snapshot(const Table& table);
+  CatalogPtr snapshot_catalog() const { return context_.session.snapshot_catalog(); }
 
   const Context& context_;
   const Of of_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
   std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;
+  mutable absl::flat_hash_set<CatalogPtr> rights_used_;  // What authority() has pointed into.
 };
 
 // PostgreSQL's way of naming what the user did not: the first name that `accept` takes.

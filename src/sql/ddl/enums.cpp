@@ -4,6 +4,7 @@
 
 #include "catalog/change_recorder.h"
 #include "catalog/named_objects.h"
+#include "catalog/routine_reach.h"
 #include "catalog/shape_rows.h"
 #include "sql/bind/enum_names.h"
 #include "sql/ddl/columns.h"
@@ -37,8 +38,7 @@ void require_in_snapshot(Edit& edit, const EnumType& type) {
   if (!edit.has_fixed_snapshot()) {
     return;
   }
-  const txn::View view = edit.transaction().begin_statement(txn::Transaction::Intent::kRead);
-  const EnumType* seen = edit.context().session.catalog(view)->find_enum(type.oid);
+  const EnumType* seen = edit.context().session.snapshot_catalog()->find_enum(type.oid);
   if (seen == nullptr || seen->schema != type.schema || seen->name != type.name) {
     throw catalog::outdated_shape(type.name);
   }
@@ -384,13 +384,23 @@ void rely_on_objects(Edit& edit, const std::vector<Oid>& objects, const std::vec
   for (const Oid oid : objects) {
     edit.hold(oid);
     const CatalogPtr newest = edit.catalog();
+    if (newest->find_enum(oid) == nullptr && newest->find_routine(oid) == nullptr &&
+        newest->find_table(oid) == nullptr && std::ranges::count(known, oid) == 0) {
+      throw SqlError(sqlstate::kUndefinedObject, "type or function {} was concurrently dropped",
+                     oid);
+    }
+  }
+  if (!edit.has_fixed_snapshot()) {
+    return;
+  }
+  for (const CatalogPtr newest = edit.catalog();
+       const Oid oid : catalog::objects_reached(*newest, objects)) {
     if (const EnumType* type = newest->find_enum(oid)) {
       require_in_snapshot(edit, *type);
     } else if (const catalog::Routine* routine = newest->find_routine(oid)) {
       ddl::require_in_snapshot(edit, *routine);
-    } else if (newest->find_table(oid) == nullptr && std::ranges::count(known, oid) == 0) {
-      throw SqlError(sqlstate::kUndefinedObject, "type or function {} was concurrently dropped",
-                     oid);
+    } else if (const Table* relation = newest->find_table(oid)) {
+      edit.require_same_in_snapshot(*relation);
     }
   }
 }

@@ -19,6 +19,7 @@ class CompiledExpression final : public catalog::RowExpression {
       : source_(std::move(source)),
         context_(context),
         for_index_(for_index),
+        calls_for_key_(for_index && binding::any_node(*source_.expr, bound::called_routine)),
         maintained_(maintained),
         layout_(free_columns(*source_.expr).list()),
         columns_(layout_.size()),
@@ -44,12 +45,16 @@ class CompiledExpression final : public catalog::RowExpression {
     for (std::size_t i = 0; i < layout_.size(); ++i) {
       columns_[i] = &row[raw(layout_[i])];
     }
-    return evaluator_->evaluate(Batch{1, columns_.data()}, arena)[0];
+    Value value;
+    const auto run = [&] { value = evaluator_->evaluate(Batch{1, columns_.data()}, arena)[0]; };
+    calls_for_key_ ? context_.host_as<UpkeepHost>().run_for_key(run) : run();
+    return value;
   }
 
   const bound::RowExpr source_;
   const types::Context& context_;
   const bool for_index_;
+  const bool calls_for_key_;
   const catalog::Oid maintained_;
   State state_;
   const std::vector<ColumnId> layout_;

@@ -27,6 +27,9 @@ class UpkeepHost {
   // Runs what the relation's owner wrote, which gets none of the session's rights: not now, nor
   // later through anything that it leaves behind.
   virtual void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) = 0;
+  // Runs users' functions for a key, with the settings for writing numbers and dates that keys
+  // have.
+  virtual void run_for_key(absl::FunctionRef<void()> work) = 0;
 };
 
 // Binds the SQL text that shapes hold. Its arguments must outlive what it compiles.

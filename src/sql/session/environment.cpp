@@ -135,6 +135,17 @@ void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> 
          work);
 }
 
+void Environment::run_for_key(absl::FunctionRef<void()> work) {
+  using Style = types::DateStyle;
+  if (functions.extra_float_digits > 0 && functions.date_style.form == Style::Form::kIso &&
+      functions.date_style.order == Style::Order::kMonthFirst) [[likely]] {
+    return work();
+  }
+  require_stack_for_call();
+  run_as(catalogs.acting_for(),
+         settings.current()->with("extra_float_digits", "1")->with("DateStyle", "ISO, MDY"), work);
+}
+
 void Environment::run_as(catalog::Oid actor, const SettingsPtr& own_settings,
                          absl::FunctionRef<void()> work) {
   const SettingScopes::State before = settings.mark();
@@ -187,11 +198,16 @@ routines::CompiledCache& Environment::compiled_routines() {
   return *compiled_routines_;
 }
 
+void Environment::put_settings_in(types::Context& context) const {
+  const SettingValues& values = settings.values();
+  context.zone = values.zone;
+  context.date_style = values.date_style;
+  context.extra_float_digits = values.extra_float_digits;
+}
+
 void Environment::apply_settings() {
   const SettingValues& values = settings.values();
-  functions.zone = values.zone;
-  functions.date_style = values.date_style;
-  functions.extra_float_digits = values.extra_float_digits;
+  put_settings_in(functions);
   transaction.set_lock_timeout(values.lock_timeout);
   block.follow_settings();
   identity.assume(values.assumed);

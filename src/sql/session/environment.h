@@ -75,7 +75,7 @@ class Environment final : public system::Host,
   const txn::View* running_view() const override { return frame_->view(); }
   // Until a query says otherwise, functions see the newest catalog.
   void use_newest_catalog() { frame_->use_newest_catalog(); }
-  // For parameters, which are read before their statement has a view.
+  // For parameters and declarations, which are read before their statement has a view.
   void use_transactions_catalog() {
     if (transaction.isolation() == txn::Isolation::kRepeatableRead) {
       use_catalog(catalogs.catalog(open_view(txn::Transaction::Intent::kRead)));
@@ -95,6 +95,7 @@ class Environment final : public system::Host,
   void hide_unreadable(SqlError& error, const plan::Plan& plan) const;
 
   void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) override;
+  void run_for_key(absl::FunctionRef<void()> work) override;
   // As the role, or the object's owner, with these settings. It keeps none that the work changes.
   void run_as(catalog::Oid actor, const SettingsPtr& own_settings, absl::FunctionRef<void()> work);
   // For whatever would outlast run_as_owner() and then act with the session's rights. Throws 42501.
@@ -110,6 +111,8 @@ class Environment final : public system::Host,
   // Whether baton.as_stored is on, as dumps and restores set it.
   bool takes_data_as_stored() const;
 
+  // A running statement has a copy of `functions`, which needs this after a change of settings.
+  void put_settings_in(types::Context& context) const;
   BindContext bind_context(const catalog::CatalogPtr& catalog);
   exec::Context execution_context(const txn::View& view, std::span<const types::Value> parameters);
 

@@ -27,10 +27,6 @@ using types::TypeId;
 using types::Value;
 using enum types::TypeId;
 
-Relation relation_of(const Call& call, Oid oid) {
-  return host_of(call).statement_catalog().find_relation(oid);
-}
-
 std::optional<bool> is_visible(const Call& call, Oid oid) {
   Host& host = host_of(call);
   const catalog::Catalog& catalog = host.statement_catalog();
@@ -154,14 +150,17 @@ double bytes_of(const txn::View& view, Relation relation, unsigned parts) {
 
 // A tree may be read only through a view that is no newer than the catalog that names it.
 std::optional<std::int64_t> size_of(const Call& call, Oid oid, unsigned parts) {
-  const auto measure = [&](const txn::View& view) -> std::optional<std::int64_t> {
-    const Relation relation = relation_of(call, oid);
+  const auto measure = [&](const txn::View& view,
+                           const catalog::Catalog& catalog) -> std::optional<std::int64_t> {
+    const Relation relation = catalog.find_relation(oid);
     return relation ? std::optional(std::llround(bytes_of(view, relation, parts))) : std::nullopt;
   };
   Host& host = host_of(call);
-  return host.running_view() != nullptr
-             ? measure(*host.running_view())
-             : measure(host.catalog_session().transaction().newest_view());
+  if (host.running_view() != nullptr) {
+    return measure(*host.running_view(), host.statement_catalog());
+  }
+  const txn::View view = host.catalog_session().transaction().newest_view();
+  return measure(view, *host.catalog_session().newest_catalog());
 }
 
 template <unsigned kParts>

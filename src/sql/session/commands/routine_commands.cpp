@@ -57,6 +57,7 @@ void start(Environment& env, Portal& portal, const ast::Call& /*call*/) {
 
 void start(Environment& env, Portal& portal, const ast::Do& block) {
   env.block.mark_as_queried();
+  env.use_transactions_catalog();
   routines::run_block(env, block.body, may_commit_inside(env));
   portal.start_command("DO");
 }

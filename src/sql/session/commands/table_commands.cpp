@@ -16,9 +16,19 @@
 namespace baton::sql {
 namespace {
 
+bool has_fixed_snapshot(const Environment& env) {
+  return env.block.isolation() >= Isolation::kRepeatableRead && env.transaction.has_snapshot();
+}
+
+// A role that is newer than the snapshot could own nothing in it.
+bool can_define_by_snapshot(Environment& env) {
+  return has_fixed_snapshot(env) &&
+         env.catalogs.snapshot_catalog()->rights().find(env.current_role()) != nullptr;
+}
+
 // Neither LOCK nor VACUUM may be what fixes a transaction's snapshot.
 catalog::CatalogPtr catalog_without_snapshot(Environment& env) {
-  if (env.block.isolation() >= Isolation::kRepeatableRead && env.transaction.has_snapshot()) {
+  if (has_fixed_snapshot(env)) {
     return env.catalogs.catalog(env.open_view(txn::Transaction::Intent::kRead));
   }
   return env.catalogs.newest_catalog();
@@ -178,6 +188,8 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
           : SchemaChange::kOverRows;
   const auto leave = [&] {
     env.frame().schema_change = SchemaChange::kNone;
+    env.frame().altered_tables = nullptr;
+    env.frame().defines_by_snapshot = false;
     env.use_newest_catalog();
   };
   const absl::Cleanup end = leave;
@@ -190,12 +202,18 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
     context.parameter_types.push_back(type.id);
   }
   context.saved = &event.saved;
+  std::vector<catalog::Oid> altered;
+  env.frame().altered_tables = context.altered = &altered;
+  env.frame().defines_by_snapshot = context.defines_by_snapshot =
+      is_temporary && can_define_by_snapshot(env);
   const auto finish = [&] {
     if (std::exchange(event.has_ended, true)) {
       return;
     }
     leave();
-    for (const catalog::CatalogPtr now = env.catalogs.newest_catalog();
+    for (const catalog::CatalogPtr now = context.defines_by_snapshot
+                                             ? env.catalogs.snapshot_catalog()
+                                             : env.catalogs.newest_catalog();
          const catalog::Oid oid : event.saved) {
       if (const catalog::Table* table = now->find_table(oid);
           table != nullptr && table->is_temporary()) {

@@ -116,6 +116,7 @@ std::string set_config(types::Row row) {
   // The value may come from an unsaved commit, and a setting is shown in many ways.
   env_of(row.call).transaction.await_saved(txn::Reveals::kContents);
   env_of(row.call).set(row[0].as_bytes(), text, row[2].is_true());
+  env_of(row.call).put_settings_in(row.call.context);
   return value_of(row.call, row[0].as_bytes());
 }
 

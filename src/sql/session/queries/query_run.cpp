@@ -14,16 +14,11 @@ namespace {
 
 // The change has read its rows already, or would miss these.
 void refuse_tables_being_altered(Environment& env, const plan::Plan& plan) {
-  if (std::ranges::any_of(plan.written_tables, catalog::is_temporary)) {  // No lock tells which.
-    throw SqlError(sqlstate::kObjectInUse,
-                   "cannot change a temporary table from a function that a schema change calls");
-  }
-  for (const txn::Participant::Table& held : env.transaction.table_locks()) {
-    if (held.mode == txn::TableLock::kExclusive &&
-        std::ranges::count(plan.written_tables, held.table) != 0) {
+  for (const catalog::Oid table : plan.written_tables) {
+    if (std::ranges::count(*env.frame().altered_tables, table) != 0) {
       throw SqlError(sqlstate::kObjectInUse,
                      "cannot change \"{}\" from a function that a schema change calls",
-                     plan.catalog->table(held.table).name);
+                     plan.catalog->table(table).name);
     }
   }
 }

@@ -1,6 +1,9 @@
 // What a running statement's functions see: its view and catalog. Frames nest. The session has the
 // outermost, and whatever runs statements in the middle of another opens one for them, so that the
 // outer statement finds everything as it left it.
+//
+// Invariant: a frame that has a view has that view's catalog. Without a view its catalog gives only
+// names and types, since the trees that it lists may have been freed.
 #pragma once
 
 #include <algorithm>
@@ -53,17 +56,26 @@ class [[nodiscard]] StatementFrame {
       catalog_ = outer_->catalog_;
       depth_ = outer_->depth_ + 1;
       outer_change_ = std::max(outer_->outer_change_, outer_->schema_change);
+      altered_tables = outer_->altered_tables;
+      defines_by_snapshot = outer_->defines_by_snapshot;
     }
   }
   StatementFrame(const StatementFrame&) = delete;
   StatementFrame& operator=(const StatementFrame&) = delete;
   ~StatementFrame() { innermost_ = outer_; }
 
+  // For a volatile routine, whose steps take views of their own.
+  void leave_callers_view() { view_ = nullptr; }
+
   int depth() const { return depth_; }             // Zero for the outermost.
   const txn::View* view() const { return view_; }  // Null outside a query.
 
   const catalog::CatalogPtr& catalog(catalog::Session& catalogs) {
-    return catalog_ != nullptr ? *catalog_ : own_catalog_ = catalogs.newest_catalog();
+    if (catalog_ != nullptr) [[likely]] {
+      return *catalog_;
+    }
+    return own_catalog_ =
+               defines_by_snapshot ? catalogs.snapshot_catalog() : catalogs.newest_catalog();
   }
   const catalog::Catalog* chosen_catalog() const {
     return (catalog_ != nullptr ? catalog_->get() : nullptr);
@@ -92,6 +104,9 @@ class [[nodiscard]] StatementFrame {
   }
 
   SchemaChange schema_change = SchemaChange::kNone;
+  // Of that change, or of the one that this frame runs inside. See ddl::Context.
+  const std::vector<catalog::Oid>* altered_tables = nullptr;
+  bool defines_by_snapshot = false;
   bool may_commit = false;         // It is a procedure's, and no view or handler is open around it.
   Variables* variables = nullptr;  // For a statement that is not a query.
 

@@ -31,6 +31,9 @@ void require_same_definer(Environment& env, const catalog::Routine& routine) {
 
 Activation::Activation(Environment& session, const catalog::Routine& routine, const Usage& usage)
     : env(session), frame_(open_call(session)) {
+  if (routine.is_volatile()) {
+    frame_.leave_callers_view();
+  }
   if (routine.security_definer) {
     require_same_definer(env, routine);
     as_definer_.emplace(env, routine.oid);
@@ -96,8 +99,7 @@ void Activation::restore_settings() {
   }
   for (const std::string& setting : compiled->routine->settings) {
     const std::string_view name = std::string_view(setting).substr(0, setting.find('='));
-    const bool lasts =
-        state.after_commit->find(name) != callers_settings_->after_commit->find(name);
+    const bool lasts = state.after_commit->was_set_since(*callers_settings_->after_commit, name);
     const Settings& source = lasts ? *state.after_commit : *callers_settings_->current;
     state.current = state.current->with(name, source.find(name).value_or(""));
   }

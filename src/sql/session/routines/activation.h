@@ -76,7 +76,7 @@ class Activation {
   void restore_settings();
   void add_row(std::span<const Value> values);
 
-  const StatementFrame frame_;
+  StatementFrame frame_;
   std::optional<Environment::AsDefiner> as_definer_;
   std::optional<SettingScopes::State> callers_settings_;
   SettingsPtr own_settings_;

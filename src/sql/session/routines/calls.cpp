@@ -58,7 +58,11 @@ bool call_for_row(Environment& env, const Routine& routine, const types::Call& c
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     activation->pass(i, arguments[i][row]);
   }
+  const std::uint64_t settings = env.settings.version();
   activation->run();
+  if (settings != env.settings.version()) [[unlikely]] {
+    env.put_settings_in(call.context);
+  }
   return true;
 }
 

@@ -200,7 +200,7 @@ void check_body(Environment& env, const Routine& routine) try {
     parse_body(routine);
     return;
   }
-  const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
+  const catalog::CatalogPtr catalog = env.frame().catalog(env.catalogs);
   const CompiledPtr compiled = compile(env, catalog, routine, {arguments}, nullptr);
   if (routine.language != Routine::Language::kSql) {
     return;

@@ -6,7 +6,10 @@
 #include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "runtime/heap.h"
+#include "sql/bind/expr_tools.h"
 #include "sql/bind/variables.h"
+#include "sql/bound/routine_call.h"
+#include "sql/exec/readable.h"
 #include "sql/session/commands/commands.h"
 
 namespace baton::sql::routines {
@@ -72,7 +75,7 @@ const ast::Statement& statement_of(const pl::Sql& sql) {
 bool still_holds(EmbeddedPlan& plan, const Surroundings& around,
                  const catalog::CatalogPtr& catalog) {
   const Environment& env = around.env;
-  if (plan.catalog != catalog || (plan.only_for && plan.only_for != env.activity.report().pid) ||
+  if (plan.catalog != catalog || (plan.read_by && plan.read_by != ClockAndStyle::of(env)) ||
       (plan.path_version != env.path_version() &&
        !std::ranges::equal(plan.search_path, env.search_path()))) {
     return false;
@@ -89,13 +92,12 @@ BindContext context_for(Environment& env, const catalog::Catalog& catalog, Varia
 
 EmbeddedPlanPtr new_plan(const Environment& env, const catalog::CatalogPtr& catalog,
                          BodyVariables& variables, const bound::Statement& statement) {
-  return boost::make_local_shared<EmbeddedPlan>(
-      EmbeddedPlan{.uses = std::move(variables.uses),
-                   .catalog = catalog,
-                   .search_path = {env.search_path().begin(), env.search_path().end()},
-                   .path_version = env.path_version(),
-                   .only_for = statement.reads_session ? std::optional(env.activity.report().pid)
-                                                       : std::nullopt});
+  return boost::make_local_shared<EmbeddedPlan>(EmbeddedPlan{
+      .uses = std::move(variables.uses),
+      .catalog = catalog,
+      .search_path = {env.search_path().begin(), env.search_path().end()},
+      .path_version = env.path_version(),
+      .read_by = statement.reads_session ? std::optional(ClockAndStyle::of(env)) : std::nullopt});
 }
 
 EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
@@ -117,6 +119,17 @@ EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
   return plan;
 }
 
+// Whatever can ask the session may read through the running view. Only a volatile routine is known
+// not to, since it takes its own.
+bool may_read_through_view(const bound::Expr& whole, const catalog::Catalog& catalog) {
+  return binding::any_node(whole, [&](const bound::Expr& expr) {
+    const auto* call = expr.as<bound::Call>();
+    const catalog::Routine* routine = catalog.find_routine(bound::called_routine(expr));
+    return call != nullptr && call->function->needs_session &&
+           (routine == nullptr || !routine->is_volatile());
+  });
+}
+
 // Null if it is not simple.
 EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type wanted,
                             const catalog::CatalogPtr& catalog) {
@@ -133,9 +146,9 @@ EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type
   plan->statement = std::move(bound->statement);
   plan->expression.emplace(*bound->expr);
   plan->type = bound->expr->type.id == TypeId::kRecord ? TypeId::kRecord : bound->expr->type;
-  plan->is_plain = plan->statement.needs.empty() && !plan->only_for &&
-                   plan->uses.size() <= kMostPlainUses &&
-                   !(plan->statement.calls_stable_routine && around.is_volatile);
+  plan->needs_view = around.is_volatile && may_read_through_view(*bound->expr, *catalog);
+  plan->is_plain = plan->statement.needs.empty() && !plan->read_by && !plan->needs_view &&
+                   plan->uses.size() <= kMostPlainUses;
   plan->wanted = wanted;
   return plan;
 }
@@ -159,6 +172,11 @@ SqlError needs_volatile(std::string_view command) {
 
 }  // namespace
 
+ClockAndStyle ClockAndStyle::of(const Environment& env) {
+  return {env.functions.transaction_start, std::string(*env.settings.current()->find("TimeZone")),
+          std::string(*env.settings.current()->find("DateStyle"))};
+}
+
 std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::Sql& sql,
                                           EmbeddedPlanPtr& kept, Type wanted,
                                           types::Context& context) {
@@ -166,8 +184,18 @@ std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::
   if (kept && kept->planned) {
     return std::nullopt;
   }
+  const auto holds_for = [&](const catalog::CatalogPtr& catalog) {
+    return kept && kept->expression && kept->wanted == wanted &&
+           still_holds(*kept, around, catalog);
+  };
+  std::optional<txn::View> view;
+  if (around.is_volatile && (!kept || kept->needs_view || !around.goes_by(kept->catalog.get()) ||
+                             !holds_for(kept->catalog))) {
+    env.use_catalog(
+        env.catalogs.catalog(view.emplace(env.open_view(txn::Transaction::Intent::kRead))));
+  }
   const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
-  if (!kept || kept->wanted != wanted || !still_holds(*kept, around, catalog)) [[unlikely]] {
+  if (!holds_for(catalog)) [[unlikely]] {
     EmbeddedPlanPtr made = plan_simple(around, sql, wanted, catalog);
     if (!made) {
       return std::nullopt;
@@ -180,12 +208,11 @@ std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::
     env.refresh_identity();
     env.identity.require(plan->statement.needs, *plan->catalog, env.identity.assumed());
   }
-  if (!plan->statement.calls_stable_routine || !around.is_volatile) [[likely]] {
+  if (!plan->needs_view) [[likely]] {
+    view.reset();
     return TypedValue{run_simple(around, *plan, context), plan->type};
   }
-  // A stable function reads through its caller's view, which must have the changes made so far.
-  const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
-  const StatementFrame::Running running(env.frame(), env.catalogs.catalog(view), view);
+  const StatementFrame::Running running(env.frame(), plan->catalog, *view);
   return TypedValue{run_simple(around, *plan, context), plan->type};
 }
 
@@ -249,7 +276,10 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
     return parameters_;
   };
   if (const txn::View* callers = env.running_view(); callers != nullptr && !around.is_volatile) {
-    env.authorize(plan_in(env.frame().catalog(env.catalogs), *callers));
+    const plan::Plan& plan = plan_in(env.frame().catalog(env.catalogs), *callers);
+    env.authorize(plan);
+    for (std::vector<catalog::Oid> awaited; exec::await_readable(env.transaction, plan, awaited);) {
+    }
     query_.emplace(env, *callers, plan_->planned, parameters());
   } else {
     txn::View view = open_statement(
@@ -273,6 +303,9 @@ void EmbeddedStatement::start_command(const Surroundings& around, const pl::Sql&
   const auto prepared = std::make_shared<Prepared>(std::make_shared<const std::string>(sql.text),
                                                    sql.statement, std::nullopt);
   portal_ = std::make_unique<Portal>(prepared);
+  if (around.is_volatile) {
+    env.use_newest_catalog();  // As a client's statement does.
+  }
   start_statement(env, *portal_);
   portal_->columns = result_columns(env, *prepared);
   shape_ = portal_->columns ? shape_of(*portal_->columns) : nullptr;

@@ -17,6 +17,16 @@ namespace baton::sql::routines {
 
 namespace pl = ast::procedural;
 
+// All that the meaning of a literal date or time can depend on.
+struct ClockAndStyle {
+  static ClockAndStyle of(const Environment& env);
+  bool operator==(const ClockAndStyle&) const = default;
+
+  std::int64_t transaction_start;
+  std::string zone;
+  std::string date_style;
+};
+
 // What is kept of one between runs.
 struct EmbeddedPlan {
   // The variable, or field of one, that a parameter stands for, and what it was like then.
@@ -40,13 +50,14 @@ struct EmbeddedPlan {
   catalog::CatalogPtr catalog;
   std::vector<std::string> search_path;
   std::uint64_t path_version = 0;
-  std::optional<std::int32_t> only_for;  // The session whose clock or zone a literal was read by.
+  std::optional<ClockAndStyle> read_by;  // If a literal depends on those.
 
   // Either a simple expression,
   std::optional<exec::ScalarExpression> expression;
   Type type;
   Type wanted;
-  bool is_plain = false;  // It needs no privilege, no view and no one session, and has few uses.
+  bool needs_view = false;
+  bool is_plain = false;  // It needs no privilege, no view and no one clock, and has few uses.
   // It is plain, and goes unchecked into a variable. Neither that nor those it uses hold rows.
   bool assigns_scalar = false;
   bound::Statement statement;
@@ -59,6 +70,13 @@ inline constexpr std::size_t kMostPlainUses = 6;
 
 // What it runs in.
 struct Surroundings {
+  // Whether that is plainly the catalog for the next step. A volatile routine's is that of a new
+  // view, and any other's is its caller's.
+  bool goes_by(const catalog::Catalog* catalog) const {
+    return catalog == env.frame().chosen_catalog() &&
+           (!is_volatile || env.catalogs.is_current(catalog));
+  }
+
   Environment& env;
   const pl::Program& program;
   std::span<const Variable> variables;
@@ -82,8 +100,8 @@ inline bool holds_plainly(const Surroundings& around, const EmbeddedPlan* plan,
                           const Type& wanted) {
   Environment& env = around.env;
   if (plan == nullptr || !plan->is_plain || plan->wanted != wanted ||
-      plan->path_version != env.path_version() ||
-      plan->catalog.get() != env.frame().chosen_catalog()) [[unlikely]] {
+      plan->path_version != env.path_version() || !around.goes_by(plan->catalog.get()))
+      [[unlikely]] {
     return false;
   }
   bool holds = true;

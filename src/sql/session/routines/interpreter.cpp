@@ -65,7 +65,7 @@ void Interpreter::add_context(SqlError& error) {
 inline bool Interpreter::assign_scalar(const pl::Assign& step) {
   const EmbeddedPlanPtr plan = compiled_.plans[step.value];
   if (!plan || !plan->assigns_scalar || plan->path_version != env_.path_version() ||
-      plan->catalog.get() != env_.frame().chosen_catalog()) {
+      !around_.goes_by(plan->catalog.get())) {
     return false;
   }
   alignas(Value) std::array<std::byte, sizeof(Value) * kMostPlainUses> room;  // Not cleared.

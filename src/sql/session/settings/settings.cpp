@@ -65,6 +65,7 @@ SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
   next->changed_[fold_name(name)] = definition != nullptr
                                         ? definition->apply(definition->name, text, next->values_)
                                         : std::string(text);
+  ++next->times_set_[fold_name(name)];
   if (next->changed_.size() > kMaxChangedSettings || name.size() + text.size() > kMaxSettingBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "a session can change at most {} settings, of {} bytes each",
@@ -85,6 +86,14 @@ SettingsPtr Settings::for_replication() const {
     next->changed_[name] = fmt::format("16{}", find_setting(name)->initial.substr(2));
   }
   return next;
+}
+
+bool Settings::was_set_since(const Settings& earlier, std::string_view name) const {
+  const auto times = [key = fold_name(name)](const Settings& each) {
+    const auto found = each.times_set_.find(key);
+    return found != each.times_set_.end() ? found->second : 0;
+  };
+  return times(*this) != times(earlier) || find(name) != earlier.find(name);
 }
 
 std::string_view canonical_setting_name(std::string_view name) {

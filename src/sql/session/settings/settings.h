@@ -91,11 +91,15 @@ class Settings {
   // Nothing if there is no such setting.
   std::optional<std::string_view> find(std::string_view name) const;
 
+  // Whether it has been set since `earlier`, even to the value that it had.
+  bool was_set_since(const Settings& earlier, std::string_view name) const;
+
   const SettingValues& values() const { return values_; }
 
  private:
   SettingValues values_;
   std::map<std::string, std::string> changed_;  // By name in lower case.
+  std::map<std::string, std::uint64_t> times_set_;
 };
 
 SqlError unknown_setting(std::string_view name);
