@@ -1,5 +1,6 @@
 #include "txn/undo.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/check.h"
@@ -13,12 +14,14 @@ namespace {
 // Going back over the work meets no more cold leaves than it did, so a batch need not be large.
 constexpr std::size_t kBatchBytes = 256 << 10;
 
-// Adds, newest first, the writer's versions that lie in the page after `kept`.
+// Adds, newest first, the writer's versions that lie in the page after `kept`, but for the undone.
 void add_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page,
-              tree::VersionAddress kept, UndoBatch& batch) {
+              tree::VersionAddress kept, std::span<const UndoneRange> undone, UndoBatch& batch) {
   const tree::VersionPage versions = forest.versions.read_page(page);
   for (const tree::VersionPage::Item& item : versions.items | std::views::reverse) {
-    if (item.address > kept && tree::Version::decode(item.bytes).writer == writer) {
+    const auto range = std::ranges::lower_bound(undone, item.address, {}, &UndoneRange::last);
+    const bool is_undone = range != undone.end() && range->kept < item.address;
+    if (item.address > kept && !is_undone && tree::Version::decode(item.bytes).writer == writer) {
       batch.add(item.bytes, item.address);
     }
   }
@@ -39,6 +42,14 @@ void undo_chains(tree::Forest& forest, UndoBatch& batch) {
       add_version(forest, address, batch);
     }
   }
+}
+
+void note_undone(std::vector<UndoneRange>& undone, const UndoneRange& range) {
+  std::erase_if(undone, [&](const UndoneRange& older) {
+    return older.kept >= range.kept ||
+           tree::page_number_of(older.last) < tree::page_number_of(range.kept);
+  });
+  undone.push_back(range);
 }
 
 }  // namespace
@@ -79,7 +90,7 @@ void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept,
       if (pages.size() % kReadAheadPages == 0) {
         forest.versions.fetch(std::span(pages).last(kReadAheadPages));
       }
-      add_page(forest, writer, pages.back(), last_kept, batch);
+      add_page(forest, writer, pages.back(), last_kept, undone_[raw(shelf)], batch);
       undo_if_due();
       if (last_kept != tree::VersionAddress{} && pages.back() == tree::page_number_of(last_kept)) {
         break;
@@ -91,6 +102,11 @@ void UndoList::undo_after(tree::Forest& forest, TxnId writer, const Mark& kept,
     undo_if_due();
   }
   batch.undo();
+  for (std::size_t shelf = 0; shelf < undone_.size(); ++shelf) {
+    if (last_[shelf] > kept[shelf]) {
+      note_undone(undone_[shelf], {kept[shelf], last_[shelf]});
+    }
+  }
   last_ = kept;
 }
 
@@ -98,13 +114,14 @@ void UndoList::clear() {
   for (std::vector<tree::VersionPageNumber>& pages : pages_) {
     pages.clear();
   }
+  std::ranges::for_each(undone_, [](auto& ranges) { ranges.clear(); });
   placed_.clear();
   last_ = {};
 }
 
 void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page) {
   UndoBatch batch(forest, writer);
-  add_page(forest, writer, page, {}, batch);
+  add_page(forest, writer, page, {}, {}, batch);
   undo_chains(forest, batch);
 }
 

@@ -10,6 +10,12 @@
 
 namespace baton::txn {
 
+// The addresses past `kept`, up to `last`, at which a transaction's versions have been undone.
+struct UndoneRange {
+  tree::VersionAddress kept;
+  tree::VersionAddress last;
+};
+
 // Where one transaction's versions are.
 class UndoList {
  public:
@@ -27,6 +33,8 @@ class UndoList {
  private:
   // On the recent and the lasting shelf, a transaction's addresses rise.
   std::array<std::vector<tree::VersionPageNumber>, raw(Shelf::kPlaced)> pages_;
+  // Those that reach the page that the last rollback stopped in, in rising order.
+  std::array<std::vector<UndoneRange>, raw(Shelf::kPlaced)> undone_;
   std::vector<tree::VersionAddress> placed_;
   Mark last_{};
 };
