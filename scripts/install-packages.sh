@@ -18,7 +18,7 @@ test=(
   "${night[@]}" python3-pytest python3-pytest-xdist spin systemd
   default-jdk-headless libpostgresql-jdbc-java pgbouncer python3-asyncpg sysbench
   etcd-client python3-psycopg2 python3-sqlalchemy
-  python3-alembic python3-django
+  python3-alembic python3-django curl git
   prometheus-postgres-exporter
   e2fsprogs iproute2 nftables # For the partitions and disk faults of tests/history/run_history.py.
 )

@@ -49,7 +49,16 @@ class SeaweedFs:
         assert self.process.poll() is None
         with contextlib.suppress(OSError):
             return (call(self.filer, "POST", "/buckets/ledgers/")[0] in (201, 409)
-                    and self.put("probe", b"x" * 10_000) and call(self.port, "GET", "/")[0] == 403)
+                    and call(self.port, "GET", "/")[0] == 403 and self.takes_an_upload())
+
+    def takes_an_upload(self):
+        """For some 20 s after its start it adds no volumes, and an upload through S3 may wait for
+        that although the filer takes files already."""
+        return subprocess.run(
+            ["curl", "--fail", "--noproxy", "*", "--max-time", "60", "--request", "PUT",
+             "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY}:{SECRET_KEY}",
+             "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--data", "x" * 10_000,
+             f"http://127.0.0.1:{self.port}/ledgers/probe"], capture_output=True).returncode == 0
 
     def put(self, key, data):
         return call(self.filer, "PUT", quote(f"/buckets/ledgers/{key}"), data)[0] == 201

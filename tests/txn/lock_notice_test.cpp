@@ -15,6 +15,8 @@ TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
   constexpr int kFarBack = 100;
   LockTable locks;
   runtime::Watermark queued;
+  std::vector<runtime::Watermark> notices(kWaiters);
+  const Deadline hung = after(std::chrono::minutes(2));
   std::vector<int> turns_of_notice(kWaiters, -1);
   int served = 0;
   {
@@ -22,7 +24,10 @@ TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
     for (int place = 0; place < kWaiters; ++place) {
       scheduler.spawn([&, place] {
         Locker locker;
-        locker.before_turn = [&] { turns_of_notice[place] = place - served; };
+        locker.before_turn = [&] {
+          turns_of_notice[place] = place - served;
+          notices[place].advance(1);
+        };
         Grant grant;
         const auto result = locks.request(locker, {{TreeId{7}, "row"}, LockMode::kUpdate}, grant);
         queued.advance(place + 1);
@@ -31,10 +36,8 @@ TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
         }
         queued.wait(kWaiters, kNever, runtime::Interruptible::kNo);
         // Holders run first, so one who was given notice may act on it only while a holder waits.
-        for (int waits = 0; waits < 5 && place + 1 >= kFarBack && place + 1 < kWaiters &&
-                            turns_of_notice[place + 1] == -1;
-             ++waits) {
-          runtime::sleep_for(std::chrono::milliseconds(1));
+        if (place + 1 >= kFarBack && place + 1 < kWaiters) {
+          notices[place + 1].wait(1, hung, runtime::Interruptible::kNo);
         }
         ++served;
         runtime::WakeBatch wakes;
