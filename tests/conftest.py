@@ -51,8 +51,8 @@ def start_cluster(build, tmp_path):
     """Starts clusters, and afterwards fails the test if any of their nodes hit a bug."""
     clusters = []
 
-    def start(replicas=2, memory="128MB", options=()):
-        cluster = LocalCluster(build / "baton", tmp_path / f"cluster{len(clusters)}", replicas,
+    def start(replicas=2, memory="128MB", options=(), program="baton"):
+        cluster = LocalCluster(build / program, tmp_path / f"cluster{len(clusters)}", replicas,
                                [f"--memory={memory}", *options])
         clusters.append(cluster)
         cluster.start()

@@ -32,10 +32,10 @@ def await_versions(cluster, field, version):
                f"every node has {field} {version}")
 
 
-def raise_version(cluster, baton):
+def raise_version(cluster, baton, version=6):
     wait_until(lambda: baton("raise-version", "--dir", cluster.folder).stdout
-               == "the cluster version is 6\n", "the version is raised")
-    await_versions(cluster, "cluster_version", 6)
+               == f"the cluster version is {version}\n", "the version is raised")
+    await_versions(cluster, "cluster_version", version)
 
 
 @pytest.mark.parametrize("options", [[], ["--page-servers=2", "--page-copies=2"]],

@@ -1,0 +1,101 @@
+"""A cluster of the previous release's own program is upgraded one node at a time, and back."""
+
+import pytest
+import test_backup
+from driver.processes import ROOT
+from payers import Payers
+from publishers import catch_up, subscribe
+from test_rolling_upgrade import ACCOUNTS, await_versions, install, raise_version
+
+restore, vault = test_backup.restore, test_backup.vault
+
+SHARED = "CREATE TABLE incoming (n int PRIMARY KEY); CREATE TABLE outgoing (n int PRIMARY KEY);"
+# Each primary writes through the kinds of object in sample.sql, and makes some of its own.
+STEP = """
+    INSERT INTO outgoing VALUES ({n});
+    INSERT INTO books.accounts (owner) VALUES ('step {n}');
+    INSERT INTO books.transfers (day, account, memo) VALUES ('2024-03-01', 10 + {n}, 'Step');
+    INSERT INTO books.notes (id, mood, account) VALUES (10 + {n}, 'even', 1);
+    INSERT INTO books.events (id, price, details) VALUES (100 + {n}, (1, 'EUR'), '{{"shop": 3}}');
+    UPDATE books.events SET id = -id WHERE id = 20 + {n};
+    DELETE FROM books.accounts WHERE id = 200 + {n};
+    REFRESH MATERIALIZED VIEW books.marks;
+    CREATE DOMAIN count{n} AS int CHECK (last_digit(VALUE) >= 0);
+    CREATE TABLE made{n} (id count{n} PRIMARY KEY, price price, flags bit(5))
+      PARTITION BY LIST (id);
+    CREATE TABLE part{n} PARTITION OF made{n} DEFAULT;
+    CREATE TRIGGER stamp BEFORE INSERT ON made{n} FOR EACH ROW EXECUTE FUNCTION stamp();
+    CREATE POLICY own ON made{n} USING (id > 0);
+    CREATE FUNCTION made{n}(count{n}) RETURNS SETOF made{n} LANGUAGE sql AS 'TABLE made{n}';
+    CREATE VIEW seen{n} AS SELECT * FROM made{n}(1);
+    CREATE PUBLICATION told{n} FOR TABLE made{n};
+    INSERT INTO made{n} VALUES ({n}, (2, 'USD'))"""
+RELATIONS = """SELECT oid::regclass::text FROM pg_class
+               WHERE relkind IN ('r', 'p', 'm', 'v') AND oid >= 16384"""
+SLOTS_INSERTS = """
+    SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
+      'consumer', NULL, NULL, 'proto_version', '1', 'publication_names', 'ledger')
+    WHERE chr(get_byte(data, 0)) = 'I'"""
+
+
+def contents(cluster, node=None):
+    with cluster.connect(node) as session:
+        return {name: sorted(session.execute(f"SELECT whole::text FROM {name} whole"))
+                for name, in session.execute(RELATIONS).fetchall()}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("options", [[], ["--page-servers=2", "--page-copies=2"]],
+                         ids=["full copies", "page servers"])
+def test_it_is_upgraded_put_back_and_upgraded_under_load(start_cluster, build, baton, vault,
+                                                         restore, options):
+    cluster = start_cluster(options=options, program="baton-previous")
+    vault.receive_from(cluster)
+    cluster.load_night(ACCOUNTS)
+    cluster.psql((ROOT / "tests/formats/sample.sql").read_text())
+    cluster.psql("ALTER SUBSCRIPTION away SET (slot_name = NONE); DROP SUBSCRIPTION away")
+    cluster.run(cluster.program, "backup", "take", "-f", vault.folder, "--dir", cluster.folder)
+    neighbour = start_cluster(replicas=0, program="baton-previous")
+    cluster.psql(SHARED + "CREATE PUBLICATION p FOR TABLE outgoing")
+    neighbour.psql(SHARED + "CREATE PUBLICATION p FOR TABLE incoming")
+    subscribe(cluster, neighbour)
+    subscribe(neighbour, cluster)
+
+    steps = 0
+
+    def take_step():
+        nonlocal steps
+        steps += 1
+        payers.wait_for(50)
+        cluster.psql(STEP.format(n=steps))
+        neighbour.psql(f"INSERT INTO incoming VALUES ({steps})")
+
+    with Payers(cluster, ACCOUNTS, sessions=4) as payers:
+        for program, newest in ("baton", 5), ("baton-previous", 4), ("baton", 5):
+            primary = cluster.primary()
+            for node in sorted(range(len(cluster.status())), key=lambda node: node == primary):
+                install(cluster, node, build / program)
+                take_step()
+            await_versions(cluster, "newest_version", newest)
+            await_versions(cluster, "cluster_version", 4)
+            catch_up(cluster, neighbour)
+            catch_up(neighbour, cluster)
+            vault.wait_for(cluster)
+        raise_version(cluster, baton, 5)
+        take_step()
+    payers.check()
+
+    catch_up(cluster, neighbour)
+    catch_up(neighbour, cluster)
+    assert cluster.rows("SELECT count(*) FROM incoming") == [(steps,)]
+    assert neighbour.rows("SELECT count(*) FROM outgoing") == [(steps,)]
+    assert cluster.rows(SLOTS_INSERTS) == [(steps,)]
+    cluster.wait_for_replicas()
+    expected = contents(cluster)
+    assert len(expected[f"seen{steps}"]) == 1
+    for node in range(3):
+        assert contents(cluster, node) == expected
+        cluster.run(build / "baton", "check", node=node)
+    vault.wait_for(cluster)
+    cluster.stop()
+    assert contents(restore()) == expected
