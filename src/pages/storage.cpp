@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <spdlog/spdlog.h>
+#include "base/check.h"
 #include "log/file_format.h"
 #include "runtime/task.h"
 
@@ -113,9 +114,15 @@ std::vector<std::string> Storage::check_own_files() {
   return findings;
 }
 
+void Storage::end_replay(Lsn reached) {
+  CHECK(reached == log_.appended() && reached >= kept_.saved,
+        "replay ends at {}, but the log at {}", raw(reached), raw(log_.appended()));
+  has_whole_log_ = true;
+}
+
 void Storage::keep_pages() try {
   io::Disk& disk = folder_.disk();
-  if (keep_in_ == nullptr || folder_.keeping() != Keeping::kEverything ||
+  if (keep_in_ == nullptr || !has_whole_log_ || folder_.keeping() != Keeping::kEverything ||
       !disk.allows(io::DiskUse::kSlack) || !store_.lost_pages().empty()) {
     return;
   }

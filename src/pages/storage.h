@@ -53,8 +53,11 @@ class Storage {
   // Whoever waits for a page from a peer gets an error.
   void begin_shutdown();
   // Has the destructor leave the pool there, unless some page is lost or was spilled, room is
-  // short, or this node stores only some pages. That commits the last checkpoint again.
+  // short, this node stores only some pages, or replay has not ended. That commits the last
+  // checkpoint again.
   void keep_pages_in(KeptPages& kept) { keep_in_ = &kept; }
+  // The pages have the whole log, which ends there, and from now on get each record as it is made.
+  void end_replay(Lsn reached);
 
  private:
   friend class FolderSource;
@@ -69,6 +72,7 @@ class Storage {
 
   KeptPages kept_;
   KeptPages* keep_in_ = nullptr;
+  bool has_whole_log_ = false;
   Folder folder_;
   Tally tally_;
   const std::shared_ptr<Frames> shared_frames_;

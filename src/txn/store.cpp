@@ -133,6 +133,7 @@ void Store::promote(std::chrono::milliseconds least_lost) {
   CHECK(!is_primary(), "a primary is promoted");
   replay_->position().wait(raw(log().appended()), kNever, Interruptible::kNo);
   replay_->stop();
+  storage_.end_replay(Lsn{replay_->position().value()});
   {
     const std::scoped_lock role_lock(role_mutex_);
     const std::scoped_lock lock(cleanup_mutex_);

@@ -30,6 +30,8 @@ struct StoreOptions {
   std::uint64_t old_snapshot_transactions = 1 << 17;
   // Off only in tests that call Store::clean_up() themselves.
   bool background_cleanup = true;
+  // Has the node stop using its data, and copy a peer's. Empty if it cannot. It blocks.
+  std::function<void()> disown_data;
 };
 
 // A session's snapshot, or a replica's lease, that keeps old versions.

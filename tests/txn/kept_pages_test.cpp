@@ -103,5 +103,31 @@ TEST_P(KeptPagesTest, ADeposedPrimaryHasAllThatWasSavedAndNothingElse) {
   EXPECT_TRUE(Client(*store_, kCatalogTree).rows() == rows_);
 }
 
+// Its replay waits until it is told to stop, so the store closes with saved log that no page has.
+TEST_P(KeptPagesTest, OneThatIsDeposedDuringItsReplaySkipsNoLog) {
+  lead();
+  commit_changes(6000);
+  save();
+  store_.reset();
+  Lsn saved{};
+  {
+    bool has_stalled = false;
+    const ScheduleHook stalls("replay.before_record", [&] {
+      if (!std::exchange(has_stalled, true)) {
+        EXPECT_THROW(runtime::Watermark().wait(1, kNever, runtime::Interruptible::kYes), SqlError);
+      }
+    });
+    store_ = std::make_unique<Store>(options_);
+    store_->log().lead(successor(store_->log().last_epoch()), log::Log::Replicas::kSynchronous);
+    saved = save();
+    store_->storage().keep_pages_in(kept_);
+    store_.reset();
+  }
+
+  store_ = std::make_unique<Store>(options_);
+  ASSERT_TRUE(store_->wait_published(saved, kNever));
+  EXPECT_TRUE(Client(*store_, kCatalogTree).rows() == rows_);
+}
+
 }  // namespace
 }  // namespace baton::txn
