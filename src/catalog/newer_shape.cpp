@@ -102,6 +102,12 @@ bool keeps_keys(const Table& seen, const Table& newest) {
          seen.referenced_by == newest.referenced_by;
 }
 
+bool keeps_partitions(const Table& seen, const Table& newest) {
+  return seen.partition_of == newest.partition_of &&
+         (!seen.partitioning ||
+          seen.partitioning->membership_changes == newest.partitioning->membership_changes);
+}
+
 void hide_newer_rules(const Table& seen, Table& adapted) {
   for (Index& index : adapted.indexes) {
     const auto known = std::ranges::find(seen.indexes, index.tree, &Index::tree);
@@ -124,11 +130,11 @@ void hide_newer_rules(const Table& seen, Table& adapted) {
 TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid table) {
   const Table& seen = snapshot.table(table);
   const Table* now = newest.find_table(table);
-  if (now == nullptr || seen.kind != TableKind::kTable || seen.partitioning ||
-      seen.partition_of != kNoOid || now->partition_of != kNoOid || seen.tree != now->tree ||
-      !keeps_names(snapshot, newest, seen) || !keeps_columns(seen, *now) ||
-      !keeps_keys(seen, *now) || !has_what_it_names(snapshot, seen, *now) ||
-      !has_its_labels(snapshot, newest, *now) || !has_its_routines(snapshot, newest, *now) ||
+  if (now == nullptr || seen.kind != TableKind::kTable || !keeps_partitions(seen, *now) ||
+      seen.tree != now->tree || !keeps_names(snapshot, newest, seen) ||
+      !keeps_columns(seen, *now) || !keeps_keys(seen, *now) ||
+      !has_what_it_names(snapshot, seen, *now) || !has_its_labels(snapshot, newest, *now) ||
+      !has_its_routines(snapshot, newest, *now) ||
       !std::ranges::equal(seen.listings, now->listings, {}, &Listing::oid, &Listing::oid)) {
     return nullptr;
   }

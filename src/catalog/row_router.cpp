@@ -116,6 +116,9 @@ bool RowRouter::try_insert(const WriteContext& context, std::span<types::Value> 
     arbiters_.push_back(part_of_index(catalog_, current_->table, arbiter->oid));
   }
   for (const Index& index : current_->table.indexes) {
+    if (arbiters.empty() && index.is_exclusion()) {
+      throw unsupported("ON CONFLICT over an exclusion constraint");
+    }
     if (arbiters.empty() && index.is_declared_unique() &&
         (index.readable || index.fault != IndexFault::kNone)) {
       arbiters_.push_back(&index);

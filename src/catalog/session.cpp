@@ -94,16 +94,23 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
   }
   const Catalog& newest = *newest_catalog();
   refuse_tables_being_filled(newest, tables);
-  const auto outdated = std::ranges::find_if(
-      tables, [&](Oid oid) { return !is_newest_in_tree(catalog, catalog.table(oid), newest); });
-  if (outdated != tables.end() && transaction_.isolation() == txn::Isolation::kRepeatableRead) {
-    adopt(catalog, catalog.table(*outdated), newest);
-  } else if (transaction_.isolation() == txn::Isolation::kRepeatableRead) {
-    for (const Oid table : tables) {
-      require_same_routines(catalog, catalog.table(table));
-    }
+  const auto is_up_to_date = [&](Oid oid) {
+    return is_newest_in_tree(catalog, catalog.table(oid), newest);
+  };
+  if (transaction_.isolation() != txn::Isolation::kRepeatableRead) {
+    return std::ranges::all_of(tables, is_up_to_date);
   }
-  return outdated == tables.end();
+  return std::ranges::all_of(tables, [&](Oid oid) {
+    const Table& table = catalog.table(oid);
+    if (adopt(catalog, table, newest)) {
+      return false;
+    }
+    if (!is_up_to_date(oid)) {
+      throw outdated_shape(table.name);
+    }
+    require_same_routines(catalog, table);
+    return true;
+  });
 }
 
 // Its triggers, checks, defaults and indexes run the snapshot's functions. A temporary table's are
@@ -157,8 +164,9 @@ bool Session::is_newest_in_tree(const Catalog& catalog, const Table& table,
   }
   const std::vector<const Table*> lineage = lineage_of(catalog, table);
   if (transaction_.isolation() == txn::Isolation::kRepeatableRead) {
-    return std::ranges::all_of(
-        lineage, [&](const Table* each) { return has_same_definition(*each, newest); });
+    return std::ranges::all_of(lineage, [&](const Table* each) {
+      return is_newest(*each, newest) || has_same_definition(*each, newest);
+    });
   }
   const auto is_same = [&](const Table* each) { return is_newest(*each, newest); };
   return std::ranges::all_of(lineage, is_same) &&
@@ -176,18 +184,27 @@ void Session::require_same_partition(const Catalog& catalog, const Table& table)
   }
 }
 
-void Session::adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest) {
-  TablePtr shape = adapt_newer_shape(catalog, newest, outdated.oid);
-  const auto has_same_domains = [&](ColumnPosition column) {
-    return std::ranges::all_of(
-        domains_of(outdated.columns[column].type, catalog),
-        [&](const Table* domain) { return has_same_definition(*domain, newest); });
-  };
-  if (!shape || !std::ranges::all_of(outdated.live_columns(), has_same_domains)) {
-    throw outdated_shape(outdated.name);
+// Takes in the newer shapes of the table's whole tree, or none, since its members must have the
+// same columns. Returns whether it took any.
+bool Session::adopt(const Catalog& catalog, const Table& table, const Catalog& newest) {
+  std::vector<TablePtr> shapes;
+  for (const Table* member : family_of(catalog, *lineage_of(catalog, table).back())) {
+    const auto has_same_domains = [&](ColumnPosition column) {
+      return std::ranges::all_of(
+          domains_of(member->columns[column].type, catalog),
+          [&](const Table* domain) { return has_same_definition(*domain, newest); });
+    };
+    if (!is_newest(*member, newest) &&
+        (!shapes.emplace_back(adapt_newer_shape(catalog, newest, member->oid)) ||
+         !std::ranges::all_of(member->live_columns(), has_same_domains))) {
+      return false;
+    }
   }
-  adopted_[outdated.oid] = {std::move(shape), newest.table(outdated.oid).revision};
-  catalog_ = nullptr;
+  for (const TablePtr& shape : shapes) {
+    adopted_[shape->oid] = {shape, newest.table(shape->oid).revision};
+    catalog_ = nullptr;
+  }
+  return !shapes.empty();
 }
 
 void Session::end_transaction() {

@@ -151,7 +151,7 @@ class Session {
   const CatalogPtr& with_own_changes(const txn::View& view, Own& own);
   bool is_newest(const Table& table, const Catalog& newest) const;
   bool is_newest_in_tree(const Catalog& catalog, const Table& table, const Catalog& newest) const;
-  void adopt(const Catalog& catalog, const Table& outdated, const Catalog& newest);
+  bool adopt(const Catalog& catalog, const Table& table, const Catalog& newest);
   void require_same_routines(const Catalog& catalog, const Table& table);
   void forget_catalogs();
   const Table& lock_sequence(const Table* sequence);

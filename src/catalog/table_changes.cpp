@@ -126,7 +126,7 @@ void TableWriter::Impl::check_update(const WriteContext& context, const txn::Ent
     context.admission->admit(table_, whole_row(), context.arena);
   }
   if (update_->checks_bounds && !bounds_->passes(after_, context.arena)) {
-    throw violations(context).out_of_bounds(whole_row());
+    throw out_of_bounds(context, whole_row());
   }
   for (std::size_t i = 0; i < assigned_.size(); ++i) {
     if (values[i].is_null() && table_.refuses_null(assigned_[i])) [[unlikely]] {

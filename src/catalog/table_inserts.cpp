@@ -42,7 +42,7 @@ TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& co
     }
   }
   if (bounds_ && !bounds_->passes(row, context.arena)) [[unlikely]] {
-    throw violations(context).out_of_bounds(row);
+    throw out_of_bounds(context, row);
   }
   turn_ = context.session.deferred().new_turn();
   return row;

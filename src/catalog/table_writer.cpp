@@ -101,6 +101,16 @@ bool TableWriter::Impl::passes(CompiledCheck& check, std::span<const Value> row,
   return result.is_null() || result.as_bool();
 }
 
+// Throws 40001 instead if a default partition may have come to take the row since the snapshot.
+SqlError TableWriter::Impl::out_of_bounds(const WriteContext& context, Row row) const {
+  for (const Table* each : lineage_of(catalog_, table_)) {
+    if (each->partition_of != kNoOid && each->bound.is_default()) {
+      context.session.require_same_partition(catalog_, catalog_.table(each->partition_of));
+    }
+  }
+  return violations(context).out_of_bounds(row);
+}
+
 TableWriter::TableWriter(const Catalog& catalog, const Table& table, ExpressionCompiler& compiler,
                          Columns assigned, const StatementWrites& writes, const Table* target)
     : impl_(table.partitioning ? nullptr

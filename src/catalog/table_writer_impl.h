@@ -145,6 +145,7 @@ class TableWriter::Impl {
   bool passes(CompiledCheck& check, Row row, Arena& arena);
   void check_update(const WriteContext& context, const txn::Entry& old, Row values,
                     txn::Basis basis);
+  SqlError out_of_bounds(const WriteContext& context, Row row) const;
   void assign(Row values);
 
   void write_row(const WriteContext& context, Row row, const txn::Entry& stored);

@@ -174,6 +174,16 @@ int first_use(const Scope& scope, ColumnId id) {
 // Reports an ungrouped column by its name and id.
 using Ungrouped = std::function<void(const std::string&, ColumnId)>;
 
+// Or the hidden row, which tableoid and ctid are computed from.
+const ScopeColumn* column_with_id(const RangeEntry& entry, ColumnId id) {
+  const auto is_it = [&](const ScopeColumn& column) { return !column.merged && column.id == id; };
+  if (entry.row && is_it(*entry.row)) {
+    return &*entry.row;
+  }
+  const auto found = std::ranges::find_if(entry.columns, is_it);
+  return found != entry.columns.end() ? &*found : nullptr;
+}
+
 ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& report) {
   const ColumnId id = expr->as<bound::ColumnRef>()->id;
   const ExprPtr column = scope.binder.reference(id);  // Without any relabelling.
@@ -189,9 +199,8 @@ ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& repor
     if (entry.marker && entry.marker->id == id) {
       report(fmt::format("{}.*", entry.name), id);
     }
-    const auto found = std::ranges::find_if(
-        entry.columns, [&](const ScopeColumn& other) { return !other.merged && other.id == id; });
-    if (found == entry.columns.end()) {
+    const ScopeColumn* found = column_with_id(entry, id);
+    if (found == nullptr) {
       continue;
     }
     if (!groups_by_primary_key(scope, entry)) {

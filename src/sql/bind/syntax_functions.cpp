@@ -25,8 +25,6 @@ std::vector<Value> values_of(Row row) {
   return values;
 }
 
-bool has_null(Row row) { return std::ranges::any_of(values_of(row), &Value::is_null); }
-
 Value build_array(Row row) {
   return types::make_array(types::element_of(row.call.result_type.id), values_of(row),
                            row.call.arena());
@@ -38,9 +36,6 @@ Value build_nested_array(Row row) {
 }
 
 Value take_element(Row row) {
-  if (has_null(row)) {
-    return Value::null();
-  }
   std::vector<std::int64_t> subscripts;
   for (std::size_t i = 1; i < row.size(); ++i) {
     subscripts.push_back(row[i].as_int());
@@ -49,9 +44,6 @@ Value take_element(Row row) {
 }
 
 Value take_slice(Row row) {
-  if (has_null(row)) {
-    return Value::null();
-  }
   const auto bound_at = [&](std::size_t i) {
     return row[i].as_bool() ? std::optional(row[i + 1].as_int()) : std::nullopt;
   };
@@ -65,7 +57,7 @@ Value take_slice(Row row) {
 // PostgreSQL pads a name with zeros to 64 bytes.
 Value take_name_byte(Row row) {
   const std::int64_t index = row[1].as_int();
-  if (has_null(row) || index < 0 || index > std::int64_t{catalog::kMaxNameBytes}) {
+  if (index < 0 || index > std::int64_t{catalog::kMaxNameBytes}) {
     return Value::null();
   }
   const std::string_view name = row[0].as_bytes();
@@ -92,9 +84,6 @@ types::Field& field_of_type(std::span<types::Field> fields, std::size_t index,
 }
 
 Value take_field(Row row) {
-  if (row[0].is_null()) {
-    return Value::null();
-  }
   std::vector<types::Field> fields = types::record_fields(row[0]);
   return field_of_type(fields, row[1].as_int(), row.call.result_type.id).value;
 }
@@ -226,11 +215,15 @@ Value is_sampled(Row row) {
 
 Value first_argument(Row row) { return row[0]; }
 
+// The body of a strict one is never given a NULL.
 template <Value (*kBody)(Row)>
 types::Function of_row(const char* name, bool strict) {
-  return {.name = name, .strict = strict, .kernel = types::row_kernel([](Row row) {
-                                            return kBody(row);
-                                          })};
+  return {.name = name,
+          .strict = strict,
+          .kernel = strict ? types::row_kernel([](Row row) {
+            return row.has_null() ? Value::null() : kBody(row);
+          })
+                           : types::row_kernel([](Row row) { return kBody(row); })};
 }
 
 }  // namespace

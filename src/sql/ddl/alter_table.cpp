@@ -69,7 +69,7 @@ Pass pass_of(const alter::Action& action) {
 struct Agenda {
   void add(const alter::Action& action) { actions.emplace(pass_of(action), action); }
 
-  ColumnChanges columns;
+  ColumnChanges& columns;
   std::multimap<Pass, alter::Action> actions;
 };
 
@@ -238,21 +238,42 @@ class Alteration {
   Table& table_;
 };
 
-void alter_relation(Edit& edit, const Locked& target, std::span<const alter::Action> actions) {
+// For the table and each partition. A new type's values come from the row as it was before the
+// statement, and a drop in the table reaches its partitions at once.
+using FamilyChanges = std::map<Oid, ColumnChanges>;
+
+FamilyChanges prepare_new_types(Edit& edit, const Table& table,
+                                std::span<const alter::Action> actions) {
+  FamilyChanges prepared;
+  for (const alter::Action& action : actions) {
+    if (const auto* set_type = std::get_if<alter::SetType>(&action)) {
+      edit.lock_family(table.oid);
+      for (const CatalogPtr newest = edit.catalog();
+           const Table* member : catalog::family_of(*newest, table)) {
+        prepared.try_emplace(member->oid, edit, *member).first->second.prepare(*set_type);
+      }
+    }
+  }
+  return prepared;
+}
+
+void require_kind_for(const Locked& target, const alter::Action& action) {
+  const bool is_stored = target.index != catalog::kNoOid || target.table.is_materialized();
+  if (std::holds_alternative<alter::AttachPartition>(action)) {
+    require_kind(target, ast::ObjectKind::kIndex);
+  } else if (!(is_stored && std::holds_alternative<alter::SetStorage>(action)) &&
+             !std::holds_alternative<alter::SetOwner>(action)) {
+    require_kind(target, ast::ObjectKind::kTable);
+  }
+}
+
+// Gives the columns as they were once the new ones had been added.
+std::vector<Column> alter_relation(Edit& edit, const Locked& target,
+                                   std::span<const alter::Action> actions, FamilyChanges& changes) {
   edit.require_no_deferred_checks(target.table, "ALTER TABLE");
-  Agenda agenda{{edit, target.table}};
+  Agenda agenda{changes.try_emplace(target.table.oid, edit, target.table).first->second};
   std::vector<alter::Action> constraints;
   for (const alter::Action& action : actions) {
-    const bool is_stored = target.index != catalog::kNoOid || target.table.is_materialized();
-    if (std::holds_alternative<alter::AttachPartition>(action)) {
-      require_kind(target, ast::ObjectKind::kIndex);
-    } else if (!(is_stored && std::holds_alternative<alter::SetStorage>(action)) &&
-               !std::holds_alternative<alter::SetOwner>(action)) {
-      require_kind(target, ast::ObjectKind::kTable);
-    }
-    if (const auto* set_type = std::get_if<alter::SetType>(&action)) {
-      agenda.columns.prepare(*set_type);
-    }
     if (std::holds_alternative<alter::AddConstraint>(action)) {
       constraints.push_back(action);  // They come after those that are written on new columns.
     } else {
@@ -268,29 +289,34 @@ void alter_relation(Edit& edit, const Locked& target, std::span<const alter::Act
   };
   run_through(Pass::kColumn);
   agenda.columns.finish();
+  std::vector<Column> columns = edit.catalog()->table(target.table.oid).columns;
   for (const alter::Action& constraint : constraints) {
     agenda.add(constraint);
   }
   run_through(Pass::kRest);
+  changes.erase(target.table.oid);
+  return columns;
 }
 
-void alter_partitions(Edit& edit, const Table& before, std::span<const alter::Action> actions) {
+void alter_partitions(Edit& edit, const Table& before, std::span<const Column> columns,
+                      std::span<const alter::Action> actions, FamilyChanges& changes) {
   const CatalogPtr newest = edit.catalog();
-  const std::vector<alter::Action> inherited = inherited_actions(*newest, before, actions);
+  const std::vector<alter::Action> inherited = inherited_actions(*newest, before, columns, actions);
   for (const Oid oid : inherited.empty() ? std::vector<Oid>() : catalog::partitions_of(before)) {
     const Table partition = edit.lock(oid).value();
-    alter_relation(edit, {partition}, inherited);
+    const std::vector<Column> own = alter_relation(edit, {partition}, inherited, changes);
     if (partition.partitioning) {
-      alter_partitions(edit, partition, inherited);
+      alter_partitions(edit, partition, own, inherited, changes);
     }
   }
 }
 
-void alter_partitioned_table(Edit& edit, const Table& before, const ast::AlterTable& statement) {
+void alter_partitioned_table(Edit& edit, const Table& before, std::span<const Column> columns,
+                             const ast::AlterTable& statement, FamilyChanges& changes) {
   Table table = edit.lock(before.oid).value();
   require_keys_within_partitions(table);
   if (!statement.name.only) {
-    alter_partitions(edit, before, statement.actions);
+    alter_partitions(edit, before, columns, statement.actions, changes);
     follow_key_timings(edit, table.oid);
     return pass_down(edit, table.oid);
   }
@@ -358,10 +384,14 @@ void alter_table(Edit& edit, const ast::AlterTable& statement) {
   if (is_table) {
     require_allowed_in_tree(*edit.catalog(), target->table, statement);
   }
-  alter_relation(edit, *target, statement.actions);
+  for (const alter::Action& action : statement.actions) {
+    require_kind_for(*target, action);
+  }
+  FamilyChanges changes = prepare_new_types(edit, target->table, statement.actions);
+  const std::vector<Column> columns = alter_relation(edit, *target, statement.actions, changes);
   if (is_table && target->table.partitioning &&
       !std::holds_alternative<alter::DetachPartition>(statement.actions.front())) {
-    alter_partitioned_table(edit, target->table, statement);
+    alter_partitioned_table(edit, target->table, columns, statement, changes);
   }
 }
 

@@ -427,10 +427,6 @@ void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns col
       revalidate(edit, table, key, all_keys);
     }
   }
-  revalidate_keys_to(edit, table, columns, all_keys);
-}
-
-void revalidate_keys_to(Edit& edit, const Table& table, catalog::Columns columns, bool all_keys) {
   for (const Oid oid : table.referenced_by) {
     const Table child = edit.lock(oid).value();
     for (const ForeignKey& key : child.foreign_keys) {

@@ -21,8 +21,6 @@ void refresh_checks(Edit& edit, Table& table);
 // With `all_keys`, even the foreign keys that are NOT VALID.
 void revalidate_constraints(Edit& edit, const Table& table, catalog::Columns columns,
                             bool all_keys = false);
-// Only the foreign keys that refer to those columns.
-void revalidate_keys_to(Edit& edit, const Table& table, catalog::Columns columns, bool all_keys);
 
 // The name of the constraint, wherever it is kept, or null.
 std::string* find_constraint_name(Table& table, std::string_view name);

@@ -23,6 +23,8 @@ using catalog::ForeignKey;
 
 namespace {
 
+constexpr const char* kDropFromFarEnd = "First drop some of the objects that depend on it.";
+
 bool is_of_type(const Column& column, Oid type) {
   return types::object_of(column.type.id) == type || types::object_of(column.type.domain) == type;
 }
@@ -111,6 +113,7 @@ std::string Dropper::describe(const catalog::Routine& routine) const {
 }
 
 void Dropper::drop_routine(Oid oid) {
+  stack_.check(kDropFromFarEnd);
   if (const std::optional<catalog::Routine> routine = lock_routine(edit_, oid);
       routine && dropping_.insert(oid).second) {
     for (const catalog::EventTrigger& trigger : routine->event_triggers) {
@@ -140,20 +143,21 @@ void Dropper::drop_users(Oid object, const std::string& subject) {
             return std::vector<Oid>(view != nullptr && uses(*view) ? 1 : 0, oid);
           },
           subject);
-    } else if (!dropping_.contains(oid)) {
-      drop_uses_in(oid, object, subject);
+    } else if (!dropping_.contains(oid) && !drop_uses_in(oid, object, subject)) {
+      drop_relation(oid);
     }
   }
 }
 
-void Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
+// Its large frame must not be part of a chain of drops.
+[[gnu::noinline]] bool Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
   const std::optional<Table> before = edit_.lock(table);
   if (!before) {
-    return;
+    return true;
   }
   if (is_partitioned_by(*before, object)) {
     cascade_to(table, describe(*before), subject);
-    return drop_relation(table);
+    return false;
   }
   const auto depends = [&](const std::vector<Oid>& uses, const std::string& part) {
     const bool found = std::ranges::count(uses, object) != 0;
@@ -175,7 +179,7 @@ void Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
                 {types::object_of(column.type.id), types::object_of(column.type.domain)});
     if (!column.dropped && depends(uses, "column " + column.name)) {
       if (before->kind == TableKind::kDomain) {
-        return drop_relation(table);
+        return false;
       }
       drop_column(table, position);
     }
@@ -199,9 +203,11 @@ void Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
     }
   }
   edit_.save(shape);
+  return true;
 }
 
 void Dropper::drop_relation(Oid oid) {
+  stack_.check(kDropFromFarEnd);
   const std::optional<Table> table = edit_.lock(oid);
   if (!table || !dropping_.insert(oid).second) {
     return;

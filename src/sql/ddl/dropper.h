@@ -10,6 +10,7 @@
 #include <string>
 
 #include "sql/ddl/edit.h"
+#include "sql/plan/stack_limit.h"
 
 namespace baton::sql::ddl {
 
@@ -38,7 +39,8 @@ class Dropper {
   void leave_partition_tree(const Table& table, const std::string& subject);
   // Of an enum, a routine or a relation's row type.
   void drop_users(Oid object, const std::string& subject);
-  void drop_uses_in(Oid table, Oid object, const std::string& subject);
+  // False if the whole relation has to go.
+  bool drop_uses_in(Oid table, Oid object, const std::string& subject);
   std::string describe(const catalog::Routine& routine) const;
   void drop_views(Edit::Listing views, const std::string& subject);
   void drop_policies_reading(Oid table, ColumnPosition column, const std::string& subject);
@@ -50,6 +52,7 @@ class Dropper {
 
   Edit& edit_;
   bool cascade_;
+  plan::StackLimit stack_;  // No limit binds a chain of objects that depend on each other.
   absl::flat_hash_set<Oid> doomed_;
   absl::flat_hash_set<Oid> dropping_;  // Tables and routines can use each other in a circle.
 };

@@ -10,6 +10,7 @@
 #include "catalog/triggers.h"
 #include "runtime/task.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/nesting.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
 #include "sql/ddl/publications.h"
@@ -422,6 +423,7 @@ void Edit::save(Table& table) {
   if (context_.require_unused) {
     context_.require_unused(table);
   }
+  require_shallow_nesting(*catalog(), table);
   rely_on_objects(*this, table);
   keep_streams_right(*this, table);
   require_policies_hold(*catalog(), table);

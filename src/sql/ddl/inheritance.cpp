@@ -22,12 +22,12 @@ bool is_copy_of(const Table& table, const Index& index, const Table& parent, con
     return a.column.has_value() == b.column.has_value() &&
            (!a.column || table.columns[*a.column].name == parent.columns[*b.column].name) &&
            a.expression_sql == b.expression_sql && a.descending == b.descending &&
-           a.nulls_first == b.nulls_first;
+           a.nulls_first == b.nulls_first && a.tokens == b.tokens;
   };
   return std::ranges::equal(index.parts, model.parts, is_same_part) &&
          index.included == positions_in(table, parent, model.included) &&
-         index.unique == model.unique && index.timing == model.timing &&
-         index.nulls_distinct == model.nulls_distinct &&
+         index.unique == model.unique && index.is_exclusion() == model.is_exclusion() &&
+         index.timing == model.timing && index.nulls_distinct == model.nulls_distinct &&
          index.predicate_sql == model.predicate_sql &&
          (model.constraint == catalog::IndexConstraint::kNone ||
           index.constraint != catalog::IndexConstraint::kNone);

@@ -88,6 +88,19 @@ bool needs_partitions(const ast::alter::Action& action) {
                    alter::DropConstraint, alter::ValidateConstraint, alter::SetTiming>(action);
 }
 
+// Null unless the action drops a column's default, NOT NULL or expression.
+const std::string* column_that_loses_a_part(const ast::alter::Action& action) {
+  namespace alter = ast::alter;
+  using Name = const std::string*;
+  return std::visit(
+      bound::Overloaded{
+          [](const alter::SetDefault& each) { return each.value ? nullptr : &each.column; },
+          [](const alter::SetNotNull& each) { return each.not_null ? nullptr : &each.column; },
+          [](const alter::DropExpression& each) { return &each.column; },
+          [](const auto&) { return Name(); }},
+      action);
+}
+
 }  // namespace
 
 SqlError must_reach_partitions() {
@@ -120,17 +133,23 @@ void require_allowed_in_tree(const catalog::Catalog& catalog, const Table& table
 
 std::vector<ast::alter::Action> inherited_actions(const catalog::Catalog& catalog,
                                                   const Table& before,
+                                                  std::span<const Column> columns,
                                                   std::span<const ast::alter::Action> actions) {
   namespace alter = ast::alter;
   const Table& now = catalog.table(before.oid);
   std::vector<alter::Action> inherited;
-  for (std::size_t added = before.columns.size(); added < now.columns.size(); ++added) {
-    inherited.emplace_back(alter::AddColumn{
-        copy_column(catalog, now.columns[added], {.defaults = true, .generated = true})});
+  for (const Column& added : columns.subspan(before.columns.size())) {
+    inherited.emplace_back(
+        alter::AddColumn{copy_column(catalog, added, {.defaults = true, .generated = true})});
   }
-  std::ranges::copy_if(
-      actions, std::back_inserter(inherited),
-      is_any_of<alter::SetType, alter::SetDefault, alter::SetNotNull, alter::DropExpression>);
+  std::ranges::copy_if(actions, std::back_inserter(inherited), [&](const alter::Action& action) {
+    // The partitions have lost such a column already.
+    const std::string* name = column_that_loses_a_part(action);
+    const auto position = name != nullptr ? before.find_column(*name) : std::nullopt;
+    return is_any_of<alter::SetType, alter::SetDefault, alter::SetNotNull, alter::DropExpression>(
+               action) &&
+           !(position && columns[*position].dropped);
+  });
   for (const alter::Action& action : actions) {
     const auto* switched = std::get_if<alter::EnableTrigger>(&action);
     for (const catalog::Trigger& trigger : now.triggers) {
@@ -140,10 +159,9 @@ std::vector<ast::alter::Action> inherited_actions(const catalog::Catalog& catalo
       }
     }
   }
-  for (const ColumnPosition key :
-       now.declared_primary_key() != nullptr && before.declared_primary_key() == nullptr
-           ? catalog::Columns(now.declared_primary_key()->uses)
-           : catalog::Columns()) {
+  const Index* primary = now.declared_primary_key();
+  const bool is_new = primary != nullptr && before.find_index(primary->oid) == nullptr;
+  for (const ColumnPosition key : is_new ? catalog::Columns(primary->uses) : catalog::Columns()) {
     inherited.emplace_back(alter::SetNotNull{now.columns[key].name});
   }
   return inherited;

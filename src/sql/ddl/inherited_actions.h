@@ -11,8 +11,10 @@ void require_allowed_in_tree(const catalog::Catalog& catalog, const Table& table
                              const ast::AlterTable& statement);
 
 // For the partitions of a table that was `before` the actions, and is now as in the catalog.
+// `columns` are the table's as they were once the new ones had been added.
 std::vector<ast::alter::Action> inherited_actions(const catalog::Catalog& catalog,
                                                   const Table& before,
+                                                  std::span<const Column> columns,
                                                   std::span<const ast::alter::Action> actions);
 
 // Gives the partitions' copies of its foreign keys the timings that those have now.

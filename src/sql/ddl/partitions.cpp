@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/parent_check.h"
 #include "catalog/partition_hash.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/constraints.h"
@@ -10,6 +11,7 @@
 #include "sql/ddl/publications.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/row_cursor.h"
+#include "sql/ddl/table_data.h"
 #include "sql/ddl/triggers.h"
 #include "sql/exec/row_expression.h"
 
@@ -170,11 +172,9 @@ void list_partition(const catalog::Catalog& catalog, Partitioning& partitioning,
 }
 
 // Whether all the rows under `member` belong there, by the bounds that `parent` is to have.
-bool rows_belong(Edit& edit, const Table& parent, Oid member) {
-  hold_routines_of(edit, parent.partitioning->key);
+bool rows_belong(Edit& edit, const txn::View& view, const Table& parent, Oid member) {
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
-  const txn::View view = edit.transaction().newest_view();
   for (const Table* holder : catalog::family_of(*newest, newest->table(member))) {
     catalog::PartitionFinder finder(parent, *holder, &compiler);
     catalog::PartitionCheck above(*newest, parent, *holder, compiler);
@@ -188,6 +188,61 @@ bool rows_belong(Edit& edit, const Table& parent, Oid member) {
     }
   }
   return true;
+}
+
+// Its own queries will rely on the bounds, so they must hold in a fixed snapshot too.
+bool rows_belong(Edit& edit, const Table& parent, Oid member) {
+  hold_routines_of(edit, parent.partitioning->key);
+  txn::Transaction& transaction = edit.transaction();
+  if (!rows_belong(edit, transaction.newest_view(), parent, member)) {
+    return false;
+  }
+  if (edit.has_fixed_snapshot() &&
+      !rows_belong(edit, transaction.begin_statement(txn::Transaction::Intent::kWrite), parent,
+                   member)) {
+    throw rows_changed(edit.catalog()->table(member));
+  }
+  return true;
+}
+
+// Only the keys that leave count. The child may have other orphans, under a key that is deferred or
+// NOT VALID.
+void require_no_child_of(Edit& edit, const catalog::Catalog& catalog, const Table& leaving,
+                         const Table& child, const catalog::ForeignKey& key) {
+  absl::flat_hash_set<TreeId> trees;
+  for (const Table* member : catalog::family_of(catalog, leaving)) {
+    trees.insert(catalog::part_of_index(catalog, *member, key.parent_index)->tree);
+  }
+  const txn::View view = edit.transaction().newest_view();
+  catalog::ParentFinder parents(catalog, key);
+  std::vector<types::Value> values;
+  std::string unused;
+  for (RowCursor rows(view, child, key.columns); rows.next();) {
+    const auto place = catalog::gather_key(key.columns, rows.decode(), values) == 0
+                           ? parents.locate(values)
+                           : std::nullopt;
+    if (place && trees.contains(place->first) && view.read(place->first, place->second, unused)) {
+      throw SqlError(sqlstate::kForeignKeyViolation,
+                     R"(removing partition "{}" violates foreign key constraint "{}")",
+                     leaving.name, key.name)
+          .with_detail(fmt::format("A key is still referenced from table \"{}\".", child.name));
+    }
+  }
+}
+
+void require_no_children(Edit& edit, const Table& leaving) {
+  const CatalogPtr newest = edit.catalog();
+  for (const Table* referenced :
+       catalog::lineage_of(*newest, newest->table(leaving.partition_of))) {
+    for (const Oid oid : referenced->referenced_by) {
+      for (const Table child = edit.lock(oid).value();
+           const catalog::ForeignKey& key : child.foreign_keys) {
+        if (key.parent == referenced->oid) {
+          require_no_child_of(edit, *newest, leaving, child, key);
+        }
+      }
+    }
+  }
 }
 
 void require_rows_belong(Edit& edit, const Table& parent, const Table& partition) {
@@ -378,6 +433,11 @@ void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName&
   }
   edit.lock_family(named.oid);
   Table partition = edit.lock(named.oid).value();
+  for (const CatalogPtr newest = edit.catalog();
+       const Table* member : catalog::family_of(*newest, partition)) {
+    edit.require_no_deferred_checks(*member, "DETACH PARTITION");
+  }
+  require_no_children(edit, partition);
   unlist_partition(edit, partition);
   partition.partition_of = catalog::kNoOid;
   partition.bound = {};
@@ -392,10 +452,6 @@ void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName&
   edit.save(partition);
   pass_down(edit, partition.oid);
   inherit_listings(edit, partition.oid);
-  const CatalogPtr after = edit.catalog();
-  for (const Table* referenced : catalog::lineage_of(*after, after->table(parent.oid))) {
-    revalidate_keys_to(edit, *referenced, referenced->live_columns(), true);
-  }
 }
 
 }  // namespace baton::sql::ddl

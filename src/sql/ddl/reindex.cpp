@@ -4,6 +4,7 @@
 #include <set>
 
 #include "catalog/named_objects.h"
+#include "catalog/partitions.h"
 #include "catalog/routine_reach.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/routines.h"
@@ -55,9 +56,18 @@ void hold_routines_of(Edit& edit, const Index& index) {
 void reindex(Edit& edit, const ast::Reindex& statement) {
   const Locked target = edit.lock(statement.name, false).value();
   require_kind(target, statement.kind);
-  rebuild(edit, target.table, [&](const Index& index) {
-    return target.index == catalog::kNoOid || index.oid == target.index;
-  });
+  edit.lock_family(target.table.oid);
+  const CatalogPtr newest = edit.catalog();
+  for (const Table* member : catalog::family_of(*newest, target.table)) {
+    const Index* part = catalog::part_of_index(*newest, *member, target.index);
+    rebuild(edit, *member, [&](const Index& index) {
+      // One that was made ON ONLY its table becomes valid as its parts are attached.
+      const bool awaits_parts =
+          member->partitioning && !index.readable && index.fault == catalog::IndexFault::kNone;
+      return !awaits_parts &&
+             (target.index == catalog::kNoOid || (part != nullptr && index.oid == part->oid));
+    });
+  }
 }
 
 // Locking a caller waits for any index on it that is being made.

@@ -37,13 +37,6 @@ txn::TreeKind tree_kind_of(const Table& table) {
   return table.is_temporary() ? txn::TreeKind::kPrivate : txn::TreeKind::kLogged;
 }
 
-SqlError rows_changed(const Table& table) {
-  return SqlError(sqlstate::kSerializationFailure,
-                  "could not serialize access due to concurrent update")
-      .with_detail(fmt::format("Rows of \"{}\" changed after this transaction took its snapshot.",
-                               table.name));
-}
-
 // `check` is called for each piece of the table, perhaps on another fiber.
 void check_rows(Edit& edit, const txn::View& view, const Table& table, catalog::Columns columns,
                 bool shared, absl::FunctionRef<void(RowCursor&, const txn::View&)> check) {
@@ -378,6 +371,13 @@ void forget_old_layouts(Table& table) {
 }
 
 }  // namespace
+
+SqlError rows_changed(const Table& table) {
+  return SqlError(sqlstate::kSerializationFailure,
+                  "could not serialize access due to concurrent update")
+      .with_detail(fmt::format("Rows of \"{}\" changed after this transaction took its snapshot.",
+                               table.name));
+}
 
 void renew_storage(Edit& edit, Table& table) {
   drop_storage(edit, table);

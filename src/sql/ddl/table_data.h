@@ -44,6 +44,9 @@ inline void rewrite_table(Edit& edit, const Table& old, Table& table) {
   rewrite_table(edit, old, table, {old});
 }
 
+// For a rule that the newest rows obey, and those of a fixed snapshot do not.
+SqlError rows_changed(const Table& table);
+
 // These throw if a row breaks the constraint.
 void validate_not_null(Edit& edit, const Table& table, ColumnPosition column);
 void validate_check(Edit& edit, const Table& table, const catalog::Check& check);

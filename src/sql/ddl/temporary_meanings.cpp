@@ -1,6 +1,7 @@
 #include "sql/ddl/temporary_meanings.h"
 
 #include "catalog/named_objects.h"
+#include "catalog/partitions.h"
 #include "catalog/routine_reach.h"
 #include "sql/ddl/edit.h"
 
@@ -83,13 +84,15 @@ void note_meanings(const Table& temporary, const catalog::Catalog& catalog,
 
 void require_same_meanings(const Table& temporary, const catalog::Catalog& catalog,
                            catalog::TemporaryShapes& shapes) {
-  visit_meanings(temporary, catalog, [&](std::size_t part, std::size_t meaning, const char* hint) {
-    if (shapes.first_meaning(temporary.oid, part, meaning) != meaning) {
-      throw SqlError(sqlstate::kInvalidObjectDefinition,
-                     "another session has changed something that \"{}\" uses", temporary.name)
-          .with_hint(hint);
-    }
-  });
+  for (const Table* member : catalog::family_of(catalog, temporary)) {
+    visit_meanings(*member, catalog, [&](std::size_t part, std::size_t meaning, const char* hint) {
+      if (shapes.first_meaning(member->oid, part, meaning) != meaning) {
+        throw SqlError(sqlstate::kInvalidObjectDefinition,
+                       "another session has changed something that \"{}\" uses", member->name)
+            .with_hint(hint);
+      }
+    });
+  }
 }
 
 }  // namespace baton::sql::ddl

@@ -93,6 +93,19 @@ void define_condition(Edit& edit, const Table& table, Trigger& trigger, const as
   catalog::merge_columns(trigger.uses, condition.columns);
 }
 
+// Otherwise a partition's copy stays on or off whatever becomes of its model.
+void reset_copies(Edit& edit, const Table& table, const Trigger& model) {
+  for (const Oid oid : catalog::partitions_of(table)) {
+    Table partition = edit.lock(oid).value();
+    if (const auto copy = std::ranges::find(partition.triggers, model.oid, &Trigger::inherits);
+        copy != partition.triggers.end()) {
+      copy->state = model.state;
+      edit.save(partition);
+      reset_copies(edit, partition, *copy);
+    }
+  }
+}
+
 void save_in_order(Edit& edit, Table& table) {
   std::ranges::sort(table.triggers, {}, &Trigger::name);
   edit.save(table);
@@ -152,6 +165,7 @@ void create_trigger(Edit& edit, const ast::CreateTrigger& statement) {
     trigger.oid = same->oid;
     trigger.comment = same->comment;
     *same = std::move(trigger);
+    reset_copies(edit, table, *same);
   } else {
     throw duplicate_trigger(table, trigger.name);
   }

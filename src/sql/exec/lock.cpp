@@ -100,6 +100,9 @@ class Lock final : public Operator {
       return true;
     }
     const catalog::Table& table = holder(target, row);
+    if (&table != step_.recheck.tables[target]->table) {
+      state_.context->session.require_same_partition(*state_.plan->catalog, table);
+    }
     const auto [column, mode, policy] = step_.targets[target];
     key = unpack_entry(row).key;
     txn::Outcome outcome = state_.transaction().lock(state_.view(), table.tree, key, mode, policy,

@@ -53,7 +53,7 @@ class Window final : public Operator {
   Batch produce(std::size_t wanted) override {
     output_.reserve(wanted);
     std::size_t count = 0;
-    while (count < wanted && make_ready()) {
+    while (count < wanted && make_ready(wanted - count)) {
       const Batch rows = reader_.read(partition_, position_.row,
                                       std::min(wanted - count, ready_rows() - position_.row));
       for (std::size_t i = 0; i < rows.rows && !is_cut_short_; ++i, ++count, ++position_.row) {
@@ -96,7 +96,8 @@ class Window final : public Operator {
   }
 
   // Makes the current row one of those. Returns false at the end.
-  bool make_ready() {
+  bool make_ready(std::size_t wanted) {
+    rows_to_read_ = step_.reach && state_.plan->is_volatile ? wanted : kBatchRows;
     if (is_cut_short_ && step_.partition.empty()) {
       return false;
     }
@@ -146,7 +147,7 @@ class Window final : public Operator {
 
   bool has_unread() {
     if (unread_row_ == unread_.rows) {
-      unread_ = input().next(kBatchRows);
+      unread_ = input().next(rows_to_read_);
       unread_row_ = 0;
       if (unread_) {
         begins_partition_ = partition_key_.advance(unread_);
@@ -171,6 +172,7 @@ class Window final : public Operator {
   bool is_whole_ = true;       // No more of the partition is to come.
   bool is_cut_short_ = false;  // Its rank has passed the limit.
   std::deque<WindowCall> calls_;
+  std::size_t rows_to_read_ = kBatchRows;  // At a time.
   Batch unread_;
   std::size_t unread_row_ = 0;
   const bool* begins_partition_ = nullptr;  // These two are for each row of that batch.

@@ -230,7 +230,8 @@ bool are_distinct_already(const bound::Rel& rel, ColumnSet columns) {
   }
   const auto* scan = rel.as<bound::Scan>();
   const catalog::Index* key = scan != nullptr ? scan->table->primary_key() : nullptr;
-  return key != nullptr && std::ranges::all_of(key->parts, [&](const catalog::IndexPart& part) {
+  return key != nullptr && !scan->table->has_doubtful_key() &&
+         std::ranges::all_of(key->parts, [&](const catalog::IndexPart& part) {
            return columns.contains(scan->columns[*part.column]);
          });
 }
@@ -363,7 +364,8 @@ NodePtr Planner::plan_op(const bound::Aggregate& aggregate, Request request) {
     columns = step.keys;
     groups += aggregate.grouping_sets.size();
   } else if (step.keys.empty() && reads_indexed_tables(*aggregate.input) &&
-             !usage_of(*aggregate.input).is_volatile) {
+             (step.calls.size() == 1 || !usage_of(*aggregate.input).is_volatile)) {
+    // Each call would have a scan of its own, so two would copy a volatile condition.
     for (const AggregateCall& call : step.calls) {
       columns.push_back(call.id);
     }
@@ -445,10 +447,7 @@ NodePtr Planner::plan_op(const bound::Window& window, Request request) {
   }
   order.insert(order.end(), window.order.begin(), window.order.end());
   below.needed = needed | operands.columns() | columns_of(order);
-  // Rows that a volatile call makes are all made, whether or not they are read.
-  if (usage_of(*operands.input()).is_volatile) {
-    step.reach.reset();
-  } else {
+  if (!usage_of(*operands.input()).is_volatile) {
     limit_rank(request.filters, step);
   }
   double last_rank = kAllRows;

@@ -131,6 +131,7 @@ const bound::Scan& Planner::scan_of_partition(const bound::Scan& parent, Oid par
 }
 
 NodePtr Planner::plan_partitions(const bound::Scan& scan, Request request) {
+  stack_.check();
   const catalog::Table& table = *scan.table;
   Conditions unused = request.filters;
   TableScan keys = *KeyMatcher(*this, scan, table.partitioning->key).match(unused, false);

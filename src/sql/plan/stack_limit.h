@@ -10,10 +10,9 @@ namespace baton::sql::plan {
 // This measures from where it is made, and leaves the rest of a fiber's stack for one such level.
 class StackLimit {
  public:
-  void check() const {
+  void check(const char* hint = "Store some of the query's steps in tables.") const {
     if (start_ - here() > kBytes) [[unlikely]] {
-      throw SqlError(sqlstate::kStatementTooComplex, "stack depth limit exceeded")
-          .with_hint("Store some of the query's steps in tables.");
+      throw SqlError(sqlstate::kStatementTooComplex, "stack depth limit exceeded").with_hint(hint);
     }
   }
 

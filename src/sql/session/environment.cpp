@@ -248,6 +248,12 @@ void Environment::authorize(const plan::Plan& plan, AssumedRoles roles) {
       }
     }
   }
+  for (const catalog::Oid reached : plan.written_tables) {
+    if (catalog::is_temporary(reached) && std::ranges::count(plan.target_tables, reached) == 0)
+        [[unlikely]] {
+      ddl::require_same_meanings(plan.catalog->table(reached), *plan.catalog, catalogs.temporary());
+    }
+  }
 }
 
 // The error names only the table that has the constraint, but a foreign key's may show a parent's

@@ -70,6 +70,13 @@ Text view_definition(const Call& call, Oid oid) {
                                                     : std::nullopt;
 }
 
+Text bound_definition(const Call& call, Oid oid) {
+  const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
+  return table != nullptr && table->partition_of != catalog::kNoOid
+             ? Text(definitions(call, false).partition_bound(*table, call.context))
+             : std::nullopt;
+}
+
 Text comment_on(const Call& call, Oid oid, int column) {
   const std::string_view text = find_comment(host_of(call).statement_catalog(), oid, column);
   return text.empty() ? std::nullopt : Text(text);
@@ -95,8 +102,7 @@ void add_with_pretty(types::Registry& registry, std::string_view name,
 void add_absent_kinds(types::Registry& registry) {
   const auto nothing = [](Oid /*oid*/) { return Value::null(); };
 
-  for (const char* name : {"pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
-                           "pg_get_statisticsobjdef_columns"}) {
+  for (const char* name : {"pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns"}) {
     registry.function(name, {kOid}, kText, nothing).stable();
   }
   registry.function("shobj_description", {kOid, kName}, kText, nothing).stable();
@@ -108,12 +114,20 @@ void add_definition_functions(types::Registry& registry) {
   registry.function("format_type", {kOid, kInt4}, kText, [](Row row) { return type_name(row); })
       .stable();
   add_with_pretty(registry, "pg_get_expr", {kNodeTree, kOid}, [](Row row, bool pretty) {
-    const catalog::Table* table = host_of(row.call).statement_catalog().find_table(row[1].as_int());
-    return row[0].as_bytes() == kPartitionBoundMark && table != nullptr &&
-                   table->partition_of != catalog::kNoOid
-               ? definitions(row.call, pretty).partition_bound(*table, row.call.context)
-               : definitions(row.call, pretty).expression(row[0].as_bytes());
+    const Oid partition = marked_partition(row[0].as_bytes());
+    return partition != catalog::kNoOid
+               ? bound_definition(row.call, partition)
+               : Text(definitions(row.call, pretty).expression(row[0].as_bytes()));
   });
+  registry
+      .function("pg_get_partition_constraintdef", {kOid}, kText,
+                [](const Call& call, Oid oid) {
+                  const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
+                  return table != nullptr
+                             ? definitions(call, false).partition_constraint(*table, call.context)
+                             : std::nullopt;
+                })
+      .stable();
   add_with_pretty(registry, "pg_get_constraintdef", {kOid}, [](Row row, bool pretty) {
     return constraint_definition(row.call, row[0].as_int(), pretty);
   });

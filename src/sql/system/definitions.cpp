@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/bytes.h"
 #include "catalog/extensions.h"
 #include "sql/bind/definition.h"
 #include "sql/ddl/indexes.h"
@@ -85,26 +84,6 @@ bool is_wrapped(const ast::Expr& expr) {
          expr.as<ast::Between>();
 }
 
-std::string bound_text(const catalog::BoundValue& bound, types::TypeId type,
-                       const types::Context& printing) {
-  using Kind = catalog::BoundValue::Kind;
-  if (bound.kind != Kind::kValue) {
-    return bound.kind == Kind::kMinimum ? "MINVALUE" : "MAXVALUE";
-  }
-  ByteReader in(bound.packed);
-  const types::Value value = types::unpack_value(in);
-  if (value.is_null()) {
-    return "NULL";
-  }
-  if (type == types::TypeId::kBool) {
-    return value.as_bool() ? "true" : "false";
-  }
-  const std::string text = types::to_text(value, type, printing);
-  const bool reads_back = type == types::TypeId::kInt4 ||
-                          (type == types::TypeId::kNumeric && text.find('.') != text.npos);
-  return reads_back && !text.starts_with('-') ? text : types::quote_literal(text);
-}
-
 }  // namespace
 
 std::vector<catalog::IndexPart> listed_parts(catalog::Relation index) {
@@ -125,29 +104,6 @@ std::string index_expressions(const catalog::Index& index) {
   }
   const std::string list = fmt::to_string(fmt::join(expressions, ", "));
   return expressions.size() > 1 ? "ROW(" + list + ")" : list;
-}
-
-std::string Definitions::partition_bound(const catalog::Table& partition,
-                                         const types::Context& printing) const {
-  const catalog::PartitionBound& bound = partition.bound;
-  const std::vector<catalog::IndexPart>& parts =
-      catalog_.table(partition.partition_of).partitioning->key.parts;
-  const auto list = [&](const std::vector<catalog::BoundValue>& values) {
-    std::vector<std::string> texts;
-    texts.reserve(values.size());
-    for (const catalog::BoundValue& value : values) {
-      texts.push_back(bound_text(value, parts[texts.size() % parts.size()].type.id, printing));
-    }
-    return fmt::format("({})", fmt::join(texts, ", "));
-  };
-  if (bound.modulus != 0) {
-    return fmt::format("FOR VALUES WITH (modulus {}, remainder {})", bound.modulus,
-                       bound.remainder);
-  }
-  if (bound.to.empty()) {
-    return bound.is_default() ? "DEFAULT" : "FOR VALUES IN " + list(bound.from);
-  }
-  return fmt::format("FOR VALUES FROM {} TO {}", list(bound.from), list(bound.to));
 }
 
 std::string Definitions::expression(std::string_view sql) const {

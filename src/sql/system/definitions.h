@@ -3,6 +3,7 @@
 // finds it.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,8 +19,10 @@ std::vector<catalog::IndexPart> listed_parts(catalog::Relation index);
 // As pg_index.indexprs has them.
 std::string index_expressions(const catalog::Index& index);
 
-// What pg_class.relpartbound holds. pg_get_expr prints the bound of the table that it is given.
-inline constexpr std::string_view kPartitionBoundMark = "{PARTITIONBOUNDSPEC}";
+// What pg_class.relpartbound holds, which is empty for any other table than a partition. The second
+// gives the partition back, or no OID for any other text.
+std::string bound_mark(const catalog::Table& table);
+catalog::Oid marked_partition(std::string_view text);
 
 class Definitions {
  public:
@@ -35,6 +38,9 @@ class Definitions {
   std::string view(const catalog::Table& view) const;
   std::string partition_bound(const catalog::Table& partition,
                               const types::Context& printing) const;
+  // Nothing if any row may be in it.
+  std::optional<std::string> partition_constraint(const catalog::Table& partition,
+                                                  const types::Context& printing) const;
   std::string qualified_name(const catalog::Table& table) const;
 
  private:

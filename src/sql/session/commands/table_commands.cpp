@@ -55,18 +55,24 @@ std::vector<Lockable> find_tables(Environment& env, const ast::QualifiedName& na
   env.authority().require(*catalog->find_schema(named.schema), catalog::kUsage);
   env.authority().require(named, wanted);
   const catalog::Rights& rights = env.authority().rights();
+  // Writers use the newest partitions, whichever the snapshot has.
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  const auto latest = [&](catalog::Oid oid) -> const catalog::Catalog& {
+    return newest->find_table(oid) != nullptr ? *newest : *catalog;
+  };
   std::vector<Lockable> found{{named.oid, named.name}};
   absl::flat_hash_set<catalog::Oid> seen{named.oid};
   for (std::size_t next = 0; next < found.size(); ++next) {
-    const catalog::Table& view = catalog->table(found[next].oid);
-    for (const catalog::Oid partition : catalog::partitions_of(view)) {
+    const catalog::Oid oid = found[next].oid;
+    for (const catalog::Oid partition : catalog::partitions_of(latest(oid).table(oid))) {
       if (!name.only && seen.insert(partition).second) {
-        found.push_back({partition, catalog->table(partition).name});
+        found.push_back({partition, latest(partition).table(partition).name});
       }
     }
-    if (view.kind != catalog::TableKind::kView) {
+    if (latest(oid).table(oid).kind != catalog::TableKind::kView) {
       continue;
     }
+    const catalog::Table& view = catalog->table(oid);
     for (const catalog::Oid read : relations_read_by(view, *catalog)) {
       const catalog::Table* table = catalog->find_table(read);
       if (table == nullptr ||
@@ -81,7 +87,8 @@ std::vector<Lockable> find_tables(Environment& env, const ast::QualifiedName& na
   }
   // Whoever writes through a partitioned table locks only that.
   for (std::size_t next = 0; mode >= Mode::kShare && next < found.size();) {
-    const auto lineage = catalog::lineage_of(*catalog, catalog->table(found[next].oid));
+    const catalog::Oid oid = found[next].oid;
+    const auto lineage = catalog::lineage_of(latest(oid), latest(oid).table(oid));
     if (lineage.size() > 1 && seen.insert(lineage[1]->oid).second) {
       found.insert(found.begin() + next, {lineage[1]->oid, lineage[1]->name});
     } else {
