@@ -113,6 +113,24 @@ void Conversation::as_idle_time(Wait wait) {
   wait();
 }
 
+// Every wait for the client's next message. It sends notifications as they come, if it has any.
+template <typename Wait>
+void Conversation::while_listening(sql::Notifications* notifications, Wait wait) {
+  ignoring_cancel([&] {
+    if (notifications != nullptr) [[unlikely]] {
+      do {
+        write_notifications(*notifications);
+        channel_.flush();
+      } while (!notifications->listener()->start_interrupting());
+    }
+    wait();
+  });
+  if (notifications != nullptr) [[unlikely]] {
+    notifications->listener()->stop_interrupting();
+    runtime::Task::current().discard_interrupt();
+  }
+}
+
 // An error would be taken to mean that nothing happened.
 void Conversation::run() {
   try {
@@ -134,7 +152,9 @@ void Conversation::serve() {
     if (channel_.has_message()) {
       read();
     } else {
-      as_idle_time([&] { ignoring_cancel(read); });
+      // The rest of a failed COPY, or a lone Flush, leaves the session with nothing under way.
+      const bool is_idle = channel_.is_flushed() && !skipping_to_sync_;
+      as_idle_time([&] { while_listening(is_idle ? session_.notifications() : nullptr, read); });
     }
     if (message->type == 'X') {
       return;
@@ -292,18 +312,7 @@ void Conversation::become_ready() {
   if (request_began_ != Deadline{}) {
     traffic_.count_request(Clock::now() - request_began_);
   }
-  ignoring_cancel([&] {
-    if (notifications != nullptr) [[unlikely]] {
-      do {
-        write_notifications(*notifications);
-        channel_.flush();
-      } while (!notifications->listener()->start_interrupting());
-    }
-    channel_.await_input();
-  });
-  if (notifications != nullptr) [[unlikely]] {
-    notifications->listener()->stop_interrupting();
-  }
+  while_listening(notifications, [&] { channel_.await_input(); });
   request_began_ = Clock::now();
   prefetch_for_request(*this);
   session_.end_idle();

@@ -31,6 +31,8 @@ class Conversation {
   void flush_as_idle_time();
   void flush_between_steps();
   void write_notifications(sql::Notifications& notifications);
+  template <typename Wait>
+  void while_listening(sql::Notifications* notifications, Wait wait);
   void end_answer(sql::Notifications* notifications);
   void become_ready();
   void look_ahead();

@@ -310,6 +310,7 @@ void SlotClaim::hand_over(Lsn confirmed, Lsn restart) {
   txn::Slot& held = user_.held_.try_emplace(slot_.id, request(Kind::kRelease)).first->second.slot;
   held.confirmed = std::max(held.confirmed, confirmed);
   held.restart = std::max(held.restart, restart);
+  ++user_.reads_;
   released_ = true;
 }
 

@@ -25,6 +25,18 @@ struct ConsumersWord {
 
 class SlotUser {
  public:
+  // While it lives a commit consumes nothing, since rows that were read have yet to be worked on.
+  class [[nodiscard]] Unfinished {
+   public:
+    explicit Unfinished(SlotUser& user) : user_(user) { ++user.unfinished_; }
+    Unfinished(const Unfinished&) = delete;
+    Unfinished& operator=(const Unfinished&) = delete;
+    ~Unfinished() { --user_.unfinished_; }
+
+   private:
+    SlotUser& user_;
+  };
+
   SlotUser(txn::Store& store, std::int32_t pid) : store_(store), pid_(pid) {}
   SlotUser(const SlotUser&) = delete;
   SlotUser& operator=(const SlotUser&) = delete;
@@ -49,7 +61,12 @@ class SlotUser {
   using Mark = std::map<Lsn, txn::SlotRequest>;
   Mark mark() const { return held_; }
   void rollback_to(const Mark& mark);
-  void end_transaction(bool committed) { release_held(committed); }
+  void end_transaction(bool committed) {
+    if (!committed || unfinished_ == 0) {
+      release_held(committed);
+    }
+  }
+  std::uint64_t reads() const { return reads_; }  // That have been handed over, ever.
   // Whether a slot has been made, moved or dropped since the last call. No error could undo that.
   bool take_news() { return std::exchange(has_news_, false); }
 
@@ -64,6 +81,8 @@ class SlotUser {
   const std::int32_t pid_;
   bool has_temporary_ = false;
   bool has_news_ = false;
+  int unfinished_ = 0;
+  std::uint64_t reads_ = 0;
   std::map<Lsn, txn::SlotRequest> held_;  // By ID: the releases of claims that were handed over.
 };
 

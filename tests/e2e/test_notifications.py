@@ -114,6 +114,16 @@ def test_renewing_a_channel_in_one_transaction_leaves_no_gap(standalone):
         assert own.after("UNLISTEN *; LISTEN paid; COMMIT") == ["meanwhile"]
 
 
+def test_the_rest_of_a_failed_copy_leaves_a_listener_listening(standalone):
+    with standalone.connect() as session:
+        own = Listener(session, "CREATE TABLE t (n int); LISTEN paid")
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation):
+            with session.cursor().copy("COPY t FROM STDIN") as copy:
+                copy.write("bad\n" + "1\n" * 200_000)
+        standalone.psql("NOTIFY paid, 'a'")
+        assert own.next() == "a"
+
+
 def test_listeners_that_stop_reading_are_ended_before_one_that_keeps_up(standalone):
     send = "SELECT count(pg_notify(%s, rpad(i::text, 7900))) FROM generate_series(1, %s::int) i"
     writing = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"

@@ -123,6 +123,19 @@ def test_a_restore_runs_a_tables_functions_as_its_owner(standalone, start_cluste
     assert copy.rows("TABLE s.t") == [(1,)]
 
 
+def test_a_session_with_no_search_path_shares_no_declarations(standalone):
+    standalone.psql("""
+        CREATE TABLE t (n int);
+        CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql
+          AS 'DECLARE r t%ROWTYPE; BEGIN RETURN r.n; END'""")
+    standalone.psql("ALTER ROLE CURRENT_USER SET search_path = ''")
+    for _ in range(64):  # So that every worker has it.
+        standalone.rows("SELECT public.f() FROM set_config('search_path', 'public, s' || "
+                        "pg_backend_pid(), false)")
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        standalone.rows("SELECT public.f()")
+
+
 def test_calls_do_not_keep_dropped_definitions_in_memory(start_cluster):
     node = start_cluster(replicas=0, memory="64MB")
     with node.connect() as session:

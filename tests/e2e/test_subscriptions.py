@@ -305,6 +305,20 @@ def test_a_transaction_can_be_skipped(standalone, publisher):
                               FROM pg_stat_subscription_stats, pg_subscription""") == [(1, "0/0")]
 
 
+@pytest.mark.parametrize("code", ["57014", "40001"])
+def test_a_triggers_error_is_not_taken_for_a_passing_one(standalone, postgres, code):
+    follow(standalone, postgres, options="disable_on_error")
+    standalone.psql(f"""
+        CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$
+          BEGIN RAISE SQLSTATE '{code}'; END $$;
+        CREATE TRIGGER refuse BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION refuse();
+        ALTER TABLE t ENABLE ALWAYS TRIGGER refuse""")
+    postgres.psql("INSERT INTO t VALUES (1)")
+    assert await_error(standalone, code)[0] is not None
+    wait_until(lambda: standalone.rows("SELECT FROM pg_subscription WHERE NOT subenabled"),
+               "it is disabled")
+
+
 def test_tables_may_be_laid_out_otherwise_here(standalone, postgres):
     postgres.psql("""
         CREATE TABLE t (id int PRIMARY KEY, part int, place int, hidden text);

@@ -39,7 +39,12 @@ void require_in_snapshot(Edit& edit, const EnumType& type) {
     return;
   }
   const EnumType* seen = edit.context().session.snapshot_catalog()->find_enum(type.oid);
-  if (seen == nullptr || seen->schema != type.schema || seen->name != type.name) {
+  const auto keeps_name = [&](const types::EnumLabel& label) {
+    const auto now = std::ranges::find(type.labels, label.oid, &types::EnumLabel::oid);
+    return now != type.labels.end() && now->text == label.text;
+  };
+  if (seen == nullptr || seen->schema != type.schema || seen->name != type.name ||
+      !std::ranges::all_of(seen->labels, keeps_name)) {
     throw catalog::outdated_shape(type.name);
   }
   edit.require_schema_in_snapshot(type.schema);

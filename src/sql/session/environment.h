@@ -67,6 +67,7 @@ class Environment final : public system::Host,
 
   txn::View open_view(txn::Transaction::Intent intent) {
     block.mark_as_queried();
+    frame_->forget_later_catalog();
     return transaction.begin_statement(intent);
   }
   // The innermost one, and a new one inside that.
@@ -132,6 +133,9 @@ class Environment final : public system::Host,
   void notice(const SqlError& notice);
 
   const catalog::Catalog& statement_catalog() override { return *frame_->catalog(catalogs); }
+  const catalog::Catalog& catalog_of_names() override {
+    return frame_->later_catalog() != nullptr ? *frame_->later_catalog() : statement_catalog();
+  }
   types::Value fit_domain(types::Value value, types::Type type, types::Context& context) override {
     return domain_checks_.fit(*this, value, type, context);
   }

@@ -99,7 +99,8 @@ class Session {
 
   // Null inside a transaction, and unless it listens.
   Notifications* notifications() {
-    return env_.notifications.listener() != nullptr && status() == TransactionStatus::kIdle
+    return env_.notifications.listener() != nullptr && status() == TransactionStatus::kIdle &&
+                   !env_.block.is_active()
                ? &env_.notifications
                : nullptr;
   }

@@ -97,12 +97,12 @@ std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
   if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
     return "array_in";
   }
-  return name_of_object(kind, oid, catalog, facts().search_path());
+  return name_of_object(kind, oid, catalog_of_names(), facts().search_path());
 }
 
 types::Oid Host::object_oid(TypeId kind, std::string_view name) {
   if (kind == TypeId::kRegClass) {
-    const catalog::Catalog& catalog = statement_catalog();
+    const catalog::Catalog& catalog = catalog_of_names();
     const types::Oid oid = resolve_regclass(without_database(name, facts().database_name()),
                                             catalog, facts().search_path());
     if (!is_oid_text(name) && !facts().may_name_any_relation()) {

@@ -54,6 +54,7 @@ class [[nodiscard]] StatementFrame {
     if (outer_ != nullptr) {
       view_ = outer_->view_;
       catalog_ = outer_->catalog_;
+      later_catalog_ = outer_->later_catalog_;
       depth_ = outer_->depth_ + 1;
       outer_change_ = std::max(outer_->outer_change_, outer_->schema_change);
       altered_tables = outer_->altered_tables;
@@ -80,7 +81,20 @@ class [[nodiscard]] StatementFrame {
   const catalog::Catalog* chosen_catalog() const {
     return (catalog_ != nullptr ? catalog_->get() : nullptr);
   }
-  void use_newest_catalog() { catalog_ = nullptr; }
+  // For names alone. Null unless a volatile call has ended with a later schema than the view's.
+  const catalog::Catalog* later_catalog() const { return later_catalog_.get(); }
+  void show_changes_to_caller(catalog::Session& catalogs) {
+    catalog::CatalogPtr& later = outer_->later_catalog_;
+    if (outer_->view_ != nullptr &&
+        !catalogs.is_current(later ? later.get() : outer_->chosen_catalog())) [[unlikely]] {
+      later = catalogs.snapshot_catalog();
+    }
+  }
+  void forget_later_catalog() { later_catalog_.reset(); }
+  void use_newest_catalog() {
+    catalog_ = nullptr;
+    later_catalog_.reset();
+  }
   // Copies the pointer only if it must, since all cores share its count.
   void use_catalog(const catalog::CatalogPtr& catalog) {
     if (catalog_ == nullptr || *catalog_ != catalog) {
@@ -88,6 +102,7 @@ class [[nodiscard]] StatementFrame {
         own_catalog_ = catalog;
       }
       catalog_ = &own_catalog_;
+      later_catalog_.reset();
     }
   }
 
@@ -119,6 +134,7 @@ class [[nodiscard]] StatementFrame {
   const std::vector<catalog::Oid>* written_tables_ = nullptr;
   const catalog::CatalogPtr* catalog_ = nullptr;  // Its own or an outer one's. Null for the newest.
   catalog::CatalogPtr own_catalog_;
+  catalog::CatalogPtr later_catalog_;
 };
 
 }  // namespace baton::sql

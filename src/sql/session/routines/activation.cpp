@@ -129,6 +129,9 @@ void Activation::run() {
                                          StoredRows::Spill::kIfNeeded);
   }
   Interpreter(*this).run();
+  if (compiled->routine->is_volatile()) {
+    frame_.show_changes_to_caller(env.catalogs);
+  }
   if (callers_settings_) {
     restore_settings();
   }

@@ -162,6 +162,7 @@ CompiledPtr compile(Environment& env, const catalog::CatalogPtr& catalog, const 
       Compiled{.catalog = catalog,
                .routine = &routine,
                .search_path = {env.search_path().begin(), env.search_path().end()},
+               .path_version = env.path_version(),
                .title = routine.oid == catalog::kNoOid
                             ? routine.name
                             : routine_signature(routine, *catalog, env.search_path())});

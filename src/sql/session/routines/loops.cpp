@@ -85,9 +85,19 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
   open(loop.source, [&](EmbeddedStatement& statement) {
     const ShapePtr shape = require_rows(statement);
     std::unique_ptr<StoredRows> rest;
+    // What the query takes from a slot is consumed only once the loop is done with it.
+    std::optional<stream::SlotUser::Unfinished> unfinished;
+    const auto read = [&](const auto& from_query) {
+      const std::uint64_t before = env_.slots.reads();
+      auto rows = from_query();
+      if (env_.slots.reads() != before && !unfinished) {
+        unfinished.emplace(env_.slots);
+      }
+      return rows;
+    };
     const auto hold = [&] {
       if (!rest) {
-        rest = store_rest(env_, statement);
+        rest = read([&] { return store_rest(env_, statement); });
       }
     };
     env_.portals.loops.emplace_back(hold);
@@ -98,7 +108,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
     const bool reads_ahead = !env_.frame().may_commit && !loop.is_over_cursor;
     const auto next_rows = [&] {
       const std::size_t wanted = !reads_ahead ? 1 : found ? kLaterRows : kFirstRows;
-      return rest ? rest->next(wanted) : statement.next(wanted);
+      return rest ? rest->next(wanted) : read([&] { return statement.next(wanted); });
     };
     while (const exec::Batch batch = next_rows()) {
       found = true;

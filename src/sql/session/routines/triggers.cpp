@@ -154,7 +154,10 @@ bool Triggers::fire(const Trigger& trigger, const Event& event, std::span<Value>
   const Level level(this);
   Activation call(env_, *routine, {.table = &event.table, .trigger = &trigger});
   for (const auto& [id, row] : {std::pair(kNewRow, event.new_row), {kOldRow, event.old_row}}) {
-    if (!row.empty()) {
+    if (trigger.for_each_row && call.variables[id].shape()->empty() &&
+        event.kind != (id == kNewRow ? catalog::kDeleteChange : catalog::kInsertChange)) {
+      call.variables[id].set_row(call.variables[id].shape(), {}, call.context());  // Not NULL.
+    } else if (!row.empty()) {
       for_each_field(event.table, [&, id = id, row = row](std::size_t position, std::size_t field) {
         call.variables[id].borrow_field(field, row[position]);
       });

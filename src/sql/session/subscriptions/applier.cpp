@@ -13,9 +13,7 @@ namespace {
 
 namespace input = stream::input;
 
-bool is_interrupt(const SqlError& error) {
-  return error.ends_session || error.state == sqlstate::kQueryCanceled;
-}
+bool is_interrupt(const SqlError& error) { return error.ends_session || error.is_cancel(); }
 
 // Whether a change runs anything that may depend on where its transaction begins and ends, such as
 // a notification or now().

@@ -132,6 +132,9 @@ SqlError subscription_changed() {
 }
 
 bool may_pass_by_itself(const SqlError& error) {
+  if (error.is_raised) {
+    return false;
+  }
   const std::string_view kind = std::string_view(error.state.code).substr(0, 2);
   return (kind == "08" && error.state != sqlstate::kProtocolViolation) || kind == "40" ||
          kind == "53" || kind == "57" || error.state == sqlstate::kObjectInUse;
