@@ -10,6 +10,7 @@
 namespace baton::log {
 namespace {
 
+constexpr const char* kControlFile = "control";
 constexpr FileFormat kControlFormat{.magic = "BATONCTL", .version = 3, .oldest_version = 1};
 
 // Without the nonces, which come later in the file.
@@ -71,9 +72,9 @@ Control decode(std::string_view body) {
 }  // namespace
 
 ControlFile::ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial)
-    : disk_(disk), path_(dir / "control"), control_(initial) {
+    : disk_(disk), path_(dir / kControlFile), control_(initial) {
   if (disk_.exists(path_)) {
-    control_ = decode(kControlFormat.read(disk_, path_));
+    control_ = read(disk_, dir);
     return;
   }
   disk_.create_folder(dir);
@@ -83,6 +84,17 @@ ControlFile::ControlFile(io::Disk& disk, const std::filesystem::path& dir, const
     throw SqlError(sqlstate::kDataCorrupted, "file \"{}\" is missing", path_.string());
   }
   kControlFormat.replace(disk_, path_, encode(control_));
+}
+
+Control ControlFile::read(io::Disk& disk, const std::filesystem::path& dir) {
+  return decode(kControlFormat.read(disk, dir / kControlFile));
+}
+
+bool ControlFile::predates_versions(io::Disk& disk, const std::filesystem::path& dir) try {
+  constexpr std::uint32_t kFirstWithVersion = 3;
+  return kControlFormat.read_with_version(disk, dir / kControlFile).first < kFirstWithVersion;
+} catch (const SqlError&) {
+  return false;
 }
 
 Control ControlFile::get() const {

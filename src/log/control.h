@@ -40,6 +40,11 @@ class ControlFile {
   // Reads the file, or creates it from `initial` if the folder is new.
   ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial);
 
+  // Changes nothing. Throws SqlError if the file is missing or damaged.
+  static Control read(io::Disk& disk, const std::filesystem::path& dir);
+  // Whether it is sound, and is from a release that had no cluster versions.
+  static bool predates_versions(io::Disk& disk, const std::filesystem::path& dir);
+
   Control get() const;
   void change(const std::function<void(Control&)>& edit);
   // Writes the file again if it is damaged, and returns whether it was.

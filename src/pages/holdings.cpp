@@ -190,6 +190,9 @@ ShardSet Holdings::with_holes() const {
   for (const PageId hole : holes()) {
     shards = shards | only(shard_of(hole));
   }
+  for (const PageId lost : lost_pages()) {
+    shards = shards | only(shard_of(lost));
+  }
   return shards;
 }
 

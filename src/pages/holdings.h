@@ -73,7 +73,7 @@ class Holdings final : public PageStore {
   // Call with the page latched in the pool, or once it reads well. Returns whether it was lost.
   bool regain(PageId page);
   std::vector<PageId> lost_pages() const;
-  ShardSet with_holes() const;
+  ShardSet with_holes() const;  // Or with a page that is lost.
 
   // The rest of this class's own calls are for one thread, and block on the disk.
   ShardSet held() const { return held_.load(); }

@@ -46,6 +46,13 @@ void require_room(const Core& core, TreeId tree, TxnId writer) {
   core.log.await_allowance();
 }
 
+bool refuses_writes(const Core& core) try {
+  refuse_if_full(core);
+  return false;
+} catch (const SqlError&) {
+  return true;
+}
+
 Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
   log::Log& log = core.log;
   pages::Room& room = core.forest.pool.room();

@@ -11,6 +11,8 @@ struct Core;
 // writes are refused. `writer` is zero before a transaction's first change. Hold no latch.
 void require_room(const Core& core, TreeId tree, TxnId writer);
 
+bool refuses_writes(const Core& core);
+
 // Every session waits for a schema change's commit to be saved, so on a full disk that is appended
 // only where the log has a file already. Throws SqlError (53100) if none can be made.
 // Interruptible.

@@ -63,7 +63,7 @@ struct Record {
   Names vouched;  // Disks that an operator accepted without proof, for this epoch's election.
   // New whenever an operator makes the record again. Revisions compare only within one.
   std::string generation;
-  Epoch spent{};  // In a record that is made again: epochs up to this may have been used.
+  Epoch spent{};  // Since the record was made again: epochs up to this may have been used.
   std::uint64_t id_lead = 0;  // Of transaction IDs over epochs (txn/id_jumps.h). It only rises.
   ClusterVersion version = kFirstClusterVersion;  // So does this.
 
@@ -71,6 +71,12 @@ struct Record {
 };
 
 inline Epoch last_used(const Record& record) { return std::max(record.epoch, record.spent); }
+
+// Whether an operator has made the record again, and no primary has opened since. The note then
+// does not say how far the cluster had saved.
+inline bool is_remade(const Record& record, Tip note) {
+  return record.spent != Epoch{} && note.epoch <= record.spent;
+}
 
 // Whether `record` is neither `known` nor a successor of it.
 inline bool is_behind(const Record& record, const Record& known) {
@@ -103,7 +109,7 @@ enum class Stance : std::uint8_t {
   kLeaderless,  // Would take part in an election.
   kCandidate,   // Named by the record, and waiting for a quorum.
   kLeading,
-  kAiling,  // Leads, but cannot save or hears no voter. Takes no clients, and may be replaced.
+  kAiling,  // Leads, but hangs or hears no voter. Takes no clients, and may be replaced.
 };
 
 // Bytes read and written, or received and sent.
@@ -142,6 +148,7 @@ struct Beacon {
   Duration::rep round_trip = 0;
   Traffic disk_traffic;
   pages::RoomReport room;
+  Duration::rep device_silence = 0;  // Since its data device last answered.
 };
 
 // What the node's log is used for.
@@ -179,6 +186,7 @@ struct Facts {
   pages::RoomReport room;
   ClusterVersion version = kFirstClusterVersion;         // Of its log.
   ClusterVersion newest_version = kFirstClusterVersion;  // That its release works in.
+  std::optional<std::uint64_t> device_probes;            // On a voter: how many have ended.
   // Since the last Facts. The round trips are by voter.
   std::optional<Duration> quickest_sync;
   std::map<std::string, Duration> quickest_round_trips;
