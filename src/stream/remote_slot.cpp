@@ -55,6 +55,60 @@ SqlError discontinuity(const std::string& message) {
           "the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
 }
 
+Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
+  const std::vector<Publisher::Row> rows = publisher.query(
+      "SELECT confirmed_flush_lsn FROM pg_replication_slots "
+      "WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = " +
+          in_quotes(slot, "'"),
+      1);
+  if (rows.empty()) {
+    throw SqlError(sqlstate::kUndefinedObject,
+                   "replication slot \"{}\" does not exist on the publisher", slot);
+  }
+  return parse_position(rows[0][0]);
+}
+
+void require_no_gap(const std::string& slot, Lsn confirmed, const Progress& progress) {
+  if (confirmed > progress.passed) {
+    throw discontinuity(fmt::format(
+        "replication slot \"{}\" is at {}, and the subscriber lacks the changes since {}", slot,
+        format_position(confirmed), format_position(progress.passed)));
+  }
+}
+
+void require_position(Publisher& baton, Lsn position) {
+  baton.query(fmt::format("SELECT baton_require_position('{}')", format_position(position)));
+}
+
+// How much of the log up to `end` a Baton cluster's recoveries have left. Zero if that is less than
+// all, and of no concern to a slot at `confirmed`.
+Lsn end_of_kept_log(Publisher& baton, Lsn confirmed, Lsn end) {
+  const auto is_kept = [&](Lsn position) {
+    try {
+      require_position(baton, position);
+      return true;
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kObjectNotInPrerequisiteState) {
+        throw;
+      }
+      return false;
+    }
+  };
+  require_position(baton, confirmed);  // A stranded node refuses every position.
+  if (is_kept(end)) {
+    return end;
+  }
+  if (confirmed > end) {
+    return {};
+  }
+  Lsn kept = confirmed;
+  for (Lsn lost = end; lost - kept > 1;) {
+    const Lsn middle = kept + (lost - kept) / 2;
+    (is_kept(middle) ? kept : lost) = middle;
+  }
+  return kept;
+}
+
 bool is_in_recovery(Publisher& publisher) {
   return publisher.query_row("SELECT pg_is_in_recovery()", 1)[0] == "t";
 }
@@ -103,17 +157,9 @@ bool drop_remote_slot(Publisher& publisher, const std::string& slot) {
 
 Lsn current_position(Publisher& publisher) { return identify_system(publisher).position; }
 
-Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
-  const std::vector<Publisher::Row> rows = publisher.query(
-      "SELECT confirmed_flush_lsn FROM pg_replication_slots "
-      "WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = " +
-          in_quotes(slot, "'"),
-      1);
-  if (rows.empty()) {
-    throw SqlError(sqlstate::kUndefinedObject,
-                   "replication slot \"{}\" does not exist on the publisher", slot);
-  }
-  return parse_position(rows[0][0]);
+Lsn position_of_held_slot(const Publisher& streaming, const std::string& slot) {
+  Publisher second(streaming.route_for_copies());
+  return confirmed_position(second, slot);
 }
 
 LostCommits::LostCommits(const std::string& message) : SqlError(discontinuity(message)) {}
@@ -134,10 +180,13 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
                      : progress.has_parted        ? confirmed
                                            : end_of_timeline(publisher, system, progress.timeline);
   if (progress.passed == Lsn{}) {
+    const Lsn kept = publisher.is_baton()
+                         ? end_of_kept_log(publisher, confirmed, std::min(newest, shared))
+                         : shared;
     for (auto& [table, start] : starts) {
-      start = std::min(start, std::max(shared, kWithoutCopy));
+      start = std::min(start, std::max(kept, kWithoutCopy));
     }
-    progress.applied = std::min(progress.applied, shared);
+    progress.applied = std::min(progress.applied, kept);
     progress.passed = confirmed;
     progress.can_be_resent = false;
   } else if (system.id != progress.system) {
@@ -152,15 +201,11 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
     throw discontinuity(message);
   } else if (publisher.is_baton() && shared - newest > kHalfARecoverysJump) {
     // Starting the stream would show only that the last transaction was kept, and not a copy's.
-    publisher.query(fmt::format("SELECT baton_require_position('{}')", format_position(newest)));
+    require_position(publisher, newest);
   } else if (system.timeline != progress.timeline) {
     progress.passed = std::min(progress.passed, shared);
   }
-  if (confirmed > progress.passed) {
-    throw discontinuity(fmt::format(
-        "replication slot \"{}\" is at {}, and the subscriber lacks the changes since {}",
-        subscription.slot, format_position(confirmed), format_position(progress.passed)));
-  }
+  require_no_gap(subscription.slot, confirmed, progress);
   if (std::exchange(progress.has_parted, false) ||
       (!progress.system.empty() &&
        (system.id != progress.system || system.timeline != progress.timeline))) {
@@ -188,7 +233,9 @@ void TimelineWatch::update(Progress& progress) {
   }
 }
 
-void start_stream(Publisher& publisher, const catalog::Subscription& subscription, Lsn applied) {
+void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
+                  const Progress& progress, StreamFrom from) {
+  const Lsn applied = from == StreamFrom::kSlot ? Lsn{} : progress.applied;
   const std::string names =
       absl::StrJoin(subscription.publications, ",",
                     [](std::string* out, const std::string& name) { *out += in_quotes(name); });
@@ -200,6 +247,12 @@ void start_stream(Publisher& publisher, const catalog::Subscription& subscriptio
       subscription.binary ? ", binary 'true'" : "",
       subscription.any_origin ? "" : ", origin 'none'",
       tells_of_rewrites ? ", baton_rewrites 'true'" : ""));
+  // Until a stream has claimed the slot from the primary, a node knows it only as it has replayed
+  // it.
+  if (publisher.is_baton()) {
+    require_no_gap(subscription.slot, position_of_held_slot(publisher, subscription.slot),
+                   progress);
+  }
 }
 
 SnapshotSlot create_snapshot_slot(Publisher& publisher) {

@@ -12,7 +12,8 @@ Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& s
 bool drop_remote_slot(Publisher& publisher, const std::string& slot);
 
 Lsn current_position(Publisher& publisher);
-Lsn confirmed_position(Publisher& publisher, const std::string& slot);
+// Where the slot of a stream that has started is. It asks the same server over a second connection.
+Lsn position_of_held_slot(const Publisher& streaming, const std::string& slot);
 
 // 55000. The publisher has lost commits that the subscriber has, and uses their positions again.
 // The evidence may not last, so whoever catches this stores Progress::has_parted.
@@ -34,7 +35,9 @@ enum class StreamFrom : bool {
 StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
                               Progress& progress, TableStarts& starts);
 
-void start_stream(Publisher& publisher, const catalog::Subscription& subscription, Lsn applied);
+// Throws 55000 if the slot, once it is held, turns out to be ahead of the subscriber.
+void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
+                  const Progress& progress, StreamFrom from);
 
 // A PostgreSQL standby goes on to a new timeline without a word to those that it serves. So it is
 // asked, over a connection of its own.

@@ -9,7 +9,7 @@ namespace {
 // The last connection's confirmation may have arrived only after the slot was looked at.
 [[noreturn]] void throw_not_resent(const Publisher& publisher, const std::string& slot,
                                    Lsn applied) {
-  if (Publisher second(publisher.route_for_copies()); confirmed_position(second, slot) >= applied) {
+  if (position_of_held_slot(publisher, slot) >= applied) {
     throw SqlError(sqlstate::kObjectInUse, "replication slot \"{}\" was still in use", slot);
   }
   throw LostCommits(fmt::format("the publisher has lost the transaction that was applied up to {}",

@@ -1,5 +1,7 @@
 """A subscription's first copy ends, and nobody takes a part of it for the whole."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import publishers
 import pytest
@@ -87,3 +89,20 @@ def test_a_copy_leaves_a_publisher_that_has_frozen(standalone, start_cluster):
             await_error(standalone, "08006")
     catch_up(standalone, source)
     assert standalone.rows(COUNT) == [(1,)]
+
+
+def test_a_comparison_comes_back_to_a_table_that_was_truncated(standalone, postgres):
+    held = [f"held{number}" for number in range(16)]
+    tables = "".join(f"CREATE TABLE {name} (n wrapped);" for name in held) + TABLE
+    postgres.psql("CREATE TYPE wrapped AS (n int);" + tables + PUBLISH
+                  + "".join(f"INSERT INTO {name} VALUES ('(1)');" for name in held))
+    standalone.psql("""CREATE DOMAIN held AS int CHECK (pg_advisory_xact_lock_shared(1)::text = '');
+                       CREATE TYPE wrapped AS (n held);""" + tables)
+    subscribe(standalone, postgres)
+    catch_up(standalone, postgres)
+    with ThreadPoolExecutor() as pool, standalone.connect() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        equal = pool.submit(standalone.rows, "SELECT is_equal FROM baton_compare_subscription('s')")
+        await_waiters(standalone, 2)
+        postgres.psql("TRUNCATE t; INSERT INTO t VALUES (7)")
+    assert equal.result() == [(True,)] * 17

@@ -88,7 +88,9 @@ def test_a_commit_that_failed_is_not_tried_again(standalone, postgres):
                    "the comparison has the lock")
         holder.execute("COMMIT")
         wait_until(lambda: standalone.rows("SELECT FROM tries WHERE is_called"), "it is applied")
-        standalone.psql(f"SELECT pg_cancel_backend({await_lock_wait(standalone)})")
+        its_session = f"FROM pg_stat_subscription WHERE pid = {await_lock_wait(standalone)}"
+        standalone.psql(f"SELECT pg_cancel_backend(pid) {its_session}")
+        wait_until(lambda: not standalone.rows(f"SELECT {its_session}"), "it has given up")
         writer.execute("COMMIT")
         assert comparer.pgconn.get_result().ntuples == 0
         comparer.close()

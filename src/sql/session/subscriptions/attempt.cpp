@@ -56,11 +56,10 @@ class FollowingAttempt {
     counter_ = "sync_error_count";
     copy_new_tables(session_, publisher, starts_, timeline);
     counter_ = "apply_error_count";
-    if (check_slot(publisher) == stream::StreamFrom::kSlot) {
-      stream::start_stream(publisher, subscription_, Lsn{});
+    const stream::StreamFrom from = check_slot(publisher);
+    stream::start_stream(publisher, subscription_, progress_, from);
+    if (from == stream::StreamFrom::kSlot) {
       relations_ = stream::pass_resent(publisher, subscription_, progress_);
-    } else {
-      stream::start_stream(publisher, subscription_, progress_.applied);
     }
     apply(publisher, timeline);
   } catch (const stream::LostCommits&) {

@@ -37,6 +37,9 @@ class Receiver {
         runtime::sleep_for(gathers_until_ - Clock::now(), runtime::Interruptible::kYes);
       }
       if (refusal_ && stretches_.empty()) {
+        save_between_transactions();
+        session_.update_status(
+            [&](Status& status) { status.refused_after = applier_.confirmable(); });
         throw SqlError(*refusal_);
       }
       if (!refusal_ && Clock::now() >= gathers_until_) {
@@ -182,9 +185,9 @@ class Receiver {
       status.sent_at = sent_at_;
       status.received_at = received_at_;
       status.confirmed_at = types::current_timestamp();
-      if (saved > status.failed_commit) {
+      if (saved > std::max(status.failed_commit, status.refused_after)) {
         status.error.reset();
-        status.failed_commit = {};
+        status.failed_commit = status.refused_after = {};
         status.failures_in_a_row = 0;
         status.hosts_passed_over = 0;
       }

@@ -32,6 +32,7 @@ struct Status {
   Lsn held_at{};                  // If set, an attempt applies no transaction from there on.
   std::optional<SqlError> error;  // Until it has got past what failed.
   Lsn failed_commit{};            // Zero if no transaction was to blame.
+  Lsn refused_after{};  // Where the publisher last ended a stream for a missing publication.
   std::int64_t failed_at = 0;
   int failures_in_a_row = 0;
   std::size_t hosts_passed_over = 0;  // One that takes connections may still be unable to serve.

@@ -237,7 +237,7 @@ void TargetTable::foresee(const RowChange& change, std::vector<txn::KeyInTree>& 
       }
       values_.push_back(row_[*part.column]);
     }
-    if (!values_.empty() && index.readable) {
+    if (!values_.empty() && index.readable && !index.is_inverted()) {
       txn::KeyInTree& key = keys.emplace_back(index.tree);
       catalog::append_key(index, values_, key.key);
       if (values_.size() < index.parts.size() || !index.unique) {
