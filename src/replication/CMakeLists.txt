@@ -1,1 +1,1 @@
-baton_layer(replication baton_txn OpenSSL::Crypto PkgConfig::lz4 spdlog::spdlog)
+baton_layer(replication baton_catalog OpenSSL::Crypto PkgConfig::lz4 spdlog::spdlog)

@@ -11,6 +11,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "catalog/stray_damage.h"
 #include "log/file_format.h"
 #include "pages/folder_source.h"
 #include "replication/backup_pace.h"
@@ -213,15 +214,39 @@ void send_backup_log(txn::Store& store, Channel& channel, BackupPace& pace, std:
   send_backup_message(channel, BackupMessage::kDone, answer, proof_at(log, source.end()));
 }
 
-void send_backup_pages(txn::Store& store, Channel& channel, BackupPace& pace,
-                       const pages::PageSelection& selection) {
-  require_checkpoint_past(store, selection.redo, channel);
+// `selection` follows the slices that have been sent.
+void send_slices(txn::Store& store, Channel& channel, BackupPace& pace,
+                 pages::PageSelection& selection) {
   pages::BackupPages source(store.storage(), selection);
   while (const std::optional<pages::PageBatch> batch = source.next()) {
     std::string start;
     ByteWriter(start).sized(proof_at(store.log(), store.log().saved())).fixed(batch->kind);
     send_backup_message(channel, BackupMessage::kData, start, batch->body);
     keep_pace(pace, source.take_bytes_read(), store.log());
+    if (batch->kind == pages::PageBatch::Kind::kSlice) {
+      selection.from = pages::slice_end(ByteReader(batch->body).varint<PageId>());
+    }
+  }
+}
+
+void send_backup_pages(txn::Store& store, Channel& channel, BackupPace& pace,
+                       pages::PageSelection selection) {
+  require_checkpoint_past(store, selection.redo, channel);
+  try {
+    send_slices(store, channel, pace, selection);
+  } catch (const SqlError& error) {
+    Deadline next_sign{};
+    const auto show_life = [&] {
+      if (Clock::now() > next_sign) {
+        send_backup_message(channel, BackupMessage::kAlive);
+        next_sign = after(std::chrono::seconds(1));
+      }
+    };
+    if (!log::is_damage(error) || !catalog::discard_stray_damage(store, show_life)) {
+      throw;
+    }
+    require_checkpoint_past(store, store.log().flush(), channel);
+    send_slices(store, channel, pace, selection);
   }
   send_backup_message(channel, BackupMessage::kDone);
 }

@@ -291,6 +291,23 @@ std::uint64_t count_leaves(Forest& forest, TreeId tree) {
   return leaves;
 }
 
+bool list_pages(Forest& forest, TreeId tree, absl::FunctionRef<void(PageId)> take) {
+  take(root_of(tree));
+  bool is_whole = true;
+  for (int level = 1, reached = 0; is_whole && reached == level - 1; ++level) {
+    const auto take_children = [&](const PageBuffer& page, std::string_view) {
+      const NodeView node(page.bytes);
+      reached = std::max(reached, node.level());
+      for (int slot = 0; !node.is_leaf() && slot < node.count(); ++slot) {
+        take(node.child(slot));
+      }
+      return true;
+    };
+    Walk(forest, tree, level, [&](const std::string&) { is_whole = false; }, take_children).run({});
+  }
+  return is_whole;
+}
+
 // The keys under a damaged node fall to a leaf next to it, which therefore fails.
 LeafList::LeafList(Forest& forest, const pages::LocalStore& store, TreeId tree,
                    std::string_view from, std::size_t most_bytes)

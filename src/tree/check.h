@@ -27,6 +27,10 @@ void check_tree(Forest& forest, TreeId tree, ReportDamage report);
 // From the inner nodes that are sound.
 std::uint64_t count_leaves(Forest& forest, TreeId tree);
 
+// Gives at least every page that is in the tree all the while, and reads no leaf for that. False if
+// a damaged node hides some.
+bool list_pages(Forest& forest, TreeId tree, absl::FunctionRef<void(PageId)> take);
+
 // Checks many leaves with adjoining keys, in the order of the disk. They do not stay in the
 // cache. Each is judged against what its parent said when the list was made. If it fails, its keys
 // are checked again from the root, and only that reports damage.

@@ -133,6 +133,18 @@ void free_page(Forest& forest, PageChange& change, PageId page) {
   }
 }
 
+void discard_page(Forest& forest, PageId page, bool was_allocated) {
+  PageChange change(forest);
+  if (has_bit(change.data(change.latch(map_of(raw(page)))), raw(page)) != was_allocated) {
+    return;
+  }
+  if (was_allocated) {
+    free_page(forest, change, page);
+  }
+  change.clear(change.add_fresh(page));
+  change.commit();
+}
+
 bool in_same_group(PageId a, PageId b) { return map_of(raw(a)) == map_of(raw(b)); }
 
 bool is_allocated(Forest& forest, PageId page) {

@@ -21,6 +21,10 @@ void prepare_to_free(PageChange& change, PageId page);
 void free_page(Forest& forest, PageChange& change, PageId page);
 bool in_same_group(PageId a, PageId b);
 
+// For a page that no tree has. Frees it if it `was_allocated`, and makes it blank without reading
+// it. Does nothing if it has been allocated or freed since.
+void discard_page(Forest& forest, PageId page, bool was_allocated);
+
 bool is_allocated(Forest& forest, PageId page);
 
 bool is_map(PageId page);

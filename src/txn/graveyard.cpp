@@ -27,7 +27,9 @@ TxnId writer_of(const Grave& grave) {
   return TxnId{__builtin_bswap64(load<std::uint64_t>(grave.key.data()))};
 }
 
-std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
+enum class Graves : bool { kLive, kAll };
+
+std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor, Graves which = Graves::kLive) {
   const std::string end = grave_key(floor, 0);
   const auto copy = std::make_unique<tree::PageBuffer>();
   const tree::NodeView leaf(copy->bytes);
@@ -36,7 +38,7 @@ std::vector<Grave> graves_below(tree::Forest& forest, TxnId floor) {
        from = leaf.fences().upper.value_or(end)) {
     for (int slot = leaf.lower_bound(from); slot < leaf.count() && leaf.key(slot) < end; ++slot) {
       const std::string_view payload = leaf.payload(slot);
-      if (!tree::Stamp::of(payload).deleted()) {
+      if (which == Graves::kAll || !tree::Stamp::of(payload).deleted()) {
         ByteReader value(tree::value_of(payload));
         graves.push_back({std::string(leaf.key(slot)), value.fixed<TreeId>(),
                           value.fixed<std::uint64_t>(), std::string(value.rest())});
@@ -108,6 +110,14 @@ std::uint64_t dropped_bytes_kept(tree::Forest& forest, TxnId xmin) {
     kept += writer >= xmin ? bytes : 0;
   }
   return kept;
+}
+
+std::set<TreeId> trees_with_graves(tree::Forest& forest) {
+  std::set<TreeId> trees;
+  for (const Grave& grave : graves_below(forest, TxnId{UINT64_MAX}, Graves::kAll)) {
+    trees.insert(grave.tree);
+  }
+  return trees;
 }
 
 void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded) {

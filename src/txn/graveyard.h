@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -30,6 +31,9 @@ void dig_counter_grave(tree::Forest& forest, TxnId writer, std::string_view key,
 // Gives one of the writer's versions a second copy (undo_debts.h), and the copies a grave.
 void copy_version(tree::Forest& forest, TxnId writer, tree::VersionAddress address,
                   std::string_view bytes);
+
+// Whether their entries are live or not.
+std::set<TreeId> trees_with_graves(tree::Forest& forest);
 
 // The `stranded` are below the floor without having finished.
 void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> stranded);

@@ -208,6 +208,11 @@ void Store::clean_up() {
   }
 }
 
+void Store::without_cleanup(const std::function<void()>& work) {
+  const std::scoped_lock lock(cleanup_mutex_);
+  work();
+}
+
 void Store::fetch_leaves(std::span<const KeyInTree> keys) {
   constexpr std::size_t kUsualEntryOverhead = 48;  // With the row's key.
   pages::BufferPool& pool = core_->forest.pool;

@@ -121,6 +121,8 @@ class Store {
 
   // On the primary: reclaims now all that background cleanup could.
   void clean_up();
+  // Runs `work` while cleanup waits, so that no tree is freed meanwhile.
+  void without_cleanup(const std::function<void()>& work);
 
   // How many pages it has had to read or borrow.
   std::uint64_t page_misses() const {
