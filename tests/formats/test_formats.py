@@ -71,6 +71,20 @@ def test_a_backup_restores(sample, with_log, start_cluster, build, tmp_path):
     assert_reporter_reads(node)
 
 
+@each_sample_with("backups.tar.xz")
+def test_a_backup_restores_for_page_servers(sample, start_cluster, build, tmp_path):
+    def restore(node, *options):
+        return run([build / "baton", "backup", "restore", "-f", tmp_path / "vault", "--memory=64MB",
+                    "--data-dir", tmp_path / "cluster0" / f"node{node}", *options])
+
+    unpack(sample / "backups.tar.xz", tmp_path / "vault")
+    position = re.search(r"up to (\w+/\w+)", restore(0, "--without-pages"))[1]
+    for server in (1, 2):
+        restore(2 + server, f"--page-server={server}/2", "--position", position)
+    cluster = start_cluster(options=["--page-servers=2", "--page-copies=1"])
+    assert_answers(cluster, sample, "read_data")
+
+
 @each_sample_with("incremental.tar.xz")
 def test_an_encrypted_incremental_backup_restores(sample, start_cluster, build, tmp_path):
     unpack(sample / "incremental.tar.xz", tmp_path)
