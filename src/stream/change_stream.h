@@ -57,9 +57,9 @@ class ChangeStream final : private ChangeSink {
                    log_.numbering().position_of(output_.last_sent()));
   }
   // The same, if the running statement succeeds. This ends the stream.
-  void hand_over(Lsn position) {
+  void hand_over(Lsn position, Lsn last_given) {
     const Lsn confirmed = std::max(claim_.consumed(), position);
-    claim_.hand_over(confirmed, reader_.restart_for(confirmed));
+    claim_.hand_over(confirmed, reader_.restart_for(confirmed), last_given);
   }
   // Call before a pause of any length, in which the slot might be lost.
   void let_log_go() { reader_.let_log_go(); }

@@ -205,7 +205,7 @@ void SlotClaim::lift_doubt(const ConsumersWord& word) {
     throw txn::slot_in_doubt(slot_, "Its position is from after the recovery.");
   }
   // A commit's own position is one less than its end.
-  if (position + 1 < slot_.delivered || (word.confirms && position < slot_.confirmed)) {
+  if (position + 1 < slot_.delivered || (word.confirms && position < slot_.id)) {
     throw txn::slot_in_doubt(slot_, "It has confirmed more than the position that it gave.");
   }
   if (word.leaves_out_copies) {
@@ -306,10 +306,11 @@ Lsn SlotClaim::consumed() const {
                                    : std::max(slot_.confirmed, held->second.slot.confirmed);
 }
 
-void SlotClaim::hand_over(Lsn confirmed, Lsn restart) {
+void SlotClaim::hand_over(Lsn confirmed, Lsn restart, Lsn last_given) {
   txn::Slot& held = user_.held_.try_emplace(slot_.id, request(Kind::kRelease)).first->second.slot;
   held.confirmed = std::max(held.confirmed, confirmed);
   held.restart = std::max(held.restart, restart);
+  held.delivered = std::max(held.delivered, last_given);
   ++user_.reads_;
   released_ = true;
 }

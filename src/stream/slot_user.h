@@ -97,6 +97,7 @@ class SlotClaim {
   ~SlotClaim();
 
   const txn::Slot& slot() const { return slot_; }
+  bool has_lifted_doubt() const { return proof_ == txn::SlotRequest::Proof::kChecked; }
   // On the primary, when this began.
   Lsn saved() const { return first_reply_.saved; }
 
@@ -113,7 +114,7 @@ class SlotClaim {
   // Returns once the progress is saved. The destructor does the same, but keeps quiet if it fails.
   void release();
   // In place of release(): the user keeps the claim, and this progress, until its statement ends.
-  void hand_over(Lsn confirmed, Lsn restart);
+  void hand_over(Lsn confirmed, Lsn restart, Lsn last_given);
   // Up to where the user has had the commits, handed-over progress included.
   Lsn consumed() const;
 

@@ -205,3 +205,17 @@ def test_only_a_position_that_proves_it_lets_a_consumer_go_on(cluster, baton):
     recover_from_node2(cluster, baton)
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="recovered"):
         cluster.rows(PEEK.format("polled"))
+
+
+def test_a_poller_goes_on_from_its_last_commit_and_no_earlier(cluster, baton):
+    publish(cluster, "s")
+    early, last = insert(cluster, 1), insert(cluster, 2)
+    cluster.psql("CREATE TABLE unpublished (n int);" + PEEK.format("s").replace("peek", "get"))
+    settle(cluster)
+    cluster.kill(2)
+    recover_from_node2(cluster, baton)
+    later = insert(cluster, 3)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="confirmed more"):
+        cluster.rows(f"SELECT pg_replication_slot_advance('s', '{early}')")
+    cluster.rows(f"SELECT pg_replication_slot_advance('s', '{last}')")
+    assert cluster.rows(PEEK.format("s") + " WHERE get_byte(data, 0) = ascii('C')") == [(later,)]

@@ -52,7 +52,8 @@ void advance(Row row, RowList& rows) {
   const log::Numbering& numbering = changes.log().numbering();
   const Lsn confirmed = numbering.number_of(changes.claim().consumed());
   const Lsn target = std::min(numbering.position_of(position_of(row[1])), changes.log().saved());
-  if (position_of(row[1]) < confirmed) {
+  // A consumer's last commit may be followed by confirmed log that held nothing for it.
+  if (position_of(row[1]) < confirmed && !changes.claim().has_lifted_doubt()) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "cannot advance replication slot to {}, minimum is {}",
                    to_text(position_of(row[1])), to_text(confirmed));
@@ -84,7 +85,9 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
                             : changes_.log().numbering().position_of(position_of(row[1])))),
         most_messages_(row[2].is_null() || row[2].as_int() <= 0 ? INT64_MAX : row[2].as_int()) {}
 
-  ~ChangeRows() override { changes_.hand_over(kConsumes ? given_ : Lsn{}); }
+  ~ChangeRows() override {
+    kConsumes ? changes_.hand_over(given_, last_commit_) : changes_.hand_over({}, {});
+  }
 
   std::size_t next(types::Context& context, std::span<Value* const> columns,
                    std::size_t capacity) override {
@@ -103,7 +106,7 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
       columns[1][rows] = Value::of_int(static_cast<std::uint32_t>(raw(message.transaction)));
       columns[2][rows] = Value::of_bytes(context.arena->copy(message.bytes));
       if (message.bytes.starts_with('C') || message.transaction == TxnId{}) {
-        given_ = changes_.log().numbering().position_of(message.position);
+        given_ = last_commit_ = changes_.log().numbering().position_of(message.position);
       }
     }
     if (messages_.empty()) {
@@ -148,7 +151,8 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
   const std::int64_t most_messages_;
   std::int64_t count_ = 0;
   bool has_more_ = true;
-  Lsn given_{};  // Every commit up to here has been returned, whole.
+  Lsn given_{};        // Every commit up to here has been returned, whole.
+  Lsn last_commit_{};  // The last of those.
   std::size_t queued_bytes_ = 0;
   std::deque<Message> messages_;
 };

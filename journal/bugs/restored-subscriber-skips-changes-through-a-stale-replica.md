@@ -1,0 +1,13 @@
+# A stale replica hid a gap from a restored subscriber
+
+**Found by** an independent tester (a model).
+
+**How it showed.** It ended `following` without one payment.
+
+**Cause.** The slot was checked as the replica had replayed it, and the stream started from the primary's.
+
+**Fix.** It is checked again once the stream holds it.
+
+**Test.** `test_a_slot_that_is_further_on_than_it_looked_is_refused` in `tests/cluster/test_subscriptions_after_faults.py`.
+
+**Cost.** A short second connection whenever a stream from Baton starts.
