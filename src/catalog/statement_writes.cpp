@@ -54,6 +54,7 @@ StatementWrites::StatementWrites(const Catalog& catalog, std::span<const RowChan
     return !table->triggers.empty() || has_code(table);
   };
   absl::flat_hash_map<Oid, int> writers_of_root;
+  bool has_triggers = false;
   for (const RowChanges& writer : writers) {
     const Table& target = *writer.table;
     if (const Oid root = root_oid_of(catalog, target); ++writers_of_root[root] == 2) {
@@ -63,6 +64,7 @@ StatementWrites::StatementWrites(const Catalog& catalog, std::span<const RowChan
     runs_user_code_ = runs_user_code_ || std::ranges::any_of(family, has_code) ||
                       std::ranges::any_of(lineage_of(catalog, target), has_code);
     for (const Table* member : family) {
+      has_triggers = has_triggers || !member->triggers.empty();
       for (const ForeignKey& key : member->foreign_keys) {
         if (member == &target || key.inherits == kNoOid) {
           shared_roots_.push_back(root_oid_of(catalog, catalog.table(key.parent)));
@@ -82,6 +84,9 @@ StatementWrites::StatementWrites(const Catalog& catalog, std::span<const RowChan
                                      std::ranges::any_of(lineage_of(catalog, child), shows_order));
     }
   }
+  const auto is_written = [&](Oid root) { return writers_of_root.contains(root); };
+  writers_interact_ = runs_user_code_ || has_triggers || !acting_keys_.empty() ||
+                      std::ranges::any_of(shared_roots_, is_written);
 }
 
 bool StatementWrites::is_shared(const Catalog& catalog, const Table& table) const {

@@ -25,6 +25,8 @@ class StatementWrites {
   bool runs_user_code() const { return runs_user_code_; }
   // Or queue triggers, which then show the order of the actions.
   bool actions_run_user_code() const { return actions_run_user_code_; }
+  // Whether it can matter how the rows of its writers are interleaved.
+  bool writers_interact() const { return writers_interact_; }
   // Whether a second writer may change the table's rows, or look in its indexes.
   bool is_shared(const Catalog& catalog, const Table& table) const;
   // Whether the key's parents may go, and its children be changed for that.
@@ -34,6 +36,7 @@ class StatementWrites {
   bool is_known_ = false;
   bool runs_user_code_ = true;
   bool actions_run_user_code_ = true;
+  bool writers_interact_ = true;
   std::vector<Oid> shared_roots_;
   std::vector<Oid> acting_keys_;  // In order.
 };

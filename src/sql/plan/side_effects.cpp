@@ -179,10 +179,10 @@ void allow_for_side_effects(Plan& plan) {
       .routines = statement.calls_stable_routine &&
                   std::ranges::any_of(catalog::routines_reached(catalog, contents.objects),
                                       &catalog::Routine::is_volatile),
-      .changes = writes_among_calls && contents.changes > 1};
+      .changes = contents.changes > 1 && plan.writes.writers_interact()};
   const bool interact = Effects(*plan.root, plan, suspects).interact();
-  plan.has_calls_in_order =
-      statement.calls_volatile_routine || suspects.routines || writes_among_calls || interact;
+  plan.has_calls_in_order = statement.calls_volatile_routine || suspects.routines ||
+                            suspects.changes || writes_among_calls || interact;
   plan.is_volatile =
       plan.has_calls_in_order || contents.has_volatile_call || !plan.written_tables.empty();
   if (plan.has_calls_in_order && (interact || !only_feeds_a_total(plan, suspects))) {
