@@ -21,6 +21,12 @@ constexpr Duration kSlowAfter = 2s;
 constexpr Duration kNormalAfter = 10min;  // It may have moved for good.
 constexpr std::size_t kMostSlow = 32;     // More are a sign of overload.
 
+// Below one that cannot vote, which may be far away, a replica would never ask again when a root's
+// place fell free, and so could never take a voter's.
+bool is_near_enough(const Peer& source, const Peer& replica) {
+  return source.may_vote || !replica.may_vote;
+}
+
 }  // namespace
 
 std::optional<RelayTree::Place> RelayTree::place(const Peer& replica, std::optional<Lsn> from,
@@ -173,7 +179,10 @@ std::optional<RelayTree::Choice> RelayTree::choose(const Node& node, std::option
     if (parent->host != node.host && neighbour_is_arriving(node, now)) {
       return std::nullopt;
     }
-    return Choice{.parent = parent};
+    // Below another zone it would never ask again, and so never become the root that could take
+    // its zone's vote.
+    const bool is_abroad = !node.peer.zone.empty() && parent->peer.zone != node.peer.zone;
+    return Choice{.parent = parent, .guest = is_abroad && node.peer.may_vote};
   }
   // Either no relay has its log, or none has room yet. It need not wait if the primary has room.
   if (primary_keeps_it && primary_has_room) {
@@ -195,7 +204,8 @@ std::optional<RelayTree::Choice> RelayTree::choose_source(const Node& node, bool
   Node* best = nullptr;
   bool any_present = false;
   for (auto& [name, each] : nodes_) {
-    if (!each.peer.whole || !each.standing || now >= each.present_until) {
+    if (!each.peer.whole || !each.standing || now >= each.present_until ||
+        !is_near_enough(each.peer, node.peer)) {
       continue;
     }
     any_present = true;
@@ -289,11 +299,9 @@ bool RelayTree::neighbour_is_arriving(const Node& node, Deadline now) const {
   });
 }
 
-// Below one that cannot vote, a replica would never ask again when a root's place fell free, and so
-// could never take a voter's.
 bool RelayTree::may_feed(const Node& parent, const Node& child) const {
   return !is_voter(parent) && (parent.peer.whole || !child.peer.whole) &&
-         (parent.peer.may_vote || !child.peer.may_vote);
+         is_near_enough(parent.peer, child.peer);
 }
 
 bool RelayTree::anyone_keeps(const Node& node, Lsn from, Deadline now) const {

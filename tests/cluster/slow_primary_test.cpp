@@ -87,6 +87,17 @@ TEST_F(SlowPrimary, StaysIfOnlyAVotersLinkIsSlow) {
   expect_none_in(30s);
 }
 
+TEST_F(SlowPrimary, StaysIfTheVotersHaveOnlyBecomeQuicker) {
+  for (Machine& machine : world.machines) {
+    machine.link_delay = 3ms;
+  }
+  first->process->protocol.begin_switchover("n1");
+  world.run_for(5s);
+  epoch = world.etcd.record.epoch;
+  first->link_delay = world.machines[2].link_delay = 50us;
+  expect_none_in(30s);
+}
+
 TEST_F(SlowPrimary, StaysThroughShortSpells) {
   for (int spell = 0; spell < 10; ++spell) {
     const Duration usual = std::exchange(first->sync_time, 20ms);
@@ -128,6 +139,18 @@ TEST_F(SlowPrimary, StaysIfItsDiskIsFullOfReadsAtItsUsualTrafficAndSlowToDrain) 
 TEST_F(SlowPrimary, StaysIfItsLoadIsJustPastItsLimit) {
   world.queueing = 50ms;
   expect_none_in(5min);
+}
+
+TEST(SlowWatch, SyncsOfSecondsCountForAsLongAsTheyTake) {
+  SlowWatch watch;
+  const SlowWatch::Voters voters{.time = 300us};
+  for (Duration now = 0s; now <= 3s; now += 50ms) {
+    watch.step(300us, {}, voters, now);
+  }
+  for (Duration now = 3050ms; now < 10s; now += 50ms) {
+    watch.step(now % 3s == 0s ? std::optional<Duration>(3s) : std::nullopt, {}, voters, now);
+  }
+  EXPECT_TRUE(watch.is_slow());
 }
 
 }  // namespace

@@ -72,5 +72,26 @@ TEST_P(ThreeZones, AVoterBesideThePrimaryIsShownAndThenReplacedWithoutAPause) {
   EXPECT_THAT(world.etcd.record.voters, testing::ElementsAre("n0", "n4", "n2"));
 }
 
+TEST_P(ThreeZones, NoVoteGoesBesideThePrimaryWhileCommitsAreSavedInTwoZones) {
+  for (const int node : {2, 4, 5}) {
+    world.kill(world.machines[node]);
+  }
+  world.run_for(30s);
+  EXPECT_EQ(voters_zones(), "abc");
+  world.kill(world.machines[1]);
+  world.run_for(15s);
+  EXPECT_TRUE(contains(world.etcd.record.voters, "n3"));
+  EXPECT_NE(world.primary(), nullptr);
+}
+
+TEST_P(ThreeZones, ASlowPrimaryDoesNotHandOverToTwoVotersInOneZone) {
+  cut_off("c");
+  world.run_for(20s);
+  ASSERT_EQ(voters_zones(), "abb");
+  world.machines[0].link_delay *= 20;
+  world.run_for(30s);
+  EXPECT_EQ(world.etcd.record.primary, "n0");
+}
+
 }  // namespace
 }  // namespace baton::cluster::simulation

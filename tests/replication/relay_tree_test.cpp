@@ -301,5 +301,35 @@ TEST_F(Placing, TheLogEntersEachZoneOnceAndADistantSiteFeedsNoCandidate) {
   EXPECT_EQ(entered, (std::multiset<std::string>{"zone0", "zone1", "zone2", "zone3"}));
 }
 
+TEST_F(Placing, AReplicaThatCannotReachItsZonesRootTakesThatPlaceOnceItIsFree) {
+  for (const char* name : {"east1", "north1", "north2"}) {
+    Replica& replica = add(name, name);
+    replica.peer.zone = std::string(name, 1);
+    ASSERT_TRUE(ask(replica));
+    report(replica);
+  }
+  Replica& second = replicas.at("north2");
+  ASSERT_TRUE(ask(second));
+  ASSERT_EQ(second.place->relay.name, "east1");
+  replicas.at("north1").alive = false;
+  for (int step = 0; step < 10; ++step) {
+    pass(500ms);
+  }
+  EXPECT_EQ(second.place->relay.name, "");
+  EXPECT_FALSE(second.place->guest);
+}
+
+TEST_F(Placing, ADistantSiteGivesNoCandidateACopy) {
+  tree.set_voters({"voter"});
+  join("voter");
+  Replica& far = add("far");
+  far.peer.may_vote = false;
+  ASSERT_TRUE(ask(far));
+  report(far);
+  Replica& fresh = add("fresh");
+  ASSERT_TRUE(ask(fresh, std::nullopt));
+  EXPECT_EQ(fresh.place->relay.name, "voter");
+}
+
 }  // namespace
 }  // namespace baton::replication

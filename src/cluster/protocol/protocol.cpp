@@ -139,6 +139,9 @@ std::string Protocol::weakness() const {
   if (record_.voters.size() < 3) {
     return "the cluster has only two voters, and needs both";
   }
+  if (awake_ - device_heard_ > kStallLimit) {
+    return fmt::format("{}'s data device does not answer", name_);
+  }
   if (!tenure_) {
     return "";
   }
@@ -150,7 +153,8 @@ std::string Protocol::weakness() const {
     return fmt::format("an election would need {}", fmt::join(unfit, " and "));
   }
   for (const auto& [voter, heard] : voters_) {
-    if (heard.beacon.full || !heard.beacon.fenced || tenure_->lags(voter, awake_)) {
+    if (heard.beacon.full || !heard.beacon.fenced || has_hung_device(heard.beacon) ||
+        tenure_->lags(voter, awake_)) {
       return fmt::format("an election would need {}, whose disk is full or is not keeping up",
                          voter);
     }
@@ -256,15 +260,19 @@ bool Protocol::can_vote(const Heard& voter) const {
   return voter.beacon.trusted && awake_ - voter.awake < kBeaconLifetime;
 }
 
-// Of those that could open at once, the one with the least to replay.
+// Of those that could open at once, one with a zone to itself, and then the least to replay.
 const Beacon* Protocol::find_heir(const std::string& target) const {
+  const auto merit = [this](const Beacon& of) {
+    return std::pair(crowding(zones_, record_, of.from, of.from) == 0, of.replayed);
+  };
   const Beacon* heir = nullptr;
   for (const auto& [voter, heard] : voters_) {
     const Beacon& beacon = heard.beacon;
     const bool ready = can_vote(heard) && !beacon.damaged && !beacon.full &&
+                       !has_hung_device(beacon) &&
                        beacon.replayed + kMostHeirBacklogBytes >= tenure_->saved();
     if (ready && (target.empty() || voter == target) &&
-        (heir == nullptr || beacon.replayed > heir->replayed)) {
+        (heir == nullptr || merit(beacon) > merit(*heir))) {
       heir = &beacon;
     }
   }
@@ -277,7 +285,8 @@ const Beacon* Protocol::find_heir(const std::string& target) const {
 void Protocol::hand_over_if_others_can_elect(const Facts& facts) {
   const auto votes = [&](const std::string& voter) {
     return voters_.contains(voter) && can_vote(voters_.at(voter)) &&
-           !voters_.at(voter).beacon.full && facts.followers.contains(voter);
+           !voters_.at(voter).beacon.full && !has_hung_device(voters_.at(voter).beacon) &&
+           facts.followers.contains(voter);
   };
   const Beacon* heir = find_heir({});
   if (heir != nullptr && std::ranges::count_if(tenure_->counted(), votes) == 2) {
@@ -326,6 +335,10 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   }
   needs_damaged_log_ = facts.needs_damaged_log;
   zones_ = facts.zones;
+  if (std::exchange(device_probes_, facts.device_probes) != facts.device_probes ||
+      !device_probes_) {
+    device_heard_ = awake_;
+  }
   sync_time_.step(facts.quickest_sync, awake_);
   round_trip_.step(round_trip_to_a_replica(facts, record_), awake_);
   Orders orders;
@@ -376,6 +389,14 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   return orders;
 }
 
+// While the others could elect no successor, it goes on with what it has in memory.
+bool Protocol::hangs_alone() const {
+  const auto is_well = [this](const auto& voter) {
+    return can_vote(voter.second) && Duration(voter.second.beacon.device_silence) < kStallLimit / 2;
+  };
+  return awake_ - device_heard_ > kStallLimit && std::ranges::count_if(voters_, is_well) == 2;
+}
+
 void Protocol::decide_stance(const Facts& facts, Deadline now) {
   if (stance_ == Stance::kCandidate) {
     count_votes(describe(facts, now));
@@ -385,13 +406,17 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
       lapsed_ = facts.lapsed;
     }
     // Giving up the lead closes the store, which must be able to open again.
-    const bool is_unfit = facts.damaged || !tenure_->slow_part().empty();
+    const bool is_unfit =
+        facts.damaged || (!tenure_->slow_part().empty() && !would_crowd_any_heir(zones_, record_));
     if (((is_unfit && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
       hand_over_if_others_can_elect(facts);
     }
     tenure_->step(facts, !last_request_failed_, awake_);
-    stance_ = tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
-    if (stance_ == Stance::kAiling) {
+    const bool hangs = hangs_alone();
+    stance_ = hangs || tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
+    if (hangs) {
+      obstacle_ = "the primary's data device does not answer";
+    } else if (stance_ == Stance::kAiling) {
       obstacle_ = "the primary cannot save commits on a synchronous replica";
     } else if (!tenure_->slow_part().empty()) {
       obstacle_ =
@@ -462,12 +487,18 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
       return std::nullopt;
     }
   }
+  // With neither a note nor receipts, it rests on the word of whoever made the record again.
+  Names vouched = vouched_;
+  if (vouched.empty() && is_remade(record_, note_) && !has_whole_majority(votes, record_)) {
+    vouched = record_.voters;
+  }
   return Record{.epoch = successor(std::max({last_used(record_), best.tip.epoch, note_.epoch})),
                 .primary = best.name,
                 .incarnation = best.incarnation,
                 .voters = record_.voters,
-                .vouched = vouched_,
+                .vouched = std::move(vouched),
                 .generation = record_.generation,
+                .spent = record_.spent,
                 .id_lead = record_.id_lead,
                 .version = record_.version};
 }
@@ -498,7 +529,8 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .sync_time = sync_time_.value().count(),
           .round_trip = round_trip_.value().count(),
           .disk_traffic = facts.disk_traffic,
-          .room = facts.room};
+          .room = facts.room,
+          .device_silence = (awake_ - device_heard_).count()};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.

@@ -84,6 +84,7 @@ class Protocol {
   const Beacon* find_heir(const std::string& target) const;
   void hand_over_if_others_can_elect(const Facts& facts);
   bool may_replace_damaged(const Facts& facts) const;
+  bool hangs_alone() const;
   void decide_stance(const Facts& facts, Deadline now);
   void count_votes(const Beacon& own);
   std::optional<Record> nominate(const Beacon& own);
@@ -128,6 +129,8 @@ class Protocol {
   Zones zones_;                     // The same.
   Epoch led_{};                     // The last epoch that this process won.
 
+  std::optional<std::uint64_t> device_probes_;
+  Duration device_heard_{};
   Quickest sync_time_;
   Quickest round_trip_;
 

@@ -24,12 +24,15 @@ bool are_vouched(const std::vector<Vote>& votes, const Names& vouched) {
 // One must have run throughout. Voters that were replaced while they were down have intact disks
 // too, and if etcd has been restored meanwhile, only a third could tell them so.
 bool have_lost_nothing(const std::vector<Vote>& votes, const Record& record) {
-  const auto is_whole = [](const Vote& vote) { return vote.trusted || vote.intact; };
-  return std::ranges::any_of(votes, &Vote::trusted) &&
-         std::ranges::count_if(votes, is_whole) >= majority_of(record);
+  return std::ranges::any_of(votes, &Vote::trusted) && has_whole_majority(votes, record);
 }
 
 }  // namespace
+
+bool has_whole_majority(const std::vector<Vote>& votes, const Record& record) {
+  const auto is_whole = [](const Vote& vote) { return vote.trusted || vote.intact; };
+  return std::ranges::count_if(votes, is_whole) >= majority_of(record);
+}
 
 bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& record,
                               const Names& vouched) {

@@ -35,6 +35,9 @@ std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const R
 bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& record,
                               const Names& vouched);
 
+// Whether a majority of the voters show, with no help from the note, that no disk has gone back.
+bool has_whole_majority(const std::vector<Vote>& votes, const Record& record);
+
 // The best log. Among equals it prefers a running replica with the least left to replay, then the
 // last primary, then the record's order. There must be a vote.
 const Vote& best_vote(const std::vector<Vote>& votes, const Record& record);

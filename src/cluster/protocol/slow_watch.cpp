@@ -66,7 +66,11 @@ void SlowWatch::Voters::add(Duration its_time, Traffic its_traffic) {
 
 void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Voters& voters,
                      Duration awake) {
-  if (sample && !is_much_slower(*sample, voters.time)) {
+  // The voters' time may be of other voters, or a fluke. So it must have slowed by its own too.
+  const auto has_slowed = [&](Duration time) {
+    return is_much_slower(time, voters.time) && time / 2 > best_;
+  };
+  if (sample && !has_slowed(*sample)) {
     slow_seconds_ = 0;
     trial_.reset();
     is_slow_ = is_overloaded_ = false;
@@ -74,9 +78,12 @@ void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Vot
     go_on_with_trial(load, awake);
   }
   if (own_.step(sample, awake) && voters.time != Duration::zero()) {
-    is_much_slower(own_.value(), voters.time)
-        ? note_slow_second(load, most_of(most_, voters.traffic), awake)
-        : note_quick_second(load.last_second);
+    best_ = std::min(best_, own_.value());
+    if (has_slowed(own_.value())) {
+      note_slow_second(load, most_of(most_, voters.traffic), awake);
+    } else if (!is_much_slower(own_.value(), voters.time)) {
+      note_quick_second(load.last_second);
+    }
   }
 }
 
@@ -100,8 +107,13 @@ void SlowWatch::note_quick_second(Traffic traffic) {
 void SlowWatch::note_slow_second(const Load& load, Traffic bearable, Duration awake) {
   const Traffic traffic = load.last_second;
   is_overloaded_ = is_well_over(traffic, bearable);
+  // A value comes only when a sync ends, so it stands for as long as that took. One
+  // alone may be a hiccup, and is never enough.
+  const auto seconds =
+      static_cast<int>(std::chrono::ceil<std::chrono::seconds>(own_.value()).count());
   const bool is_excused = is_overloaded_ && !load.is_tried_if_busy;
-  slow_seconds_ = std::clamp(slow_seconds_ + (is_excused ? -1 : 1), 0, kSlowSeconds);
+  slow_seconds_ = std::clamp(
+      slow_seconds_ + (is_excused ? -1 : std::min(seconds, kSlowSeconds - 1)), 0, kSlowSeconds);
   if (!usual_ || is_slow_ || slow_seconds_ < kSlowSeconds) {
     return;
   }

@@ -65,8 +65,9 @@ class SlowWatch {
   void note_slow_second(const Load& load, Traffic bearable, Duration awake);
 
   Quickest own_;
-  std::optional<Traffic> usual_;  // Of late, while it was quick.
-  Traffic most_;                  // The highest that this has been.
+  std::optional<Traffic> usual_;     // Of late, while it was quick.
+  Duration best_ = Duration::max();  // Its own time, in its best second.
+  Traffic most_;                     // The highest that this has been.
   int slow_seconds_ = 0;
   std::optional<Trial> trial_;
   Duration next_trial_{};

@@ -39,6 +39,11 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
     return;
   }
   last_heard_ = awake;
+  if (Duration(beacon.device_silence) > kReplaceAfter) {
+    hung_.insert(beacon.from);
+  } else {
+    hung_.erase(beacon.from);
+  }
   replay_.on_beacon(beacon, awake);
   speeds_[beacon.from] = {Duration(beacon.sync_time), Duration(beacon.round_trip),
                           beacon.disk_traffic};
@@ -149,7 +154,9 @@ void Tenure::watch_voters(const Facts& facts, bool may_replace, Duration awake) 
     Progress& progress = progress_.try_emplace(voter, Progress{.since = awake}).first->second;
     if (holds(facts, voter, progress.target)) {
       progress = {.target = facts.tip.end, .since = awake};
-    } else if (awake - progress.since > kReplaceAfter && may_replace && !change_) {
+    }
+    if ((awake - progress.since > kReplaceAfter || hung_.contains(voter)) && may_replace &&
+        !change_) {
       begin_replacement(voter, facts, awake);
     }
   }
@@ -163,9 +170,10 @@ void Tenure::spread_voters(const Facts& facts, Duration awake) {
            awake - progress_.at(voter).since < kSilenceLimit;
   };
   const auto could_be_bettered = [&](const std::string& voter) {
-    const std::string* best = best_successor(voter, facts);
-    return best != nullptr && crowding(facts.zones, record_, voter, *best) <
-                                  crowding(facts.zones, record_, voter, voter);
+    const std::string* best = best_successor(voter, facts, awake);
+    return best != nullptr && !hung_.contains(*best) &&
+           crowding(facts.zones, record_, voter, *best) <
+               crowding(facts.zones, record_, voter, voter);
   };
   const auto crowded = std::ranges::find_if(voters, could_be_bettered);
   if (crowded == voters.end() || voters.size() < 2 || !std::ranges::all_of(voters, keeps_up)) {
@@ -177,15 +185,29 @@ void Tenure::spread_voters(const Facts& facts, Duration awake) {
   }
 }
 
+// Until the voter that stays is itself due to be replaced.
+bool Tenure::saves_in_two_zones_without(const std::string& leaving, const Facts& facts,
+                                        Duration awake) const {
+  return std::ranges::any_of(counted(), [&](const std::string& voter) {
+    return voter != leaving && !share_zone(facts.zones, voter, record_.primary) &&
+           (!progress_.contains(voter) || awake - progress_.at(voter).since <= kReplaceAfter);
+  });
+}
+
 // The follower that crowds the voters least, and then the one that is furthest on. Once a first
 // choice has failed that may be `leaving` itself, which then comes back by the same steps as any
-// other, and zones no longer count.
-const std::string* Tenure::best_successor(const std::string& leaving, const Facts& facts) const {
+// other, and crowding no longer counts. One beside the primary would win every race to acknowledge,
+// so it is no choice while commits are saved in two zones.
+const std::string* Tenure::best_successor(const std::string& leaving, const Facts& facts,
+                                          Duration awake) const {
+  const bool keeps_apart = saves_in_two_zones_without(leaving, facts, awake);
   const std::string* best = nullptr;
-  std::tuple<int, Lsn> best_merit;
+  std::tuple<bool, int, Lsn> best_merit;
   for (const auto& [name, durable] : facts.followers) {
-    const bool spare = !contains(record_.voters, name) || (change_ && name == leaving);
-    const std::tuple merit(change_ ? 0 : -crowding(facts.zones, record_, leaving, name), durable);
+    const bool is_too_near = keeps_apart && share_zone(facts.zones, name, record_.primary);
+    const bool spare = contains(record_.voters, name) ? change_ && name == leaving : !is_too_near;
+    const std::tuple merit(!hung_.contains(name),
+                           change_ ? 0 : -crowding(facts.zones, record_, leaving, name), durable);
     if (spare && durable + kCaughtUpBytes >= facts.saved &&
         (best == nullptr || merit > best_merit)) {
       best = &name;
@@ -196,7 +218,7 @@ const std::string* Tenure::best_successor(const std::string& leaving, const Fact
 }
 
 void Tenure::begin_replacement(const std::string& leaving, const Facts& facts, Duration awake) {
-  if (const std::string* best = best_successor(leaving, facts)) {
+  if (const std::string* best = best_successor(leaving, facts, awake)) {
     Change change{.leaving = leaving, .joining = *best, .record = record_, .began = awake};
     std::ranges::replace(change.record.voters, leaving, *best);
     change.sent = change_ && change_->sent;

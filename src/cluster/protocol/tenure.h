@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/protocol/replay_watch.h"
@@ -28,6 +29,10 @@ inline constexpr Duration kReplaceAfter = std::chrono::seconds(10);
 // One that shares a zone with another is replaced once a better choice has been there this long.
 inline constexpr Duration kSpreadAfter = std::chrono::seconds(5);
 inline constexpr Duration kSwitchoverLimit = std::chrono::seconds(3);
+
+inline bool has_hung_device(const Beacon& voter) {
+  return Duration(voter.device_silence) > kStallLimit;
+}
 
 // Times named `awake` are on Protocol's clock that stands still while the process does.
 class Tenure {
@@ -87,7 +92,10 @@ class Tenure {
   void watch_speed(const Facts& facts, Duration awake);
   void watch_voters(const Facts& facts, bool may_replace, Duration awake);
   void spread_voters(const Facts& facts, Duration awake);
-  const std::string* best_successor(const std::string& leaving, const Facts& facts) const;
+  bool saves_in_two_zones_without(const std::string& leaving, const Facts& facts,
+                                  Duration awake) const;
+  const std::string* best_successor(const std::string& leaving, const Facts& facts,
+                                    Duration awake) const;
   void begin_replacement(const std::string& leaving, const Facts& facts, Duration awake);
   void advance_change(const Facts& facts, Duration awake);
 
@@ -101,6 +109,7 @@ class Tenure {
   Lsn stalled_at_{};
   bool at_fault_ = true;  // For the stall, if there is one.
   std::map<std::string, Progress> progress_;
+  std::set<std::string> hung_;  // Their data devices, when they were last voters.
   std::optional<Duration> crowded_since_;
   ReplayWatch replay_;
   std::map<std::string, Speed> speeds_;

@@ -27,4 +27,13 @@ inline int crowding(const Zones& zones, const Record& record, const std::string&
   return cost;
 }
 
+// Whether the synchronous replicas share a zone that the primary is not in. Each commit is then in
+// two zones, and would not be if either of them led.
+inline bool would_crowd_any_heir(const Zones& zones, const Record& record) {
+  Names heirs = record.voters;
+  std::erase(heirs, record.primary);
+  return heirs.size() == 2 && share_zone(zones, heirs[0], heirs[1]) &&
+         !share_zone(zones, heirs[0], record.primary);
+}
+
 }  // namespace baton::cluster

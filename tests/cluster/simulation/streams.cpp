@@ -65,6 +65,7 @@ Facts World::facts(const Machine& machine) const {
       facts.quickest_round_trips[other.name] = machine.link_delay + other.link_delay + wait;
     }
   }
+  facts.device_probes = machine.data_device_hung_since.value_or(now) / 500ms;
   return facts;
 }
 

@@ -93,6 +93,7 @@ struct Machine {
   std::optional<Records> receipt;  // What its last process had synced.
   Duration paused_until{};
   Duration disk_hung_until{};
+  std::optional<Duration> data_device_hung_since;  // Its log is on another.
   Duration disk_full_until{};
   Duration slow_until{};  // It takes log more slowly than the primary writes it.
   // What it measures. The messages themselves go by the weather.
