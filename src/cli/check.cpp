@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 #include <optional>
@@ -9,13 +10,13 @@
 
 #include "base/parallel.h"
 #include "cli/client/connection.h"
+#include "cli/comparison.h"
 
 namespace baton::cli {
 namespace {
 
 constexpr std::size_t kNodesAtOnce = 16;
 constexpr std::chrono::seconds kConnectLimit{10};
-constexpr std::chrono::hours kStepLimit{24 * 7};  // A step says nothing until it has finished.
 constexpr std::chrono::seconds kProgressInterval{10};
 
 struct CheckStep {
@@ -57,11 +58,12 @@ void show_progress(const CheckOptions& options, const Address& address) try {
 }
 
 // Returns whether the node is sound.
-bool check_node(const CheckOptions& options, const Address& address) {
+bool check_node(const CheckOptions& options, const CheckedNode& node) {
+  const Address& address = node.address;
   std::vector<std::optional<Connection>> sessions(options.jobs);
   const auto session = [&](std::size_t worker) -> Connection& {
     if (!sessions[worker]) {
-      sessions[worker].emplace(options.conninfo, address, kConnectLimit).set_patience(kStepLimit);
+      sessions[worker] = node.connect(options.conninfo);
     }
     return *sessions[worker];
   };
@@ -109,20 +111,24 @@ bool check_node(const CheckOptions& options, const Address& address) {
 
 void check(const CheckOptions& options) {
   Connection first(options.conninfo);
-  std::vector<Address> nodes;
-  for (const Row& node : first.query("SELECT host, port FROM baton_nodes WHERE role <> 'pages'")) {
-    nodes.push_back({node[0], node[1]});
+  std::vector<CheckedNode> nodes;
+  for (const Row& node :
+       first.query("SELECT host, port, role FROM baton_nodes WHERE role <> 'pages'")) {
+    nodes.push_back({.address = {node[0], node[1]}, .votes = node[2] != "replica"});
   }
   if (!options.discover || nodes.size() < 2) {
-    nodes = {first.address()};
+    nodes = {{.address = first.address()}};
   }
-  std::atomic<std::size_t> failed = 0;
   run_tasks(kNodesAtOnce, nodes.size(), [&](std::size_t /*worker*/, std::size_t node) {
-    failed += check_node(options, nodes[node]) ? 0 : 1;
+    nodes[node].is_sound = check_node(options, nodes[node]);
   });
+  if (nodes.size() > 1) {
+    compare_nodes(options.conninfo, nodes);
+  }
+  const auto failed = std::ranges::count(nodes, false, &CheckedNode::is_sound);
   if (failed != 0) {
     throw std::runtime_error(
-        fmt::format("{} of {} nodes did not pass the check", failed.load(), nodes.size()));
+        fmt::format("{} of {} nodes did not pass the check", failed, nodes.size()));
   }
 }
 

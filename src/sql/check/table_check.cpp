@@ -51,6 +51,13 @@ txn::Scan scan_of(const Subject& subject, TreeId tree) {
   return {subject.view, tree, {}, txn::Direction::kForward};
 }
 
+template <typename Visit>
+void each_entry(txn::Scan& scan, Visit visit) {
+  for (auto batch = scan.next(kBatchEntries); !batch.empty(); batch = scan.next(kBatchEntries)) {
+    std::ranges::for_each(batch, visit);
+  }
+}
+
 // The longer a list of leaves, the closer they lie on the disk.
 std::size_t room_for_a_list() {
   constexpr std::int64_t kLeastBytes = 64 << 10;
@@ -133,13 +140,6 @@ class IndexCheck {
   }
 
  private:
-  template <typename Visit>
-  static void each_entry(txn::Scan& scan, Visit visit) {
-    for (auto batch = scan.next(kBatchEntries); !batch.empty(); batch = scan.next(kBatchEntries)) {
-      std::ranges::for_each(batch, visit);
-    }
-  }
-
   void report(std::string_view what, std::string_view key) {
     subject_.findings.add(fmt::format("index \"{}\": {} {}", index_.name, what, shown(key)));
   }
@@ -247,6 +247,14 @@ bool check_structure(const Subject& subject, TreeId tree, std::string_view name)
                       txn::Scan scan = scan_of(subject, tree);
                       scan_piece(scan, [] {});
                     });
+}
+
+std::uint64_t digest_of(const txn::View& view, TreeId tree) {
+  txn::Scan scan(view, tree, {}, txn::Direction::kForward);
+  scan.only_read();
+  std::uint64_t sum = 0;
+  each_entry(scan, [&](const txn::Entry& entry) { sum += hash_of(entry); });
+  return sum;
 }
 
 void check_table(const Subject& subject, const Table& table,

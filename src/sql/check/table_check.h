@@ -19,6 +19,9 @@ struct Subject {
 // Returns whether the tree's structure is sound. `name` begins each finding.
 bool check_structure(const Subject& subject, TreeId tree, std::string_view name);
 
+// Of the entries that the view sees. It is the same on every node, under the same snapshot.
+std::uint64_t digest_of(const txn::View& view, TreeId tree);
+
 // `table` is the shape that the view sees.
 void check_table(const Subject& subject, const catalog::Table& table,
                  catalog::ExpressionCompiler& compiler);

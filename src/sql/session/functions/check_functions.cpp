@@ -4,6 +4,7 @@
 #include "sql/check/table_check.h"
 #include "sql/exec/row_expression.h"
 #include "sql/session/environment.h"
+#include "txn/core.h"
 #include "txn/graveyard.h"
 #include "txn/token.h"
 #include "types/array.h"
@@ -15,16 +16,20 @@ using types::Call;
 using types::Value;
 using enum types::TypeId;
 
-template <typename Check>
-Value run_check(const Call& call, Check check) {
-  Environment& env = env_of(call);
+const txn::View& begin_check(Environment& env) {
   env.require_superuser("check data");
   if (env.running_view() == nullptr) {
     throw unsupported("checking data outside a query");
   }
   runtime::begin_long_work();
+  return *env.running_view();
+}
+
+template <typename Check>
+Value run_check(const Call& call, Check check) {
+  Environment& env = env_of(call);
   Findings findings;
-  check(env, Subject{env.engine.store, *env.running_view(), findings});
+  check(env, Subject{env.engine.store, begin_check(env), findings});
   const std::vector<std::string> texts = std::move(findings).list();
   std::vector<Value> values(texts.size());
   std::ranges::transform(texts, values.begin(),
@@ -65,9 +70,45 @@ Value check_pages(const Call& call, std::int32_t part, std::int32_t parts, bool 
   });
 }
 
+std::int64_t digest_relation(const Call& call, types::Oid oid) {
+  const txn::View& view = begin_check(env_of(call));
+  const catalog::Table* table = env_of(call).statement_catalog().find_table(oid);
+  if (table == nullptr || table->tree == TreeId{}) {
+    throw SqlError(sqlstate::kWrongObjectType, "the relation with OID {} stores no rows", oid);
+  }
+  const TreeId values = table->large_value_tree;
+  return static_cast<std::int64_t>(digest_of(view, table->tree) +
+                                   (values == TreeId{} ? 0 : digest_of(view, values)));
+}
+
+bool disown_data(const Call& call) {
+  Environment& env = env_of(call);
+  env.require_superuser("replace a node's data");
+  const std::function<void()>& disown = env.engine.store.core().options.disown_data;
+  if (!disown) {
+    throw unsupported("replacing the data of a standalone node, or of one that stores no pages");
+  }
+  runtime::run_blocking(disown);
+  return true;
+}
+
 }  // namespace
 
 void add_functions(types::Registry& registry) {
+  registry
+      .function("baton_digest", {}, kInt8,
+                [](const Call& call) {
+                  return static_cast<std::int64_t>(
+                      digest_of(begin_check(env_of(call)), txn::kCatalogTree));
+                })
+      .varying();
+  registry
+      .function("baton_digest", {kRegClass}, kInt8,
+                [](const Call& call, types::Oid table) { return digest_relation(call, table); })
+      .varying();
+  registry
+      .function("baton_disown_data", {}, kBool, [](const Call& call) { return disown_data(call); })
+      .varying();
   registry
       .function("baton_check", {}, kTextArray, [](const Call& call) { return check_catalog(call); })
       .varying();

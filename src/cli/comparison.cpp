@@ -1,0 +1,169 @@
+#include "cli/comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "base/parallel.h"
+
+namespace baton::cli {
+namespace {
+
+class Comparison {
+ public:
+  Comparison(const std::string& conninfo, std::vector<CheckedNode>& nodes) : conninfo_(conninfo) {
+    for (CheckedNode& node : nodes) {
+      parties_.push_back({.node = &node});
+    }
+    ask_each([&](Party& party) { party.session = party.node->connect(conninfo); }, true);
+  }
+
+  void compare_all() {
+    compare("catalog", "SELECT baton_digest()");
+    std::map<std::string, std::string> tables;  // Names by OID. A node may lack some.
+    for (Party& party : parties_) {
+      ask(party, [&](Party& asked) {
+        for (const Row& table : asked.session->query(
+                 "SELECT oid, oid::regclass FROM pg_class "
+                 "WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND oid >= 16384")) {
+          tables.emplace(table[0], table[1]);
+        }
+      });
+    }
+    for (const auto& [oid, name] : tables) {
+      compare("table " + name, "SELECT baton_digest(oid) FROM pg_class WHERE oid = " + oid);
+    }
+  }
+
+  void judge() {
+    const auto can_testify = [](const Party& party) {
+      return party.session && party.node->votes && party.node->is_sound;
+    };
+    const auto model = std::ranges::find_if(parties_, [&](const Party& one) {
+      return can_testify(one) && std::ranges::any_of(parties_, [&](const Party& other) {
+               return &other != &one && can_testify(other) && !differ(one, other);
+             });
+    });
+    for (Party& party : parties_) {
+      if (model == parties_.end()) {
+        party.node->is_sound &= party.disputed.empty();
+      } else if (differ(party, *model)) {
+        party.node->is_sound = false;
+        disown(*party.node);
+      }
+    }
+  }
+
+ private:
+  struct Party {
+    CheckedNode* node;
+    std::optional<Connection> session;  // Until it fails.
+    std::string answer;
+    std::map<std::string, std::string> disputed;  // Its answers by query, where any differed.
+  };
+
+  static bool differ(const Party& party, const Party& from_complete) {
+    return !std::ranges::includes(from_complete.disputed, party.disputed);
+  }
+
+  static void ask(Party& party, absl::FunctionRef<void(Party&)> question,
+                  bool connects = false) try {
+    if (party.session || connects) {
+      question(party);
+    }
+  } catch (const ClientError& error) {
+    fmt::print("{}: could not be compared: {}\n", party.node->address.text(), error.what());
+    party.session.reset();
+    party.node->is_sound = false;
+  }
+
+  void ask_each(absl::FunctionRef<void(Party&)> question, bool connects = false) {
+    constexpr std::size_t kAtOnce = 16;
+    run_tasks(kAtOnce, parties_.size(), [&](std::size_t /*worker*/, std::size_t each) {
+      ask(parties_[each], question, connects);
+    });
+  }
+
+  // Each has a snapshot of its own, so that none is held for long.
+  void compare(const std::string& subject, const std::string& sql) {
+    std::string token;
+    const Party* exporter = nullptr;
+    for (auto party = parties_.begin(); party != parties_.end() && token.empty(); ++party) {
+      ask(*party, [&](Party& asked) { token = asked.session->begin_and_export_snapshot(); });
+      exporter = &*party;
+    }
+    ask_each([&](Party& party) {
+      if (&party != exporter) {
+        party.session->begin_in_snapshot(token);
+      }
+      party.answer = digest_by(*party.session, sql);
+    });
+    ask_each([](Party& party) { party.session->query("ROLLBACK"); });
+    std::map<std::string, std::string> camps;
+    for (const Party& party : parties_) {
+      if (party.session) {
+        std::string& camp = camps[party.answer];
+        camp += (camp.empty() ? "" : ", ") + party.node->address.text();
+      }
+    }
+    if (camps.size() < 2) {
+      return;
+    }
+    for (const auto& [answer, camp] : camps) {
+      fmt::print("{}: {}: the nodes differ, and here the digest is {}\n", camp, subject, answer);
+    }
+    for (Party& party : parties_) {
+      if (party.session) {
+        party.disputed[sql] = party.answer;
+      }
+    }
+  }
+
+  static std::string digest_by(Connection& session, const std::string& sql) try {
+    const std::vector<Row> rows = session.query(sql);
+    return rows.empty() ? "missing" : rows.front().front();
+  } catch (const ClientError& error) {
+    if (!error.sqlstate.starts_with("XX")) {
+      throw;
+    }
+    return "unreadable";
+  }
+
+  // The node restarts instead of answering.
+  void disown(const CheckedNode& node) const {
+    std::optional<Connection> session;
+    try {
+      session = node.connect(conninfo_);
+      session->query("SELECT baton_disown_data()");
+    } catch (const ClientError& error) {
+      if (!session || !error.sqlstate.starts_with("08")) {
+        fmt::print("{}: it differs from two sound voters, and must be stopped by hand: {}\n",
+                   node.address.text(), error.what());
+        return;
+      }
+    }
+    fmt::print("{}: it differs from two sound voters, so it sets its data aside and takes a copy\n",
+               node.address.text());
+  }
+
+  const std::string& conninfo_;
+  std::vector<Party> parties_;
+};
+
+}  // namespace
+
+Connection CheckedNode::connect(const std::string& conninfo) const {
+  Connection session(conninfo, address, std::chrono::seconds(10));
+  session.set_patience(std::chrono::days(7));
+  return session;
+}
+
+void compare_nodes(const std::string& conninfo, std::vector<CheckedNode>& nodes) {
+  Comparison comparison(conninfo, nodes);
+  comparison.compare_all();
+  comparison.judge();
+}
+
+}  // namespace baton::cli
