@@ -9,7 +9,8 @@ three voters in one zone, and a shard's copies were kept apart only by host.
 |---|---|
 | Count only a voter outside the primary's zone | Rejected. It changes what "saved" means, and with one zone down it would stop commits at the next small fault |
 | Replace a voter only from its own zone | Rejected. With a zone down the cluster would stay at two voters, and could not even restart one |
-| **Prefer a zone, never require one** | Chosen. No rule of safety changes |
+| Prefer a zone, never require one | Chosen at first, and it [lost commits](bugs/vote-goes-to-the-primarys-zone.md) |
+| **The same, but nobody beside the primary while commits are saved in two zones** | Chosen. No rule of safety changes |
 
 The order of preference matters. Say that zone c is lost, and the primary is in a. A second voter in a would let a commit be saved
 in a alone, while a second in b keeps every commit in two zones. So a neighbour of the primary costs more than any other.

@@ -27,6 +27,7 @@ constexpr log::FileFormat kIdentityCopyFormat{"BATONIDN", 1};
 constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
 constexpr const char* kStrandedFile = "stranded";
+constexpr const char* kDisownedFile = "disowned";
 constexpr const char* kRestoringFile = "restoring";
 constexpr const char* kRestoredFile = "restored";
 
@@ -97,6 +98,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   }
   damaged_ = fs::exists(dir_ / kDamageFile);
   stranded_ = fs::exists(dir_ / kStrandedFile);
+  disowned_ = fs::exists(dir_ / kDisownedFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
   bound_ = !cluster_id_.empty();
   if (cluster_id_.empty() && !restored_ &&
@@ -148,6 +150,14 @@ void Folder::bind(const std::string& cluster_id) {
 void Folder::set_damaged(bool damaged) { set_mark(kDamageFile, damaged_, damaged); }
 
 void Folder::set_stranded(bool stranded) { set_mark(kStrandedFile, stranded_, stranded); }
+
+void Folder::set_disowned(bool disowned) {
+  set_mark(kDisownedFile, disowned_, disowned);
+  if (disowned && !fs::exists(dir_ / kDisownedFile)) {
+    disowned_ = false;
+    throw refusal(dir_, "cannot be marked; stop the node, and move the folder away");
+  }
+}
 
 void Folder::set_mark(const char* file, std::atomic<bool>& mark, bool wanted) const {
   if (!wanted) {

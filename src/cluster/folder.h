@@ -20,6 +20,8 @@ class Folder {
   Folder& operator=(const Folder&) = delete;
   ~Folder();
 
+  const std::filesystem::path& dir() const { return dir_; }
+
   // Empty until the folder has been bound. Thread-safe.
   std::string cluster_id() const;
   static std::string read_cluster_id(const std::filesystem::path& dir,
@@ -37,6 +39,10 @@ class Folder {
   // may be gone by the next start. Thread-safe.
   bool stranded() const { return stranded_; }
   void set_stranded(bool stranded);
+  // Its pages do not agree with its log, so it is not opened until a copy has replaced it. Throws
+  // SqlError if the mark cannot be stored. Thread-safe.
+  bool disowned() const { return disowned_; }
+  void set_disowned(bool disowned);
 
   // Lets commands on this machine find the node without etcd.
   void publish_peer_port(std::uint16_t port) const;
@@ -54,6 +60,7 @@ class Folder {
   bool has_mended_identity_ = false;
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> stranded_ = false;
+  std::atomic<bool> disowned_ = false;
 };
 
 // A restore's claim on the folder that it fills. No node starts there until finish().

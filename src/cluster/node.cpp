@@ -79,7 +79,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
       password_(options.password_verifier, options.cluster.secret, memory_),
       membership_(options.cluster, folder_, memory_, peers_, password_, receipts_),
       etcd_watch_(options.cluster),
-      pages_(options.cluster, peers_),
+      pages_(options.cluster, folder_, memory_, peers_),
       role_runner_(options.store, folder_, memory_, receipts_, door, peers_, pages_,
                    {.facts_changed = [this] { tell([] {}); }, .failed = failed_}) {
   door.show_replicas([this] { return role_runner_.replicas(); });
@@ -146,6 +146,7 @@ void Node::drive(const std::stop_token& stop) {
     }
     if (is_voter()) {
       traffic_.add_facts(facts);
+      facts.device_probes = (probe_ ? *probe_ : probe_.emplace(folder_.dir())).count();
     }
     Orders orders = protocol_.step(facts, ReadLease::now());
     const bool joined = protocol_.record().revision != 0;

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/thread_mutex.h"
+#include "cluster/device_probe.h"
 #include "cluster/door.h"
 #include "cluster/etcd/etcd_watch.h"
 #include "cluster/etcd/membership.h"
@@ -108,6 +109,7 @@ class Node {
   // Used by driver_ alone.
   std::deque<Link> links_;  // One for each other voter.
   TrafficMeter traffic_;
+  std::optional<DeviceProbe> probe_;  // Once it has been a voter.
   std::string last_logged_;
 
   EtcdWatch etcd_watch_;

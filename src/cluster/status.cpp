@@ -4,6 +4,7 @@
 
 #include "txn/core.h"
 #include "txn/retention.h"
+#include "txn/write_room.h"
 
 namespace baton::cluster {
 
@@ -12,6 +13,7 @@ void describe_store(txn::Store& store, NodeStatus& status) {
   status.saved = store.log().saved();
   status.durable = store.log().durable();
   status.appended = store.log().appended();
+  status.refuses_writes = store.is_primary() && txn::refuses_writes(store.core());
   const TxnId next = store.core().order.published()->xmax;
   status.transactions = raw(next) - 1;
   for (const auto& [first, last, after_loss] : store.core().order.skipped()) {

@@ -35,6 +35,8 @@ struct NodeStatus {
   // Why the primary's loss would not be followed by a failover, if this node knows of a reason.
   std::string unprotected;
   bool record_went_back = false;  // The one in etcd is older than what this node knows.
+  bool stranded = false;          // Its history has parted from the cluster's.
+  bool refuses_writes = false;    // For lack of room, though it is the primary.
   Epoch epoch{};
   Lsn appended{};
   Lsn durable{};
@@ -73,13 +75,11 @@ void describe_horizon(txn::Store& store, NodeStatus& status,
 
 // One key for each field, under the field's name. Positions are numbers.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, owner, xmin, age_ms, retained_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, role, host, port, pid, trusted,
-                                                serving, detail, upstream, current, unprotected,
-                                                record_went_back, epoch, appended, durable, saved,
-                                                published, holders, retained_bytes, cleanup_bytes,
-                                                transactions, connections, requests, counters,
-                                                damaged_pages, shards, shards_to_copy,
-                                                archive_backlog_bytes, archive_broken, archived,
-                                                zone, release, cluster_version, newest_version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    NodeStatus, name, role, host, port, pid, trusted, serving, detail, upstream, current,
+    unprotected, record_went_back, epoch, appended, durable, saved, published, holders,
+    retained_bytes, cleanup_bytes, transactions, connections, requests, counters, damaged_pages,
+    shards, shards_to_copy, archive_backlog_bytes, archive_broken, archived, zone, release,
+    cluster_version, newest_version, stranded, refuses_writes)
 
 }  // namespace baton::cluster

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <tuple>
 
 #include "io/waiting_disk.h"
@@ -21,6 +22,8 @@ constexpr std::uint64_t kMostLeadOverBest = 256 << 20;
 constexpr std::uint64_t kMostLeadOverAny = 2ULL << 30;
 // When there is nowhere to rebuild an absent server's shards, this much log is kept for it.
 constexpr std::uint64_t kLongestAbsenceBytes = 4ULL << 30;
+// A server's position in the placement is behind by less than this.
+constexpr std::uint64_t kDurableStepBytes = 256 << 20;
 
 // Its report, if that is recent and it follows the log.
 const Report* current_report(const Sighting& sighting) {
@@ -36,6 +39,18 @@ bool is_stuck(const Sighting& sighting, Lsn saved) {
 
 ShardSet can_have(const Report& report) {
   return has_room_to_copy(report.room) ? ShardSet::kAll : report.held;
+}
+
+ShardSet whole_in(const Report& report) { return report.held - report.with_holes; }
+
+ShardSet gather_beyond(const Sightings& seen, Lsn position, const auto& shards_of) {
+  ShardSet shards{};
+  for (const auto& [name, sighting] : seen) {
+    if (const Report* report = current_report(sighting); report && report->durable > position) {
+      shards = shards | std::invoke(shards_of, *report);
+    }
+  }
+  return shards;
 }
 
 class Planner {
@@ -66,6 +81,7 @@ class Planner {
     bool present;                  // Fit to be given shards, or away too briefly to lose them.
     std::optional<Report> report;  // Only if it is current.
     bool is_overfilled;            // Within reach, but stranded with a full disk.
+    Lsn furthest;                  // That its log may reach.
   };
 
   void take_in(Server& server, const Sighting& sighting) {
@@ -84,8 +100,12 @@ class Planner {
     const bool present = current || (server.wanted != ShardSet::kNone && !stranded &&
                                      sighting.silent < kAbsenceLimit);
     server.wanted = present ? server.wanted : ShardSet::kNone;
+    // The log that it needs has been kept, however old its position in the placement is.
+    const Lsn furthest = sighting.report
+                             ? server.durable
+                             : std::max(server.durable, log_.oldest) + kDurableStepBytes;
     members_.push_back({server, present, current ? std::optional(*report) : std::nullopt,
-                        stranded && sighting.connected && sighting.report->room.full});
+                        stranded && sighting.connected && sighting.report->room.full, furthest});
   }
 
   unsigned count_wanted(unsigned shard) const {
@@ -206,12 +226,12 @@ class Planner {
 
   void trim(unsigned shard) {
     const unsigned wanted = count_wanted(shard);
-    bool in_place = wanted > 0;
+    bool is_held = wanted > 0;
     bool whole = true;
     bool obeyed = true;
     for (const Member& each : members_) {
       if (has_shard(each.server.wanted, shard)) {
-        in_place = in_place && each.report && has_shard(each.report->held, shard);
+        is_held = is_held && each.report && has_shard(each.report->held, shard);
         whole = whole && each.report && !has_shard(each.report->with_holes, shard);
         obeyed = obeyed && each.report && each.report->obeyed == version_;
       }
@@ -219,13 +239,13 @@ class Planner {
     const bool is_replaced = whole && wanted >= copies_;
     for (const Member& each : members_) {
       Server& server = each.server;
-      const bool extra = in_place && has_shard(server.held - server.wanted, shard);
+      const bool extra = is_held && has_shard(server.held - server.wanted, shard);
       if (!extra || !is_replaced || !each.report) {
         server.spare = server.spare - only(shard);
       } else if (obeyed) {
         server.spare = server.spare | only(shard);
       }
-      const bool hopeless = server.durable + kLongestAbsenceBytes < log_.saved;
+      const bool hopeless = each.furthest + kLongestAbsenceBytes < log_.saved;
       // Its way out is a copy of a voter's folder, which the log kept for it would make too large.
       const bool starts_afresh = each.is_overfilled && whole && wanted >= 2;
       if (extra && obeyed && !each.present && (is_replaced || hopeless || starts_afresh)) {
@@ -261,6 +281,22 @@ Placement enrol(Placement placement, const Server& self) {
   return placement;
 }
 
+Placement bring_back(Placement known, const Placement& older) {
+  known.version = std::max(known.version, older.version) + 1;
+  for (const Server& server : older.servers) {
+    if (const auto same = std::ranges::find(known.servers, server.name, &Server::name);
+        same != known.servers.end()) {
+      same->held = same->held | server.held;
+    } else {
+      known.servers.emplace_back(server).wanted = ShardSet::kNone;
+    }
+  }
+  for (Server& server : known.servers) {
+    server.spare = ShardSet::kNone;
+  }
+  return known;
+}
+
 Placement plan(const Placement& placement, const Sightings& seen, unsigned copies, LogSpan log) {
   Placement next = placement;
   Planner(next, seen, copies, log).run();
@@ -272,9 +308,11 @@ Placement plan(const Placement& placement, const Sightings& seen, unsigned copie
     return (server.held | server.wanted) == ShardSet::kNone && seen.contains(server.name) &&
            seen.at(server.name).silent >= kAbsenceLimit;
   });
-  const bool same =
-      next.version == placement.version &&
-      std::ranges::equal(next.servers, placement.servers, {}, &Server::held, &Server::held);
+  const auto is_as_good = [](const Server& now, const Server& noted) {
+    return now.held == noted.held && now.durable < noted.durable + kDurableStepBytes;
+  };
+  const bool same = next.version == placement.version &&
+                    std::ranges::equal(next.servers, placement.servers, is_as_good);
   return same ? placement : next;
 }
 
@@ -335,33 +373,50 @@ ShardSet short_of_copies(const Sightings& seen, unsigned copies, Lsn saved) {
     const auto holds = [&](const auto& entry) {
       const Sighting& sighting = entry.second;
       return sighting.connected && sighting.report->caught_up && !is_stuck(sighting, saved) &&
-             has_shard(sighting.report->held, shard);
+             has_shard(whole_in(*sighting.report), shard);
     };
     few = std::ranges::count_if(seen, holds) < copies ? few | only(shard) : few;
   }
   return few;
 }
 
-ShardSet in_one_zone(const Placement& placement) {
+ShardSet in_one_zone(const Placement& placement, const Sightings& seen) {
+  const auto whole = [&](const Server& server) {
+    const auto found = seen.find(server.name);
+    const bool heard = found != seen.end() && found->second.report;
+    return heard ? server.held - found->second.report->with_holes : server.held;
+  };
   ShardSet exposed{};
   for (const Server& server : placement.servers) {
-    ShardSet only_here = server.zone.empty() ? ShardSet::kNone : server.held;
+    ShardSet only_here = server.zone.empty() ? ShardSet::kNone : whole(server);
     for (const Server& other : placement.servers) {
-      only_here = other.zone == server.zone ? only_here : only_here - other.held;
+      only_here = other.zone == server.zone ? only_here : only_here - whole(other);
     }
     exposed = exposed | only_here;
   }
   return exposed;
 }
 
-ShardSet held_beyond(const Sightings& seen, Lsn position) {
-  ShardSet held{};
-  for (const auto& [name, sighting] : seen) {
-    if (const Report* report = current_report(sighting); report && report->durable > position) {
-      held = held | report->held;
-    }
+ShardSet in_place(const Placement& placement, const Sightings& seen, unsigned copies) {
+  ShardSet placed{};
+  for (unsigned shard = 0; shard < kShards; ++shard) {
+    const auto keeps = [&](const Server& server) {
+      const Report* report =
+          seen.contains(server.name) ? current_report(seen.at(server.name)) : nullptr;
+      return report != nullptr && has_shard(server.wanted & whole_in(*report), shard);
+    };
+    placed =
+        std::ranges::count_if(placement.servers, keeps) >= copies ? placed | only(shard) : placed;
   }
-  return held;
+  return placed;
+}
+
+ShardSet held_beyond(const Sightings& seen, Lsn position) {
+  return gather_beyond(seen, position, &Report::held);
+}
+
+ShardSet whole_beyond(const Sightings& seen, Lsn position) {
+  return gather_beyond(seen, position, whole_in);
 }
 
 }  // namespace baton::paging

@@ -26,7 +26,7 @@ struct Server {
   pages::ShardSet wanted{};  // It should have these.
   pages::ShardSet held{};    // It had these when it was last seen. Log is kept for it.
   pages::ShardSet spare{};   // It should let these go.
-  Lsn durable{};             // When the placement last changed.
+  Lsn durable{};             // At least. It is renewed for every 256 MiB of log.
   std::string zone{};
 
   bool operator==(const Server&) const = default;
@@ -49,6 +49,10 @@ struct LogSpan {
 // Adds the server, or notes its new process and address.
 Placement enrol(Placement placement, const Server& self);
 
+// A successor of `known`, for an etcd that has only `older`. It forgets no server and no copy that
+// either has, and calls none spare, so it is safe whichever of them is nearer the truth.
+Placement bring_back(Placement known, const Placement& older);
+
 // The next placement, which is `placement` itself if nothing need change. It gives each shard
 // `copies` servers, in different zones and on different hosts if there are enough, in even shares,
 // and moves few.
@@ -66,13 +70,19 @@ bool has_room_to_copy(const pages::RoomReport& room);
 // Of the servers that are within reach and follow the log.
 std::vector<pages::PeerRoom> rooms_of(const Sightings& seen);
 
-// Those that fewer than `copies` servers hold which are within reach and follow the log.
+// Those that fewer than `copies` servers hold whole, which are within reach and follow the log.
 pages::ShardSet short_of_copies(const Sightings& seen, unsigned copies, Lsn saved);
 
-// Those whose every copy is in one and the same named zone.
-pages::ShardSet in_one_zone(const Placement& placement);
+// Those whose every whole copy is in one and the same named zone.
+pages::ShardSet in_one_zone(const Placement& placement, const Sightings& seen = {});
+
+// Those that `copies` servers are meant to have, and are seen to hold whole. A server lets no other
+// go, since the placement that calls it spare may be an old one.
+pages::ShardSet in_place(const Placement& placement, const Sightings& seen, unsigned copies);
 
 // The shards that servers hold which are caught up, within reach, and further on than `position`.
 pages::ShardSet held_beyond(const Sightings& seen, Lsn position);
+// The same, but only copies with no hole.
+pages::ShardSet whole_beyond(const Sightings& seen, Lsn position);
 
 }  // namespace baton::paging

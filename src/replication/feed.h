@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "base/thread_mutex.h"
-#include "replication/backup.h"
 #include "replication/channel.h"
 #include "replication/kept_log.h"
 #include "replication/leases.h"
@@ -30,9 +29,6 @@ class Feed : private Streams::Source {
 
   // Refers one follower to a relay, or serves it until its connection ends.
   void serve(const Peer& follower, Channel& channel);
-  void serve_backup(Channel& channel) {
-    streams_.serve_once(channel, [&] { send_backup(store_, channel); });
-  }
   // Ends every serve(), now and later. After this the store is not touched.
   void close();
 

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "base/thread_mutex.h"
-#include "replication/backup.h"
 #include "replication/channel.h"
 #include "replication/messages.h"
 #include "replication/streams.h"
@@ -30,9 +29,6 @@ class Relay : private Streams::Source {
 
   // Serves a follower that the primary has sent here, until its connection ends.
   void serve(const std::string& follower, Channel& channel);
-  void serve_backup(Channel& channel) {
-    streams_.serve_once(channel, [&] { send_backup(store_, channel); });
-  }
   // Ends every serve(), now and later. After this the store is not touched.
   void close() { streams_.close(); }
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/crypto.h"
 #include "replication/kept_log.h"
 #include "replication/relay_tree.h"
 #include "runtime/thread.h"
@@ -50,13 +49,6 @@ void Streams::serve(const std::string& follower, Channel& channel,
   } catch (const std::exception& error) {
     spdlog::info("{} stopped following: {}", follower, error.what());
   }
-}
-
-void Streams::serve_once(Channel& channel, const std::function<void()>& work) {
-  serve(fmt::format("backup {}", random_hex(4)), channel, [&] {
-    work();
-    return std::nullopt;
-  });
 }
 
 bool Streams::seat(const std::string& follower, Seat seat, std::size_t most) {

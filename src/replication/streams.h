@@ -55,8 +55,6 @@ class Streams {
   // `agree` answers its requests, and returns nothing if it is to get no log here.
   void serve(const std::string& follower, Channel& channel,
              const std::function<std::optional<Start>()>& agree);
-  // Runs `work`, which uses the channel. close() ends that too.
-  void serve_once(Channel& channel, const std::function<void()>& work);
   // From `agree`. Returns false if `most` others already have such a seat.
   bool seat(const std::string& follower, Seat seat, std::size_t most);
   std::size_t count(Seat seat);

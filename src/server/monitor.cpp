@@ -46,7 +46,7 @@ HttpResponse Monitor::answer(const HttpRequest& request) {
   }
   if (path == "/health/primary") {
     const cluster::NodeStatus status = read().status;
-    return health(status.serving && status.role == "primary");
+    return health(status.serving && status.role == "primary" && !status.refuses_writes);
   }
   if (path == "/health/replica") {
     const cluster::NodeStatus status = read().status;

@@ -12,6 +12,7 @@
 #include "cluster/recovery/known_past.h"
 #include "server/admin.h"
 #include "server/admin_calls.h"
+#include "server/hearing.h"
 #include "txn/id_jumps.h"
 
 namespace baton::server {
@@ -29,21 +30,6 @@ constexpr Duration kEnrolmentLimit = 5s;
 constexpr Duration kElectionLimit = 10s;
 // Longer than a node stays a candidate.
 constexpr Duration kAftermath = 5s;
-
-// Of every running node, once each has opened its log.
-std::vector<KnownPast> hear_all(const Config& config, const std::string& cluster_id) {
-  for (const Deadline end = after(kOpeningLimit);; std::this_thread::sleep_for(kPollInterval)) {
-    std::vector<KnownPast> nodes =
-        cluster::canvass(members_of(registry_of(config).read()), cluster_id, peer_secret(config));
-    const auto opening = std::ranges::find_if(nodes, &KnownPast::opening);
-    if (opening == nodes.end()) {
-      return nodes;
-    }
-    if (Clock::now() > end) {
-      throw refusal("{} has yet to open its log; try again, or stop it", opening->name);
-    }
-  }
-}
 
 const KnownPast* find(const std::vector<KnownPast>& nodes, const std::string& name) {
   const auto found = std::ranges::find(nodes, name, &KnownPast::name);
@@ -69,6 +55,19 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
           .voters = voters,
           .spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)},
           .id_lead = std::max(lead, txn::lead_to_pass(by_calendar, last))};
+}
+
+// The least note says that the cluster has opened before, so that an empty disk counts as one. Log
+// that no voter can offer goes in too, since the new record ends the node that has it, and the
+// election may come before that is back.
+cluster::Tip note_after(const std::vector<KnownPast>& nodes, const Names& voters) {
+  cluster::Tip saved;
+  cluster::Tip offered;
+  for (const KnownPast& node : nodes) {
+    saved = std::max(saved, node.on_disk().saved_tip());
+    offered = contains(voters, node.name) ? std::max(offered, node.tip()) : offered;
+  }
+  return std::max({.epoch = Epoch{1}}, saved > offered ? saved : cluster::Tip{});
 }
 
 void require_last_voters(const Config& config, const Names& named,
@@ -104,15 +103,18 @@ void recreate_record(const Config& config, const Names& voters, const cluster::R
         "etcd has lost the record of cluster \"{}\", and {} is new: use a node that has data",
         config.cluster->name, config.data_dir.string());
   }
-  std::vector<KnownPast> nodes = hear_all(config, id);
+  Hearing hearing(config, id);
+  std::vector<KnownPast> nodes = hearing.hear_all();
   const auto has_enrolled = [&](const std::string& name) { return find(nodes, name) != nullptr; };
   for (const Deadline end = after(kEnrolmentLimit);
        !std::ranges::all_of(voters, has_enrolled) && Clock::now() < end;) {
     std::this_thread::sleep_for(kPollInterval);
-    nodes = hear_all(config, id);
+    nodes = hearing.hear_all();
   }
   require_last_voters(config, voters, nodes);
-  registry_of(config).recreate(id, record_after(in_etcd, nodes, voters), in_etcd.revision);
+  hearing.name_those_down();
+  registry_of(config).recreate(id, record_after(in_etcd, nodes, voters), note_after(nodes, voters),
+                               in_etcd.revision);
 }
 
 // To say who the voters were is not to vouch for their disks.
@@ -145,7 +147,7 @@ std::string open_with_new_record(const Config& config) {
 class Recovery {
  public:
   Recovery(const Config& config, RegistryContents contents)
-      : config_(config), contents_(std::move(contents)) {
+      : config_(config), contents_(std::move(contents)), hearing_(config, contents_.cluster_id) {
     hear();
   }
 
@@ -166,7 +168,10 @@ class Recovery {
   std::string open(const Names& vouched) {
     const Epoch epoch = contents_.state.record.epoch;
     try {
+      require_nothing_hidden(nodes_);
       gather_saved_log();
+      require_nothing_hidden({voters_.front()});
+      hearing_.name_those_down();
       vouch(vouched);
       return await_primary_after(config_, epoch, kElectionLimit);
     } catch (const std::exception& error) {
@@ -188,6 +193,21 @@ class Recovery {
   static SqlError as_failure(const std::exception& error) {
     const auto* own = dynamic_cast<const SqlError*>(&error);
     return own != nullptr ? *own : refusal("{}", error.what());
+  }
+
+  // Whatever is in a folder that does not open must be in one of those logs.
+  void require_nothing_hidden(const std::vector<KnownPast>& others) const {
+    for (const KnownPast& node : nodes_) {
+      if (std::ranges::all_of(others, [&](const KnownPast& other) {
+            return node.may_hide_more_than(other.history);
+          })) {
+        throw refusal("{}'s data folder does not open, and may have commits that the others lack",
+                      node.name)
+            .with_hint(
+                "Bring back a disk that has them. To give them up, stop that node, move its data "
+                "folder to a safe place, and start it again.");
+      }
+    }
   }
 
   // A copy replaces a voter's folder, so it is the last resort, and goes to the worst.
@@ -300,7 +320,7 @@ class Recovery {
   }
 
   void hear() {
-    nodes_ = hear_all(config_, contents_.cluster_id);
+    nodes_ = hearing_.hear_all();
     contents_.members = read_registry(config_).members;  // Some may have enrolled meanwhile.
     std::ranges::stable_sort(nodes_, std::greater(), &KnownPast::saved_tip);
     voters_ = nodes_;
@@ -325,11 +345,11 @@ class Recovery {
 
   // By value, since hear() replaces the known pasts.
   void fetch(std::string voter, std::string donor, bool may_copy) {
+    ask(config_, contents_.members.at(voter),
+        {.purpose = Purpose::kFetch, .names = {donor}, .may_copy = may_copy});
     fmt::print(stderr, "{} has saved commits that the voters lack; {} is taking {}\n", donor, voter,
                may_copy ? "a copy of its data" : "its log");
     has_fetched_ = true;
-    ask(config_, contents_.members.at(voter),
-        {.purpose = Purpose::kFetch, .names = {donor}, .may_copy = may_copy});
     do {
       std::this_thread::sleep_for(kPollInterval);
       hear();
@@ -341,6 +361,7 @@ class Recovery {
 
   const Config& config_;
   RegistryContents contents_;
+  Hearing hearing_;
   std::vector<KnownPast> nodes_;   // The furthest saved log first.
   std::vector<KnownPast> voters_;  // Those of them that vote, the best log first.
   bool has_fetched_ = false;
@@ -352,14 +373,11 @@ void list_other_histories(const Config& config, const std::string& primary) {
   const std::vector<KnownPast> nodes =
       cluster::canvass(members_of(contents), contents.cluster_id, peer_secret(config));
   const KnownPast* chosen = find(nodes, primary);
-  for (const auto& [name, member] : contents.members) {
-    const KnownPast* node = find(nodes, name);
-    if (node == nullptr) {
-      fmt::print(stderr, "{} is down, and keeps any later commits that it has\n", name);
-    } else if (chosen != nullptr && node != chosen && node->goes_beyond(chosen->history) &&
-               shared_prefix(node->history, chosen->history) < chosen->history.end) {
+  for (const KnownPast& node : nodes) {
+    if (chosen != nullptr && &node != chosen && node.goes_beyond(chosen->history) &&
+        shared_prefix(node.history, chosen->history) < chosen->history.end) {
       fmt::print(stderr, "{} has saved commits that {} lacks, and keeps them; see the runbook\n",
-                 name, primary);
+                 node.name, primary);
     }
   }
 }

@@ -7,18 +7,9 @@ import psycopg
 import pytest
 from etcd_faults import Etcd, says
 from harness import paused, wait_until
+from lost_disks import start, wipe
 
 COUNT = "SELECT count(*) FROM marks"
-
-
-def start(cluster, *nodes):
-    for node in nodes:
-        cluster.start_node(node)
-
-
-def wipe(cluster, *nodes):
-    for node in nodes:
-        shutil.rmtree(cluster.folder / f"node{node}")
 
 
 def commit_everywhere(cluster, sql):
@@ -57,7 +48,7 @@ def test_a_replica_with_later_commits_stops_an_election_and_recover_takes_them(f
     assert cluster.rows(COUNT) == [(1,)]
 
 
-def test_a_replica_that_returns_too_late_keeps_what_the_primary_lacks(four_nodes):
+def test_a_replica_that_returns_too_late_keeps_what_the_primary_lacks(four_nodes, baton):
     cluster = four_nodes
     etcd = leave_a_commit_on_node_3_alone(cluster)
     with paused(cluster.status()[3]["pid"]):
@@ -65,9 +56,18 @@ def test_a_replica_that_returns_too_late_keeps_what_the_primary_lacks(four_nodes
         start(cluster, 0, 1, 2)
         assert cluster.rows(COUNT) == [(0,)]
     says(cluster, 3, "detail", "saved commits that the primary lacks")
+    wait_until(lambda: not cluster.status()[3]["serving"], "it has shut its door")
+    with pytest.raises(psycopg.OperationalError, match="has parted"):
+        cluster.rows(COUNT, 3)
+
+    cluster.kill(0, 1, 2)
+    wipe(cluster, 0, 1, 2)
+    start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "recover")
+    assert baton("recover", "--dir", cluster.folder, "--trust", "node2").returncode == 0
+    assert cluster.rows(COUNT) == [(1,)]
+    cluster.wait_until_all_serve()
     assert cluster.rows(COUNT, 3) == [(1,)]
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has parted"):
-        cluster.rows("WAIT FOR LSN '0/1000'", 3)
 
 
 def test_recover_copies_a_replica_whose_older_log_is_gone(four_nodes, baton):

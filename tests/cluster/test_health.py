@@ -1,4 +1,4 @@
-"""`/health/replica` passes only while log from a working primary is being replayed."""
+"""A health check passes only while the node does the work that it asks about."""
 
 import urllib.error
 import urllib.request
@@ -19,9 +19,9 @@ def cluster(start_cluster, port):
     return start_cluster(replicas=3, options=[f"--http-port={port}"])
 
 
-def passes(port):
+def passes(port, check="replica"):
     try:
-        return bool(urllib.request.urlopen(f"http://127.0.0.1:{port}/health/replica"))
+        return bool(urllib.request.urlopen(f"http://127.0.0.1:{port}/health/{check}"))
     except urllib.error.HTTPError:
         return False
 
@@ -31,6 +31,15 @@ def test_a_replica_fails_while_its_primary_has_stepped_aside(cluster, port):
     wait_until(lambda: passes(port + 3), "it passes")
     cluster.kill(1, 2)
     wait_until(lambda: not passes(port + 3), "it fails")
+
+
+@needs_mounts
+def test_a_primary_fails_while_it_refuses_writes(start_cluster, port):
+    disk = move_to_small_disk(start_cluster(replicas=0, options=[f"--http-port={port}"]), 0)
+    wait_until(lambda: passes(port, "primary"), "it passes")
+    with filled(disk, leave=0):
+        wait_until(lambda: not passes(port, "primary"), "it fails")
+    wait_until(lambda: passes(port, "primary"), "it passes again")
 
 
 @needs_mounts

@@ -59,6 +59,20 @@ def test_a_distant_site_opens_by_itself_and_says_how_far_it_had_got(start_cluste
         opened.stop()
 
 
+def test_a_replica_is_backed_up_in_an_epoch_whose_primary_never_fed_it(start_cluster, baton,
+                                                                       tmp_path):
+    cluster = start_cluster(replicas=3, memory="64MB")
+    cluster.kill(0, 1, 2)
+    etcd = Etcd(cluster)
+    record = etcd.get("record")
+    etcd.put("record", record | {"epoch": record["epoch"] + 1, "primary": "node1"})
+    wait_until(lambda: "cannot follow node1" in (cluster.folder / "node3.log").read_text(),
+               "it has turned to the new primary")
+    taken = baton("backup", "take", "--config", cluster.folder / "node3.toml", "--node", "node3",
+                  "--folder", tmp_path / "vault")
+    assert taken.returncode == 0, taken.stderr
+
+
 def test_init_gives_each_zone_a_voter_and_a_member_of_etcd(baton, tmp_path):
     zones = {"far": "x", "a1": "a", "a2": "a", "b1": "b", "c1": "c"}
     done = baton("init", "--dir", tmp_path, "--never-votes=far",

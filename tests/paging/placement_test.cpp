@@ -102,6 +102,45 @@ TEST_F(Placing, CopiesAreOnDifferentHostsInEvenShares) {
   }
 }
 
+TEST_F(Placing, ACopyWithAHoleIsNoProtection) {
+  for (const char* name : {"a", "b"}) {
+    add(name, name, ShardSet::kAll);
+    placement_ = enrol(placement_, {.name = name, .host = name, .zone = name});
+  }
+  settle();
+  report("b").with_holes = pages::only(7);
+  EXPECT_EQ(short_of_copies(seen_, copies_, kNow), pages::only(7));
+  EXPECT_EQ(in_one_zone(placement_, seen_), pages::only(7));
+  EXPECT_EQ(in_place(placement_, seen_, copies_), ShardSet::kAll - pages::only(7));
+  silence("a", 2s);
+  EXPECT_EQ(whole_beyond(seen_, Lsn{}), ShardSet::kAll - pages::only(7));
+}
+
+TEST_F(Placing, AnOldPositionInThePlacementCostsAnAbsentServerNoLog) {
+  constexpr std::uint64_t kGiB = 1 << 30;
+  add("a", "a", ShardSet::kAll);
+  add("b", "b", ShardSet::kAll);
+  settle();
+  const Lsn left = kNow + 10 * kGiB;
+  const auto is_kept = [&](Lsn oldest, std::uint64_t missed) {
+    Sightings seen = seen_;
+    seen["b"] = {.silent = 11s};
+    seen["a"].report->replayed = seen["a"].report->durable = left + missed;
+    Placement next = placement_;
+    for (int round = 0; round < 3; ++round) {
+      next = plan(next, seen, copies_, {.oldest = oldest, .saved = left + missed});
+      seen["a"].report->obeyed = next.version;
+    }
+    return oldest_needed_log(next, seen) <= left;
+  };
+  EXPECT_TRUE(is_kept(left, 4 * kGiB));
+  EXPECT_FALSE(is_kept(left, 5 * kGiB));
+
+  report("b").durable = left;
+  replan();
+  EXPECT_TRUE(is_kept(kNow, 4 * kGiB)) << "a slot keeps older log than the server needs";
+}
+
 TEST_F(Placing, NoOlderCopyGoesWhileANewOneHasAHole) {
   copies_ = 1;
   add("a", "a", ShardSet::kAll);

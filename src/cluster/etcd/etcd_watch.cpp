@@ -20,7 +20,7 @@ bool works(Settings settings, const json& member) {
   settings.etcd = member.value("clientURLs", Names{});
   std::erase_if(settings.etcd, [](const std::string& url) { return !Endpoint::parse(url); });
   try {
-    EtcdRegistry(settings).read_key("id");
+    EtcdRegistry(settings).probe();
     return true;
   } catch (const RegistryError&) {
     return false;

@@ -85,6 +85,13 @@ json has_revision(const std::string& key, std::uint64_t revision) {
           {"mod_revision", std::to_string(revision)}};
 }
 
+json has_value(const std::string& key, const json& value) {
+  return {{"key", key},
+          {"target", "VALUE"},
+          {"result", "EQUAL"},
+          {"value", absl::Base64Escape(value.dump())}};
+}
+
 // The revision is etcd's own, and the generation has a key to itself.
 json as_stored(const Record& record) {
   json value = record;
@@ -122,10 +129,9 @@ RegistryContents EtcdRegistry::create() {
                {{"record", 0}, {"objector", 0}});
 }
 
-// The note says only that the cluster has opened before, so that an empty disk counts as one.
 RegistryContents EtcdRegistry::recreate(const std::string& cluster_id, const Record& record,
-                                        std::uint64_t revision) {
-  return found(cluster_id, record, {.epoch = Epoch{1}}, {{"record", revision}});
+                                        Tip note, std::uint64_t revision) {
+  return found(cluster_id, record, note, {{"record", revision}});
 }
 
 RegistryContents EtcdRegistry::found(const std::string& cluster_id, const Record& record, Tip note,
@@ -174,10 +180,7 @@ RegistryContents EtcdRegistry::transact(const Writes& writes, const Revisions& e
     body["compare"].push_back(has_revision(key(name), revision));
   }
   if (!generation.empty()) {
-    body["compare"].push_back({{"key", key("generation")},
-                               {"target", "VALUE"},
-                               {"result", "EQUAL"},
-                               {"value", absl::Base64Escape(json(generation).dump())}});
+    body["compare"].push_back(has_value(key("generation"), generation));
   }
   for (const auto& [name, value] : writes) {
     const json put = {{"key", key(name)}, {"value", absl::Base64Escape(value.dump())}};
@@ -215,27 +218,34 @@ json EtcdRegistry::reads() const {
   return reads;
 }
 
-EtcdRegistry::Entry EtcdRegistry::swap_key(const std::string& name,
+void EtcdRegistry::probe() {
+  client_.transact({{"success", json::array({range(prefix_, prefix_ + '\0')})}});
+}
+
+EtcdRegistry::Entry EtcdRegistry::swap_key(const std::string& cluster_id, const std::string& name,
                                            const std::optional<Entry>& change) {
   const std::string key = absl::Base64Escape(prefix_ + name);
   const json read = {{"request_range", {{"key", key}}}};
-  json body = {{"failure", json::array({read})}};
+  const std::string id_key = prefix_ + "id";
+  const json read_id = range(id_key, id_key + '\0');
+  json body = {{"success", json::array({read_id})}, {"failure", json::array({read_id, read})}};
   if (change) {
+    body["compare"].push_back(has_value(absl::Base64Escape(id_key), cluster_id));
     body["compare"].push_back(has_revision(key, change->revision));
     body["success"].push_back(
         {{"request_put", {{"key", key}, {"value", absl::Base64Escape(change->value)}}}});
   }
   body["success"].push_back(read);
-  const json range = client_.transact(body).at("responses").back().at("response_range");
+  const json responses = client_.transact(body).at("responses");
+  if (parse_responses(json::array({responses.front()}), prefix_.size()).cluster_id != cluster_id) {
+    throw RegistryError("etcd does not know this cluster");
+  }
+  const json& answer = responses.back().at("response_range");
   Entry entry;
-  if (range.contains("kvs")) {
-    const json& found = range["kvs"].at(0);
+  if (answer.contains("kvs")) {
+    const json& found = answer.at("kvs").at(0);
     entry = {decode(found.at("value")), std::stoull(found.at("mod_revision").get<std::string>())};
   }
-  if (entry.revision < revisions_[name]) {
-    throw RegistryError(fmt::format("etcd has gone back to an older {}", name));
-  }
-  revisions_[name] = entry.revision;
   return entry;
 }
 

@@ -71,7 +71,7 @@ class EtcdRegistry {
   // Objects to the record of that revision, or to there being none. An empty name is no objector.
   RegistryContents set_objector(const std::string& name, std::uint64_t revision = 0);
   // For a cluster that has disks already. Replaces the record of that revision, or none for zero.
-  RegistryContents recreate(const std::string& cluster_id, const Record& record,
+  RegistryContents recreate(const std::string& cluster_id, const Record& record, Tip note,
                             std::uint64_t revision);
   // Replaces the name's entry of that revision, or none for zero.
   RegistryContents enrol(const Member& member, std::uint64_t revision);
@@ -80,14 +80,20 @@ class EtcdRegistry {
   // Changes nothing in another generation, and swaps no record while there is an objector.
   RegistryContents perform(const RegistryRequest& request, const std::string& generation);
 
+  // The smallest read, which throws unless etcd has a quorum.
+  void probe();
+
   // One key on its own. A missing one has revision zero. The swap writes only if the key still has
-  // that revision. Both throw if the key has gone back since this object last saw it.
+  // that revision. Both throw unless etcd holds the cluster with that id.
   struct Entry {
     std::string value;
     std::uint64_t revision = 0;
   };
-  Entry read_key(const std::string& name) { return swap_key(name, std::nullopt); }
-  Entry swap_key(const std::string& name, const std::optional<Entry>& change);
+  Entry read_key(const std::string& cluster_id, const std::string& name) {
+    return swap_key(cluster_id, name, std::nullopt);
+  }
+  Entry swap_key(const std::string& cluster_id, const std::string& name,
+                 const std::optional<Entry>& change);
 
  private:
   using Writes = std::map<std::string, nlohmann::json>;    // A null deletes its key.
@@ -103,8 +109,7 @@ class EtcdRegistry {
   Settings settings_;
   std::string prefix_;
   std::string narrowed_to_;
-  Names voters_;                                    // As last read.
-  std::map<std::string, std::uint64_t> revisions_;  // Of single keys, as last read.
+  Names voters_;  // As last read.
   EtcdClient client_;
 };
 

@@ -35,6 +35,10 @@ json ask(const runtime::Address& node, const replication::Secret& secret, const 
          Deadline deadline) {
   Channel channel(runtime::Socket::connect(node, deadline));
   place_call(channel, secret, call, deadline);
+  return receive_answer(channel, deadline);
+}
+
+json receive_answer(Channel& channel, Deadline deadline) {
   const json answer = json::parse(channel.receive(deadline));
   if (answer.contains("error")) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "{}",

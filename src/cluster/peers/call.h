@@ -59,6 +59,8 @@ void answer_call(replication::Channel& channel, const std::function<nlohmann::js
 // The operator's end of that. Throws runtime::NetworkError, or SqlError if the node refused.
 nlohmann::json ask(const runtime::Address& node, const replication::Secret& secret,
                    const Call& call, Deadline deadline);
+// Its last step, after place_call().
+nlohmann::json receive_answer(replication::Channel& channel, Deadline deadline);
 
 // Runs `ask_one` for each member, many at once, and returns the answers in the same order.
 template <typename Ask>

@@ -7,6 +7,8 @@
 #include "base/error.h"
 #include "cluster/peers/peers.h"
 #include "cluster/recovery/memory.h"
+#include "log/control.h"
+#include "pages/folder.h"
 
 namespace baton::cluster {
 namespace {
@@ -38,7 +40,10 @@ SqlError conversion_refused(const std::string& why) {
 void require_no_older_peer(const Settings& settings, const std::string& name,
                            const std::filesystem::path& dir) {
   using namespace std::chrono_literals;
-  if (!Memory::is_of_earlier_release(dir)) {
+  // A new folder has nothing to lose, so it is kept back by no doubt.
+  const bool is_new = pages::inspect_folder({.dir = dir}) == pages::FolderState::kEmpty;
+  if (!is_new && !Memory::is_of_earlier_release(dir) &&
+      !log::ControlFile::predates_versions(io::system_disk(), dir / "log")) {
     return;
   }
   std::string doubt;
@@ -51,13 +56,16 @@ void require_no_older_peer(const Settings& settings, const std::string& name,
         }
       }
     } catch (const RegistryError& error) {
+      if (is_new) {
+        return;
+      }
       doubt = fmt::format("etcd does not say who its peers are: {}", error.what());
       continue;
     }
     const std::vector<Presence> found =
         ask_each(others, [&](const Member& peer) { return presence_of(peer, settings.secret); });
     const auto worst = std::ranges::max_element(found);
-    if (worst == found.end() || *worst == Presence::kNoObstacle) {
+    if (worst == found.end() || *worst <= (is_new ? Presence::kSilent : Presence::kNoObstacle)) {
       return;
     }
     const std::string& peer = others[worst - found.begin()].name;

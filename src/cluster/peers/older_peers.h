@@ -10,7 +10,8 @@
 namespace baton::cluster {
 
 // Call before the folder is opened. If it is to be converted, throws SqlError unless etcd lists the
-// members and none of them runs such a release. Changes nothing.
+// members and none of them runs such a release. For a new one, throws if one is seen to.
+// Changes nothing.
 void require_no_older_peer(const Settings& settings, const std::string& name,
                            const std::filesystem::path& dir);
 

@@ -20,14 +20,25 @@ bool KnownPast::was_given_up_by(const log::History& log) const {
   });
 }
 
+KnownPast KnownPast::on_disk() const {
+  return is_shut() ? KnownPast{.name = name, .history = shut.history, .saved = shut.saved} : *this;
+}
+
+// A tail that it does not know to be saved counts too, unless an election has passed over that.
+bool KnownPast::may_hide_more_than(const log::History& log) const {
+  if (shut.state != ShutFolder::State::kSurveyed) {
+    return is_shut();
+  }
+  return on_disk().goes_beyond(log) || on_disk().tip() > Tip{log.last_epoch(), log.end};
+}
+
 std::vector<KnownPast> canvass(const std::vector<Member>& members, const std::string& cluster_id,
                                const replication::Secret& secret) {
   std::vector<KnownPast> known_pasts = ask_each(members, [&](const Member& member) -> KnownPast {
     try {
       const KnownPast known_past = ask({member.host, member.peer_port}, secret,
                                        {.purpose = Purpose::kKnownPast}, after(kSilenceLimit));
-      const bool ours = known_past.cluster_id == cluster_id || known_past.cluster_id.empty();
-      return ours && known_past.name == member.name ? known_past : KnownPast{};
+      return known_past.is_of(member, cluster_id) ? known_past : KnownPast{};
     } catch (const runtime::NetworkError&) {
       return {};
     }
@@ -40,7 +51,7 @@ Findings findings_of(const std::vector<KnownPast>& known_pasts, std::size_t aske
   Findings findings{.all_answered = known_pasts.size() == asked};
   for (const KnownPast& each : known_pasts) {
     findings.witnesses.push_back(
-        {each.record, each.opening ? std::nullopt : std::optional(each.saved_tip())});
+        {each.record, each.opening ? std::nullopt : std::optional(each.on_disk().saved_tip())});
   }
   return findings;
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "base/crypto.h"
 #include "base/error.h"
 #include "cluster/checked_json.h"
@@ -11,7 +13,7 @@ namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Password, number, verifier, retired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, folder, serial, record, password,
-                                                configured)
+                                                configured, placement)
 
 namespace {
 
@@ -84,6 +86,13 @@ void Memory::keep(const Password& password, const std::string& configured) {
   if (password != kept_.password || configured != kept_.configured) {
     kept_.password = password;
     kept_.configured = configured;
+    write();
+  }
+}
+
+void Memory::keep_placement(const std::string& placement) {
+  const ThreadLock lock(mutex_);
+  if (std::exchange(kept_.placement, placement) != placement) {
     write();
   }
 }

@@ -28,6 +28,7 @@ struct Recollection {
   Record record;           // The newest that it saw.
   Password password;       // The first superuser's.
   std::string configured;  // The verifier that its own settings had.
+  std::string placement;   // The newest that it saw, as etcd had it.
 };
 
 class Memory {
@@ -44,6 +45,7 @@ class Memory {
   void keep(Serial serial);
   void keep(const Record& record);
   void keep(const Password& password, const std::string& configured);
+  void keep_placement(const std::string& placement);
   // Marks the folder as replaced by the process `successor`, until an operator removes the mark.
   // Throws SqlError, to say so.
   [[noreturn]] void give_up_name(Serial successor, const std::string& why);

@@ -35,7 +35,7 @@ void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel
   Offer offer{.from = log::shared_prefix(history, plea.history)};
   const std::optional<log::Hold> hold = log.hold(offer.from);
   offer.checksum = log.mark_at(offer.from).checksum;
-  if (offer.from >= plea.saved) {
+  if (offer.from >= plea.saved && (offer.from < log.saved() || plea.may_copy)) {
     const Gift otherwise = can_be_copied && plea.may_copy ? Gift::kCopy : Gift::kNothing;
     offer.gift = hold && !plea.may_copy ? Gift::kLog : otherwise;
   }
@@ -51,15 +51,15 @@ void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel
   }
 }
 
-void receive_donation(StoreKeeper& keeper, bool may_copy, replication::Channel& channel,
-                      const std::function<void()>& before_change) {
-  Plea plea{.may_copy = may_copy};
-  if (txn::Store* store = keeper.store()) {
-    plea.history = store->log().history();
-    plea.saved = store->log().saved();
-  } else if (!may_copy) {
+void receive_donation(StoreKeeper& keeper, const KnownPast& own, bool may_copy,
+                      replication::Channel& channel, const std::function<void()>& before_change) {
+  if ((!keeper.store() && !may_copy) || own.shut.state == ShutFolder::State::kUnknown) {
     return;
   }
+  // A copy leaves nothing of a folder that does not open, so the donor must have all of its log.
+  const Plea plea{.history = own.on_disk().history,
+                  .saved = own.is_shut() ? own.shut.history.end : own.saved,
+                  .may_copy = may_copy};
   channel.send(to_text(plea), after(kPatience));
   const Offer offer = json::parse(channel.receive(after(kPatience)));
   if (offer.gift == Gift::kNothing ||
@@ -77,6 +77,7 @@ void receive_donation(StoreKeeper& keeper, bool may_copy, replication::Channel& 
   for (std::string_view records; !(records = channel.receive(after(kPatience))).empty();) {
     log.append_bytes(log.appended(), records);
     log.follow_saved(log.flush());
+    log.remember_saved();  // Or a crash would put these commits in doubt.
   }
 }
 

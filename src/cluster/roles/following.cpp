@@ -64,17 +64,17 @@ void Following::follow(const Duty& duty) {
 }
 
 KnownPast Following::tell_past() const {
-  KnownPast known_past{.fetching = errand_.has_value()};
-  if (txn::Store* store = keeper_.store()) {
-    known_past.saved = store->log().saved();
-    known_past.history = store->log().history();
-  }
+  KnownPast known_past = keeper_.tell_past();
+  known_past.fetching = errand_.has_value();
+  const bool is_copying = errand_ || upstream_ != nullptr;
+  known_past.opening = keeper_.is_closed() && !is_copying;
   return known_past;
 }
 
 void Following::run_errand() {
   RoleLock lock(role_state_);
   const std::optional<Errand> errand = errand_;
+  const KnownPast own = errand ? tell_past() : KnownPast{};
   lock.unlock();
   if (!errand) {
     return;
@@ -82,7 +82,7 @@ void Following::run_errand() {
   spdlog::warn("taking the saved log that {} has", errand->donor);
   try {
     call(role_state_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
-      receive_donation(keeper_, errand->may_copy, channel, [&] {
+      receive_donation(keeper_, own, errand->may_copy, channel, [&] {
         role_state_.update([&]() REQUIRES_ROLE_LOCK {
           role_state_.distrust();
           role_state_.rescued = true;
@@ -96,6 +96,21 @@ void Following::run_errand() {
   role_state_.update([&]() REQUIRES_ROLE_LOCK { errand_.reset(); });
 }
 
+// Without a loss in the primary's history, the elections have shown that it has every commit.
+std::optional<Tip> Following::find_given_up(const KnownPast& own, const log::History& primarys,
+                                            bool differs) const {
+  if (own.shut.state == ShutFolder::State::kUnknown) {
+    return primarys.losses.empty() && !folder_.disowned()
+               ? std::nullopt
+               : std::optional(Tip{primarys.last_epoch(), primarys.end});
+  }
+  const KnownPast held = own.on_disk();
+  const bool is_given_up =
+      held.was_given_up_by(primarys) || folder_.disowned() ||
+      (differs && !primarys.losses.empty() && primarys.losses.back().epoch > held.tip().epoch);
+  return is_given_up ? std::optional(held.tip()) : std::nullopt;
+}
+
 void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json& history) {
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
@@ -104,20 +119,20 @@ void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json&
   const KnownPast own = tell_past();
   lock.unlock();
   const log::History theirs = history;
-  const bool differs = differs_in_ == duty.epoch;
-  const bool is_given_up =
-      own.was_given_up_by(theirs) ||
-      (differs && !theirs.losses.empty() && theirs.losses.back().epoch > own.tip().epoch);
-  given_up_ = is_given_up ? std::optional(own.tip()) : std::nullopt;
+  // A folder that does not open cannot compare checksums again.
+  const bool differs = differs_in_ == duty.epoch || (own.is_shut() && folder_.stranded());
+  given_up_ = find_given_up(own, theirs, differs);
   const bool stranded = given_up_ ? !has_room_to_set_aside(keeper_.storage_options().dir)
-                                  : differs || own.goes_beyond(theirs);
-  if (stranded) {
+                                  : differs || own.on_disk().goes_beyond(theirs);
+  if (stranded || given_up_) {
     keeper_.set_stranded(true);
   }
   lock.lock();
   const bool was_stranded = std::exchange(stranded_, stranded);
   if (stranded_ && !was_stranded) {
-    spdlog::error("this node has saved commits that {} lacks, and keeps them", duty.follow);
+    folder_.disowned()
+        ? spdlog::error("this node has no room to set its data aside; move its folder away")
+        : spdlog::error("this node has saved commits that {} lacks, and keeps them", duty.follow);
   }
   if (stranded_) {
     throw runtime::NetworkError("it lacks saved commits");
@@ -150,8 +165,9 @@ bool Following::copying_is_quicker(const Answer& place) {
 }
 
 Duration Following::follow_once(const Duty& duty) {
-  if (keeps_only_copy_) {
-    keeper_.open();  // A voter may be there by now to mend its log.
+  // A voter may be there by now to mend its log, or a copy may have failed before it began.
+  if (keeps_only_copy_ || keeper_.is_closed()) {
+    keeper_.open();
   }
   const auto request = [this](Channel& channel, const Answer& place) {
     return keeper_.store() && !place.copy
@@ -165,7 +181,10 @@ Duration Following::follow_once(const Duty& duty) {
   call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
     require_all_saved_log_in(duty, greeting(channel));
     place = ask_primary(duty, channel);
-    role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = true; });
+    role_state_.update([&]() REQUIRES_ROLE_LOCK {
+      connected_ = true;
+      errand_.reset();
+    });
     if (copying_is_quicker(place)) {
       asks_for_copy_ = true;
       place = {};
@@ -226,7 +245,8 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
     spdlog::info("replacing this node's data with a copy from {}", from);
     keeper_.close_for_new_data();
     if (const std::optional<Tip> tip = std::exchange(given_up_, std::nullopt)) {
-      spdlog::warn("the commits that baton recover gave up are kept in {}",
+      spdlog::warn("the {} are kept in {}",
+                   folder_.disowned() ? "rows that differed" : "commits that baton recover gave up",
                    set_aside(keeper_.storage_options().dir, tip->epoch, tip->end).string());
       // Those are links to the same files, which a copy must not patch.
       const pages::Folder emptied(keeper_.storage_options(), pages::Folder::Purpose::kReplace);
@@ -241,6 +261,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
         });
     show({});
     folder_.set_damaged(false);
+    folder_.set_disowned(false);
     keeper_.set_stranded(false);
     differs_in_.reset();
     keeper_.open();

@@ -37,7 +37,8 @@ class Following {
   bool keeps_only_copy() const REQUIRES_ROLE_LOCK { return keeps_only_copy_; }
   // It has saved log that the primary lacks.
   bool stranded() const REQUIRES_ROLE_LOCK { return stranded_; }
-  // Has it take that node's saved log, between two tries at following.
+  // Has it take that node's saved log, between two tries at following. A primary that answers
+  // first calls that off.
   void fetch_from(const std::string& donor, bool may_copy) REQUIRES_ROLE_LOCK {
     errand_ = {donor, may_copy};
   }
@@ -51,6 +52,8 @@ class Following {
   };
 
   void run_errand();
+  std::optional<Tip> find_given_up(const KnownPast& own, const log::History& primarys,
+                                   bool differs) const;
   void require_all_saved_log_in(const Duty& duty, const nlohmann::json& history);
   replication::Answer ask_primary(const Duty& duty, replication::Channel& channel);
   bool copying_is_quicker(const replication::Answer& place);

@@ -36,6 +36,10 @@ Keeping keeping_of(const Settings& settings, const Member& self) {
   return self.page_server ? Keeping::kShards : Keeping::kNothing;
 }
 
+paging::Placement parse_placement(const std::string& text) {
+  return text.empty() ? paging::Placement{} : nlohmann::json::parse(text).get<paging::Placement>();
+}
+
 ShardSet first_few(ShardSet shards) {
   ShardSet few{};
   while (few != shards && count(few) < kShardsAtOnce) {
@@ -60,10 +64,14 @@ void repair_lost_pages(pages::Storage& storage, PageId& last, const std::stop_to
 
 }  // namespace
 
-PageService::PageService(const Settings& settings, Peers& peers)
+PageService::PageService(const Settings& settings, const Folder& folder, Memory& memory,
+                         Peers& peers)
     : settings_(settings),
+      folder_(folder),
+      memory_(memory),
       peers_(peers),
       keeping_(keeping_of(settings, peers.self())),
+      newest_(parse_placement(memory.at_start().placement)),
       fetcher_([this] {
         const ThreadLock lock(mutex_);
         lines_wanted_ = true;
@@ -117,7 +125,7 @@ bool PageService::may_discard(txn::Store* store, Holders least) {
   const ShardSet held = store != nullptr ? store->storage().holdings().held() : ShardSet::kAll;
   const Lsn passed = least == Holders::kLevel && store != nullptr ? Lsn{raw(durable) - 1} : durable;
   return keeping_ != Keeping::kShards || durable == log::kLogStart ||
-         held - held_beyond(fetcher_.sightings(), passed) == ShardSet::kNone;
+         held - whole_beyond(fetcher_.sightings(), passed) == ShardSet::kNone;
 }
 
 void PageService::serve(replication::Channel& channel) {
@@ -156,7 +164,7 @@ void PageService::describe(txn::Store& store, NodeStatus& status) const {
     status.unprotected = fmt::format("{} shards are on fewer than {} working page servers", few,
                                      settings_.page_copies);
   }
-  if (const unsigned exposed = count(in_one_zone(placement()));
+  if (const unsigned exposed = count(in_one_zone(placement(), seen));
       exposed != 0 && status.unprotected.empty()) {
     status.unprotected = fmt::format("{} shards have all their copies in one zone", exposed);
   }
@@ -251,16 +259,24 @@ void PageService::call_voters(const std::stop_token& stop) {
 
 // Returns how long to wait before the next look.
 Duration PageService::follow_placement(EtcdRegistry& registry) {
-  const auto parse = [](const EtcdRegistry::Entry& entry) {
-    return entry.revision == 0 ? paging::Placement{}
-                               : nlohmann::json::parse(entry.value).get<paging::Placement>();
-  };
-  const EtcdRegistry::Entry entry = registry.read_key(kPlacementKey);
-  paging::Placement next = parse(entry);
-  if (const paging::Placement revised = revise(next); revised != next) {
-    next = parse(
-        registry.swap_key(kPlacementKey, EtcdRegistry::Entry{to_text(revised), entry.revision}));
+  const std::string cluster = folder_.cluster_id();
+  EtcdRegistry::Entry entry = registry.read_key(cluster, kPlacementKey);
+  paging::Placement next = parse_placement(entry.value);
+  const bool went_back = next.version < newest_.version;
+  if (const paging::Placement revised = revise(went_back ? bring_back(newest_, next) : next);
+      revised != next) {
+    entry = registry.swap_key(cluster, kPlacementKey,
+                              EtcdRegistry::Entry{to_text(revised), entry.revision});
+    next = parse_placement(entry.value);
   }
+  if (next.version < newest_.version) {
+    return kBusyStep;
+  }
+  if (went_back) {
+    spdlog::warn("etcd had lost the newest placement of pages, and has it again");
+  }
+  newest_ = next;
+  memory_.keep_placement(entry.value);
   std::vector<paging::Contact> contacts;
   for (const paging::Server& server : next.servers) {
     if (server.name != peers_.self().name) {
@@ -348,7 +364,9 @@ bool PageService::obey_placement(txn::Store& store, const std::stop_token& stop)
     const paging::Placement now = placement();
     const paging::Server* self = now.find(peers_.self().name);
     const bool ours = self != nullptr && self->process == raw(peers_.self().incarnation);
-    return std::pair(now.version, ours ? *self : paging::Server{});
+    paging::Server own = ours ? *self : paging::Server{};
+    own.spare = own.spare & in_place(now, fetcher_.sightings(), settings_.page_copies);
+    return std::pair(now.version, own);
   };
   pages::Holdings& holdings = store.storage().holdings();
   const auto let_go = [&] {

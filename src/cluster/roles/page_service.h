@@ -3,6 +3,7 @@
 // Every node lends. One that stores every page borrows only to repair damage, from the voters, and
 // has lines to them only meanwhile. In a cluster with page servers every node has a line to each
 // server in the placement, the primary keeps the placement up to date, and the servers obey it.
+// Every folder remembers it, and whoever finds an older one in etcd mends that before using it.
 #pragma once
 
 #include <atomic>
@@ -13,7 +14,9 @@
 
 #include "base/thread_mutex.h"
 #include "cluster/etcd/registry.h"
+#include "cluster/folder.h"
 #include "cluster/peers/peers.h"
+#include "cluster/recovery/memory.h"
 #include "cluster/settings.h"
 #include "cluster/status.h"
 #include "paging/fetcher.h"
@@ -25,7 +28,7 @@ namespace baton::cluster {
 
 class PageService {
  public:
-  PageService(const Settings& settings, Peers& peers);
+  PageService(const Settings& settings, const Folder& folder, Memory& memory, Peers& peers);
   ~PageService();
 
   // Makes a store that is opened with these options use this service.
@@ -66,11 +69,14 @@ class PageService {
   bool obey_placement(txn::Store& store, const std::stop_token& stop);
 
   const Settings settings_;
+  const Folder& folder_;
+  Memory& memory_;
   Peers& peers_;
   const pages::Keeping keeping_;
   std::atomic<bool> caught_up_ = false;
   std::atomic<std::uint64_t> obeyed_ = 0;
-  pages::ShardSet tried_{};  // The tender's own.
+  pages::ShardSet tried_{};   // The tender's own.
+  paging::Placement newest_;  // The watcher's own. Unlike placement_, it outlives a restart.
 
   mutable ThreadMutex mutex_;
   txn::Store* store_ GUARDED_BY_LOCK(mutex_) = nullptr;

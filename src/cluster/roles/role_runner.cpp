@@ -82,15 +82,18 @@ void RoleRunner::describe(NodeStatus& status) {
     status.mention(!following_.copy_progress().empty(), following_.copy_progress());
     status.mention(following_.keeps_only_copy(),
                    "it keeps its folder, which may have the only copy of some shards");
-    status.mention(following_.stranded(),
-                   "it has saved commits that the primary lacks, and keeps them; see the runbook");
+    status.mention(
+        following_.stranded(),
+        keeper_.is_disowned()
+            ? "it has no room to set its data aside; see the runbook"
+            : "it has saved commits that the primary lacks, and keeps them; see the runbook");
   });
 }
 
 KnownPast RoleRunner::tell_past() {
   const RoleLock lock(role_state_);
   KnownPast known_past = following_.tell_past();
-  known_past.opening = !folder_was_new_ && role_state_.duty.follow == name_;
+  known_past.opening |= !folder_was_new_ && role_state_.duty.follow == name_;
   return known_past;
 }
 
@@ -114,6 +117,11 @@ void RoleRunner::fetch_from(const std::string& donor, bool may_copy) {
   if (role_state_.duty.lead) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "{} is the primary, and cannot take the commits that {} has", name_, donor);
+  }
+  if (following_.connected()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "there is nothing to recover: {} is taking log from the primary, {}", name_,
+                   role_state_.duty.follow);
   }
   following_.fetch_from(donor, may_copy);
 }

@@ -49,7 +49,7 @@ class RoleRunner {
   // Serves a follower for as long as this node leads or relays in `epoch`, which may be not at all.
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
   void donate(replication::Channel& channel);
-  // Returns at once. Throws SqlError if this node leads.
+  // Returns at once. Throws SqlError if this node leads, or hears from a primary.
   void fetch_from(const std::string& donor, bool may_copy);
   void send_backup(replication::Channel& channel) { keeper_.send_backup(channel); }
   void answer_about_slot(replication::Channel& channel) { keeper_.answer_about_slot(channel); }

@@ -1,5 +1,6 @@
 #include "cluster/roles/store_keeper.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
@@ -7,6 +8,8 @@
 #include "cluster/peers/slot_calls.h"
 #include "cluster/protocol/tenure.h"
 #include "log/file_format.h"
+#include "replication/backup.h"
+#include "runtime/restart.h"
 #include "txn/slots.h"
 
 namespace baton::cluster {
@@ -25,6 +28,9 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folde
   pages_.configure(options_.storage);
   options_.storage.kept = &kept_pages_;
   options_.storage.on_damage = std::bind_front(&StoreKeeper::mend_log, this);
+  if (options_.storage.keeping == pages::Keeping::kEverything) {
+    options_.disown_data = std::bind_front(&StoreKeeper::disown_data, this);
+  }
   pages::empty_if_given_up(options_.storage);
 }
 
@@ -36,6 +42,9 @@ void StoreKeeper::open() {
   std::string failure;
   try {
     if (pages::inspect_folder(options_.storage) != pages::FolderState::kPartialCopy) {
+      if (folder_.disowned()) {
+        throw SqlError(sqlstate::kDataCorrupted, "its rows differ from the other nodes'");
+      }
       store = std::make_unique<txn::Store>(options_);
       store->log().set_witness(std::bind_front(&ReceiptBook::note_synced, &receipts_));
       store->log().numbering().set_stranded(folder_.stranded());
@@ -55,8 +64,11 @@ void StoreKeeper::open() {
     note_damage();
   }
   kept_pages_ = {};  // A folder that has not opened may be replaced.
+  const ShutFolder shut = failure.empty() ? ShutFolder{} : ShutFolder::survey(options_.storage.dir);
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     open_failure_ = failure;
+    shut_ = shut;
+    is_closed_ = false;
     store_ = std::move(store);
     if (store_) {
       kept_log_ = store_->log().take_first_hold();
@@ -76,6 +88,9 @@ void StoreKeeper::close() {
     if (feed_ && !role_state_.stopping && !folder_.damaged()) {
       store_->storage().keep_pages_in(kept_pages_);
     }
+    std::ranges::for_each(backups_, &replication::Channel::shutdown);
+    shut_ = {};
+    is_closed_ = true;
     store = std::move(store_);
     feed = std::move(feed_);
     readable_at_.reset();
@@ -93,7 +108,7 @@ void StoreKeeper::close() {
   pages_.detach();
   door_.detach();
   {
-    const std::scoped_lock others_have_left(describing_, lending_);
+    const std::scoped_lock others_have_left(describing_, lending_, backing_up_);
   }  // Not held any longer, since closing can wait for the disk.
   store.reset();
   follower_.reset();
@@ -123,6 +138,15 @@ replication::Relay& StoreKeeper::relay() {
     role_state_.update([&]() REQUIRES_ROLE_LOCK { relay_ = std::move(relay); });
   }
   return *relay_;
+}
+
+KnownPast StoreKeeper::tell_past() const {
+  KnownPast known_past{.shut = shut_};
+  if (store_) {
+    known_past.saved = store_->log().saved();
+    known_past.history = store_->log().history();
+  }
+  return known_past;
 }
 
 void StoreKeeper::add_facts(Facts& facts) {
@@ -174,7 +198,12 @@ bool StoreKeeper::checkpoint_past_damage() {
 }
 
 void StoreKeeper::mind_door(bool serve, const std::string& obstacle) {
-  if (serve && readable_ && peers_.self().page_server) {
+  if (folder_.stranded()) {
+    const std::string reason = "this node's history has parted from the cluster's";
+    if (std::exchange(refusal_, reason) != reason) {
+      door_.refuse_for_new_data(reason);
+    }
+  } else if (serve && readable_ && peers_.self().page_server) {
     if (std::exchange(refusal_, std::nullopt)) {
       door_.refuse("this node is a page server, and takes no SQL");
       door_.start_archiving(*store_);
@@ -232,6 +261,7 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   // store.
   const bool promoting = (role_state_.duty.lead || status.role == "primary") && !writable_;
   status.serving = !refusal_ && !promoting;
+  status.stranded = folder_.stranded();
   status.current = relay_ && relay_->hears_primary() && Clock::now() < replay_moved_ + kStallLimit;
   status.detail = refusal_.value_or(promoting ? "this node is being promoted" : "");
   status.mention(!options_.storage.disk->allows(io::DiskUse::kNewData), "its disk is full");
@@ -274,14 +304,25 @@ void StoreKeeper::feed(const Member& follower, Epoch epoch, replication::Channel
   }
 }
 
+// It needs no primary, since a backup is wanted most when there is none. A stranded page server
+// hangs up, so that another is asked: its pages would fit no other node's log.
 void StoreKeeper::send_backup(replication::Channel& channel) {
+  const std::shared_lock keeps_store(backing_up_);
   RoleLock lock(role_state_);
-  const auto [feed, relay] = std::pair(feed_, relay_);
+  txn::Store* store = store_.get();
+  if (store == nullptr || (folder_.stranded() && peers_.self().page_server)) {
+    return;
+  }
+  backups_.push_back(&channel);
   lock.unlock();
-  if (feed) {
-    feed->serve_backup(channel);
-  } else if (relay) {
-    relay->serve_backup(channel);
+  const absl::Cleanup leaves = [&] {
+    const RoleLock again(role_state_);
+    std::erase(backups_, &channel);
+  };
+  try {
+    replication::send_backup(*store, channel);
+  } catch (const std::exception& error) {
+    spdlog::info("a backup was cut short: {}", error.what());
   }
 }
 
@@ -323,6 +364,14 @@ std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {
   const std::string primary = role_state_.duty.follow;
   lock.unlock();
   return ask_about_slot(peers_, primary, request);
+}
+
+// A restart ends its sessions, loans and votes in one step. It then has a folder that does not
+// open.
+void StoreKeeper::disown_data() {
+  folder_.set_disowned(true);
+  spdlog::error("this node's rows differ from the other nodes', so it restarts and takes a copy");
+  runtime::restart_process();
 }
 
 // On any thread, which may hold a page's latch.

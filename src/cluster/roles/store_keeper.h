@@ -4,7 +4,7 @@
 // Damaged log is mended from a voter, so that the node goes on working. A node that can be copied
 // is then replaced all the same, once the primary can spare it, since its disk may have changed
 // more. Until then a checkpoint past the damage lets its folder open.
-// A folder that does not open counts as an empty disk.
+// A folder that does not open votes as an empty disk does, but still says what it holds.
 #pragma once
 
 #include <atomic>
@@ -12,11 +12,14 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <string>
+#include <vector>
 
 #include "cluster/door.h"
 #include "cluster/folder.h"
 #include "cluster/peers/peers.h"
+#include "cluster/recovery/known_past.h"
 #include "cluster/recovery/receipt.h"
 #include "cluster/roles/page_service.h"
 #include "cluster/roles/role_state.h"
@@ -45,10 +48,12 @@ class StoreKeeper {
     close();
     kept_pages_ = {};
   }
-  // As in Folder. Such a node still answers queries, but vouches for no position and lends nothing.
+  // As in Folder. Such a node answers no queries, and lends nothing.
   void set_stranded(bool stranded);
   txn::Store* store() const { return store_.get(); }
   replication::Follower& follower() const { return *follower_; }
+  // Nothing is known of the folder then, since open() has not been tried.
+  bool is_closed() const { return is_closed_; }
   bool has_led() const { return feed_ != nullptr; }
   // Starts one if there is none.
   replication::Relay& relay();
@@ -60,7 +65,10 @@ class StoreKeeper {
   void set_writable() REQUIRES_ROLE_LOCK { writable_ = true; }
   void set_readable_at(Lsn position) REQUIRES_ROLE_LOCK { readable_at_ = position; }
   bool is_damaged() const { return folder_.damaged(); }
+  bool is_disowned() const { return folder_.disowned(); }
   bool readable() const REQUIRES_ROLE_LOCK { return readable_; }
+  // All that concerns the folder.
+  KnownPast tell_past() const REQUIRES_ROLE_LOCK;
   void add_facts(Facts& facts) REQUIRES_ROLE_LOCK;
   // `obstacle` is what clients are told if they are refused.
   void mind_door(bool serve, const std::string& obstacle) REQUIRES_ROLE_LOCK;
@@ -78,6 +86,7 @@ class StoreKeeper {
 
  private:
   void keep_log_from(Lsn from) REQUIRES_ROLE_LOCK;
+  [[noreturn]] void disown_data();
   void note_damage();
   bool checkpoint_past_damage() REQUIRES_ROLE_LOCK;
   std::string mend_log(Lsn from, const log::History& history);
@@ -98,6 +107,7 @@ class StoreKeeper {
   // outlives that.
   std::mutex describing_;
   std::mutex lending_;  // The same for long work, which must not hold up a status.
+  std::shared_mutex backing_up_;
 
   // The role runner's thread alone writes these, under the role lock.
   std::unique_ptr<txn::Store> store_;
@@ -105,7 +115,10 @@ class StoreKeeper {
   std::shared_ptr<replication::Feed> feed_;
   std::shared_ptr<replication::Relay> relay_;  // Once the duty's primary has accepted the log.
   std::string open_failure_;
+  ShutFolder shut_;
+  bool is_closed_ = false;
 
+  std::vector<replication::Channel*> backups_ GUARDED_BY_ROLE_LOCK;
   std::optional<log::Hold> kept_log_ GUARDED_BY_ROLE_LOCK;
   std::optional<Lsn> damage_before_ GUARDED_BY_ROLE_LOCK;  // Until a checkpoint has reached it.
   Lsn last_replayed_ GUARDED_BY_ROLE_LOCK{};

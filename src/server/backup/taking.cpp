@@ -43,6 +43,13 @@ std::optional<Lsn> position_to_reach(const std::vector<cluster::NodeStatus>& nod
 std::string choose_source(const Config& any_node, const std::string& named) {
   std::vector<cluster::NodeStatus> nodes = query_cluster(any_node, named);
   const std::optional<Lsn> wanted = position_to_reach(nodes, named);
+  // One that answers no queries may have the last copy, of the cluster's history or of its own.
+  if (std::ranges::any_of(nodes, [&](const cluster::NodeStatus& node) {
+        return node.name == named && node.role != "pages" && node.saved > log::kLogStart &&
+               (!wanted || node.stranded);
+      })) {
+    return named;
+  }
   for (const std::string_view role : {"replica", "sync", "primary"}) {
     const auto may_do = [&](const cluster::NodeStatus& node) {
       return node.role == role && node.serving && (named.empty() || node.name == named) &&

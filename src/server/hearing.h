@@ -1,0 +1,43 @@
+// Asks every member what it holds, for `baton recover`.
+//
+// Invariant: a member is left out only if it has never answered this command, and either nothing
+// listens at its address or it has been silent for 20 s. A new record ends the nodes that were
+// serving, so until the cluster opens with it, a closed port gets that long too.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/recovery/known_past.h"
+#include "server/config.h"
+
+namespace baton::server {
+
+class Hearing {
+ public:
+  Hearing(const Config& config, std::string cluster_id)
+      : config_(config), cluster_id_(std::move(cluster_id)) {}
+
+  // Of every running node, once each has opened its log. Throws SqlError, naming the node, if one
+  // that has answered cannot be heard out.
+  std::vector<cluster::KnownPast> hear_all();
+  // Tells the operator whom the last hear_all() left out.
+  void name_those_down() const;
+
+ private:
+  struct Testimony;
+
+  Testimony hear(const cluster::Member& member, Deadline patience) const;
+  bool is_awaited(const std::string& name, const Testimony& testimony, bool may_return,
+                  Deadline patience);
+
+  const Config& config_;
+  const std::string cluster_id_;
+  std::set<std::string> answered_;
+  std::set<std::string> announced_;   // As being waited for.
+  std::set<std::string> waited_out_;  // Nobody is waited for twice.
+  cluster::Names down_;
+};
+
+}  // namespace baton::server

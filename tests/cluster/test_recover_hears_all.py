@@ -1,0 +1,143 @@
+"""`baton recover` takes no silence for an empty disk, and leaves no order behind."""
+
+import shutil
+import socket
+import time
+
+import psycopg
+import pytest
+from driver.cluster import Node
+from etcd_faults import Detour, Etcd, says
+from harness import is_running, paused, wait_until
+from lost_disks import begin_recover, make_durable_everywhere, recover, start, wipe
+from relay import Relay
+
+VOTERS = "node0,node1,node2"
+
+
+@pytest.fixture
+def only_on_node3(start_cluster):
+    """The voters are down, and two have lost their disks."""
+    cluster = start_cluster(replicas=3, memory="64MB")
+    cluster.psql("CREATE TABLE t (id int)")
+    make_durable_everywhere(cluster)
+    cluster.kill(2)
+    cluster.psql("INSERT INTO t VALUES (1)")
+    make_durable_everywhere(cluster)
+    cluster.kill(0, 1)
+    wipe(cluster, 0, 1)
+    return cluster
+
+
+def test_a_slow_node_is_heard_out(only_on_node3):
+    cluster = only_on_node3
+    start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "recover")
+    with paused(cluster.status()[3]["pid"]):
+        command = begin_recover(cluster, "node2")
+        time.sleep(6)  # The fault: longer than any call between nodes may take.
+    assert command.wait() == 0
+    assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_a_node_that_the_new_record_has_ended_is_waited_for(only_on_node3):
+    cluster = only_on_node3
+    replica = cluster.status()[3]["pid"]
+    Etcd(cluster).lose_data()
+    start(cluster, 0, 1, 2)
+    says(cluster, 3, "unprotected", "does not know this cluster")
+    assert "the record is made again" in recover(cluster, VOTERS)[1]
+    wait_until(lambda: not is_running(replica), "the replica has ended")
+    command = begin_recover(cluster, "node2")
+    assert "node3" in command.stderr.readline()
+    start(cluster, 3)
+    assert command.wait() == 0
+    assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_a_new_record_marks_a_loss_that_the_voters_cannot_rule_out(cluster):
+    invoice = "INSERT INTO invoices DEFAULT VALUES RETURNING number"
+    cluster.psql("CREATE TABLE invoices (number bigserial)")
+    make_durable_everywhere(cluster)
+    cluster.kill(1)
+    shutil.copytree(cluster.folder / "node1", cluster.folder / "image")
+    start(cluster, 1)
+    cluster.wait_until_all_serve()
+    cluster.kill(2)
+    with cluster.connect() as session:
+        lost = session.execute(invoice).fetchall()
+        position, = session.execute("SHOW baton.commit_lsn").fetchone()
+    cluster.kill(0, 1)
+    wipe(cluster, 0, 1)
+    (cluster.folder / "image").rename(cluster.folder / "node1")
+    Etcd(cluster).lose_data()
+    start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "run baton recover")
+    assert recover(cluster, VOTERS)[0]
+    assert cluster.rows(invoice) > lost
+    cluster.wait_until_all_serve()
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="given up"):
+        cluster.rows(f"WAIT FOR LSN '{position}'", cluster.with_role("sync")[0])
+
+
+def test_a_voter_that_follows_a_primary_takes_no_order_to_fetch(start_cluster):
+    """The command cannot find the primary, and hears the replica later than the voters."""
+    cluster = start_cluster(replicas=3, memory="64MB")
+    cluster.psql("CREATE TABLE t (id int)")
+    etcd = Etcd(cluster)
+    with socket.socket() as closed, cluster.connect() as session:
+        closed.bind(("127.0.0.1", 0))
+        etcd.put("members/node0",
+                 etcd.get("members/node0") | {"peer_port": closed.getsockname()[1]})
+        member = etcd.get("members/node3")
+
+        def commit_meanwhile():
+            time.sleep(0.5)  # For the voters to answer.
+            session.execute("INSERT INTO t VALUES (1)")
+            position, = session.execute("SHOW baton.commit_lsn").fetchone()
+            cluster.psql(f"WAIT FOR LSN '{position}'", 3)
+
+        with Relay(Node("127.0.0.1", member["peer_port"]), 1, commit_meanwhile) as relay:
+            etcd.put("members/node3", member | {"peer_port": relay.port})
+            command = begin_recover(cluster, "node1,node2")
+            assert "is taking its log" not in command.stderr.readline()
+            assert command.wait() == 1
+
+
+def test_a_page_server_with_given_up_commits_lends_nothing(start_cluster):
+    cluster = start_cluster(memory="32MB", options=["--page-servers=2", "--page-copies=2"])
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS id")
+    make_durable_everywhere(cluster)
+    cluster.kill(2, 3)
+    cluster.psql("UPDATE t SET id = 0")
+    make_durable_everywhere(cluster)
+    cluster.kill(0, 1, 4)
+    wipe(cluster, 0, 1)
+    start(cluster, 0, 1, 2, 3)
+    says(cluster, 2, "detail", "recover")
+    assert recover(cluster, "node2")[0]
+    start(cluster, 4)
+    says(cluster, 4, "detail", "keeps its folder")
+    assert cluster.status()[4].get("stranded")
+    assert cluster.rows("SELECT max(id) FROM t") == [(1000,)]
+
+
+def test_a_crash_just_after_a_fetch_puts_no_fetched_commit_in_doubt(only_on_node3):
+    cluster = only_on_node3
+    (position,), = cluster.rows("SELECT pg_last_wal_replay_lsn()::text", 3)
+    with Detour(cluster) as detour:
+        voters = [cluster.start_node(node) for node in range(3)]
+        says(cluster, 2, "detail", "recover")
+        command = begin_recover(cluster, "node2")
+        wait_until(lambda: detour.held, "an election is proposed")
+        for process in (*reversed(voters), command):
+            process.kill()
+            process.wait()
+    etcd = Etcd(cluster)
+    record = etcd.get("record")
+    etcd.put("record", record | {"epoch": record["epoch"] + 1})  # As that proposal would have.
+    start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "recover")
+    assert recover(cluster, "node2")[0]
+    cluster.wait_until_all_serve()
+    cluster.psql(f"WAIT FOR LSN '{position}'", 0)
