@@ -106,3 +106,18 @@ def test_a_comparison_comes_back_to_a_table_that_was_truncated(standalone, postg
         await_waiters(standalone, 2)
         postgres.psql("TRUNCATE t; INSERT INTO t VALUES (7)")
     assert equal.result() == [(True,)] * 17
+
+
+def test_losing_the_snapshots_connection_does_not_disable_it(standalone, postgres):
+    names = [f"t{number}" for number in range(17)]
+    tables = "".join(f"CREATE TABLE {name} (n int);" for name in names)
+    postgres.psql(tables + PUBLISH)
+    standalone.psql(tables)
+    with standalone.connect() as holder:
+        holder.execute(f"BEGIN; LOCK {', '.join(names)} IN SHARE MODE")
+        subscribe(standalone, postgres, "disable_on_error")
+        await_waiters(standalone, 2)
+        postgres.psql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication")
+    assert wait_until(lambda: standalone.rows(
+        "SELECT state FROM baton_subscriptions WHERE state IN ('following', 'disabled')"),
+        "it settles") == [("following",)]

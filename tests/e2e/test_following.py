@@ -2,6 +2,7 @@
 
 import shutil
 
+import psycopg
 import publishers
 import pytest
 import test_subscriptions
@@ -171,3 +172,12 @@ def test_values_that_alter_table_has_changed_stop_it(standalone, start_cluster):
     position, _ = await_error(standalone, "55000")
     standalone.psql(f"{to_cents} ALTER SUBSCRIPTION s SKIP (lsn = '{position}')")
     assert_same(standalone, source, "t")
+
+
+def test_a_pipeline_cannot_bring_a_subscription_back_without_its_slot(standalone, postgres):
+    follow(standalone, postgres)
+    with (standalone.connect() as session, pytest.raises(psycopg.errors.UndefinedTable),
+          session.pipeline()):
+        session.execute("DROP SUBSCRIPTION s")
+        session.execute("DROP TABLE missing")
+    assert standalone.rows("SELECT subname FROM pg_subscription") == []

@@ -178,14 +178,22 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
   const stream::Publisher::Route route = publisher.route_for_copies();
   const stream::SnapshotSlot slot = stream::create_snapshot_slot(publisher);
   session.change_progress([&](stream::Progress& progress) { timeline.update(progress); });
-  const std::vector<ReadingJob> jobs =
-      plan_first_copy(session, stream::Publisher(route), slot, tables);
-  session.update_status([](Status& status) {
-    if (status.error && may_pass_by_itself(*status.error)) {
-      status.error.reset();
+  try {
+    const std::vector<ReadingJob> jobs =
+        plan_first_copy(session, stream::Publisher(route), slot, tables);
+    session.update_status([](Status& status) {
+      if (status.error && may_pass_by_itself(*status.error)) {
+        status.error.reset();
+      }
+    });
+    run_readers(session.env().engine, session.subscription(), route, jobs);
+  } catch (const SqlError& error) {
+    if (!error.ends_session && !may_pass_by_itself(error)) {
+      // The snapshot goes with this connection. If that is the cause, this throws in its place.
+      stream::drop_remote_slot(publisher, slot.name);
     }
-  });
-  run_readers(session.env().engine, session.subscription(), route, jobs);
+    throw;
+  }
   session.commit([&] {
     for (const auto& [oid, table] : tables) {
       if (table.oid == catalog::kNoOid) {  // It has been dropped, or is no longer published.

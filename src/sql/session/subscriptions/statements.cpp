@@ -30,14 +30,16 @@ class SubscriptionEditor {
                                  SqlError(sqlstate::kUndefinedObject,
                                           "subscription \"{}\" does not exist", command_.name));
     } else if (command_.kind == Command::Kind::kDrop) {
-      return drop();
+      drop();
     } else {
       alter();
     }
-    ++subscription_.revision;
-    catalog::write_shape(env_.catalogs, subscription_);
-    env_.engine.subscribers->restart(subscription_.oid);
-    if (publisher_) {
+    if (command_.kind != Command::Kind::kDrop) {
+      ++subscription_.revision;
+      catalog::write_shape(env_.catalogs, subscription_);
+      env_.engine.subscribers->restart(subscription_.oid);
+    }
+    if (publisher_) {  // No rollback would undo what it has done there.
       env_.block.commit_if_implicit();
     }
   }
