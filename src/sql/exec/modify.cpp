@@ -110,6 +110,9 @@ Batch Modify::produce(std::size_t wanted) {
     arena_.reset();
     output_.reserve(batch.rows);
     change(batch);
+    if (!table_.triggers.empty() || table_.partitioning) {
+      state_.functions = state_.context->functions;  // A trigger may have changed a setting.
+    }
   }
   return output_.batch(count_);
 }

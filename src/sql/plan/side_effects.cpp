@@ -98,7 +98,7 @@ class Effects {
            bool skips_rows) {
     const bool is_volatile = function.volatility == types::Volatility::kVolatile ||
                              (suspects_.routines && bound::called_routine(call) != catalog::kNoOid);
-    if (!is_volatile && !function.needs_session) {
+    if (function.volatility == types::Volatility::kImmutable && !function.needs_session) {
       return;
     }
     // If only some rows get to a call, lastval() can tell afterwards which sequence came last.

@@ -135,15 +135,15 @@ void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> 
          work);
 }
 
+// The order of a date's fields stays the session's, since it says what the stored texts mean.
 void Environment::run_for_key(absl::FunctionRef<void()> work) {
-  using Style = types::DateStyle;
-  if (functions.extra_float_digits > 0 && functions.date_style.form == Style::Form::kIso &&
-      functions.date_style.order == Style::Order::kMonthFirst) [[likely]] {
+  if (functions.extra_float_digits > 0 && functions.date_style.form == types::DateStyle::Form::kIso)
+      [[likely]] {
     return work();
   }
   require_stack_for_call();
   run_as(catalogs.acting_for(),
-         settings.current()->with("extra_float_digits", "1")->with("DateStyle", "ISO, MDY"), work);
+         settings.current()->with("extra_float_digits", "1")->with("DateStyle", "ISO"), work);
 }
 
 void Environment::run_as(catalog::Oid actor, const SettingsPtr& own_settings,

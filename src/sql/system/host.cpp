@@ -84,7 +84,7 @@ std::optional<types::RowShape> Host::find_row_shape(TypeId id) {
 }
 
 std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
-  const catalog::Catalog& catalog = statement_catalog();
+  const catalog::Catalog& catalog = catalog_of_names();
   if (kind == TypeId::kRegType && (catalog.find_enum(raw(types::enum_of(TypeId{oid}))) != nullptr ||
                                    relation_of_type(TypeId{oid}, catalog) != nullptr)) {
     return type_display_name(TypeId{oid}, catalog, facts().search_path());
@@ -97,7 +97,7 @@ std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
   if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
     return "array_in";
   }
-  return name_of_object(kind, oid, catalog_of_names(), facts().search_path());
+  return name_of_object(kind, oid, catalog, facts().search_path());
 }
 
 types::Oid Host::object_oid(TypeId kind, std::string_view name) {
@@ -112,7 +112,7 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
     return oid;
   }
   if (kind == TypeId::kRegNamespace) {
-    const catalog::Schema* schema = statement_catalog().find_schema(identifier(name));
+    const catalog::Schema* schema = catalog_of_names().find_schema(identifier(name));
     if (schema == nullptr) {
       throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist",
                      identifier(name));
@@ -121,10 +121,10 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
   }
   if (kind == TypeId::kRegType) {
     return raw(
-        resolve_type(type_named(name), statement_catalog(), facts().search_path()).declared().id);
+        resolve_type(type_named(name), catalog_of_names(), facts().search_path()).declared().id);
   }
   if (kind == TypeId::kRegRole) {
-    return statement_catalog().rights().get(identifier(name)).role().oid;
+    return catalog_of_names().rights().get(identifier(name)).role().oid;
   }
   // Drivers tell array types by this function. No other built-in one has an OID.
   if (kind == TypeId::kRegProc && (name == "array_in" || name == "pg_catalog.array_in")) {
@@ -132,11 +132,11 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
   }
   if (kind == TypeId::kRegProc || kind == TypeId::kRegProcedure) {
     const ast::RoutineName wanted = routine_named(name);
-    if (const auto* routine = find_routine(wanted, statement_catalog(), facts().search_path())) {
+    if (const auto* routine = find_routine(wanted, catalog_of_names(), facts().search_path())) {
       return routine->oid;
     }
-    if (statement_catalog().functions().overloads(wanted.name.name).empty()) {
-      throw no_such_routine(wanted, statement_catalog(), facts().search_path());
+    if (catalog_of_names().functions().overloads(wanted.name.name).empty()) {
+      throw no_such_routine(wanted, catalog_of_names(), facts().search_path());
     }
   }
   throw unsupported(fmt::format("naming a {}", types::format_type(kind)));

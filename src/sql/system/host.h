@@ -19,7 +19,7 @@ class Host : public types::EnumHost {
   virtual const catalog::Catalog& statement_catalog() = 0;
   // The view that goes with that catalog, and keeps its trees. Null outside a query.
   virtual const txn::View* running_view() const = 0;
-  // For the names of relations. It also has what the statement's own functions have made.
+  // For the names of objects. It also has what the statement's own functions have made.
   virtual const catalog::Catalog& catalog_of_names() { return statement_catalog(); }
   virtual catalog::Session& catalog_session() = 0;
   virtual const catalog::SessionFacts& facts() = 0;
