@@ -9,4 +9,5 @@
 **Fix.** By [the same probe](hung-data-device-keeps-the-primary.md), it shows as unprotected and is no heir after 5 s,
 and is replaced after 10 s. It is then the last choice for any other place.
 
-**Test.** `AVoterIsNoProtectionAndNoHeirAndIsReplaced` in `tests/cluster/hung_device_test.cpp`.
+**Test.** `AVoterIsNoProtectionAndNoHeirAndIsReplaced` in `tests/cluster/hung_device_test.cpp`, and
+`tests/cluster/test_hung_data_device.py`.

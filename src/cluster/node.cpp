@@ -78,6 +78,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
                 memory_.at_start().record),
       password_(options.password_verifier, options.cluster.secret, memory_),
       membership_(options.cluster, folder_, memory_, peers_, password_, receipts_),
+      traffic_(options.store.storage.dir, options.store.storage.log_home),
       etcd_watch_(options.cluster),
       pages_(options.cluster, folder_, memory_, peers_),
       role_runner_(options.store, folder_, memory_, receipts_, door, peers_, pages_,

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <tuple>
 
 namespace baton::paging {
 namespace {
@@ -180,17 +181,23 @@ void Fetcher::flush() {
 
 Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
   Peer* best = nullptr;
-  std::pair<bool, Duration> best_cost;
+  std::tuple<bool, bool, Duration> best_cost;
   for (const auto& peer : peers_) {
     if (!peer->can_lend(job.loan->page) ||
         std::ranges::count(job.asked, peer.get()) + std::ranges::count(job.refused, peer.get()) >
             0) {
       continue;
     }
+    // One that has yet to hear from a primary may be of another history, and then fails the read.
+    const bool is_unproven = !peer->report->caught_up;
+    if (is_unproven && !job.asked.empty()) {
+      continue;
+    }
     const auto queued = static_cast<int>(peer->unanswered.size());
     const Duration stuck = queued == 0 ? Duration::zero() : now - peer->owed_since;
-    const std::pair cost(peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
-                         std::max(peer->latency, stuck) * (queued + kQueueThatDoubles));
+    const std::tuple cost(is_unproven,
+                          peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
+                          std::max(peer->latency, stuck) * (queued + kQueueThatDoubles));
     if (best == nullptr || cost < best_cost) {
       best = peer.get();
       best_cost = cost;

@@ -43,6 +43,22 @@ runtime::NetworkError different_secret() {
 
 }  // namespace
 
+class Channel::Patience {
+ public:
+  Patience(const Channel& channel, Deadline deadline)
+      : deadline_(deadline),
+        span_(channel.max_message_bytes_ == kMaxMessageBytes && deadline != kNever
+                  ? deadline - Clock::now()
+                  : Duration::zero()) {}
+
+  Deadline deadline() const { return deadline_; }
+  void renew() { deadline_ = span_ > Duration::zero() ? after(span_) : deadline_; }
+
+ private:
+  Deadline deadline_;
+  const Duration span_;
+};
+
 Channel::Channel(runtime::Socket socket)
     : socket_(std::move(socket)), max_message_bytes_(kMaxGreetingBytes) {}
 
@@ -108,9 +124,11 @@ void Channel::send(std::string_view message, Deadline deadline) {
   constexpr std::size_t kMostCopiedBytes = 64 << 10;
   draft().append(message.substr(0, kMostCopiedBytes));
   store(out_.data(), static_cast<Length>(message.size()));
-  socket_.write_all(out_, deadline);
+  Patience patience(*this, deadline);
+  write(out_, patience);
   if (message.size() > kMostCopiedBytes) {
-    socket_.write_all(message.substr(kMostCopiedBytes), deadline);
+    patience.renew();
+    write(message.substr(kMostCopiedBytes), patience);
   }
 }
 
@@ -118,27 +136,38 @@ std::string& Channel::draft() { return out_.assign(sizeof(Length), '\0'); }
 
 void Channel::send_draft(Deadline deadline) {
   store(out_.data(), static_cast<Length>(out_.size() - sizeof(Length)));
-  socket_.write_all(out_, deadline);
+  Patience patience(*this, deadline);
+  write(out_, patience);
+}
+
+void Channel::write(std::string_view bytes, Patience& patience,
+                    const std::function<bool()>& is_peer_there) {
+  for (;; patience.renew()) {
+    const std::size_t sent = socket_.write_some(bytes, patience.deadline());
+    if (sent == 0 && !(is_peer_there && is_peer_there())) {
+      throw runtime::NetworkError("the peer went silent", ETIMEDOUT);
+    }
+    bytes.remove_prefix(sent);
+    if (bytes.empty()) {
+      return;
+    }
+  }
 }
 
 void Channel::send_draft_while(Duration patience, const std::function<bool()>& is_peer_there) {
   store(out_.data(), static_cast<Length>(out_.size() - sizeof(Length)));
-  for (std::string_view unsent = out_; !unsent.empty();) {
-    const std::size_t sent = socket_.write_some(unsent, after(patience));
-    if (sent == 0 && !is_peer_there()) {
-      throw runtime::NetworkError("the peer went silent");
-    }
-    unsent.remove_prefix(sent);
-  }
+  Patience renewed(*this, after(patience));
+  write(out_, renewed, is_peer_there);
 }
 
-std::string_view Channel::receive(Deadline deadline) {
-  fill(sizeof(Length), deadline);
+std::string_view Channel::receive(Deadline deadline, Meanwhile meanwhile) {
+  Patience patience(*this, deadline);
+  fill(sizeof(Length), patience, meanwhile);
   const std::size_t length = load<Length>(&in_[begin_]);
   if (length > max_message_bytes_) {
     throw runtime::NetworkError("the peer's message is too long");
   }
-  fill(sizeof(Length) + length, deadline);
+  fill(sizeof(Length) + length, patience, meanwhile);
   begin_ += sizeof(Length) + length;
   return {in_.data() + begin_ - length, length};
 }
@@ -149,7 +178,7 @@ bool Channel::has_message() const {
 }
 
 // The buffer grows to twice the longest message, so that one read can bring in several.
-void Channel::fill(std::size_t bytes, Deadline deadline) {
+void Channel::fill(std::size_t bytes, Patience& patience, Meanwhile meanwhile) {
   if (end_ - begin_ >= bytes) {
     return;
   }
@@ -157,11 +186,16 @@ void Channel::fill(std::size_t bytes, Deadline deadline) {
   end_ -= std::exchange(begin_, 0);
   in_.resize(std::max({in_.size(), 2 * bytes, std::size_t{4096}}));
   while (end_ < bytes) {
-    const auto got = socket_.read_some(std::span(in_).subspan(end_), deadline, interruptible_);
+    const auto got =
+        socket_.read_some(std::span(in_).subspan(end_), patience.deadline(), interruptible_);
     if (got.value_or(0) == 0) {
       throw runtime::NetworkError(got ? "the connection was closed" : "the peer went silent");
     }
     end_ += *got;
+    if (end_ < bytes) {
+      meanwhile();
+      patience.renew();
+    }
   }
 }
 

@@ -1,8 +1,13 @@
 // Whole messages between two nodes that have proved to each other that they know a secret. The
 // secret never travels. The messages are encrypted if the Secret says so.
 //
+// A link is silent only if no bytes move. So once the peer has proved itself, each part of a
+// message that gets through renews the time that its deadline gave.
+//
 // On plain threads, one may receive while another sends. Failures throw runtime::NetworkError.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <functional>
@@ -50,8 +55,9 @@ class Channel {
 
   // Whether a wait to receive obeys the task's interrupts. At first it does not.
   void set_interruptible(runtime::Interruptible interruptible) { interruptible_ = interruptible; }
-  // Valid until the next call.
-  std::string_view receive(Deadline deadline);
+  // Valid until the next call. `meanwhile` runs whenever a part has come and more is to follow.
+  using Meanwhile = absl::FunctionRef<void()>;
+  std::string_view receive(Deadline deadline, Meanwhile meanwhile = [] {});
   // Whether receive() would return without reading from the socket.
   bool has_message() const;
 
@@ -60,10 +66,14 @@ class Channel {
   void leave_fiber() { socket_.leave_fiber(); }
 
  private:
+  class Patience;
+
   void prove_by_tls(Side side, std::string_view secret, Deadline deadline);
   void prove_by_signature(Side side, std::string_view secret, std::string_view greetings,
                           Deadline deadline);
-  void fill(std::size_t bytes, Deadline deadline);
+  void write(std::string_view bytes, Patience& patience,
+             const std::function<bool()>& is_peer_there = {});
+  void fill(std::size_t bytes, Patience& patience, Meanwhile meanwhile);
 
   runtime::Socket socket_;
   std::size_t max_message_bytes_;

@@ -69,8 +69,14 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
   bool was_level = false;
   Lsn acknowledged{};
   Deadline report_due{};
+  const auto report_if_due = [&] {
+    if (const Deadline now = Clock::now(); now >= report_due) {
+      report();
+      report_due = now + kReportInterval;
+    }
+  };
   while (true) {
-    const Batch batch = Batch::read(channel.receive(after(silence)));
+    const Batch batch = Batch::read(channel.receive(after(silence), report_if_due));
     set_synchronous(batch.synchronous);
     take(batch, place.placement);
     relay.pass_on(batch);
@@ -79,11 +85,10 @@ void Follower::follow(Channel& channel, const Answer& place, Relay& relay, Durat
       acknowledged = log_.durable();
       acknowledge();
     }
-    const bool first_level = batch.level && !std::exchange(was_level, true);
-    if (const Deadline now = Clock::now(); now >= report_due || first_level) {
-      report();
-      report_due = now + kReportInterval;
+    if (batch.level && !std::exchange(was_level, true)) {
+      report_due = {};
     }
+    report_if_due();
     if (behind && log_.appended() >= place.appended) {
       if (log_.contradicts(place.recent)) {  // From a relay that has yet to notice.
         throw OtherHistory();

@@ -7,11 +7,14 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstring>
+#include <exception>
 #include <limits>
 #include <list>
 #include <system_error>
@@ -61,23 +64,41 @@ void set_option(const Descriptor& fd, int level, int option, int value) {
 
 // Debian's /etc/hosts sends a machine's own name to 127.0.1.1, where no other machine could call
 // it.
-SocketAddress place_to_listen(const Address& address) {
+std::vector<SocketAddress> places_to_listen(const Address& address) {
   constexpr std::uint32_t kOwnNameOnDebian = 0x7F000101;
-  SocketAddress place = resolve(address.host, address.port).front();
-  auto& internet = reinterpret_cast<sockaddr_in&>(place.storage);
-  if (!address.is_loopback() && internet.sin_family == AF_INET &&
-      ntohl(internet.sin_addr.s_addr) == kOwnNameOnDebian) {
-    internet.sin_addr.s_addr = htonl(INADDR_ANY);
+  const auto resolved = resolve(address.host, address.port);
+  const auto is_ipv4 = [](const SocketAddress& place) {
+    return place.storage.ss_family == AF_INET;
+  };
+  std::vector<SocketAddress> places;
+  bool has_all_ipv4 = false;
+  for (SocketAddress place : resolved) {
+    auto& internet = reinterpret_cast<sockaddr_in&>(place.storage);
+    const auto is_same = [&](const SocketAddress& other) {
+      return other.size == place.size && std::memcmp(other.get(), place.get(), place.size) == 0;
+    };
+    if ((has_all_ipv4 && is_ipv4(place)) || std::ranges::any_of(places, is_same)) {
+      continue;
+    }
+    if (!address.is_loopback() && is_ipv4(place) &&
+        ntohl(internet.sin_addr.s_addr) == kOwnNameOnDebian) {
+      internet.sin_addr.s_addr = htonl(INADDR_ANY);
+      has_all_ipv4 = true;
+      std::erase_if(places, is_ipv4);
+    }
+    places.push_back(place);
   }
-  return place;
+  return places;
 }
 
-Descriptor listen_on(const Address& address, Congestion congestion) {
-  const SocketAddress place = place_to_listen(address);
+Descriptor listen_on(SocketAddress place, const Address& address, Congestion congestion) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in&>(place.storage).sin_port = htons(address.port);
   Descriptor fd = open_socket(place, congestion);
   set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(fd.get(), place.get(), place.size) != 0 || listen(fd.get(), SOMAXCONN) != 0) {
-    throw failure("listen on " + address.to_string());
+    const int code = errno;
+    throw failure("listen on " + address.to_string(), code);
   }
   return fd;
 }
@@ -95,6 +116,46 @@ Address address_of(const Descriptor& fd, decltype(&getpeername) query) {
     throw failure("read a socket's address");
   }
   return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
+}
+
+// A name may also have addresses that are not this machine's. A port that was picked at one address
+// may be taken at another.
+std::vector<Descriptor> listen_on_all(const Address& address, Congestion congestion,
+                                      int picks = 16) {
+  std::vector<Descriptor> all;
+  std::exception_ptr elsewhere;
+  for (const SocketAddress& place : places_to_listen(address)) {
+    const std::uint16_t port =
+        all.empty() ? address.port : address_of(all.front(), &getsockname).port;
+    try {
+      all.push_back(listen_on(place, {address.host, port}, congestion));
+    } catch (const NetworkError& error) {
+      if (error.error_number == EADDRINUSE && port != address.port && picks > 1) {
+        return listen_on_all(address, congestion, picks - 1);
+      }
+      if (error.error_number != EADDRNOTAVAIL && error.error_number != EAFNOSUPPORT &&
+          error.error_number != EINVAL) {
+        throw;
+      }
+      elsewhere = std::current_exception();
+    }
+  }
+  if (all.empty()) {
+    std::rethrow_exception(elsewhere);
+  }
+  return all;
+}
+
+// It is readable while any of them is.
+Descriptor union_of(const std::vector<Descriptor>& sockets) {
+  Descriptor any(epoll_create1(EPOLL_CLOEXEC));
+  for (const Descriptor& each : sockets) {
+    epoll_event event{.events = EPOLLIN, .data = {.fd = each.get()}};
+    if (!any.is_open() || epoll_ctl(any.get(), EPOLL_CTL_ADD, each.get(), &event) != 0) {
+      throw failure("watch a socket");
+    }
+  }
+  return any;
 }
 
 bool wait_on_thread(pollfd request, Deadline deadline) {
@@ -397,13 +458,22 @@ Address Socket::local() const { return address_of(fd_, &getsockname); }
 Address Socket::peer() const { return address_of(fd_, &getpeername); }
 
 Listener::Listener(const Address& address, Congestion congestion)
-    : socket_(listen_on(address, congestion)) {}
+    : sockets_(listen_on_all(address, congestion)), any_(union_of(sockets_)) {}
 
-std::uint16_t Listener::port() const { return address_of(socket_.fd_, &getsockname).port; }
+std::uint16_t Listener::port() const { return address_of(sockets_.front(), &getsockname).port; }
+
+void Listener::shutdown() {
+  for (const Descriptor& socket : sockets_) {
+    ::shutdown(socket.get(), SHUT_RDWR);
+  }
+}
 
 std::optional<Socket> Listener::accept(Deadline deadline) {
   while (true) {
-    Descriptor fd(accept4(socket_.fd_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    // The kernel has those that are ready take turns.
+    epoll_event ready{.data = {.fd = sockets_.front().get()}};
+    epoll_wait(any_.fd_.get(), &ready, 1, 0);
+    Descriptor fd(accept4(ready.data.fd, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (fd.is_open()) {
       return Socket(std::move(fd));
     }
@@ -411,7 +481,7 @@ std::optional<Socket> Listener::accept(Deadline deadline) {
       return std::nullopt;
     }
     if (would_block()) {
-      if (!socket_.wait(Socket::Direction::kIn, deadline, Interruptible::kNo)) {
+      if (!any_.wait(Socket::Direction::kIn, deadline, Interruptible::kNo)) {
         return std::nullopt;
       }
     } else if (errno != ECONNABORTED) {

@@ -13,6 +13,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
 #include "runtime/descriptor.h"
@@ -116,17 +117,18 @@ class Socket {
 
 class Listener {
  public:
-  // Port zero picks a free one.
+  // At every address of that host which this machine has. Port zero picks a free one.
   explicit Listener(const Address& address, Congestion congestion = Congestion::kSystemDefault);
 
   std::uint16_t port() const;
 
   // Returns nothing at the deadline, and at once after shutdown().
   std::optional<Socket> accept(Deadline deadline);
-  void shutdown() { socket_.shutdown(); }
+  void shutdown();
 
  private:
-  Socket socket_;
+  std::vector<Descriptor> sockets_;
+  Socket any_;  // Only to wait for one of them.
 };
 
 }  // namespace baton::runtime

@@ -211,14 +211,24 @@ class Recovery {
   }
 
   // A copy replaces a voter's folder, so it is the last resort, and goes to the worst.
-  void gather_saved_log() {
-    if (const Names donors = ahead(); !donors.empty()) {
-      fetch(voters_.front().name, donors.front(), false);
-    }
-    for (const std::string& donor : ahead()) {
-      if (contains(ahead(), donor) && !contents_.members.at(donor).page_server) {
-        fetch(voters_.back().name, donor, true);
+  bool bring_best_voter_further() {
+    const cluster::Tip before = voters_.front().tip();
+    for (const bool copies : {false, true}) {
+      for (const std::string& donor : ahead()) {
+        if (contains(ahead(), donor) && (!copies || !contents_.members.at(donor).page_server)) {
+          fetch((copies ? voters_.back() : voters_.front()).name, donor, copies);
+        }
+        if (voters_.front().tip() > before) {
+          return true;
+        }
       }
+    }
+    return false;
+  }
+
+  // What one node gives may be what it takes to continue another's log.
+  void gather_saved_log() {
+    while (bring_best_voter_further()) {
     }
     if (const Names donors = ahead(); !donors.empty()) {
       throw refusal("these nodes have saved commits that no voter could take from them: {}",

@@ -53,6 +53,22 @@ def test_a_learner_of_etcd_is_no_lost_member(cluster):
         time.sleep(0.3)
 
 
+def test_an_etcd_of_two_members_can_spare_neither(deployment):
+    deployment.init(1, 2, 3)
+    deployment.start("db1", "db2", "db3")
+    wait_until(lambda: len(deployment.serving()) == 3, "all serve")
+    third, = (line.split(",")[0] for line in
+              deployment.etcdctl("db1", "member", "list").stdout.splitlines() if ", db3," in line)
+
+    def has_left():
+        deployment.etcdctl("db1", "member", "remove", third)
+        return deployment.members["db3"].poll() is not None
+
+    wait_until(has_left, "a member is removed")
+    wait_until(lambda: any("has only two" in node["unprotected"] for node in deployment.status()),
+               "the primary says so")
+
+
 def test_a_full_etcd_shows_in_its_own_words_even_on_an_idle_cluster(start_cluster, baton):
     http_port = free_ports(3)
     cluster = start_cluster(options=[f"--http-port={http_port}"])

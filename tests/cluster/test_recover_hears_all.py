@@ -141,3 +141,26 @@ def test_a_crash_just_after_a_fetch_puts_no_fetched_commit_in_doubt(only_on_node
     assert recover(cluster, "node2")[0]
     cluster.wait_until_all_serve()
     cluster.psql(f"WAIT FOR LSN '{position}'", 0)
+
+
+def test_a_page_servers_log_is_taken_after_a_replicas_copy(start_cluster):
+    cluster = start_cluster(replicas=3, memory="32MB", options=["--page-servers=1"])
+    cluster.psql("CREATE TABLE t (id int)")
+    while list(cluster.folder.glob(f"node[34]/log/{0:016x}")):
+        cluster.psql("SELECT count(pg_logical_emit_message(false, 'filler', repeat('x', 30000))) "
+                     "FROM generate_series(1, 1000)")
+        time.sleep(0.5)
+    make_durable_everywhere(cluster)
+    with paused(cluster.status()[3]["pid"]):
+        wait_until(lambda: "node3 stopped following" in (cluster.folder / "node0.log").read_text(),
+                   "the replica is sent no more")
+        cluster.psql("INSERT INTO t VALUES (1)")
+        end = cluster.status()[0]["saved"]
+        wait_until(lambda: cluster.status()[4]["saved"] >= end, "the page server has it")
+        cluster.kill(0, 1, 2)
+    wipe(cluster, 0, 1, 2)
+    start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "recover")
+    succeeded, said = recover(cluster, "node2")
+    assert succeeded and "a copy of its data" in said
+    assert cluster.rows("TABLE t") == [(1,)]

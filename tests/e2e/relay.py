@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 
 
 class Relay:
@@ -10,7 +11,8 @@ class Relay:
     that connection until the action returns. It is cut there if the action returns True.
     With `counts_requests` it counts the bytes to the node instead."""
 
-    def __init__(self, node, after_bytes, action, counts_requests=False):
+    def __init__(self, node, after_bytes, action, counts_requests=False, bytes_a_second=None):
+        self.bytes_a_second = bytes_a_second
         self.counts_requests = counts_requests
         self.node = node
         self.after_bytes = after_bytes
@@ -42,8 +44,10 @@ class Relay:
 
     def pass_on(self, source, sink, until_action):
         with contextlib.suppress(OSError):
-            while chunk := source.recv(65536):
+            while chunk := source.recv(8192 if self.bytes_a_second else 65536):
                 sink.sendall(chunk)
+                if self.bytes_a_second:
+                    time.sleep(len(chunk) / self.bytes_a_second)
                 if until_action is not None and (until_action := until_action - len(chunk)) <= 0:
                     until_action = None
                     if self.action():

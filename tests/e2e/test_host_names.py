@@ -18,8 +18,10 @@ pytestmark = pytest.mark.skipif(
     reason="this system does not allow namespaces")
 
 
-def test_a_name_that_debian_sends_to_loopback_is_reached_at_the_real_address(build, tmp_path):
-    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 db1\n127.0.0.2 db2 db3\n")
+@pytest.mark.parametrize("own", ["127.0.1.1 db1", "::1 db1\n192.0.2.7 db1"],
+                         ids=["sent to loopback", "with an IPv6 address too"])
+def test_a_name_is_reached_at_the_real_address(build, tmp_path, own):
+    (tmp_path / "hosts").write_text(f"127.0.0.1 localhost\n{own}\n127.0.0.2 db2 db3\n")
     run([build / "baton", "init", "--dir", tmp_path / "site", "--memory=64MB", "--data-dir=data",
          "db1=db1", "db2=db2", "db3=db3"])
     assert run([*IN_OWN_MACHINE, "bash", "-c", SCRIPT, "-", build / "baton", tmp_path],

@@ -21,7 +21,8 @@ using nlohmann::json;
 using runtime::NetworkError;
 using namespace std::chrono_literals;
 
-constexpr Duration kConnectLimit = 300ms;
+constexpr Duration kLeastConnectLimit = 300ms;
+constexpr Duration kMostConnectLimit = 1s;
 constexpr Duration kLeastPatience = 100ms;
 constexpr Duration kAnswerLimit = 2s;
 constexpr std::uint64_t kLongestAnswerBytes = 64 << 20;
@@ -97,7 +98,10 @@ std::optional<Endpoint> Endpoint::parse(std::string_view url) {
 }
 
 EtcdClient::EtcdClient(std::vector<std::string> urls, runtime::TlsFiles tls)
-    : urls_(std::move(urls)), tls_(std::move(tls)), patience_(kLeastPatience) {
+    : urls_(std::move(urls)),
+      tls_(std::move(tls)),
+      connect_limit_(kLeastConnectLimit),
+      patience_(kLeastPatience) {
   for (const std::string& url : urls_) {
     runtime::resolve_ahead(Endpoint::parse(url).value().address.host);
   }
@@ -130,6 +134,8 @@ json EtcdClient::call(const char* path, const std::string& body) {
     } catch (const NetworkError& error) {
       silence = fmt::format("etcd at {} {}", url, describe(error));
       if (error.error_number == ETIMEDOUT) {
+        connect_limit_ =
+            socket_ ? connect_limit_ : std::min(connect_limit_ * 5 / 4, kMostConnectLimit);
         patience_ = hurry_ ? std::min(patience_ * 5 / 4, kAnswerLimit) : patience_;
         left = Clock::now() < insists_until ? urls_.size() + 1 : left;
       }
@@ -145,7 +151,12 @@ json EtcdClient::call(const char* path, const std::string& body) {
 EtcdClient::Answer EtcdClient::post(const char* path, const std::string& body, Deadline deadline) {
   const Endpoint endpoint = Endpoint::parse(urls_[current_]).value();
   if (!socket_) {
-    socket_ = runtime::Socket::connect(endpoint.address, std::min(deadline, after(kConnectLimit)));
+    const Deadline began = Clock::now();
+    socket_ =
+        runtime::Socket::connect(endpoint.address, std::min(deadline, began + connect_limit_));
+    const Duration round_trip = Clock::now() - began;
+    connect_limit_ = std::clamp(2 * round_trip, kLeastConnectLimit, kMostConnectLimit);
+    deadline += 3 * round_trip;  // The handshakes are no part of etcd's answer.
     if (endpoint.encrypted) {
       socket_->start_tls(runtime::TlsSession::with_server(endpoint.address.host, tls_), deadline);
     }

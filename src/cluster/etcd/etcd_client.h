@@ -61,7 +61,8 @@ class EtcdClient {
   std::optional<runtime::Socket> socket_;  // To urls_[current_].
   bool hurry_ = false;
   Duration persistence_{};
-  Duration patience_;  // With one attempt, in a hurry.
+  Duration connect_limit_;  // It grows with each connection that is not made in time.
+  Duration patience_;       // With one attempt, in a hurry.
 };
 
 }  // namespace baton::cluster

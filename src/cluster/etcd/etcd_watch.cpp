@@ -16,8 +16,8 @@ using nlohmann::json;
 constexpr Duration kInterval = std::chrono::seconds(2);
 
 // Only a member that is part of a quorum answers a read.
-bool works(Settings settings, const json& member) {
-  settings.etcd = member.value("clientURLs", Names{});
+bool works(Settings settings, Names urls) {
+  settings.etcd = std::move(urls);
   std::erase_if(settings.etcd, [](const std::string& url) { return !Endpoint::parse(url); });
   try {
     EtcdRegistry(settings).probe();
@@ -67,16 +67,23 @@ std::string EtcdWatch::look() const {
     std::erase_if(members, [](const json& member) { return member.value("isLearner", false); });
     Names lost;
     for (const json& member : members.size() > 1 ? members : json::array_t()) {
-      if (!works(settings_, member)) {
+      if (!works(settings_, member.value("clientURLs", Names{}))) {
         lost.push_back(member.value("name", "one that has not started"));
       }
     }
     const std::size_t left = members.size() - lost.size();
-    if (lost.empty() || left == 0 || left - 1 > members.size() / 2) {
+    // One member is a choice, as under `baton up`. So is one endpoint, which may be a balancer.
+    if (members.size() < 2 || left == 0) {
       return "";
     }
-    return fmt::format("etcd cannot spare another member, since it lacks {}",
-                       fmt::join(lost, " and "));
+    if (left - 1 <= members.size() / 2) {
+      return "etcd cannot spare another member, since it " +
+             (lost.empty() ? "has only two" : fmt::format("lacks {}", fmt::join(lost, " and ")));
+    }
+    const auto answers = [this](const std::string& url) { return works(settings_, {url}); };
+    return settings_.etcd.size() > 1 && std::ranges::count_if(settings_.etcd, answers) == 1
+               ? "only one of the endpoints in cluster.etcd answers"
+               : "";
   } catch (const RegistryError& error) {
     return error.what();
   } catch (const json::exception& error) {

@@ -33,7 +33,10 @@ void answer_call(Channel& channel, const std::function<json()>& work) {
 
 json ask(const runtime::Address& node, const replication::Secret& secret, const Call& call,
          Deadline deadline) {
+  const Deadline began = Clock::now();
   Channel channel(runtime::Socket::connect(node, deadline));
+  constexpr int kRoundTrips = 5;  // A node that is far away is not slow to answer.
+  deadline += kRoundTrips * (Clock::now() - began);
   place_call(channel, secret, call, deadline);
   return receive_answer(channel, deadline);
 }

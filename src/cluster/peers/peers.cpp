@@ -136,9 +136,10 @@ Member Peers::find(const std::string& name) {
   return found->second;
 }
 
-replication::Channel Peers::connect(const Member& peer) {
+replication::Channel Peers::connect(const Member& peer, bool is_patient) {
   return replication::Channel(runtime::Socket::connect(
-      {peer.host, peer.peer_port}, after(kPeerConnectLimit), runtime::Congestion::kLossBased));
+      {peer.host, peer.peer_port}, after(is_patient ? kSilenceLimit : kPeerConnectLimit),
+      runtime::Congestion::kLossBased));
 }
 
 void Peers::introduce(replication::Channel& channel, Purpose purpose, const std::string& to,

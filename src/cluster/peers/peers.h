@@ -44,7 +44,7 @@ class Peers {
 
   // These throw runtime::NetworkError.
   Member find(const std::string& name);
-  static replication::Channel connect(const Member& peer);
+  static replication::Channel connect(const Member& peer, bool is_patient = false);
   void introduce(replication::Channel& channel, Purpose purpose, const std::string& to = "",
                  Epoch epoch = {}, bool votes = false);
   const replication::Secret& secret() const { return secret_; }

@@ -206,7 +206,7 @@ Duration Following::follow_once(const Duty& duty) {
 
 void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
                      const std::function<void(Channel&)>& converse) {
-  Channel channel = Peers::connect(peer);
+  Channel channel = Peers::connect(peer, /*is_patient=*/peers_.self().never_votes);
   const absl::Cleanup forgets_channel = [this] {
     role_state_.update([&]() REQUIRES_ROLE_LOCK {
       upstream_ = nullptr;
