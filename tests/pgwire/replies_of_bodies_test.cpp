@@ -84,6 +84,7 @@ TEST_F(RepliesOfBodies, AListenerIsToldOfItsCommitBeforeItsSessionEnds) {
   client.send(
       query("SELECT count(pg_notify('jobs', rpad(g::text, 7900))) "
             "FROM generate_series(1, 2000) g"));
+  await_activity(other, client, "query LIKE 'SELECT%'");  // Or the write could be LISTEN's reply.
   await_activity(other, client, "wait_event = 'ClientWrite'");
   const std::string end =
       fmt::format("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = {}",
