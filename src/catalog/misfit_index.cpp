@@ -55,7 +55,7 @@ std::optional<txn::Entry> MisfitIndex::entry_of(IndexEntries& entries,
   try {
     return entries.entry_of(row, row_key, arena, buffer);
   } catch (const SqlError& error) {
-    if (!is_about_data(error)) {
+    if (!is_about_data(error) && !error.is_raised) {
       throw;
     }
     has_failed = true;

@@ -199,14 +199,18 @@ Crew::Crew(const DumpOptions& options, Reading reading, const Manifest& manifest
   }
 }
 
-void Crew::wait_for_joiners() {
+bool Crew::wait_for_joiners() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return present_ == 0; });
-  for (const Part& part : queue_.unfinished() == 0 ? queue_.parts() : std::vector<Part>{}) {
-    if (!stored_.contains(part.place)) {
-      throw std::runtime_error(fmt::format("{} was lost with its parts at the end", part.place));
+  if (queue_.unfinished() > 0) {
+    return true;
+  }
+  for (const std::string& place : places_) {
+    if (!stored_.contains(place)) {
+      queue_.take_back(place);
     }
   }
+  return queue_.unfinished() == 0;
 }
 
 void Crew::serve(Channel& channel) {

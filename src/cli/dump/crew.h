@@ -32,8 +32,9 @@ class Crew {
   Crew(const DumpOptions& options, Reading reading, const Manifest& manifest, PartQueue& queue,
        Progress& progress);
 
-  // Returns once no joiner is left. Throws if one has finished parts but not stored the manifest.
-  void wait_for_joiners();
+  // Returns once no joiner is left. False if one was lost after the last part was finished, and
+  // before it had stored the manifest. Its parts are then in the queue again.
+  bool wait_for_joiners();
 
  private:
   void serve(replication::Channel& channel);

@@ -2,37 +2,49 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <stdexcept>
 #include <utility>
 
-#include "cli/dump/sql_text.h"
+#include "cli/dump/session.h"
+#include "cli/dump/step_names.h"
+#include "cli/old_releases/old_restores.h"
 
 namespace baton::cli {
 namespace {
 
-std::string describe(const ClientError& error, const std::string& sql) {
-  return fmt::format("{}\nin: {}", error.what(), sql);
+constexpr const char* kOwnersGiven = "owners given";
+constexpr const char* kTakenOver = "taken over";
+
+// A step is known by its text, so that a note does not depend on the order of the plan.
+std::string note_on(std::string_view state, const Step& step) {
+  const XXH128_hash_t hash = XXH3_128bits(step.sql.data(), step.sql.size());
+  return fmt::format("{} {:016x}{:016x}", state, hash.high64, hash.low64);
 }
 
-bool is_refresh(const Step& step) { return step.sql.starts_with(kRefresh); }
+Steps joined(std::initializer_list<Steps> lists) {
+  Steps all;
+  for (const Steps& list : lists) {
+    all.insert(all.end(), list.begin(), list.end());
+  }
+  return all;
+}
 
 }  // namespace
 
-void run_step(Connection& connection, const Step& step) {
-  try {
-    connection.query(step.sql);
-  } catch (const ClientError& error) {
-    throw ClientError(error.sqlstate, describe(error, step.sql));
-  }
-}
+std::string Definer::done_note(const Step& step) { return note_on("done", step); }
 
 std::optional<ClientError> Definer::attempt(const std::string& sql) {
+  return attempt_work([&] { connection_.query(sql); });
+}
+
+std::optional<ClientError> Definer::attempt_work(absl::FunctionRef<void()> work) {
   connection_.query("SAVEPOINT step");
   std::optional<ClientError> failure;
   try {
-    connection_.query(sql);
+    work();
   } catch (const ClientError& error) {
     if (error.blames_node() && error.sqlstate != "55000") {
       throw;
@@ -43,14 +55,9 @@ std::optional<ClientError> Definer::attempt(const std::string& sql) {
   return failure;
 }
 
-bool Definer::is_needless(const Step& step) {
-  return std::ranges::any_of(step.needs,
-                             [&](const auto& each) { return missing_.contains(each); }) ||
-         (!step.unless_type.empty() &&
-          !connection_
-               .query_row(fmt::format("SELECT pg_catalog.to_regtype({})",
-                                      quote_literal(step.unless_type)))[0]
-               .empty());
+bool Definer::is_needless(const Step& step) const {
+  return notes_.contains(done_note(step)) ||
+         std::ranges::any_of(step.needs, [&](const auto& each) { return missing_.contains(each); });
 }
 
 // A grant that was passed on is made as its grantor. That role may no longer be able to use the
@@ -102,27 +109,40 @@ std::optional<ClientError> Definer::attempt_or_widen_identity(const std::string&
   if (at == 0 || !text[at - 1].is_word("identity") || attempt(text.text({0, at}) + " FULL")) {
     return error;
   }
-  fmt::print(stderr, "warning: a replica identity becomes FULL: {}\n", describe(*error, sql));
+  fmt::print(stderr, "warning: a replica identity becomes FULL: {}\n", with_statement(*error, sql));
   return std::nullopt;
 }
 
 std::optional<ClientError> Definer::attempt_step(const Step& step) {
   std::string sql = step.sql;
-  if (std::ranges::count(definitions_.database_privileges, step) > 0) {
+  if (std::ranges::count(plan_.database_privileges, step) > 0) {
     const Row database = connection_.query_row("SELECT current_database()");
     absl::StrReplaceAll({{kDatabaseMark, "DATABASE " + quote_identifier(database[0])}}, &sql);
   }
-  return sql.starts_with("SET ROLE ") ? attempt_as_grantor(sql) : attempt_or_widen_identity(sql);
+  return unless_made_before(step, sql.starts_with("SET ROLE ") ? attempt_as_grantor(sql)
+                                                               : attempt_or_widen_identity(sql));
 }
 
-void Definer::run(const Steps& steps) {
-  for (const Step& step : steps) {
-    if (is_needless(step)) {
-      continue;
-    }
-    if (const auto error = attempt_step(step)) {
-      failures_.push_back(describe(*error, step.sql));
-      if (&steps == &definitions_.before_rows && !step.needs.empty()) {
+// A view that an older release has made may be only a stand-in.
+std::optional<ClientError> Definer::unless_made_before(const Step& step,
+                                                       std::optional<ClientError> error) {
+  if (!error || !notes_.contains(kTakenOver) || !was_made_before(step, *error)) {
+    return error;
+  }
+  return step.sql.starts_with("CREATE VIEW ") ? attempt(replacing(step).sql) : std::nullopt;
+}
+
+std::vector<RefusedStep> Definer::try_all(const Steps& steps) {
+  return run_in_rounds(steps, [&](const Step& step) {
+    return is_needless(step) ? std::nullopt : attempt_step(step);
+  });
+}
+
+void Definer::report(const std::vector<RefusedStep>& refused) {
+  for (const auto& [step, is_bare, error] : refused) {
+    if (!is_needless(step)) {
+      failures_.push_back(with_statement(error, step.sql));
+      if ((makes_table(step) || makes_view(step)) && !step.needs.empty()) {
         missing_.insert(step.needs.front());
       }
     }
@@ -132,14 +152,14 @@ void Definer::run(const Steps& steps) {
 // A role's own statement is not shown, since it holds a password's verifier.
 void Definer::create_roles() {
   std::vector<std::string> afterwards;
-  for (const RoleDefinition& role : definitions_.roles) {
+  for (const RoleDefinition& role : plan_.roles) {
     if (!connection_
              .query("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = " + quote_literal(role.name))
              .empty()) {
       continue;
     }
     if (const auto error = attempt(role.creation)) {
-      failures_.push_back(describe(*error, "CREATE ROLE " + quote_identifier(role.name)));
+      failures_.push_back(with_statement(*error, "CREATE ROLE " + quote_identifier(role.name)));
     } else {
       afterwards.insert(afterwards.end(), role.once_all_exist.begin(), role.once_all_exist.end());
     }
@@ -156,70 +176,61 @@ bool Definer::is_idle_setting(const std::string& sql, const ClientError& error) 
 void Definer::set_up_role(const std::string& sql) {
   const std::optional<ClientError> error = attempt(sql);
   if (error && is_idle_setting(sql, *error)) {
-    fmt::print(stderr, "left out a role's setting: {}\n", describe(*error, sql));
+    fmt::print(stderr, "left out a role's setting: {}\n", with_statement(*error, sql));
   } else if (error) {
-    failures_.push_back(describe(*error, sql));
+    failures_.push_back(with_statement(*error, sql));
   }
 }
 
-// A step that needs one not yet run waits for the next round, with the rest of its list. Returns
-// those that were left in the end.
-Steps Definer::run_in_rounds(std::vector<Steps> lists) {
-  const auto fails = [&](const Step& step) { return is_needless(step) || attempt(step.sql); };
-  for (bool has_moved = true; std::exchange(has_moved, false);) {
-    for (Steps& list : lists) {
-      const auto first_left = std::ranges::find_if(list, fails);
-      has_moved = has_moved || first_left != list.begin();
-      list.erase(list.begin(), first_left);
-    }
-  }
-  Steps left;
-  for (const Steps& list : lists) {
-    left.insert(left.end(), list.begin(), list.end());
-  }
-  run(left);
-  return left;
-}
-
-void Definer::create_views() {
-  std::vector<Steps> lists;
-  lists.reserve(definitions_.views.size());
-  for (const Step& view : definitions_.views) {
-    lists.push_back({view});
-  }
-  for (const Step& view : run_in_rounds(std::move(lists))) {
-    missing_.insert(view.needs.begin(), view.needs.end());
-  }
-}
-
-bool Definer::is_for_hand_over(const Step& privilege) {
-  if (views_.empty()) {
-    for (const Step& step : definitions_.views) {
-      if (const SqlText sql(step.sql);
-          !step.needs.empty() && !sql[1].is_word("index") && !sql[2].is_word("index")) {
-        views_.insert(step.needs.front());
+void Definer::skip_existing_types() {
+  for (const Steps* steps :
+       {&plan_.objects, &plan_.checks, &plan_.defaults_and_policies, &plan_.privileges}) {
+    for (const Step& step : *steps) {
+      if (!step.unless_type.empty() &&
+          !connection_
+               .query("SELECT WHERE pg_catalog.to_regtype(" + quote_literal(step.unless_type) +
+                      ") IS NOT NULL")
+               .empty()) {
+        notes_.insert(done_note(step));
       }
     }
   }
-  return !privilege.needs.empty() && !views_.contains(privilege.needs.front()) &&
-         !privilege.sql.starts_with("ALTER DEFAULT ");
 }
 
-void Definer::hand_over() {
-  Steps steps = definitions_.privileges;
-  std::erase_if(steps, [&](const Step& step) { return !is_for_hand_over(step); });
-  run(steps);
-  require_no_failure();
+// What needs an index, as a view may, is put off until the last transaction. A table cannot be.
+void Definer::create_objects() {
+  Steps owners;
+  // Only a superuser could still load the rows of others' tables.
+  if (connection_.query_row("SHOW is_superuser")[0] == "on") {
+    std::ranges::copy_if(plan_.privileges, std::back_inserter(owners), gives_owner);
+    notes_.insert(kOwnersGiven);
+  }
+  for (const Steps& steps : {plan_.objects, joined({plan_.closings, owners})}) {
+    for (const RefusedStep& refused : try_all(steps)) {
+      const std::string& state = refused.error.sqlstate;
+      if (makes_table(refused.step) || state == "42P07" || state == "42723") {  // Or a taken name.
+        report({refused});
+      } else {
+        notes_.insert(note_on(refused.is_bare ? "bare" : "later", refused.step));
+      }
+    }
+  }
 }
 
-void Definer::run_last_steps(bool has_handed_over) {
-  Steps steps = definitions_.after_views;
-  std::erase_if(steps, is_refresh);
-  run(steps);
-  steps = definitions_.privileges;
-  std::erase_if(steps, [&](const Step& step) { return has_handed_over && is_for_hand_over(step); });
-  run(steps);
-  run(definitions_.database_privileges);
+Steps Definer::steps_put_off() const {
+  Steps steps;
+  for (const Step& step : joined({plan_.objects, plan_.closings})) {
+    if (notes_.contains(note_on("bare", step))) {
+      steps.push_back(replacing(step));
+    } else if (notes_.contains(note_on("later", step))) {
+      steps.push_back(step);
+    }
+  }
+  std::ranges::copy_if(plan_.privileges, std::back_inserter(steps), [&](const Step& step) {
+    return !gives_owner(step) || !notes_.contains(kOwnersGiven) ||
+           notes_.contains(note_on("later", step));
+  });
+  return steps;
 }
 
 void Definer::require_no_failure() const {
@@ -229,45 +240,68 @@ void Definer::require_no_failure() const {
   }
 }
 
-void Definer::start() {
+Definer::Notes Definer::start() {
   create_roles();
-  run(definitions_.before_rows);
-  run_in_rounds(definitions_.entangled);
+  skip_existing_types();
+  create_objects();
   if (missing_.empty()) {  // Version 1 does not say which steps would touch what is there already.
     require_no_failure();
   }
   connection_.query("SAVEPOINT trial");
-  for (const Steps& indexes : definitions_.indexes) {
-    run(indexes);
-  }
-  create_views();
-  run(definitions_.after_indexes);
-  run_last_steps();
+  finish({[] {}, [&](const Step& step) { connection_.query(step.sql); }, [](const Step&) {}});
   connection_.query("ROLLBACK TO trial; RELEASE trial");
+  report(try_all(plan_.sequence_states));
   require_no_failure();
-  run(definitions_.sequence_states);
-  require_no_failure();
+  return notes_;
 }
 
-void Definer::add_views() {
-  create_views();
+Definer::Notes Definer::take_over() {
+  notes_.insert(kTakenOver);
+  skip_existing_types();
+  create_objects();
   require_no_failure();
+  return notes_;
 }
 
-void Definer::finish(bool has_handed_over) {
-  run_last_steps(has_handed_over);
-  std::vector<Steps> refreshes;
-  for (const Step& step : definitions_.after_views) {
-    if (is_refresh(step)) {
-      refreshes.push_back({step});
+// Its owner may have lost a right since, or its query fail on today's rows. The rest is whole.
+void Definer::refresh(const Steps& steps, const RowWork& work) {
+  const auto attempt = [&](const Step& step) { return attempt_work([&] { work.refresh(step); }); };
+  for (const RefusedStep& refused : run_in_rounds(steps, attempt)) {
+    connection_.query(refused.step.sql + " WITH NO DATA");  // It may have been filled for an index.
+    fmt::print(stderr, "warning: a materialized view is left without rows: {}\n",
+               with_statement(refused.error, refused.step.sql));
+  }
+}
+
+void Definer::finish(const RowWork& work) {
+  Steps indexes;
+  for (const Steps& list : plan_.indexes) {
+    indexes.insert(indexes.end(), list.begin(), list.end());
+  }
+  std::set<std::string> rules;
+  for (const Step& step : joined({indexes, plan_.attachments, plan_.checks, plan_.foreign_keys})) {
+    rules.insert(step.sql);
+  }
+  const auto attempt = [&](const Step& step) -> std::optional<ClientError> {
+    if (is_needless(step)) {
+      return std::nullopt;
     }
-  }
-  // Its owner may have lost a right since, or its query fail on today's rows. The rest is whole.
-  const std::size_t before = failures_.size();
-  run_in_rounds(std::move(refreshes));
-  for (; failures_.size() > before; failures_.pop_back()) {
-    fmt::print(stderr, "warning: a materialized view is left without rows: {}\n", failures_.back());
-  }
+    if (step.sql.starts_with(kRefresh)) {  // It is made again below, and only that one counts.
+      attempt_work([&] { work.refresh(step); });
+      return std::nullopt;
+    }
+    return rules.contains(step.sql)
+               ? unless_made_before(step, attempt_work([&] { work.add_rule(step); }))
+               : attempt_step(step);
+  };
+  report(run_in_rounds(
+      joined({steps_put_off(), plan_.defaults_and_policies, plan_.refreshes_for_indexes, indexes}),
+      attempt));
+  work.load_the_rest();
+  report(run_in_rounds(plan_.attachments, attempt));
+  refresh(plan_.refreshes, work);
+  report(run_in_rounds(
+      joined({plan_.checks, plan_.foreign_keys, plan_.last, plan_.database_privileges}), attempt));
   require_no_failure();
 }
 

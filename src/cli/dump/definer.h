@@ -1,5 +1,7 @@
-// Runs a dump's definitions on one connection, inside the caller's transaction.
+// Runs the first and the last transaction of a restore, each inside the caller's.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <set>
@@ -7,30 +9,35 @@
 #include <vector>
 
 #include "cli/client/connection.h"
-#include "cli/dump/manifest.h"
+#include "cli/dump/restore_plan.h"
+#include "cli/dump/rounds.h"
 
 namespace baton::cli {
 
-// A materialized view's rows are not dumped. A step that starts so computes them, after all others.
-inline constexpr const char* kRefresh = "REFRESH MATERIALIZED VIEW ";
-
-// Its error says which statement failed.
-void run_step(Connection& connection, const Step& step);
-
 class Definer {
  public:
-  Definer(Connection& connection, const Definitions& definitions)
-      : connection_(connection), definitions_(definitions) {}
+  // What a transaction of the restore tells the later ones.
+  using Notes = std::set<std::string>;
+  // That an index, attachment or constraint has been made.
+  static std::string done_note(const Step& step);
 
-  // Creates the roles and the empty tables, and tries all the other steps on those and undoes them.
+  // How the rows are met.
+  struct RowWork {
+    absl::FunctionRef<void()> load_the_rest;
+    absl::FunctionRef<void(const Step&)> add_rule;
+    absl::FunctionRef<void(const Step&)> refresh;
+  };
+
+  Definer(Connection& connection, const RestorePlan& plan, Notes notes = {})
+      : connection_(connection), plan_(plan), notes_(std::move(notes)) {}
+
+  // Creates the roles and the objects, and tries all the other steps on those and undoes them.
   // Throws with a list of every step that failed. Only if none did, it sets the sequences.
-  void start();
-  // Gives all that start() made its owner and grants, so that no function in a definition runs
-  // with the restorer's rights. Only a superuser could still load the rows after that.
-  void hand_over();
-  void add_views();
-  // What follows the keys: comments, publications, and the owners and grants that are left.
-  void finish(bool has_handed_over);
+  Notes start();
+  // In its place, for a restore that an older release began: creates the objects that are missing.
+  Notes take_over();
+  // Runs every step that the notes leave.
+  void finish(const RowWork& work);
 
   // Runs one step as a restore would. Gives its error if it failed, and it is then undone.
   std::optional<ClientError> attempt_step(const Step& step);
@@ -38,24 +45,27 @@ class Definer {
   static bool is_idle_setting(const std::string& sql, const ClientError& error);
 
  private:
-  // Gives the error of a statement that failed, which is then undone.
+  // Gives the error of work that failed, which is then undone.
+  std::optional<ClientError> attempt_work(absl::FunctionRef<void()> work);
   std::optional<ClientError> attempt(const std::string& sql);
   std::optional<ClientError> attempt_as_grantor(const std::string& sql);
   std::optional<ClientError> attempt_or_widen_identity(const std::string& sql);
-  bool is_needless(const Step& step);
-  void run(const Steps& steps);
-  Steps run_in_rounds(std::vector<Steps> lists);
+  std::optional<ClientError> unless_made_before(const Step& step, std::optional<ClientError> error);
+  bool is_needless(const Step& step) const;
+  std::vector<RefusedStep> try_all(const Steps& steps);
+  void report(const std::vector<RefusedStep>& refused);
   void create_roles();
   void set_up_role(const std::string& sql);
-  void create_views();
-  bool is_for_hand_over(const Step& privilege);
-  void run_last_steps(bool has_handed_over = false);
+  void skip_existing_types();
+  void create_objects();
+  Steps steps_put_off() const;
+  void refresh(const Steps& steps, const RowWork& work);
   void require_no_failure() const;
 
   Connection& connection_;
-  const Definitions& definitions_;
+  const RestorePlan& plan_;
+  Notes notes_;
   std::vector<std::string> failures_;
-  std::set<Object> views_;
   std::set<Object> missing_;  // Could not be created, so their other steps are not tried.
 };
 

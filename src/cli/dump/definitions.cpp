@@ -1,8 +1,8 @@
 #include "cli/dump/definitions.h"
-#include "cli/dump/definer.h"
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <stdexcept>
@@ -56,7 +56,8 @@ std::string with_options(std::string clause, const std::string& options) {
 
 std::string column_definition(const Column& column) {
   std::string text = column.name + " " + column.type;
-  if (!column.identity.empty()) {
+  // From PostgreSQL 17 on, a partition shows its table's identity, which has the sequence.
+  if (!column.identity_sequence.empty()) {
     text += fmt::format(" GENERATED {} AS IDENTITY ({})",
                         column.identity == "a" ? "ALWAYS" : "BY DEFAULT", column.identity_sequence);
   } else if (column.generated) {
@@ -103,6 +104,7 @@ class SchemaReader {
     read_enums(namespaces);
     read_options();
     read_upgrade_states();
+    read_view_columns();
     read_relations(namespaces);
     read_columns();
     read_sequences();
@@ -146,6 +148,13 @@ class SchemaReader {
       if (name != "public") {
         definitions().before_rows.push_back({"CREATE SCHEMA " + quote_identifier(name), {{name}}});
       }
+    }
+    if (std::ranges::none_of(namespaces,
+                             [](const auto& each) { return each.second == "public"; })) {
+      definitions().after_views.emplace_back(
+          "DO $$ BEGIN DROP SCHEMA IF EXISTS public; "
+          "EXCEPTION WHEN dependent_objects_still_exist OR insufficient_privilege THEN "
+          "RAISE WARNING 'schema public stays, though the dump has none'; END $$");
     }
     return namespaces;
   }
@@ -221,6 +230,16 @@ class SchemaReader {
     return is_tied;
   }
 
+  void read_view_columns() {
+    for (const Row& row : connection_.query(
+             "SELECT attrelid, pg_catalog.format_type(atttypid, atttypmod), attname FROM "
+             "pg_catalog.pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND attrelid IN "
+             "(SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'v') ORDER BY attnum")) {
+      view_columns_[to_oid(row[0])].push_back(
+          fmt::format("NULL::{} AS {}", row[1], quote_identifier(row[2])));
+    }
+  }
+
   std::string options_of(Oid relation) {
     const std::vector<std::string>& options = options_[relation];
     return options.empty() ? "" : fmt::format(" WITH ({})", fmt::join(options, ", "));
@@ -275,6 +294,7 @@ class SchemaReader {
       const std::string query = printed(body[0], name);
       if (kind == "v") {
         definitions().views.push_back({fmt::format("CREATE VIEW {} AS {}", name, query), {object}});
+        definitions().views.back().columns = fmt::to_string(fmt::join(view_columns_[oid], ", "));
         return;
       }
       materialized_[std::to_string(oid)] = object;
@@ -367,25 +387,51 @@ class SchemaReader {
     }
   }
 
+  std::map<std::string, std::string> read_dumped_parents() {
+    std::map<std::string, std::string> parents;
+    for (const Row& row :
+         connection_.query("SELECT inhrelid, inhparent FROM pg_catalog.pg_inherits")) {
+      if (find_table(row[1]) != nullptr) {
+        parents[row[0]] = row[1];
+      }
+    }
+    return parents;
+  }
+
   // Returns the indexes that the constraints create by themselves.
   std::set<Oid> read_constraints() {
     std::set<Oid> implied_indexes;
     std::map<std::string, Row> by_oid;
     std::vector<std::string> inherited;
-    for (const Row& row : connection_.query(
-             "SELECT conrelid, conname, contype, condeferrable, conindid, "
-             "pg_catalog.pg_get_constraintdef(oid), oid, confrelid, conparentid, conislocal FROM "
-             "pg_catalog.pg_constraint")) {
+    const std::map<std::string, std::string> parents = read_dumped_parents();
+    const std::vector<Row> rows = connection_.query(
+        "SELECT conrelid, conname, contype, condeferrable, conindid, "
+        "pg_catalog.pg_get_constraintdef(oid), oid, confrelid, conparentid, conislocal, "
+        "conkey[1] FROM pg_catalog.pg_constraint");
+    std::map<std::string, std::string> table_of;
+    for (const Row& row : rows) {
+      table_of[row[6]] = row[0];
+    }
+    for (const Row& row : rows) {
       Table* table = find_table(row[0]);
       const std::string& kind = row[2];
+      const bool has_parent = parents.contains(row[0]);
+      if (table != nullptr && kind == "n" && row[5].ends_with(" NOT VALID")) {
+        Column& column = table->columns.at(std::stoi(row[10]));
+        column.not_null = false;
+        definitions().after_indexes.push_back(
+            {fmt::format("ALTER TABLE {} ADD CONSTRAINT {} CHECK ({} IS NOT NULL) NOT VALID",
+                         table->name, quote_identifier(row[1]), column.name),
+             {table->object}});
+      }
       // NOT NULL is written with its column, and a constraint trigger is a trigger.
       if (table == nullptr || kind == "n" || kind == "t" ||
           skipped_.contains("constraint " + row[6])) {
         continue;
       }
       by_oid[row[6]] = {row[0], row[1]};
-      if ((kind == "f" && row[8] != "0") ||
-          (kind == "c" && row[9] == "f" && row[5].ends_with(" NOT VALID"))) {
+      if ((kind == "f" && row[8] != "0" && (has_parent || table_of[row[8]] == row[0])) ||
+          (kind == "c" && has_parent && row[9] == "f" && row[5].ends_with(" NOT VALID"))) {
         inherited.push_back(row[6]);
         continue;  // It comes with its parent's, once the partition is attached.
       }
@@ -409,25 +455,19 @@ class SchemaReader {
         table->indexes.push_back(alter);
       }
     }
-    keep_comments_of(inherited, by_oid);
+    keep_comments_of(inherited, by_oid, parents);
     return implied_indexes;
   }
 
   // Those come back that a dumped ancestor hands down by the same name. A Row is a table and a
   // name.
   void keep_comments_of(const std::vector<std::string>& inherited,
-                        const std::map<std::string, Row>& by_oid) {
+                        const std::map<std::string, Row>& by_oid,
+                        const std::map<std::string, std::string>& parents) {
     std::set<Row> dumped;
     for (const auto& [oid, constraint] : by_oid) {
       if (schema_.constraints.contains(oid)) {
         dumped.insert(constraint);
-      }
-    }
-    std::map<std::string, std::string> parents;
-    for (const Row& row :
-         connection_.query("SELECT inhrelid, inhparent FROM pg_catalog.pg_inherits")) {
-      if (find_table(row[1]) != nullptr) {
-        parents[row[0]] = row[1];
       }
     }
     for (const std::string& oid : inherited) {
@@ -493,6 +533,7 @@ class SchemaReader {
   std::map<std::string, Object> materialized_;
   std::map<Oid, std::string> sequences_;
   std::map<Oid, std::vector<std::string>> options_;  // Of tables and indexes.
+  std::map<Oid, std::vector<std::string>> view_columns_;
   Steps ownerships_;
   std::set<Oid> left_by_upgrade_;  // Tables with outdated values, and indexes that are not valid.
 };

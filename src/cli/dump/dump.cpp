@@ -43,6 +43,22 @@ Connection connect_coordinator(const std::string& conninfo) {
   }
 }
 
+// A later release may hold kinds of objects that this one would leave out without a word.
+void require_known_release(Connection& coordinator) {
+  const auto numbers = [](const std::string& release) {
+    return std::pair(std::stoi(release), std::stoi(release.substr(release.find('.') + 1)));
+  };
+  constexpr std::string_view kBefore = "(Baton ";
+  const std::string version = coordinator.query_row("SHOW server_version")[0];
+  if (const std::size_t at = version.find(kBefore);
+      at != std::string::npos &&
+      numbers(version.substr(at + kBefore.size())) > numbers(BATON_VERSION)) {
+    throw std::runtime_error(fmt::format(
+        "the server is {}, and this command is of release {}: dump with the server's release",
+        version, BATON_VERSION));
+  }
+}
+
 // The nodes that the workers are spread over. The primary is one only if there is no other.
 std::vector<Address> find_sources(Connection& coordinator, Server server, bool discover) {
   if (server == Server::kPostgres) {  // Which shares a snapshot with no other server.
@@ -115,7 +131,7 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
   read_extras(coordinator, server, schema);
   manifest.definitions = std::move(schema.definitions);
   manifest.parts = plan_parts(coordinator, server, schema.tables, options);
-  options.selection.apply(manifest);
+  options.selection.apply(manifest, schema.unchosen);
   if (server == Server::kPostgres) {
     omissions.names.merge(take_out_refused(manifest, std::move(schema.unchosen)));
     require_accepted(omissions, accepted_omissions(options));
@@ -125,6 +141,8 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
   }
   if (options.schema_only) {
     manifest.parts.clear();
+    std::erase_if(manifest.definitions.after_views,
+                  [](const Step& step) { return step.sql.starts_with(kRefresh); });
   }
   return manifest;
 }
@@ -155,9 +173,10 @@ void copy_all(DumpOptions options, const Reading& reading, Manifest& manifest) {
     crew.emplace(options, reading, manifest, queue, progress);
   }
   LocalSupply supply(queue, place_of(options.folder));
-  copy_parts(options, reading, supply, progress);
+  do {
+    copy_parts(options, reading, supply, progress);
+  } while (crew && !crew->wait_for_joiners());
   if (crew) {
-    crew->wait_for_joiners();
     write_place(options.folder, place_of(options.folder));
   }
   if (queue.unfinished() > 0) {
@@ -178,6 +197,7 @@ void dump(const DumpOptions& options) {
   coordinator.set_patience(kPlanningPatienceFactor *
                            std::chrono::seconds(options.patience_seconds));
   use_dump_settings(coordinator);
+  require_known_release(coordinator);
   Reading reading{.exporter = coordinator.address(), .server = server_of(coordinator)};
   reading.sources = find_sources(coordinator, reading.server, options.discover);
   reading.snapshot = coordinator.begin_and_export_snapshot(options.snapshot);

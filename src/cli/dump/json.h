@@ -14,11 +14,15 @@ inline void to_json(nlohmann::json& json, const Step& step) {
   if (!step.unless_type.empty()) {
     json["unless_type"] = step.unless_type;
   }
+  if (!step.columns.empty()) {
+    json["columns"] = step.columns;
+  }
 }
 // In version 1 a step is only its SQL.
 inline void from_json(const nlohmann::json& json, Step& step) {
   step = json.is_string() ? Step(json.get<std::string>()) : Step(json.at("sql"), json.at("needs"));
   step.unless_type = json.is_string() ? "" : json.value("unless_type", "");
+  step.columns = json.is_string() ? "" : json.value("columns", "");
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleDefinition, name, creation, once_all_exist)

@@ -23,6 +23,9 @@ inline constexpr const char* kDatabaseMark = "DATABASE :\"database\"";
 
 inline constexpr const char* kClosePublicSchema = R"(REVOKE ALL ON SCHEMA "public" FROM PUBLIC)";
 
+// A materialized view's rows are not dumped. A step that starts so computes them.
+inline constexpr const char* kRefresh = "REFRESH MATERIALIZED VIEW ";
+
 // A table, view or sequence, or with no name a schema. Not quoted.
 struct Object {
   std::string schema;
@@ -43,10 +46,11 @@ struct Step {
   std::string sql;
   std::vector<Object> needs;  // What it belongs to, then what it refers to. None for the database.
   std::string unless_type;    // It is skipped if the database has a type of this name.
+  std::string columns;        // Of a view, as a list of NULLs to select.
 };
 using Steps = std::vector<Step>;
 
-// The SQL that rebuilds everything but the rows, in the order that restore runs it.
+// The SQL that rebuilds everything but the rows, which restore_plan.h puts in order.
 struct Definitions {
   std::vector<RoleDefinition> roles;  // One that the target has already is left as it is.
   Steps before_rows;                  // Schemas, sequences, and tables with their primary keys.
@@ -57,9 +61,6 @@ struct Definitions {
   Steps after_views;                  // Comments, publications, and defaults that name relations.
   Steps privileges;                   // Owners and grants.
   Steps database_privileges;          // These say kDatabaseMark for its name.
-  // Never stored. What references.h leaves until just after before_rows. Each list keeps its order,
-  // and may need steps of the others.
-  std::vector<Steps> entangled;
 };
 
 struct Digest {

@@ -28,11 +28,16 @@ constexpr std::array kQueries{
          side, 0, 0
        FROM pg_inherits JOIN pg_class c ON c.oid = inhparent,
          unnest(ARRAY[inhrelid, inhparent]) side WHERE c.relkind IN ('r', 'f'))",
-    R"(SELECT format('collation of %s.%I', attrelid::regclass, attname), attrelid, 0, 0
-       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-         JOIN pg_collation l ON l.oid = attcollation
-       WHERE c.relkind IN ('r', 'p') AND NOT attisdropped AND
-         (l.oid >= 16384 OR collname NOT IN ('default', 'C', 'POSIX', 'ucs_basic')))",
+    R"(SELECT 'collation of ' || name, relation, home, 0 FROM (
+         SELECT format('%s.%I', attrelid::regclass, attname) AS name, attcollation AS used,
+           CASE WHEN relkind <> 'c' THEN attrelid END AS relation, relnamespace AS home
+         FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+         WHERE relkind IN ('r', 'p', 'c') AND NOT attisdropped
+         UNION ALL SELECT oid::regtype::text, typcollation, NULL, typnamespace FROM pg_type
+         WHERE typtype = 'd') o JOIN pg_collation l ON l.oid = used
+       WHERE l.oid >= 16384 OR collname NOT IN ('default', 'C', 'POSIX', 'ucs_basic'))",
+    R"(SELECT 'privileges on language ' || lanname, 0, 0, 0 FROM pg_language
+       WHERE lanname IN ('sql', 'plpgsql') AND NOT has_language_privilege('public', oid, 'USAGE'))",
     R"(SELECT 'collation of the database', 0, 0, 0 FROM pg_database d
        WHERE datname = current_database() AND CASE to_jsonb(d) ->> 'datlocprovider'
          WHEN 'i' THEN true WHEN 'b' THEN false ELSE datcollate !~* '^(C|POSIX|C\.utf-?8)$' END)",

@@ -42,7 +42,10 @@ struct Worker {
         }
         progress.note(fmt::format("{} failed, so {} starts again elsewhere: {}", node.text(),
                                   part.file, error.what()));
-        options.folder.depot().remove({part.file});
+        // A bucket has no unfinished file, and could apply a removal after the part is written.
+        if (!options.folder.is_bucket()) {
+          options.folder.depot().remove({part.file});
+        }
         supply.give_back(assignment->number);
         return false;
       }

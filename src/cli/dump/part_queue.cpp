@@ -45,7 +45,18 @@ void PartQueue::give_back(std::size_t number) {
 
 void PartQueue::drop(const std::string& place) {
   const std::scoped_lock lock(mutex_);
-  for (std::size_t number = 0; number < parts_.size() && unfinished_ > 0; ++number) {
+  if (unfinished_ > 0) {
+    requeue(place);
+  }
+}
+
+void PartQueue::take_back(const std::string& place) {
+  const std::scoped_lock lock(mutex_);
+  requeue(place);
+}
+
+void PartQueue::requeue(const std::string& place) {
+  for (std::size_t number = 0; number < parts_.size(); ++number) {
     if (Part& part = parts_[number]; part.place == place) {
       if (std::exchange(part.digest, {}) != Digest{}) {
         ++unfinished_;

@@ -27,13 +27,17 @@ class PartQueue {
                                  Deadline deadline);
   void finish(std::size_t number, const Digest& digest);
   void give_back(std::size_t number);
-  // Does nothing once every part is finished.
+  // Hands out all the machine's parts again.
+  void take_back(const std::string& place);
+  // The same, but not once every part is finished, when the others may be fetching the manifest.
   void drop(const std::string& place);
 
   std::size_t unfinished() const;
   std::vector<Part> parts() const;
 
  private:
+  void requeue(const std::string& place);  // Requires the mutex.
+
   Progress& progress_;
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

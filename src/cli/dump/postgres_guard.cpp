@@ -21,14 +21,28 @@ constexpr std::string_view kShapes = R"(
       ROW(attname, atttypid), '', ''
     FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE attrelid = ANY ({0}) AND relkind IN ('r', 'v') AND attnum > 0 AND NOT attisdropped)";
+constexpr std::string_view kPrintedTexts = R"(
+    SELECT 'f' || oid, format('function %I', proname),
+      ROW(proname, prosrc, prosecdef, provolatile, proisstrict, proconfig, proargdefaults)::text, '', ''
+    FROM pg_proc WHERE pronamespace IN (SELECT relnamespace FROM pg_class WHERE oid = ANY ({0}))
+    UNION ALL SELECT 't' || oid, format('trigger %I', tgname), t::text, '', ''
+    FROM pg_trigger t WHERE tgrelid = ANY ({0}) AND NOT tgisinternal)";
 constexpr std::string_view kUnlockedNames = R"(
+    WITH RECURSIVE held (type) AS (
+      SELECT atttypid FROM pg_attribute WHERE attrelid = ANY ({0})
+      UNION SELECT part FROM held JOIN pg_type t ON t.oid = type
+        LEFT JOIN pg_attribute ON attrelid = typrelid,
+        unnest(ARRAY[typbasetype, typelem, atttypid]) part)
     SELECT 'n' || oid, format('schema %I', nspname), nspname::text, xmin,
       ROW(nspowner, nspacl)::text
     FROM pg_namespace WHERE oid IN (SELECT relnamespace FROM pg_class WHERE oid = ANY ({0}))
     UNION ALL SELECT 'e' || e.oid, format('label %L of %I', enumlabel, typname), enumlabel::text,
       e.xmin, enumsortorder::text
-    FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid WHERE EXISTS (
-      SELECT FROM pg_attribute WHERE attrelid = ANY ({0}) AND atttypid IN (t.oid, typarray)))";
+    FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid WHERE t.oid IN (TABLE held)
+    UNION ALL SELECT 'c' || oid, format('type %I', typname),
+      ARRAY(SELECT ROW(attname, atttypid) FROM pg_attribute WHERE attrelid = typrelid
+        ORDER BY attnum)::text, NULL, ''
+    FROM pg_type WHERE typtype = 'c' AND oid IN (TABLE held))";
 
 }  // namespace
 
@@ -42,6 +56,7 @@ PostgresGuard::PostgresGuard(Connection& postgres, const DumpOptions& options, c
     postgres.query(fmt::format("LOCK TABLE ONLY {} IN ACCESS SHARE MODE", table.name));
   }
   require_unchanged(fmt::format(kShapes, relations_));
+  require_unchanged(fmt::format(kPrintedTexts, relations_));
   require_unchanged(fmt::format(kUnlockedNames, relations_));
 }
 

@@ -210,14 +210,19 @@ class PrivilegeReader {
   void read_routines() {
     for (const Row& row : connection_.query(fmt::format(
              "SELECT nspname, proname, proowner, proacl, "
-             "pg_catalog.pg_get_function_identity_arguments(p.oid) "
+             "pg_catalog.pg_get_function_identity_arguments(p.oid), extname "
              "FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace "
-             "WHERE {} AND {} AND {} ORDER BY p.oid",
-             kUserSchema, kCarriedRoutine, is_not_of_extension("p")))) {
+             "LEFT JOIN pg_catalog.pg_depend ON classid = 1255 AND objid = p.oid AND deptype = 'e' "
+             "LEFT JOIN pg_catalog.pg_extension e ON e.oid = refobjid "
+             "WHERE {} AND ({} OR extname IS NOT NULL) ORDER BY p.oid",
+             kUserSchema, kCarriedRoutine))) {
+      if (!row[5].empty() && !is_carried_extension(row[5])) {
+        continue;
+      }
       subject_ = {{row[0]}};
       const std::string routine = fmt::format("ROUTINE {}.{}({})", quote_identifier(row[0]),
                                               quote_identifier(row[1]), row[4]);
-      if (row[2] != kBootstrapRole) {
+      if (row[2] != kBootstrapRole && row[5].empty()) {
         add(fmt::format("ALTER {} OWNER TO {}", routine, names_.at(row[2])));
       }
       replace_grants(routine, names_.at(row[2]), row[3]);

@@ -8,11 +8,10 @@
 #include <deque>
 
 #include "cli/dump/definer.h"
-#include "cli/dump/references.h"
 #include "cli/dump/scratch_node.h"
 #include "cli/dump/selection.h"
 #include "cli/dump/session.h"
-#include "cli/dump/sql_text.h"
+#include "cli/dump/step_names.h"
 #include "types/io.h"
 
 namespace baton::cli {
@@ -27,12 +26,19 @@ std::string name_of_step(const Step& step) {
   const SqlText sql(step.sql);
   const std::vector<Object> names = qualified_names(step.sql);
   if (sql[0].is_word("create") && !names.empty()) {
-    if (const std::size_t word = sql.find({0, 3}, "index"); word < 3) {
-      return "index " + plain_name({names[0].schema, sql[word + 1].text});
+    if (sql[1].is_word("index") || sql[1].is_word("unique")) {
+      return "index " + plain_name(name_made_by(step));
     }
-    if (const std::size_t word = sql.find({0, 3}, "trigger"); word < 3) {
-      return fmt::format("trigger {} on {}", types::quote_identifier(sql[word + 1].text),
+    if (sql[1].is_word("event")) {
+      return "event trigger " + types::quote_identifier(sql[3].text);
+    }
+    if (const std::size_t kind = sql[1].is_word("constraint") ? 2 : 1;
+        sql[kind].is_word("trigger") || sql[kind].is_word("policy") || sql[kind].is_word("rule")) {
+      return fmt::format("{} {} on {}", sql[kind].text, types::quote_identifier(sql[kind + 1].text),
                          plain_name(step.needs.front()));
+    }
+    if (makes_routine(step)) {
+      return sql[1].text + " " + RoutineText(step).signature;
     }
     return sql[1].text + (sql[1].is_word("materialized") ? " view " : " ") + plain_name(names[0]);
   }
@@ -63,10 +69,11 @@ class Rehearsal {
         manifest_(manifest),
         all_(manifest.definitions),
         unchosen_(std::move(unchosen)),
-        definer_(connection, all_) {}
+        plan_(all_),
+        definer_(connection, plan_) {}
 
   std::map<std::string, std::string> run() && {
-    if (!try_as_restore()) {
+    if (!try_as_restore() && unrunnable_.empty()) {
       return {};
     }
     connection_.query("BEGIN");
@@ -104,17 +111,48 @@ class Rehearsal {
   using Piece = Trial::Piece;
 
   std::optional<std::string> try_as_restore() {
-    Definitions postponed = all_;
-    postpone_references(postponed);
+    const RestorePlan plan(all_);
     std::optional<std::string> failure;
     connection_.query("BEGIN");
     try {
-      Definer(connection_, postponed).start();
+      Definer(connection_, plan).start();
+    } catch (const ClientError&) {
+      throw;  // The node has failed, and not a definition.
     } catch (const std::runtime_error& error) {
       failure = error.what();
     }
+    check_bodies(plan);
     connection_.query("ROLLBACK");
     return failure;
+  }
+
+  // A table cannot be loaded or written if Baton lacks what one of its functions uses. The search
+  // path of their callers is not known, so every schema is on it.
+  void check_bodies(const RestorePlan& plan) {
+    std::set<Object> used;
+    std::set<std::string> schemas{"public"};
+    for (const Steps* steps : lists_of(all_)) {
+      for (const Step& step : *steps) {
+        if (!step.needs.empty() && step.sql.starts_with("CREATE SCHEMA ")) {
+          schemas.insert(quote_identifier(step.needs[0].schema));
+        }
+        if (steps != &all_.privileges && !makes_view(step) && !makes_routine(step)) {
+          used.merge(names_used_by(step));
+        }
+      }
+    }
+    connection_.query(
+        fmt::format("SET LOCAL check_function_bodies = on; SET LOCAL search_path = {}",
+                    fmt::join(schemas, ", ")));
+    for (const Step& step : plan.objects) {
+      if (makes_routine(step) && used.contains(name_made_by(step))) {
+        if (const auto error = definer_.attempt_step(replacing(step));
+            error && (error->sqlstate == "0A000" || error->sqlstate == "42883" ||
+                      error->sqlstate == "42704")) {
+          unrunnable_.emplace(step.sql, *error);
+        }
+      }
+    }
   }
 
   void refuse(const std::string& name, const ClientError& error) {
@@ -151,7 +189,8 @@ class Rehearsal {
       if (trial.has_passed) {
         continue;
       }
-      trial.error = definer_.attempt_step(trial.step);
+      const auto body = unrunnable_.find(trial.step.sql);
+      trial.error = body != unrunnable_.end() ? body->second : definer_.attempt_step(trial.step);
       if (trial.error && trial.piece == Piece::kAll &&
           trial.step.sql.starts_with("CREATE TABLE ")) {
         split_table(trial);
@@ -161,17 +200,6 @@ class Rehearsal {
       has_moved = has_moved || trial.has_passed;
     }
     return has_moved;
-  }
-
-  static SqlText::Span default_in(const SqlText& sql, SqlText::Span element) {
-    std::size_t word = sql.find(element, "default");
-    word = word != element.to && sql[word + 1].is_symbol('(') ? word : element.to;
-    return {word, word == element.to ? word : sql.after_group(word + 1)};
-  }
-
-  static std::string without_default(const SqlText& sql, SqlText::Span element) {
-    const SqlText::Span clause = default_in(sql, element);
-    return sql.text({element.from, clause.from}) + " " + sql.text({clause.to, element.to});
   }
 
   void split_table(Trial& trial) {
@@ -221,15 +249,10 @@ class Rehearsal {
   }
 
   bool waits_for_unchosen(const Trial& trial) const {
-    std::set<Object> named = relations_named_by(trial.step);
+    std::set<Object> named = objects_in_literals(trial.step);
     std::ranges::copy(qualified_names(trial.step.sql), std::inserter(named, named.end()));
     return (trial.error->sqlstate == "42P01" || trial.error->sqlstate == "3F000") &&
            std::ranges::any_of(named, [&](const Object& each) { return unchosen_.contains(each); });
-  }
-
-  static bool creates_view(const Trial& trial) {
-    return trial.step.sql.starts_with("CREATE VIEW ") ||
-           trial.step.sql.starts_with("CREATE MATERIALIZED VIEW ");
   }
 
   void excuse_those_that_wait() {
@@ -237,7 +260,7 @@ class Rehearsal {
       for (Trial& trial : trials_) {
         if (!trial.has_passed && waits_for_unchosen(trial)) {
           trial.has_passed = has_moved = is_partly_untried_ = true;
-          if (creates_view(trial)) {
+          if (makes_view(trial.step)) {
             unchosen_.insert(trial.step.needs.front());
           }
         }
@@ -250,7 +273,7 @@ class Rehearsal {
     std::set<Object> gone;  // All that belongs to these goes with them, unnamed.
     std::map<Step*, std::map<std::size_t, Piece>> cuts;
     for (const Trial& trial : trials_) {
-      if (!trial.has_passed && (trial.piece == Piece::kTable || creates_view(trial))) {
+      if (!trial.has_passed && (trial.piece == Piece::kTable || makes_view(trial.step))) {
         gone.insert(trial.step.needs.front());
         refuse(trial.name, *trial.error);
       }
@@ -306,7 +329,9 @@ class Rehearsal {
   Manifest& manifest_;
   Definitions& all_;
   std::set<Object> unchosen_;
+  const RestorePlan plan_;
   Definer definer_;
+  std::map<std::string, ClientError> unrunnable_;  // Routines, by their SQL.
   std::deque<Trial> trials_;
   std::map<std::string, std::string> refused_;
   bool is_partly_untried_ = false;
@@ -317,9 +342,8 @@ class Rehearsal {
 std::map<std::string, std::string> take_out_refused(Manifest& manifest, std::set<Object> unchosen) {
   const ScratchNode node;
   Connection connection(node.conninfo());
-  use_dump_settings(connection);
-  connection.query(
-      "SET client_min_messages = error; SET baton.restoring = on; SET check_function_bodies = off");
+  use_restore_settings(connection);
+  connection.query("SET client_min_messages = error");
   return Rehearsal(connection, manifest, std::move(unchosen)).run();
 }
 

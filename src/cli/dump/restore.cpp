@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
+#include <map>
 #include <optional>
 #include <stdexcept>
 
@@ -13,11 +15,12 @@
 #include "cli/dump/part_file.h"
 #include "cli/dump/part_loader.h"
 #include "cli/dump/progress.h"
-#include "cli/dump/references.h"
 #include "cli/dump/restore_record.h"
 #include "cli/dump/session.h"
+#include "cli/dump/sql_text.h"
 #include "cli/dump/transaction_ids.h"
 #include "cli/old_releases/misfits.h"
+#include "cli/old_releases/old_restores.h"
 #include "cli/old_releases/wide_rows.h"
 
 namespace baton::cli {
@@ -55,13 +58,62 @@ std::vector<Object> objects_in(const Definitions& definitions) {
   return objects;
 }
 
+// Those with values that name relations, however deep in a type. They are named as in Part.
+std::set<std::string> tables_that_name_relations(Connection& connection) {
+  std::multimap<std::string, Row> holders;
+  for (const Row& row : connection.query(
+           "SELECT atttypid, reltype, nspname, relname FROM pg_attribute "
+           "JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace "
+           "WHERE atttypid IN (2205, 2210) OR atttypid >= 16384 "
+           "UNION ALL SELECT typbasetype, oid, '', '' FROM pg_type WHERE typbasetype <> 0 "
+           "UNION ALL SELECT oid, typarray, '', '' FROM pg_type WHERE typarray <> 0")) {
+    holders.emplace(row[0], row);
+  }
+  std::set<std::string> tables;
+  for (std::vector<std::string> types{"2205"}; !types.empty();) {  // That is regclass.
+    if (const auto holder = holders.extract(types.back())) {
+      const Row& row = holder.mapped();
+      types.push_back(row[1]);
+      tables.insert(quote_identifier(row[2]) + "." + quote_identifier(row[3]));
+    } else {
+      types.pop_back();
+    }
+  }
+  return tables;
+}
+
+// The names in a body are looked up where the owner of the table or domain would look, and then
+// where the restorer would.
+void use_owners_path(Connection& connection, const Object& object) {
+  connection.query(fmt::format(
+      "SELECT set_config('baton_restore.search_path', concat_ws(', ', ("
+      "SELECT nullif(substr(setting, 13), '') FROM pg_roles r, unnest(rolconfig) setting "
+      "WHERE setting LIKE 'search\\_path=%' AND r.oid = ("
+      "SELECT typowner FROM pg_type WHERE oid = to_regtype({}))), "
+      "(SELECT nullif(reset_val, '') FROM pg_settings WHERE name = 'search_path')), true)",
+      quote_literal(quote_identifier(object.schema) + "." + quote_identifier(object.name))));
+}
+
+std::vector<Steps> each_alone(const Steps& steps) {
+  std::vector<Steps> lists;
+  lists.reserve(steps.size());
+  for (const Step& step : steps) {
+    lists.push_back({step});
+  }
+  return lists;
+}
+
 class Loader {
  public:
-  Loader(const RestoreOptions& options, const Manifest& manifest)
+  Loader(const RestoreOptions& options, const Manifest& manifest, const std::string& identity)
       : options_(options),
         manifest_(manifest),
+        plan_(manifest.definitions),
         connections_(options.jobs),
-        record_(connection(0), manifest.checksum()),
+        record_(connection(0), identity,
+                [&](const std::set<std::string>& done) {
+                  return has_loaded_from(connection(0), options.folder, manifest, done);
+                }),
         server_(server_of(connection(0))),
         misfits_(server_, manifest.may_have_misfits()) {}
 
@@ -76,47 +128,80 @@ class Loader {
     if (record_.is_resumed()) {
       fmt::print(stderr, "carrying on an unfinished restore, with {} of {} parts left\n",
                  parts_left().size(), manifest_.parts.size());
-      return;
+      if (!record_.is_of_older_release()) {
+        return;
+      }
     }
     connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
-    Definer(connection(0), manifest_.definitions).start();
-    record_.create(connection(0));
+    Definer definer(connection(0), plan_);
+    record_.begin(connection(0), record_.is_resumed() ? definer.take_over() : definer.start());
     connection(0).query("COMMIT");
   }
 
   void fill_tables() {
-    const Definitions& definitions = manifest_.definitions;
     const std::set<std::string> naming = tables_that_name_relations(connection(0));
     std::vector<Part> first;
     std::vector<Part> last;
     for (const Part& part : parts_left()) {
       (naming.contains(part.table) ? last : first).push_back(part);
     }
-    const bool hands_over =
-        record_.was_done("owners") || connection(0).query_row("SHOW is_superuser")[0] == "on";
-    if (hands_over) {
-      RestoreRecord::once(connection(0), "owners",
-                          [&] { Definer(connection(0), definitions).hand_over(); });
-    }
     load_rows(first);
-    run_lists("building indexes", definitions.indexes);
-    RestoreRecord::once(connection(0), "views",
-                        [&] { Definer(connection(0), definitions).add_views(); });
+    run_lists("building indexes", plan_.indexes);
     load_rows(last);
-    std::vector<Steps> keys;
-    for (const Step& step : definitions.after_indexes) {
-      keys.push_back({step});
-    }
-    run_lists("checking keys", keys);
+    run_lists("attaching partitions", {plan_.attachments});
+    run_lists("checking rows", each_alone(plan_.checks));
+    run_lists("checking keys", each_alone(plan_.foreign_keys));
     pass_dumped_ids(connection(0), manifest_);
-    connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
-    RestoreRecord::drop(connection(0));
-    Definer(connection(0), definitions).finish(hands_over);
-    connection(0).query("COMMIT");
+    RestoreRecord::once(connection(0), "the rest", [&] { finish(connection(0)); });
     warn_if_no_room();
   }
 
  private:
+  void finish(Connection& session) {
+    const Definer::Notes notes = RestoreRecord::read(session);
+    RestoreRecord::drop(session);
+    use_own_settings(session);
+    const auto load_the_rest = [&] {
+      for (const Part& part : manifest_.parts) {
+        if (!notes.contains(part.file)) {
+          Progress progress("loading", 1);
+          use_owners_path(session, qualified_names(part.table).at(0));
+          load(session, part, progress);
+          progress.finish_part();
+        }
+      }
+    };
+    const auto add_rule = [&](const Step& step) {
+      use_owners_path(session, qualified_names(step.sql).at(0));
+      if (const std::optional<std::string> warning = misfits_.add_rule(session, step)) {
+        fmt::print(stderr, "{}\n", *warning);
+      }
+    };
+    const auto refresh = [&](const Step& step) {
+      use_owners_path(session, qualified_names(step.sql).at(0));
+      session.query(step.sql);
+    };
+    Definer(session, plan_, notes).finish({load_the_rest, add_rule, refresh});
+  }
+
+  // Work that lacks an object or a right is left for the last transaction.
+  void try_early(std::size_t worker, const std::string& note, absl::FunctionRef<void()> work) {
+    try {
+      RestoreRecord::once(connection(worker), note, work);
+    } catch (const ClientError& error) {
+      if (!error.sqlstate.starts_with("42")) {
+        throw;
+      }
+      connection(worker).query("ROLLBACK");
+      has_left_work_ = true;
+    }
+  }
+
+  void load(Connection& session, const Part& part, Progress& progress) {
+    misfits_.load(session, part, progress,
+                  [&] { load_part(session, server_, options_.folder, part, progress); });
+  }
+
   // The restore is whole by now, so no failure here counts.
   void warn_if_no_room() try {
     connection(0).query("SET baton.restoring = off; BEGIN; CREATE SCHEMA baton_restore; ROLLBACK");
@@ -129,10 +214,7 @@ class Loader {
   Connection& connection(std::size_t worker) {
     std::optional<Connection>& slot = connections_[worker];
     if (!slot) {
-      use_dump_settings(slot.emplace(options_.conninfo));
-      slot->query(
-          "SET client_min_messages = warning; SET baton.restoring = on; SET check_function_bodies "
-          "= off");
+      use_restore_settings(slot.emplace(options_.conninfo));
     }
     return *slot;
   }
@@ -143,29 +225,34 @@ class Loader {
     }
     Progress progress("loading", parts.size());
     run_tasks(options_.jobs, parts.size(), [&](std::size_t worker, std::size_t number) {
-      RestoreRecord::once(connection(worker), parts[number].file, [&] {
-        misfits_.load(connection(worker), parts[number], progress, [&] {
-          load_part(connection(worker), server_, options_.folder, parts[number], progress);
-        });
-      });
+      try_early(worker, parts[number].file,
+                [&] { load(connection(worker), parts[number], progress); });
       progress.finish_part();
     });
   }
 
-  // The lists run in parallel, and the steps of each in turn.
-  void run_lists(const std::string& activity, const std::vector<Steps>& lists) {
+  // The lists run in parallel, and the steps of each in turn. They may need any earlier work.
+  void run_lists(const std::string& activity, std::vector<Steps> lists) {
     std::size_t steps = 0;
-    for (const Steps& list : lists) {
+    for (Steps& list : lists) {
+      std::erase_if(list, [&](const Step& step) { return plan_.held_back.contains(step.sql); });
       steps += list.size();
     }
-    if (steps == 0) {
+    if (steps == 0 || has_left_work_) {
       return;
     }
     Progress progress(activity, steps, Progress::Unit::kSteps);
     run_tasks(options_.jobs, lists.size(), [&](std::size_t worker, std::size_t list) {
-      for (std::size_t i = 0; i < lists[list].size(); ++i) {
-        RestoreRecord::once(connection(worker), fmt::format("{} {}.{}", activity, list, i), [&] {
-          misfits_.add_rule(connection(worker), lists[list][i], progress);
+      for (const Step& step : lists[list]) {
+        try_early(worker, Definer::done_note(step), [&] {
+          use_own_settings(connection(worker));
+          try {
+            if (const auto warning = misfits_.add_rule(connection(worker), step)) {
+              progress.note(*warning);
+            }
+          } catch (const ClientError& error) {
+            throw ClientError(error.sqlstate, with_statement(error, step.sql));
+          }
         });
         progress.finish_part();
       }
@@ -174,14 +261,16 @@ class Loader {
 
   const RestoreOptions& options_;
   const Manifest& manifest_;
+  const RestorePlan plan_;
   std::vector<std::optional<Connection>> connections_;  // One a worker, opened when first needed.
   const RestoreRecord record_;
   const Server server_;
   const MisfitKeeper misfits_;
+  std::atomic<bool> has_left_work_ = false;
 };
 
-void load(const RestoreOptions& options, const Manifest& manifest) {
-  Loader loader(options, manifest);
+void load(const RestoreOptions& options, const Manifest& manifest, const std::string& identity) {
+  Loader loader(options, manifest, identity);
   check_parts(options, loader.parts_left());
   loader.create_tables();
   try {
@@ -199,13 +288,13 @@ void restore(const RestoreOptions& options) {
   Manifest manifest = read_manifest(options.folder);
   if (!options.selection.is_everything()) {
     options.selection.require_matches(objects_in(manifest.definitions));
-    options.selection.apply(manifest);
   }
+  options.selection.apply(manifest);
+  const std::string identity = manifest.checksum();  // Before any step is rewritten.
   if (manifest.may_have_misfits() && !options.check_only) {
     postpone_rules(manifest.definitions);
     make_room_for_wide_rows(options.folder, manifest);
   }
-  postpone_references(manifest.definitions);
   if (options.share_only) {
     manifest = manifest.share_of(read_place(options.folder));
   }
@@ -215,7 +304,7 @@ void restore(const RestoreOptions& options) {
   if (options.check_only) {
     check_parts(options, manifest.parts);
   } else {
-    load(options, manifest);
+    load(options, manifest, identity);
   }
   fmt::print("{} {} rows, {} bytes in {} parts\n", options.check_only ? "checked" : "restored",
              manifest.rows(), manifest.bytes(), manifest.parts.size());

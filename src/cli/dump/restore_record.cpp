@@ -1,9 +1,12 @@
 #include "cli/dump/restore_record.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace baton::cli {
 namespace {
+
+constexpr const char* kIdentityPrefix = "dump ";
 
 bool add(Connection& connection, const std::string& step) {
   return !connection
@@ -14,25 +17,40 @@ bool add(Connection& connection, const std::string& step) {
 
 }  // namespace
 
-RestoreRecord::RestoreRecord(Connection& connection, std::string identity)
-    : identity_(std::move(identity)) {
+RestoreRecord::RestoreRecord(Connection& connection, const std::string& checksum,
+                             absl::FunctionRef<bool(const std::set<std::string>&)> is_ours)
+    : identity_(kIdentityPrefix + checksum) {
   if (connection.query_row("SELECT pg_catalog.to_regclass('baton_restore.done')")[0].empty()) {
     return;
   }
-  for (const Row& row : connection.query("SELECT step FROM baton_restore.done")) {
-    done_.insert(row[0]);
-  }
-  if (!was_done(identity_)) {
+  done_ = read(connection);
+  const auto is_identity = [](const std::string& step) {
+    return step.starts_with(kIdentityPrefix);
+  };
+  if (!was_done(identity_) && (std::ranges::any_of(done_, is_identity) || !is_ours(done_))) {
     throw std::runtime_error(
         "the database has an unfinished restore of another dump, or of other tables. Finish that "
         "one, or drop what it restored and the schema baton_restore");
   }
 }
 
-void RestoreRecord::create(Connection& connection) const {
-  connection.query(
-      "CREATE SCHEMA baton_restore; CREATE TABLE baton_restore.done (step text PRIMARY KEY)");
+std::set<std::string> RestoreRecord::read(Connection& connection) {
+  std::set<std::string> done;
+  for (const Row& row : connection.query("SELECT step FROM baton_restore.done")) {
+    done.insert(row[0]);
+  }
+  return done;
+}
+
+void RestoreRecord::begin(Connection& connection, const std::set<std::string>& notes) const {
+  if (!is_resumed()) {
+    connection.query(
+        "CREATE SCHEMA baton_restore; CREATE TABLE baton_restore.done (step text PRIMARY KEY)");
+  }
   add(connection, identity_);
+  for (const std::string& note : notes) {
+    add(connection, note);
+  }
 }
 
 void RestoreRecord::drop(Connection& connection) {

@@ -16,15 +16,19 @@ namespace baton::cli {
 
 class RestoreRecord {
  public:
-  // `identity` tells this dump, and the choice from it, from any other. Throws if the database has
-  // an unfinished restore of another.
-  RestoreRecord(Connection& connection, std::string identity);
+  // `checksum` tells this dump, and the choice from it, from any other. Throws if the database has
+  // an unfinished restore of another. `is_ours` judges the steps of one that an older release
+  // began.
+  RestoreRecord(Connection& connection, const std::string& checksum,
+                absl::FunctionRef<bool(const std::set<std::string>&)> is_ours);
 
+  bool is_of_older_release() const { return is_resumed() && !was_done(identity_); }
   bool is_resumed() const { return !done_.empty(); }
   bool was_done(const std::string& step) const { return done_.contains(step); }
 
   // These run in the caller's transaction.
-  void create(Connection& connection) const;
+  void begin(Connection& connection, const std::set<std::string>& notes) const;
+  static std::set<std::string> read(Connection& connection);
   static void drop(Connection& connection);
 
   // Runs `work` in a transaction, unless the step is done. Thread-safe.

@@ -7,8 +7,7 @@
 #include <set>
 
 #include "catalog/extensions.h"
-#include "cli/dump/references.h"
-#include "cli/dump/sql_text.h"
+#include "cli/dump/step_names.h"
 
 namespace baton::cli {
 namespace {
@@ -59,7 +58,7 @@ class RoutineReader {
 
   static std::set<Name> names_in(const std::string& heading) {
     std::set<Name> names;
-    for (const Object& relation : relations_named_by(heading)) {
+    for (const Object& relation : objects_in_literals(heading)) {
       names.emplace(relation, Kind::kTypeOrRelation);
     }
     const SqlText sql(heading);
@@ -228,13 +227,13 @@ void read_triggers(Connection& connection, Schema& schema) {
           {fmt::format("ALTER {} {}", trigger, switches.at(row[2])), {{row[0]}}});
     }
   }
-  // A partition gets its parent's again.
-  for (const Row& row :
-       connection.query("SELECT tgrelid, tgname, pg_catalog.pg_get_triggerdef(t.oid), tgenabled, "
-                        "d.description, tgparentid "
-                        "FROM pg_catalog.pg_trigger t LEFT JOIN pg_catalog.pg_description d "
-                        "ON d.objoid = t.oid AND d.classoid = 2620 WHERE NOT tgisinternal ORDER BY "
-                        "tgparentid <> 0, t.oid")) {
+  // A partition gets its parent's again, if that is dumped.
+  for (const Row& row : connection.query(
+           "SELECT tgrelid, tgname, pg_catalog.pg_get_triggerdef(t.oid), tgenabled, "
+           "d.description, (SELECT tgrelid FROM pg_catalog.pg_trigger WHERE oid = t.tgparentid) "
+           "FROM pg_catalog.pg_trigger t LEFT JOIN pg_catalog.pg_description d "
+           "ON d.objoid = t.oid AND d.classoid = 2620 WHERE NOT tgisinternal ORDER BY "
+           "tgparentid <> 0, t.oid")) {
     const auto owner = schema.owners.find(row[0]);
     if (owner == schema.owners.end()) {
       continue;
@@ -245,7 +244,7 @@ void read_triggers(Connection& connection, Schema& schema) {
     const std::string table =
         quote_identifier(owner->second.schema) + "." + quote_identifier(owner->second.name);
     const std::string trigger = "TRIGGER " + quote_identifier(row[1]);
-    if (row[5] == "0") {
+    if (!schema.owners.contains(row[5])) {
       add(printed(row[2], row[1]));
     }
     if (const auto state = switches.find(row[3]); state != switches.end()) {

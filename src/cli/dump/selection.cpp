@@ -4,11 +4,13 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <stdexcept>
+#include <utility>
 
 #include "cli/client/connection.h"
-#include "cli/dump/sql_text.h"
+#include "cli/dump/step_names.h"
 
 namespace baton::cli {
 namespace {
@@ -26,20 +28,53 @@ bool names_table(const std::string& pattern, const Object& object) {
   return !object.name.empty() && fits(pattern, is_qualified ? object.text() : object.name);
 }
 
-// What is chosen needs the enums that it names, but leaves one that exists as it is.
-void add_used_types(Definitions& all, const Steps& types) {
-  std::set<Object> named;
-  for (const Steps* steps : types.empty() ? std::vector<Steps*>() : lists_of(all)) {
-    for (const Step& step : *steps) {
-      std::ranges::copy(qualified_names(step.sql), std::inserter(named, named.end()));
-    }
+// The type that a step helps to make, or nothing. A domain's checks run as its owner.
+Object type_defined_by(const Step& step, std::set<Object>& domains) {
+  const auto starts = [&](const char* words) { return step.sql.starts_with(words); };
+  if (!starts("CREATE TYPE ") && !starts("CREATE DOMAIN ") && !starts("ALTER DOMAIN ") &&
+      !starts("ALTER TYPE ")) {
+    return {};
   }
-  for (Step type : types) {
-    if (const Object name = qualified_names(type.sql).at(0); named.contains(name)) {
-      type.unless_type = quote_identifier(name.schema) + "." + quote_identifier(name.name);
-      all.before_rows.insert(all.before_rows.begin(), type);
-    }
+  const Object name = qualified_names(step.sql).at(0);
+  if (starts("CREATE DOMAIN ")) {
+    domains.insert(name);
   }
+  return starts("CREATE ") || domains.contains(name) ? name : Object();
+}
+
+std::string quoted_name(const Object& object) {
+  return quote_identifier(object.schema) + "." + quote_identifier(object.name);
+}
+
+// The first name with the list after it, however they are quoted. Empty if there is no list.
+std::string signature_in(const Step& step) {
+  const SqlText sql(step.sql);
+  std::size_t at = 0;
+  while (at < sql.size() && !sql[at + 1].is_symbol('.')) {
+    ++at;
+  }
+  std::string signature;
+  for (const std::size_t end = sql[at + 3].is_symbol('(') ? sql.after_group(at + 3) : at; at < end;
+       ++at) {
+    signature += quote_identifier(sql[at].text);
+  }
+  return signature;
+}
+
+bool attaches(const Step& view_step) { return view_step.sql.starts_with("ALTER TABLE "); }
+
+// The same for a partition, if it is a step that only its table has in a dump. Otherwise empty.
+std::string handed_down(const Step& step, const Object& partition) {
+  const SqlText sql(step.sql);
+  const SqlText::Span whole{0, sql.size()};
+  const bool is_row_trigger = sql[0].is_word("create") && sql.find({0, 3}, "trigger") < 3 &&
+                              sql[sql.find(whole, "for") + 2].is_word("row");
+  if (!is_row_trigger && !(sql[5].is_keyword("add") && sql[6].is_keyword("constraint"))) {
+    return "";
+  }
+  const std::size_t name = is_row_trigger ? sql.find(whole, "on") + 1 : 2;
+  return fmt::format("{} {} {}", sql.text({0, name}), quoted_name(partition),
+                     sql.text({name + 3, sql.size()}));
 }
 
 }  // namespace
@@ -57,6 +92,9 @@ std::vector<Steps*> lists_of(Definitions& all) {
 bool Selection::has(const Object& object) const {
   if (object == kWholeDatabase) {
     return !is_narrow();
+  }
+  if (object.schema == "baton_restore") {  // The record of an unfinished restore.
+    return false;
   }
   const auto any = [&](const Patterns& patterns, const auto& names) {
     return std::ranges::any_of(patterns, [&](const auto& each) { return names(each, object); });
@@ -92,16 +130,130 @@ bool Selection::keeps(const Step& step) const {
   return missing == step.needs.end();
 }
 
-void Selection::apply(Manifest& manifest) const {
-  Definitions& all = manifest.definitions;
-  Steps types;  // That are not chosen.
-  std::ranges::copy_if(all.before_rows, std::back_inserter(types), [&](const Step& step) {
-    return step.sql.starts_with("CREATE TYPE ") && !keeps(step);
-  });
-  for (Steps* steps : lists_of(all)) {
-    std::erase_if(*steps, [&](const Step& step) { return !keeps(step); });
+// A partition that comes without its table keeps the keys and triggers that it had from there.
+void Selection::part_from_parents(Definitions& all) const {
+  std::map<Object, Object> parents;
+  for (const Step& step : all.views) {
+    if (attaches(step)) {
+      parents[step.needs.at(0)] = step.needs.at(1);
+    }
   }
-  add_used_types(all, types);
+  for (const auto& [partition, parent] : parents) {
+    if (!has(partition) && has(parent)) {
+      fmt::print(stderr, "left out a partition of {}, with its rows: {}\n", parent.text(),
+                 partition.text());
+    }
+    if (!has(partition) || has(parent)) {
+      continue;
+    }
+    std::set<Object> above;
+    for (auto each = parents.find(partition); each != parents.end();
+         each = parents.find(each->second)) {
+      above.insert(each->second);
+    }
+    for (Steps* steps : {&all.after_indexes, &all.after_views}) {
+      Steps copies;
+      for (Step step : *steps) {
+        if (!step.needs.empty() && above.contains(std::exchange(step.needs[0], partition))) {
+          step.sql = handed_down(step, partition);
+          if (!step.sql.empty() && std::ranges::count(copies, step) == 0) {
+            copies.push_back(step);
+          }
+        }
+      }
+      steps->insert(steps->begin(), copies.begin(), copies.end());
+    }
+  }
+}
+
+// No pattern names a routine, so one goes with the relation whose rows it takes or gives. So does
+// all else but a table that needs the routine.
+void Selection::drop_stranded_routines(Definitions& all, std::set<Object> gone) const {
+  for (const Steps* steps : {&all.before_rows, &all.views}) {
+    for (const Step& step : *steps) {
+      if (!step.needs.empty() && !step.needs[0].name.empty() && !has(step.needs[0])) {
+        gone.insert(name_made_by(step));
+      }
+    }
+  }
+  gone.erase(Object());
+  std::set<Object> stranded;
+  std::set<std::string> signatures;
+  const auto goes = [&](const Step& step) {
+    if (step.needs.empty() || !has(step.needs[0]) || makes_table(step)) {
+      return false;
+    }
+    const bool is_unnamable = step.needs[0].name.empty() && step.sql.starts_with("CREATE ");
+    std::set<Object> used = names_used_by(step);
+    if (const std::vector<Object> names = qualified_names(step.sql);
+        !names.empty() && !makes_routine(step)) {
+      used.insert(names[0]);
+    }
+    return signatures.contains(signature_in(step)) ||
+           std::ranges::any_of(used, [&](const Object& name) {
+             return stranded.contains(name) || (is_unnamable && gone.contains(name));
+           });
+  };
+  for (bool has_moved = !gone.empty(); std::exchange(has_moved, false);) {
+    std::set<Object> unmade;
+    for (Steps* steps : lists_of(all)) {
+      has_moved |= std::erase_if(*steps, [&](const Step& step) {
+                     if (!goes(step)) {
+                       return false;
+                     }
+                     fmt::print(stderr, "left out with what it needs: {}\n",
+                                step.sql.substr(0, step.sql.find('\n')));
+                     unmade.insert(name_made_by(step));
+                     if (makes_routine(step)) {
+                       signatures.insert(signature_in(RoutineText(step).without_defaults));
+                     }
+                     return true;
+                   }) > 0;
+    }
+    for (const Steps* steps : {&all.before_rows, &all.views}) {  // An overload may be left.
+      std::ranges::for_each(*steps, [&](const Step& step) { unmade.erase(name_made_by(step)); });
+    }
+    stranded.merge(unmade);
+  }
+}
+
+// What is chosen needs the types that it names, but leaves one that exists as it is.
+void Selection::keep_chosen_and_their_types(Definitions& all) const {
+  std::set<Object> domains;
+  std::multimap<Object, Step*> unchosen_types;
+  std::set<const Step*> kept;
+  for (Steps* steps : lists_of(all)) {
+    for (Step& step : *steps) {
+      if (keeps(step)) {
+        kept.insert(&step);
+      } else if (const Object type = type_defined_by(step, domains); type != Object()) {
+        unchosen_types.emplace(type, &step);
+      }
+    }
+  }
+  for (std::vector users(kept.begin(), kept.end()); !users.empty() && !unchosen_types.empty();) {
+    const std::set<Object> used = names_used_by(*users.back());
+    users.pop_back();
+    for (const Object& name : used) {
+      while (const auto type = unchosen_types.extract(name)) {
+        type.mapped()->unless_type = quoted_name(name);
+        kept.insert(users.emplace_back(type.mapped()));
+      }
+    }
+  }
+  for (Steps* steps : lists_of(all)) {
+    Steps left;
+    std::ranges::copy_if(*steps, std::back_inserter(left),
+                         [&](const Step& step) { return kept.contains(&step); });
+    *steps = std::move(left);
+  }
+}
+
+void Selection::apply(Manifest& manifest, const std::set<Object>& unchosen) const {
+  Definitions& all = manifest.definitions;
+  part_from_parents(all);
+  drop_stranded_routines(all, unchosen);
+  keep_chosen_and_their_types(all);
   std::erase(all.indexes, Steps());
   std::erase_if(manifest.parts, [&](const Part& part) { return !has(part.object); });
 

@@ -1,6 +1,7 @@
 // Which tables and schemas a dump or a restore takes.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,8 +25,9 @@ struct Selection {
   bool has(const Object& object) const;
   // Throws if a pattern matches none of the objects, since it is then probably misspelt.
   void require_matches(const std::vector<Object>& objects) const;
-  // Takes out what is not chosen, and says which foreign keys that costs.
-  void apply(Manifest& manifest) const;
+  // Takes out what is not chosen, and says what else that costs. `unchosen` are the relations that
+  // the manifest already lacks for that reason.
+  void apply(Manifest& manifest, const std::set<Object>& unchosen = {}) const;
   bool is_everything() const {
     return !is_narrow() && excluded_tables.empty() && excluded_schemas.empty();
   }
@@ -33,6 +35,9 @@ struct Selection {
  private:
   bool is_narrow() const { return !tables.empty() || !schemas.empty(); }
   bool keeps(const Step& step) const;
+  void part_from_parents(Definitions& all) const;
+  void drop_stranded_routines(Definitions& all, std::set<Object> gone) const;
+  void keep_chosen_and_their_types(Definitions& all) const;
 };
 
 }  // namespace baton::cli

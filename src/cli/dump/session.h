@@ -24,4 +24,24 @@ inline void use_dump_settings(Connection& connection) {
       "WHERE name IN ('transaction_timeout', 'idle_session_timeout')");
 }
 
+inline void use_restore_settings(Connection& connection) {
+  use_dump_settings(connection);
+  connection.query(
+      "SET client_min_messages = warning; SET baton.restoring = on;"
+      "SET check_function_bodies = off");
+}
+
+// Until the transaction ends, expressions give what they would in any other session of this role.
+// A dump's literals mean the same under all of these, but its names need the empty search path.
+inline void use_own_settings(Connection& connection) {
+  connection.query(
+      "SET LOCAL TimeZone TO DEFAULT; SET LOCAL DateStyle TO DEFAULT;"
+      "SET LOCAL IntervalStyle TO DEFAULT; SET LOCAL extra_float_digits TO DEFAULT;"
+      "SET LOCAL row_security TO DEFAULT");
+}
+
+inline std::string with_statement(const ClientError& error, const std::string& sql) {
+  return error.what() + ("\nin: " + sql);
+}
+
 }  // namespace baton::cli

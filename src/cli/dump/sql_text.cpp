@@ -59,6 +59,17 @@ std::string TableText::with(const std::vector<std::string>& new_elements) const 
                      options.empty() ? "" : " ", options);
 }
 
+SqlText::Span default_in(const SqlText& sql, SqlText::Span element) {
+  std::size_t word = sql.find(element, "default");
+  word = word != element.to && sql[word + 1].is_symbol('(') ? word : element.to;
+  return {word, word == element.to ? word : sql.after_group(word + 1)};
+}
+
+std::string without_default(const SqlText& sql, SqlText::Span element) {
+  const SqlText::Span clause = default_in(sql, element);
+  return sql.text({element.from, clause.from}) + " " + sql.text({clause.to, element.to});
+}
+
 std::vector<Object> qualified_names(const std::string& sql) {
   const SqlText text(sql);
   std::vector<Object> names;

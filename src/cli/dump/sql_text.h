@@ -46,6 +46,10 @@ struct TableText {
   std::string options;
 };
 
+// For a column among those elements. The span is empty if it has no default.
+SqlText::Span default_in(const SqlText& sql, SqlText::Span element);
+std::string without_default(const SqlText& sql, SqlText::Span element);
+
 // Each two words with a dot between them, in order.
 std::vector<Object> qualified_names(const std::string& sql);
 

@@ -5,8 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "cli/dump/definer.h"
-#include "cli/dump/sql_text.h"
+#include "cli/dump/step_names.h"
 
 namespace baton::cli {
 namespace {
@@ -59,15 +58,27 @@ void postpone_in(Step& step, Definitions& definitions) {
   step.sql = table.with(kept);
 }
 
+bool is_about_values(const ClientError& error) {
+  return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23") ||
+         error.sqlstate.starts_with("54");
+}
+
+// A user's function can raise anything.
+bool may_be_a_functions(const ClientError& error) {
+  return (!error.blames_node() || error.sqlstate == "55000") && !error.sqlstate.starts_with("57") &&
+         !error.sqlstate.starts_with("58") && !error.sqlstate.starts_with("XX");
+}
+
 // Gives the error, and undoes the work, if the rows were at fault.
-std::optional<ClientError> try_on_rows(Connection& connection, absl::FunctionRef<void()> work) {
+std::optional<ClientError> try_on_rows(Connection& connection,
+                                       bool (*blames_rows)(const ClientError&),
+                                       absl::FunctionRef<void()> work) {
   connection.query("SAVEPOINT strictly");
   try {
     work();
     return std::nullopt;
   } catch (const ClientError& error) {
-    if (!error.sqlstate.starts_with("22") && !error.sqlstate.starts_with("23") &&
-        !error.sqlstate.starts_with("54")) {
+    if (!blames_rows(error)) {
       throw;
     }
     connection.query("ROLLBACK TO strictly");
@@ -90,7 +101,7 @@ void MisfitKeeper::load(Connection& connection, const Part& part, Progress& prog
   if (!is_allowed_ || target_ != Server::kBaton) {
     return copy();
   }
-  if (const std::optional<ClientError> error = try_on_rows(connection, copy)) {
+  if (const std::optional<ClientError> error = try_on_rows(connection, is_about_values, copy)) {
     connection.query(kAsStored);
     copy();
     progress.note(fmt::format(
@@ -100,26 +111,33 @@ void MisfitKeeper::load(Connection& connection, const Part& part, Progress& prog
   }
 }
 
-void MisfitKeeper::add_rule(Connection& connection, const Step& step, Progress& progress) const {
-  if (!is_allowed_) {
-    return run_step(connection, step);
-  }
-  const std::optional<ClientError> error =
-      try_on_rows(connection, [&] { run_step(connection, step); });
-  if (!error) {
-    return;
-  }
+std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const Step& step) const {
   const SqlText sql(step.sql);
+  const auto run = [&] { connection.query(step.sql); };
+  if (!is_allowed_ || (sql[0].is_word("alter") && sql[5].is_keyword("attach"))) {
+    run();
+    return std::nullopt;
+  }
+  const bool validates = sql[0].is_word("alter") && sql[5].is_keyword("validate");
+  const bool may_call = validates || !routines_called_in(step.sql).empty();
+  const std::optional<ClientError> error =
+      try_on_rows(connection, may_call ? may_be_a_functions : is_about_values, run);
+  if (!error) {
+    return std::nullopt;
+  }
   const SqlText::Span whole{0, sql.size()};
   std::string_view outcome;
-  if (has(sql, whole, "check") || has(sql, whole, "foreign")) {
-    run_step(connection, step.sql + " NOT VALID");
+  if (validates || has(sql, whole, "check") || has(sql, whole, "foreign")) {
+    if (!validates) {
+      connection.query(step.sql + " NOT VALID");
+    }
     outcome = "a constraint is left NOT VALID";
   } else if (step.sql.ends_with(" SET NOT NULL")) {
     outcome = "a generated column is left without NOT NULL";
   } else if (target_ == Server::kBaton) {
     connection.query(kAsStored);
-    run_step(connection, step);
+    run();
+    connection.query("SET LOCAL baton.as_stored = off");
     outcome = error->sqlstate == "23502" ? "a primary key is left with NULLs"
               : has(sql, whole, "primary") && error->sqlstate.starts_with("54")
                   ? "a primary key becomes an index of its own"
@@ -127,7 +145,7 @@ void MisfitKeeper::add_rule(Connection& connection, const Step& step, Progress& 
   } else {
     throw ClientError(*error);
   }
-  progress.note(fmt::format("warning: {}: {}", outcome, error->what()));
+  return fmt::format("warning: {}: {}", outcome, with_statement(*error, step.sql));
 }
 
 }  // namespace baton::cli

@@ -23,8 +23,8 @@ class MisfitKeeper {
 
   void load(Connection& connection, const Part& part, Progress& progress,
             absl::FunctionRef<void()> copy) const;
-  // One of Definitions::indexes or after_indexes.
-  void add_rule(Connection& connection, const Step& step, Progress& progress) const;
+  // An index, an attachment or a constraint. Gives the warning, if the rows do not fit it.
+  std::optional<std::string> add_rule(Connection& connection, const Step& step) const;
 
  private:
   const Server target_;

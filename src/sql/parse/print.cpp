@@ -164,7 +164,9 @@ class Printer {
       if (i >= positional) {
         put(quote_identifier(call.argument_names[i - positional]), " => ");
       }
-      put(call.arguments[i]);
+      const auto type = enums_ != nullptr && enums_->argument_type ? enums_->argument_type(call, i)
+                                                                   : std::nullopt;
+      type ? put("(", call.arguments[i], ")::", *type) : put(call.arguments[i]);
     }
     put_if(!call.order_by.empty(), call.within_group ? ") WITHIN GROUP (" : " ", "ORDER BY ",
            call.order_by);

@@ -32,6 +32,8 @@ struct EnumNames {
   std::function<std::optional<std::string>(const std::string&)> type;
   std::function<std::optional<std::string>(const ast::Cast&)> labels;
   std::function<std::optional<std::string>(const std::string&)> function;
+  // The type that an argument must be cast to, for the call's name to find the same function.
+  std::function<std::optional<std::string>(const ast::FunctionCall&, std::size_t)> argument_type;
 };
 
 // These print each literal that is cast to regclass as `relation_name` gives it.

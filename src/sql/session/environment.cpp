@@ -129,10 +129,17 @@ void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> 
   const absl::Cleanup end = [this, before = std::exchange(is_in_upkeep_, true)] {
     is_in_upkeep_ = before;
   };
-  run_as(relation,
-         authority().owns(relation) ? settings.current()
-                                    : engine.options.settings->with("search_path", "pg_catalog"),
-         work);
+  // A restore needs an empty path for its own statements, and gives the functions' apart. A
+  // caller must not choose a definer's path that way.
+  SettingsPtr own = settings.current();
+  if (const auto path = own->find("baton_restore.search_path");
+      path && !path->empty() && catalogs.acting_for() == catalog::kNoOid) {
+    own = own->with("search_path", *path);
+  }
+  run_as(
+      relation,
+      authority().owns(relation) ? own : engine.options.settings->with("search_path", "pg_catalog"),
+      work);
 }
 
 // The order of a date's fields stays the session's, since it says what the stored texts mean.

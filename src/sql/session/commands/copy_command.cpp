@@ -64,16 +64,14 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
   const StatementFrame::Running running(env.frame(), plan->catalog, view, &plan->written_tables);
   exec::Execution execution(plan);
   const absl::Cleanup finish = [&] { execution.finish(); };
-  execution.start(context);
-  env.replies.client().begin_copy_in(wire_format(options), target.columns.size());
   const auto load = [&] {
     while (execution.next()) {
     }
   };
-  const bool runs_functions =
-      !target.table->checks.empty() || !catalog::objects_used_by(*target.table).empty();
+  execution.start(context);
+  env.replies.client().begin_copy_in(wire_format(options), target.columns.size());
   try {
-    runs_functions&& env.is_restoring() ? env.run_as_owner(target.table->oid, load) : load();
+    env.is_restoring() ? env.run_as_owner(target.table->oid, load) : load();
   } catch (SqlError& error) {
     env.hide_unreadable(error, *plan);
     loader.locate(error, execution.rows_changed());

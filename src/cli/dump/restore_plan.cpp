@@ -1,0 +1,293 @@
+#include "cli/dump/restore_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cli/client/connection.h"
+#include "cli/dump/refresh_order.h"
+#include "cli/dump/step_names.h"
+
+namespace baton::cli {
+namespace {
+
+bool calls_routines(const std::string& sql) { return !routines_called_in(sql).empty(); }
+
+bool uses_objects(const SqlText& sql, SqlText::Span span) {
+  return has_object_literal(sql, span) || calls_routines(sql.text(span));
+}
+
+// The name that an ALTER TABLE gives to a constraint of this kind, or nothing.
+std::string constraint_added_by(const Step& step, std::string_view kind) {
+  const SqlText sql(step.sql);
+  return sql[1].is_word("table") && sql[8].is_keyword(kind) ? sql[7].text : "";
+}
+
+class RestorePlanner {
+ public:
+  explicit RestorePlanner(RestorePlan& plan) : plan_(plan) {}
+
+  void add(const Definitions& definitions) {
+    for (const Steps* steps : {&definitions.before_rows, &definitions.views}) {
+      std::ranges::for_each(*steps, [&](const Step& step) { add_object(step); });
+    }
+    for (const Step& step : definitions.after_indexes) {
+      (constraint_added_by(step, "foreign").empty() ? plan_.checks : plan_.foreign_keys)
+          .push_back(step);
+    }
+    std::ranges::for_each(definitions.after_views, [&](const Step& step) { add_later(step); });
+    forget_inherited_checks();
+    hold_back_what_runs_functions();
+    lend_immutability();
+    advance_indexes();
+    close_routines();
+    plan_.refreshes = refreshes_needed_by(plan_.refreshes, plan_.refreshes, plan_.objects);
+  }
+
+ private:
+  void add_object(const Step& step) {
+    if (step.sql.starts_with("CREATE TABLE ")) {
+      add_table(step);
+    } else if (step.sql.starts_with("CREATE DOMAIN ")) {
+      add_domain(step);
+    } else if (step.sql.starts_with("ALTER TABLE ")) {
+      plan_.attachments.push_back(step);
+      parents_[step.needs.at(0)] = step.needs.at(1);
+    } else if (step.sql.starts_with("CREATE INDEX ") || step.sql.starts_with("CREATE UNIQUE ")) {
+      plan_.indexes.push_back({step});
+    } else {
+      plan_.objects.push_back(step);
+    }
+  }
+
+  void add_later(const Step& step) {
+    const auto sets_row_security = [&](const std::string& how) {
+      return step.sql.ends_with(how + " ROW LEVEL SECURITY");
+    };
+    if (step.sql.starts_with(kRefresh)) {
+      plan_.refreshes.push_back(step);
+    } else if (step.sql.starts_with("ALTER DOMAIN ")) {
+      plan_.checks.push_back(step);
+    } else if (sets_row_security("ENABLE")) {  // pg_read_all_data needs no grant.
+      plan_.closings.push_back(step);
+    } else if (step.sql.starts_with("CREATE POLICY ") || sets_row_security("FORCE")) {
+      plan_.defaults_and_policies.push_back(step);
+    } else {
+      plan_.last.push_back(step);
+    }
+  }
+
+  // A default, a check or a generated column can name what depends on its own table. Columns keep
+  // their order, so all that follow such a generated one are added later too.
+  void add_table(const Step& step) {
+    const SqlText sql(step.sql);
+    const TableText table(sql);
+    std::vector<std::string> kept;
+    Steps added;
+    for (const SqlText::Span element : table.elements) {
+      std::string text = sql.text(element);
+      const auto addition = [&] {
+        return Step(fmt::format("ALTER TABLE {} ADD {}", table.name, text), step.needs);
+      };
+      if (sql.find(element, "check") != element.to && uses_objects(sql, element)) {
+        plan_.checks.push_back(addition());
+        continue;
+      }
+      if (const SqlText::Span clause = default_in(sql, element); uses_objects(sql, clause)) {
+        text = without_default(sql, element);
+        plan_.defaults_and_policies.emplace_back(
+            fmt::format("ALTER TABLE ONLY {} ALTER COLUMN {} SET {}", table.name,
+                        sql.text({element.from, element.from + 1}), sql.text(clause)),
+            step.needs);
+      }
+      const bool is_generated = sql.find(element, "stored") != element.to;
+      if (is_generated) {
+        must_be_immutable_.merge(routines_called_in(text));
+      }
+      if (added.empty() && !(is_generated && has_object_literal(sql, element))) {
+        kept.push_back(text);
+      } else {
+        added.push_back(addition());
+      }
+    }
+    plan_.objects.emplace_back(table.with(kept), step.needs);
+    plan_.objects.insert(plan_.objects.end(), added.begin(), added.end());
+    if (calls_routines(table.options)) {
+      must_be_immutable_.merge(routines_called_in(table.options));
+      with_computed_keys_.push_back(step);
+    }
+  }
+
+  void add_domain(Step step) {
+    const SqlText sql(step.sql);
+    if (const std::size_t word = sql.find({0, sql.size()}, "default"); word != sql.size()) {
+      const std::size_t end = sql.size() - (step.sql.ends_with(" NOT NULL") ? 2 : 0);
+      step.sql = fmt::format("ALTER {} SET {}", sql.text({1, 5}), sql.text({word, end}));
+      plan_.defaults_and_policies.push_back(step);
+      step.sql = sql.text({0, word}) + " " + sql.text({end, sql.size()});
+    }
+    plan_.objects.push_back(std::move(step));
+  }
+
+  // By the time that a check is added, its table has partitions, and they get it too. One may be
+  // valid in a partition though it is not in the whole table.
+  void forget_inherited_checks() {
+    const auto is_valid = [](const Step& step) { return !step.sql.ends_with(" NOT VALID"); };
+    std::map<std::pair<Object, std::string>, bool> checks;
+    for (const Step& step : plan_.checks) {
+      if (std::string name = constraint_added_by(step, "check");
+          !name.empty() && !step.needs.empty()) {
+        checks[{step.needs[0], std::move(name)}] = is_valid(step);
+      }
+    }
+    Steps validations;
+    std::erase_if(plan_.checks, [&](const Step& step) {
+      const std::string name = constraint_added_by(step, "check");
+      for (auto parent = step.needs.empty() ? parents_.end() : parents_.find(step.needs[0]);
+           parent != parents_.end(); parent = parents_.find(parent->second)) {
+        if (const auto above = checks.find({parent->second, name}); above != checks.end()) {
+          if (is_valid(step) && !above->second) {
+            validations.emplace_back(
+                fmt::format("{} VALIDATE CONSTRAINT {}", SqlText(step.sql).text({0, 5}),
+                            quote_identifier(name)),
+                step.needs);
+            plan_.held_back.insert(validations.back().sql);
+          }
+          return true;
+        }
+      }
+      return false;
+    });
+    plan_.checks.insert(plan_.checks.end(), validations.begin(), validations.end());
+  }
+
+  Object root_of(Object table) const {
+    while (parents_.contains(table)) {
+      table = parents_.at(table);
+    }
+    return table;
+  }
+
+  // A partition is attached once it has its indexes, and its table's constraints follow that.
+  void hold_back_what_runs_functions() {
+    for (const Steps& indexes : plan_.indexes) {
+      for (const Step& step : indexes) {
+        if (calls_routines(step.sql)) {
+          must_be_immutable_.merge(routines_called_in(step.sql));
+          with_computed_keys_.push_back(step);
+          plan_.held_back.insert(step.sql);
+        }
+      }
+    }
+    plan_.refreshes_for_indexes =
+        refreshes_needed_by(with_computed_keys_, plan_.refreshes, plan_.objects);
+    std::set<Object> roots;
+    for (const auto& [partition, parent] : parents_) {
+      roots.insert(root_of(parent));
+    }
+    std::set<Object> late;
+    for (const Step& step : with_computed_keys_) {
+      if (!step.needs.empty() && roots.contains(root_of(step.needs[0]))) {
+        late.insert(root_of(step.needs[0]));
+      }
+    }
+    // A partition's copy of a foreign key must not take the name of a check that is yet to come.
+    std::set<std::string> late_checks;
+    for (const Steps* steps : {&plan_.attachments, &plan_.checks, &plan_.foreign_keys}) {
+      for (const Step& step : *steps) {
+        const auto is_late = [&](const Object& table) { return late.contains(root_of(table)); };
+        if (calls_routines(step.sql) || std::ranges::any_of(step.needs, is_late) ||
+            (steps == &plan_.foreign_keys &&
+             late_checks.contains(constraint_added_by(step, "foreign")))) {
+          plan_.held_back.insert(step.sql);
+          late_checks.insert(constraint_added_by(step, "check"));
+        }
+      }
+    }
+  }
+
+  // A function can stop being IMMUTABLE while an index or a generated column uses it.
+  void lend_immutability() {
+    Steps loans;
+    for (const Step& step : plan_.objects) {
+      if (!step.sql.starts_with("CREATE FUNCTION ") ||
+          !must_be_immutable_.contains(name_made_by(step))) {
+        continue;
+      }
+      if (const RoutineText routine(step); !routine.has_option("immutable")) {
+        const std::string alter = "ALTER FUNCTION " + routine.signature;
+        loans.emplace_back(alter + " IMMUTABLE", step.needs);
+        plan_.last.emplace_back(alter + (routine.has_option("stable") ? " STABLE" : " VOLATILE"),
+                                step.needs);
+      }
+    }
+    plan_.objects.insert(plan_.objects.end(), loans.begin(), loans.end());
+  }
+
+  // No column can be added once the rows are there, so the indexes that those name come first too.
+  void advance_indexes() {
+    std::vector<const Step*> all;
+    std::vector<const Step*> tables;
+    for (const Step& step : plan_.objects) {
+      (makes_table(step) ? tables : all).push_back(&step);
+    }
+    for (const Steps& indexes : plan_.indexes) {
+      std::ranges::transform(indexes, std::back_inserter(all), [](auto& step) { return &step; });
+    }
+    const std::set<const Step*> needed = StepGraph(all).reached_from(tables);
+    for (Steps& indexes : plan_.indexes) {
+      Steps others;
+      for (const Step& step : indexes) {
+        (needed.contains(&step) ? plan_.objects : others).push_back(step);
+      }
+      indexes = std::move(others);
+    }
+  }
+
+  // Anyone may call a new routine. One with its owner's rights would reach the unguarded tables.
+  void close_routines() {
+    for (const Step& step : plan_.privileges) {
+      if (step.sql.starts_with("REVOKE ALL ON ROUTINE ")) {
+        const SqlText sql(step.sql);
+        plan_.closings.emplace_back(
+            sql.text({0, sql.find({0, sql.size()}, "from")}) + " FROM PUBLIC", step.needs);
+      }
+    }
+    Steps openings;
+    for (const Step& step : plan_.objects) {
+      if (!makes_routine(step)) {
+        continue;
+      }
+      if (const RoutineText routine(step); routine.has_option("definer")) {
+        plan_.closings.emplace_back(
+            fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", routine.signature), step.needs);
+        openings.emplace_back(fmt::format("GRANT ALL ON ROUTINE {} TO PUBLIC", routine.signature),
+                              step.needs);
+      }
+    }
+    plan_.privileges.insert(plan_.privileges.begin(), openings.begin(), openings.end());
+  }
+
+  RestorePlan& plan_;
+  std::map<Object, Object> parents_;
+  Steps with_computed_keys_;  // The indexes and partitioned tables whose keys call a routine.
+  std::set<Object> must_be_immutable_;
+};
+
+}  // namespace
+
+RestorePlan::RestorePlan(const Definitions& definitions)
+    : roles(definitions.roles),
+      sequence_states(definitions.sequence_states),
+      indexes(definitions.indexes),
+      privileges(definitions.privileges),
+      database_privileges(definitions.database_privileges) {
+  RestorePlanner(*this).add(definitions);
+}
+
+bool gives_owner(const Step& privilege) {
+  return privilege.sql.starts_with("ALTER ") && !privilege.sql.starts_with("ALTER DEFAULT ");
+}
+
+}  // namespace baton::cli
