@@ -5,11 +5,13 @@
 
 #include "base/check.h"
 #include "catalog/column_set.h"
+#include "catalog/domains.h"
 #include "catalog/partitions.h"
 #include "catalog/triggers.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
 #include "types/cast.h"
+#include "types/record.h"
 
 namespace baton::catalog {
 namespace {
@@ -202,6 +204,13 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
     values_.resize(key_.columns.size());
     for (std::size_t i = 0; i < values_.size(); ++i) {
       values_[i] = new_value(context, change, i);
+      if (const types::Type type = declarer_.columns[declared_columns_[i]].type;
+          type.has_domain()) {
+        const Session::AsOwner as_owner(context.session, declarer_);
+        types::Context checking = context.printing;
+        checking.arena = &context.arena;
+        values_[i] = types::fit_domain(values_[i], type, checking);
+      }
     }
     if (change.action == KeyAction::kSetDefault && round.children.is_same(values_, change.before) &&
         !finder_.exists(round.searched, change.before)) {
@@ -232,12 +241,12 @@ Value ChildAction::new_value(const WriteContext& context, const Change& change, 
     return types::cast_value(change.after[i], from, column.type, types::CastContext::kAssignment,
                              casting);
   }
-  if (change.action == KeyAction::kSetNull || column.default_sql.empty()) {
+  if (change.action == KeyAction::kSetNull || default_of(column, catalog_).empty()) {
     return Value::null();
   }
   const Session::AsOwner as_owner(context.session, declarer_);
   if (!defaults_[i]) {
-    defaults_[i] = compiler_.compile(declarer_, column.default_sql, column.type);
+    defaults_[i] = compiler_.compile(declarer_, default_of(column, catalog_), column.type);
   }
   return defaults_[i]->evaluate({}, context.arena);
 }

@@ -15,11 +15,33 @@ std::vector<const Table*> domains_of(types::Type type, const Catalog& catalog) {
   return domains;
 }
 
+SqlError missing_domain(types::TypeId domain) {
+  return {sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(domain)};
+}
+
+bool has_same_rules(const Table& was, const Table& now) {
+  const auto rule = [](const Check& check) { return std::pair(check.oid, check.validated); };
+  return was.columns[0].not_null == now.columns[0].not_null &&
+         was.columns[0].default_sql == now.columns[0].default_sql &&
+         std::ranges::equal(was.checks, now.checks, {}, rule, rule);
+}
+
 const std::string& default_of(const Column& column, const Catalog& catalog) {
-  return column.default_sql.empty() && !column.is_generated() &&
-                 types::is_row_type(column.type.domain)
-             ? default_of(catalog.table(types::object_of(column.type.domain)).columns[0], catalog)
-             : column.default_sql;
+  if (!column.default_sql.empty() || column.is_generated() ||
+      !types::is_row_type(column.type.domain)) {
+    return column.default_sql;
+  }
+  const Table* domain = catalog.find_table(types::object_of(column.type.domain));
+  if (domain == nullptr) {
+    throw missing_domain(column.type.domain);
+  }
+  return default_of(domain->columns[0], catalog);
+}
+
+// A cast checks only a value that does not have the domain yet.
+std::string domain_test_of(const Column& column) {
+  return fmt::format("num_nulls(coalesce({}, NULL)::{}) >= 0", types::quote_identifier(column.name),
+                     types::format_type(column.type.domain));
 }
 
 std::vector<Check> checks_of_domains(const Table& table, const Catalog& catalog) {
@@ -30,11 +52,7 @@ std::vector<Check> checks_of_domains(const Table& table, const Catalog& catalog)
   for (ColumnPosition position = 0; const Column& column : table.columns) {
     if (column.type.has_domain() && !column.dropped &&
         std::ranges::any_of(domains_of(column.type, catalog), can_refuse)) {
-      checks.push_back(
-          {.sql = fmt::format("num_nulls({}::{}) >= 0", types::quote_identifier(column.name),
-                              types::format_type(column.type.domain)),
-           .uses = {position},
-           .immutable = true});
+      checks.push_back({.sql = domain_test_of(column), .uses = {position}, .immutable = false});
     }
     ++position;
   }

@@ -8,7 +8,7 @@ std::vector<types::TypeId> Routine::input_types() const {
   std::vector<types::TypeId> inputs;
   for (const RoutineParameter& parameter : parameters) {
     if (parameter.is_input()) {
-      inputs.push_back(parameter.type.id);
+      inputs.push_back(parameter.type.declared().id);
     }
   }
   return inputs;

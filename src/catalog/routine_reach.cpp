@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "catalog/domains.h"
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "runtime/task.h"
@@ -99,7 +100,14 @@ bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& 
     return was == nullptr || now == nullptr ||
            (was->volatility == now->volatility && was->security_definer == now->security_definer);
   };
-  return hash_of_routines(seen, used) == hash_of_routines(newest, used) &&
+  const auto keeps_rules = [&](Oid oid) {
+    const Table* was = seen.find_table(oid);
+    const Table* now = newest.find_table(oid);
+    return was == nullptr || now == nullptr || was->kind != TableKind::kDomain ||
+           has_same_rules(*was, *now);
+  };
+  return std::ranges::all_of(used, keeps_rules) &&
+         hash_of_routines(seen, used) == hash_of_routines(newest, used) &&
          std::ranges::all_of(used, runs_alike);
 }
 

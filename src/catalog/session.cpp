@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "catalog/change_notes.h"
-#include "catalog/domains.h"
 #include "catalog/named_objects.h"
 #include "catalog/newer_shape.h"
 #include "catalog/partitions.h"
@@ -113,8 +112,8 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
   });
 }
 
-// Its triggers, checks, defaults and indexes run the snapshot's functions. A temporary table's are
-// no other session's concern.
+// Its triggers, checks, defaults and indexes run the snapshot's functions and domains. A temporary
+// table's are no other session's concern.
 void Session::require_same_routines(const Catalog& catalog, const Table& table) {
   const CatalogPtr newest = newest_catalog();
   if (table.is_temporary() || routines_checked_[table.oid] == newest_version_) {
@@ -189,14 +188,8 @@ void Session::require_same_partition(const Catalog& catalog, const Table& table)
 bool Session::adopt(const Catalog& catalog, const Table& table, const Catalog& newest) {
   std::vector<TablePtr> shapes;
   for (const Table* member : family_of(catalog, *lineage_of(catalog, table).back())) {
-    const auto has_same_domains = [&](ColumnPosition column) {
-      return std::ranges::all_of(
-          domains_of(member->columns[column].type, catalog),
-          [&](const Table* domain) { return has_same_definition(*domain, newest); });
-    };
     if (!is_newest(*member, newest) &&
-        (!shapes.emplace_back(adapt_newer_shape(catalog, newest, member->oid)) ||
-         !std::ranges::all_of(member->live_columns(), has_same_domains))) {
+        !shapes.emplace_back(adapt_newer_shape(catalog, newest, member->oid))) {
       return false;
     }
   }

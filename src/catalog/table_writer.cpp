@@ -60,8 +60,12 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
   if (std::ranges::any_of(table.indexes, &Index::is_deferrable)) {
     set_aside_.resize(indexes_.size());
   }
-  for (const Check& check : domain_checks_ = checks_of_domains(table, catalog)) {
-    checks_.push_back({&check, nullptr});
+  // Every other value was checked as it became its domain's.
+  for (Check& check : domain_checks_ = checks_of_domains(table, catalog)) {
+    if (table.columns[check.uses[0]].is_generated()) {
+      check.immutable = true;  // So it runs only when the column is computed.
+      checks_.push_back({&check, nullptr});
+    }
   }
   for (const Check& check : table.checks) {
     checks_.push_back({&check, nullptr});

@@ -400,7 +400,7 @@ void Conversation::describe(MessageReader body) {
     MessageWriter message = channel_.write('t');
     message.int16(statement.parameters.size());
     for (const types::Type type : statement.parameters) {
-      message.int32(raw(type.id));
+      message.int32(raw(type.declared().id));
     }
     message.finish();
     columns = statement.columns;

@@ -47,14 +47,32 @@ void convert_through_text(const Call& call, Value* out) {
   }
 }
 
-constexpr auto kConvertElements = [](const Call& call, Array array) {
+// An interval's fields decide what a bare number in its text means, and a bit string's length which
+// of an integer's bits it takes.
+bool needs_typmod(TypeId from, TypeId to) {
+  return is_array(from) && is_array(to)
+             ? needs_typmod(element_of(from), element_of(to))
+             : (from == kUnknown && to == kInterval) || (is_integer(from) && to == kBit);
+}
+
+Array convert_elements(const Call& call, Array array, CastContext how) {
   const TypeId from = std::exchange(array.element_type, element_of(call.result_type.id));
-  const auto plan = find_cast(from, array.element_type, CastContext::kExplicit);
+  const Type to(array.element_type,
+                needs_typmod(from, array.element_type) ? call.result_type.typmod : -1);
+  const auto plan = find_cast(from, to, how);
   for (Value& element : array.elements) {
     element = run_steps(*plan, element, from, call.context);
   }
   return array;
-};
+}
+
+template <CastContext kHow>
+const Conversion& of_elements() {
+  static const Conversion conversion(strict_kernel([](const Call& call, Array array) {
+    return convert_elements(call, std::move(array), kHow);
+  }));
+  return conversion;
+}
 
 template <bool kTruncate>
 const Function* typmod_function() {
@@ -88,14 +106,15 @@ constexpr auto kWidenElements = [](const Call& call, Array array) {
   return array;
 };
 
+template <CastContext kHow>
 const Function* to_row_type() {
   static const Function function = [] {
-    Function cast = make_cast_function(
-        strict_kernel([](const Call& call, Value record) {
-          return conform_record(record, find_row_shape(call.result_type.id, call.context),
-                                call.context);
-        }),
-        Volatility::kStable);
+    Function cast =
+        make_cast_function(strict_kernel([](const Call& call, Value record) {
+                             return conform_record(record, call.args[0].type.id,
+                                                   call.result_type.id, kHow, call.context);
+                           }),
+                           Volatility::kStable);
     cast.needs_session = true;
     return cast;
   }();
@@ -113,7 +132,6 @@ bool has_stable_text(TypeId id) {
 // Nothing if it is not allowed, and null if the value needs no change.
 std::optional<const Function*> find_conversion(TypeId from, TypeId to, CastContext context) {
   static const Conversion through_text(convert_through_text);
-  static const Conversion of_elements(strict_kernel(kConvertElements));
   if (from == to) {
     return nullptr;
   }
@@ -122,7 +140,8 @@ std::optional<const Function*> find_conversion(TypeId from, TypeId to, CastConte
   }
   if (is_row_type(to) &&
       (from == kRecord || (is_row_type(from) && context == CastContext::kExplicit))) {
-    return to_row_type();
+    return context == CastContext::kExplicit ? to_row_type<CastContext::kExplicit>()
+                                             : to_row_type<CastContext::kAssignment>();
   }
   if (const DirectCast* direct = find_direct_cast(from, to)) {
     if (direct->context > context) {
@@ -138,8 +157,10 @@ std::optional<const Function*> find_conversion(TypeId from, TypeId to, CastConte
     if (!element) {
       return std::nullopt;
     }
-    return of_elements.choose(*element != nullptr &&
-                              (*element)->volatility != Volatility::kImmutable);
+    const Conversion& each = context == CastContext::kExplicit
+                                 ? of_elements<CastContext::kExplicit>()
+                                 : of_elements<CastContext::kAssignment>();
+    return each.choose(*element != nullptr && (*element)->volatility != Volatility::kImmutable);
   }
   if (from == kUnknown ||
       (target.category == Category::kString && context >= CastContext::kAssignment) ||
@@ -158,13 +179,9 @@ std::optional<CastPlan> find_cast(Type from, Type to, CastContext context) {
   }
   CastPlan plan;
   if (*conversion != nullptr) {
-    // An interval's fields decide what a bare number in its text means, and a bit string's length
-    // which of an integer's bits it takes.
-    const bool needs_typmod =
-        (from.id == kUnknown && to.id == kInterval) || (is_integer(from.id) && to.id == kBit);
-    plan.push_back({*conversion, needs_typmod ? to : Type(to.id)});
+    plan.push_back({*conversion, needs_typmod(from.id, to.id) ? to : Type(to.id)});
   }
-  if (to.typmod >= 0 && from != to) {
+  if (to.typmod >= 0 && from.base() != to.base()) {
     plan.push_back(
         {context == CastContext::kExplicit ? typmod_function<true>() : typmod_function<false>(),
          to});

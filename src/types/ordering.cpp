@@ -11,6 +11,7 @@
 #include "types/json/json.h"
 #include "types/numeric.h"
 #include "types/range.h"
+#include "types/record.h"
 #include "types/scan.h"
 
 namespace baton::types {
@@ -87,6 +88,44 @@ std::string record_bytes(Value value) {
   return key;
 }
 
+// Keys say nothing of their types, so those of unlike fields would compare as nonsense.
+void require_like_values(TypeId type, Value left, Value right) {
+  if (left.is_null() || right.is_null()) {
+    return;
+  }
+  if (is_record(type)) {
+    const std::vector<Field> ours = record_fields(left);
+    const std::vector<Field> theirs = record_fields(right);
+    require_as_many_fields(ours.size(), theirs.size());
+    for (std::size_t i = 0; i < ours.size(); ++i) {
+      if (!ours[i].value.is_null() && !theirs[i].value.is_null()) {
+        require_like_fields(ours[i].type, theirs[i].type, i);
+        require_like_values(ours[i].type, ours[i].value, theirs[i].value);
+      }
+    }
+  } else if (is_array(type)) {
+    if (ByteReader in(left.as_bytes()); Array::unpack_shape(in).element_type != TypeId::kRecord) {
+      return;
+    }
+    const std::vector<Value> ours = Array::unpack(left).elements;
+    const std::vector<Value> theirs = Array::unpack(right).elements;
+    for (std::size_t i = 0; i < std::min(ours.size(), theirs.size()); ++i) {
+      require_like_values(TypeId::kRecord, ours[i], theirs[i]);
+    }
+  }
+}
+
+// `kSample` is any type of that kind.
+template <auto kBytesOf, TypeId kSample>
+constexpr Ordering of_containers() {
+  Ordering ordering = bytewise<kBytesOf>(OrderKind::kOther);
+  ordering.compare = [](Value left, Value right) {
+    require_like_values(kSample, left, right);
+    return kBytesOf(left).compare(kBytesOf(right));
+  };
+  return ordering;
+}
+
 std::string range_bytes(Value value) { return Range::unpack(value).sort_key(); }
 
 std::string jsonb_bytes(Value value) { return json::sort_key(value.as_bytes()); }
@@ -119,10 +158,10 @@ constexpr Ordering kIntegerOrdering = ranked<integer_rank>(OrderKind::kInteger);
 constexpr Ordering kFloatOrdering = ranked<float_rank>(OrderKind::kOther);
 constexpr Ordering kBytesOrdering = bytewise<own_bytes>(OrderKind::kBytes);
 constexpr Ordering kPaddedOrdering = bytewise<without_padding>(OrderKind::kOther);
-constexpr Ordering kArrayOrdering = bytewise<array_bytes>(OrderKind::kOther);
+constexpr Ordering kArrayOrdering = of_containers<array_bytes, TypeId::kTextArray>();
 constexpr Ordering kRangeOrdering = bytewise<range_bytes>(OrderKind::kOther);
 constexpr Ordering kJsonbOrdering = bytewise<jsonb_bytes>(OrderKind::kOther);
-constexpr Ordering kRecordOrdering = bytewise<record_bytes>(OrderKind::kOther);
+constexpr Ordering kRecordOrdering = of_containers<record_bytes, TypeId::kRecord>();
 
 }  // namespace
 

@@ -1,9 +1,12 @@
 #include "types/record.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/ids.h"
 #include "types/cast.h"
 #include "types/io.h"
+#include "types/ordering.h"
 
 namespace baton::types {
 
@@ -24,19 +27,77 @@ Value make_record(const RowShape& shape, std::span<const Value> values, Arena& a
   return make_record(fields, arena);
 }
 
-Value conform_record(Value record, const RowShape& shape, Context& context) {
-  std::vector<Field> fields = record_fields(record);
+bool has_shape(std::span<const Field> fields, const RowShape& shape) {
+  return std::ranges::equal(fields, shape, [](const Field& field, const RowField& wanted) {
+    return field.name == wanted.name && field.type == wanted.type.id;
+  });
+}
+
+SqlError outdated_record() {
+  return {sqlstate::kDatatypeMismatch, "a record does not have the fields of its type"};
+}
+
+Field& field_of_type(std::span<Field> fields, std::size_t index, TypeId wanted) {
+  if (index >= fields.size() ||
+      (fields[index].type != wanted && !(is_record(fields[index].type) && is_record(wanted)))) {
+    throw outdated_record();
+  }
+  return fields[index];
+}
+
+Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Context& context) {
+  const RowShape shape = find_row_shape(to, context);
+  const std::vector<Field> fields = record_fields(record);
   if (fields.size() != shape.size()) {
     throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to a type of {} fields",
                    shape.size())
         .with_detail(fields.size() < shape.size() ? "Input has too few columns."
                                                   : "Input has too many columns.");
   }
-  for (std::size_t i = 0; i < shape.size(); ++i) {
-    fields[i] = {shape[i].name, shape[i].type.id,
-                 convert_loosely(fields[i].value, fields[i].type, shape[i].type, context)};
+  const RowShape source = is_row_type(from) ? find_row_shape(from, context) : RowShape();
+  const bool is_typed = has_shape(fields, source);
+  const auto place_of = [&](const RowField& field) -> std::size_t {
+    return std::ranges::find(fields, field.name, &Field::name) - fields.begin();
+  };
+  const bool by_name = is_row_type(from) && std::ranges::all_of(shape, [&](const RowField& field) {
+                         return place_of(field) < fields.size();
+                       });
+  absl::InlinedVector<Value, 16> values;
+  for (const RowField& field : shape) {
+    const std::size_t place = by_name ? place_of(field) : values.size();
+    Type type = is_typed ? source[place].type : fields[place].type;
+    Value value = fields[place].value;
+    if (how == CastContext::kExplicit && type != field.type && !value.is_null() &&
+        can_cast(type.id, field.type.id, how)) {
+      value = cast_value(value, type, field.type, how, context);
+      type = field.type.base();
+    }
+    values.push_back(convert_loosely(value, type, field.type, context));
   }
-  return make_record(fields, *context.arena);
+  return make_record(shape, values, *context.arena);
+}
+
+void require_as_many_fields(std::size_t left, std::size_t right) {
+  if (left != right) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot compare record types with different numbers of columns");
+  }
+}
+
+void require_like_fields(TypeId left, TypeId right, std::size_t index) {
+  if (left == right || (is_record(left) && is_record(right))) {
+    return;
+  }
+  if (is_array(left) && is_array(right)) {
+    return require_like_fields(element_of(left), element_of(right), index);
+  }
+  const Category category = type_info(left).category;
+  if (category != type_info(right).category || find_ordering(left) != find_ordering(right) ||
+      (category != Category::kNumeric && category != Category::kString)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot compare dissimilar column types {} and {} at record column {}",
+                   format_type(left), format_type(right), index + 1);
+  }
 }
 
 Value fit_domain(Value value, Type type, Context& context) {
@@ -44,8 +105,8 @@ Value fit_domain(Value value, Type type, Context& context) {
 }
 
 Value convert_loosely(Value value, Type from, Type to, Context& context) {
-  if (to.has_domain()) {
-    return fit_domain(convert_loosely(value, from, {to.id, to.typmod}, context), to, context);
+  if (to.has_domain() && to.domain != from.domain) {
+    return fit_domain(convert_loosely(value, from, to.base(), context), to, context);
   }
   if (value.is_null() || (from.id == to.id && (to.typmod < 0 || to.typmod == from.typmod))) {
     return value;
@@ -53,7 +114,7 @@ Value convert_loosely(Value value, Type from, Type to, Context& context) {
   if (is_record(from.id) && is_record(to.id)) {
     return to.id == TypeId::kRecord
                ? value
-               : conform_record(value, find_row_shape(to.id, context), context);
+               : conform_record(value, from.id, to.id, CastContext::kAssignment, context);
   }
   if (can_cast(from.id, to.id, CastContext::kAssignment)) {
     return cast_value(value, from, to, CastContext::kAssignment, context);

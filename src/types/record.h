@@ -4,7 +4,9 @@
 
 #include <span>
 
+#include "base/error.h"
 #include "types/array.h"
+#include "types/cast.h"
 #include "types/enum.h"
 
 namespace baton::types {
@@ -14,13 +16,25 @@ RowShape find_row_shape(TypeId id, const Context& context);
 
 // A record of these values, which already have the shape's types.
 Value make_record(const RowShape& shape, std::span<const Value> values, Arena& arena);
-// Gives each field the shape's name and type. Throws 42846 if their numbers differ.
-Value conform_record(Value record, const RowShape& shape, Context& context);
+// Whether the fields have just the shape's names and base types.
+bool has_shape(std::span<const Field> fields, const RowShape& shape);
+// 42804, for a record that was made before its type changed.
+SqlError outdated_record();
+// The only way to take a field by position. Throws that unless it has the type.
+Field& field_of_type(std::span<Field> fields, std::size_t index, TypeId wanted);
+// Gives each field the name and type that it has in `to`. Fields go by position, unless `from` is a
+// row type with the same names, as a partition's is. Throws 42846 if their numbers differ.
+Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Context& context);
+
+// These throw 42804 unless two records can be compared.
+void require_as_many_fields(std::size_t left, std::size_t right);
+void require_like_fields(TypeId left, TypeId right, std::size_t index);
 
 // As EnumHost::fit_domain(), if the type has one.
 Value fit_domain(Value value, Type type, Context& context);
 
-// By an assignment cast if there is one, and otherwise through text.
+// By an assignment cast if there is one, and otherwise through text. It checks a domain that the
+// value does not have yet.
 Value convert_loosely(Value value, Type from, Type to, Context& context);
 
 // array[subscripts] = element. An array of one dimension grows to take it. `array` may be NULL.

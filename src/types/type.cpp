@@ -151,6 +151,12 @@ TypeInfo type_info(TypeId id) {
   return *info;
 }
 
+Type element_type_of(Type array) {
+  Type element(element_of(array.id), array.typmod);
+  element.domain = array.has_domain() ? element_of(array.domain) : TypeId::kInvalid;
+  return element;
+}
+
 TypeId array_of(TypeId element) {
   const TypeId array = type_info(element).array;
   if (array == kInvalid) {

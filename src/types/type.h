@@ -91,15 +91,16 @@ enum class TypeId : Oid {
 struct Type {
   constexpr Type() = default;
   constexpr Type(TypeId type_id, std::int32_t modifier = -1) : id(type_id), typmod(modifier) {}
-  friend constexpr bool operator==(Type a, Type b) { return a.id == b.id && a.typmod == b.typmod; }
+  // Only between equal types may a conversion be left out. Compare base() to ask about storage.
+  friend constexpr bool operator==(Type, Type) = default;
 
   constexpr bool has_domain() const { return domain != TypeId::kInvalid; }
+  constexpr Type base() const { return {id, typmod}; }
   constexpr Type declared() const { return has_domain() ? Type(domain) : *this; }
 
   TypeId id = TypeId::kInvalid;
   std::int32_t typmod = -1;  // In PostgreSQL's encoding. An array's applies to its elements.
-  // The domain, or array of one, that it was declared as. Its values are just the base type's, so
-  // this counts only where one is checked or the type is named.
+  // The domain, or array of one, that it was declared as. Its values are just the base type's.
   TypeId domain = TypeId::kInvalid;
 };
 
@@ -175,7 +176,8 @@ constexpr Oid object_of(TypeId id) {
 
 inline TypeId element_of(TypeId id) { return type_info(id).element; }
 inline bool is_array(TypeId id) { return element_of(id) != TypeId::kInvalid; }
-TypeId array_of(TypeId element);  // Throws 42704 if there is no such type.
+Type element_type_of(Type array);  // With the modifier, and the domain if it is an array of one.
+TypeId array_of(TypeId element);   // Throws 42704 if there is no such type.
 
 constexpr bool is_integer(TypeId id) {
   return id == TypeId::kInt2 || id == TypeId::kInt4 || id == TypeId::kInt8;

@@ -90,7 +90,8 @@ ExprPtr default_value(Binder& binder, const catalog::Column& column) {
   }
   const std::string& sql = catalog::default_of(column, binder.catalog);
   if (sql.empty()) {
-    return null_constant(column.type);
+    const ExprPtr null = null_constant(column.type.base());
+    return column.is_generated() ? null : coerce(binder, null, column.type);
   }
   return binder.in_stored_text([&] {
     Scope no_columns(binder, nullptr);
@@ -152,6 +153,11 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
       }
       earlier->value =
           assign_part(scope, earlier->value, *part, bound ? bound : bind_expr(scope, *written));
+    }
+  }
+  for (bound::Assignment& each : result) {
+    if (std::ranges::count(parts, each.column) != 0) {
+      each.value = coerce(scope.binder, each.value, table.columns[each.column].type);
     }
   }
   // PostgreSQL computes them in this order, which volatile calls can tell.

@@ -39,8 +39,9 @@ void Binder::allow_parameters(std::span<const TypeId> declared) {
         !relation_of_type(id, catalog)) {
       throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(id));
     }
-    statement.parameters.emplace_back(id == TypeId::kInvalid ? TypeId::kUnknown
-                                                             : types::type_info(id).id);
+    statement.parameters.emplace_back(id == TypeId::kInvalid
+                                          ? TypeId::kUnknown
+                                          : resolve_domain(types::type_info(id).id, catalog));
   }
 }
 
@@ -70,6 +71,11 @@ ExprPtr Binder::settle_parameter(bound::Parameter parameter, TypeId type) {
 }
 
 void Binder::check_parameters_settled() const {
+  for (const auto& [field, untyped] : untyped_fields) {
+    if (const auto* parameter = untyped->as<bound::Parameter>()) {
+      throw indeterminate_parameter(parameter->index);
+    }
+  }
   for (std::size_t i = 0; i < statement.parameters.size(); ++i) {
     if (statement.parameters[i].id == TypeId::kUnknown) {
       throw indeterminate_parameter(i);

@@ -4,13 +4,16 @@
 
 #include <algorithm>
 
+#include "sql/bind/containers.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/object_literals.h"
+#include "sql/bind/routine_names.h"
 #include "sql/bind/syntax_functions.h"
 #include "types/io.h"
 #include "types/ordering.h"
 #include "types/range.h"
+#include "types/record.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -23,12 +26,25 @@ ExprPtr relabel(const ExprPtr& expr, Type to) {
   return make_expr(bound::Call{&syntax_functions().relabel}, to, {expr});
 }
 
+const types::Function* domain_check(const Binder& binder) {
+  return binder.catalog.functions().overloads("baton_in_domain").front();
+}
+
+// A permanent table's values were checked when each rule was validated. Those of a variable, a
+// parameter or a temporary table were not.
+bool is_known_to_fit(const Binder& binder, const bound::Expr& value) {
+  const auto* call = value.as<bound::Call>();
+  const auto* column = value.as<bound::ColumnRef>();
+  return (call != nullptr && call->function == domain_check(binder)) ||
+         (column != nullptr && binder.validated_columns.contains(column->id));
+}
+
 ExprPtr apply_cast(const types::CastPlan& plan, ExprPtr expr, Type to) {
   for (const types::CastStep& step : plan) {
     expr = make_expr(bound::Call{step.function}, &step == &plan.back() ? to : step.result,
                      {std::move(expr)});
   }
-  return expr->type == to ? expr : relabel(expr, to);
+  return expr->type.base() == to ? expr : relabel(expr, to);
 }
 
 // Whether the text could mean something else in another session, or later.
@@ -92,11 +108,34 @@ ExprPtr read_enum(Binder& binder, const ExprPtr& literal, std::string_view text,
   return make_expr(bound::Constant{value}, type);
 }
 
-// Refuses a bad one even if no row will need it.
-void check_row_literal(const Binder& binder, const bound::Constant& literal, Type type) {
-  if (!literal.is_stored && binder.session.host != nullptr) {
-    read_in_session(binder, literal, type);
+bool has_times(Binder& binder, TypeId type) {
+  if (types::is_array(type) || types::is_range(type)) {
+    return has_times(binder,
+                     types::is_array(type) ? types::element_of(type) : types::bound_type_of(type));
   }
+  const std::vector<RecordField>* fields = binder.fields_of(type);
+  const Binder::Nesting nesting = binder.enter_expression();
+  return fields == nullptr ? types::type_info(type).category == types::Category::kDateTime
+                           : std::ranges::any_of(*fields, [&](const RecordField& field) {
+                               return has_times(binder, field.type.id);
+                             });
+}
+
+// The literal as text that means the same in every session. Refuses a bad one even if no row will
+// need it.
+ExprPtr fix_row_literal(Binder& binder, const ExprPtr& literal, Type type) {
+  const bound::Constant& written = *literal->as<bound::Constant>();
+  if (!written.is_stored && binder.session.host != nullptr) {
+    if (const Value value = read_in_session(binder, written, type); has_times(binder, type.id)) {
+      const std::string text = types::to_text(value, type.id, {.host = binder.session.host});
+      binder.statement.reads_session = true;
+      if (binder.recording != nullptr) {
+        record_literal(binder, literal, text, type);
+      }
+      return binder.text_constant(text);
+    }
+  }
+  return make_expr(literal->node, TypeId::kText);
 }
 
 ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
@@ -112,8 +151,7 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     return read_enum(binder, literal, text, type);
   }
   if (types::holds_rows(type.id)) {  // Its fields are read by the catalog that it runs with.
-    check_row_literal(binder, *literal->as<bound::Constant>(), type);
-    const ExprPtr kept = make_expr(literal->node, TypeId::kText);
+    const ExprPtr kept = fix_row_literal(binder, literal, type);
     return apply_cast(*types::find_cast(kept->type, type, CastContext::kExplicit), kept, type);
   }
   const bool names_objects = is_object_literal(type.id);
@@ -157,8 +195,62 @@ ExprPtr call_resolved(Binder& binder, const types::Resolution& resolution, ExprL
   return make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
 }
 
+bool is_row_constructor(const ExprPtr& expr) {
+  const auto* call = expr->as<bound::Call>();
+  return call != nullptr && call->function == &syntax_functions().row &&
+         expr->type.id == TypeId::kRecord;
+}
+
+ExprPtr settle_field(Binder& binder, const ExprPtr& field, Type to) {
+  const auto untyped = binder.untyped_fields.extract(field);
+  if (untyped.empty()) {
+    return field;
+  }
+  // Release 0.4.0 stored these as they were written, for each session to read.
+  const auto* literal = untyped.mapped()->as<bound::Constant>();
+  const bool is_read_late = literal != nullptr && literal->is_stored && !literal->value.is_null() &&
+                            depends_on_session(literal->value.as_bytes(), to.id);
+  return coerce(binder, is_read_late ? field : untyped.mapped(),
+                to.id == TypeId::kInterval ? to.base() : to.id, CastContext::kExplicit);
+}
+
+// Gives the untyped fields of a ROW(...) the types that they have in `model`. With `widens`, so do
+// those that have an implicit cast.
+ExprPtr settle_fields(Binder& binder, const ExprPtr& row, Type model, bool widens) {
+  const std::vector<RecordField>* shape =
+      is_row_constructor(row) ? binder.fields_of(model) : nullptr;
+  if (shape == nullptr || shape->size() != row->args.size() / 2) {
+    return row;
+  }
+  std::vector<NamedValue> fields = record_fields(binder, row);
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    const Type type = (*shape)[i].type;
+    ExprPtr& field = fields[i].expr;
+    field = settle_fields(binder, settle_field(binder, field, type), type, widens);
+    if (widens && !types::is_record(type.id) &&
+        types::can_cast(field->type.id, type.id, CastContext::kImplicit)) {
+      field = coerce(binder, field, type.id);
+    }
+  }
+  return make_record(binder, fields);
+}
+
+void require_comparable(Binder& binder, Type left, Type right) {
+  const std::vector<RecordField>* ours = binder.fields_of(left);
+  const std::vector<RecordField>* theirs = binder.fields_of(right);
+  if (ours == nullptr || theirs == nullptr || left.base() == right.base()) {
+    return;
+  }
+  types::require_as_many_fields(ours->size(), theirs->size());
+  for (std::size_t i = 0; i < ours->size(); ++i) {
+    const Binder::Nesting nesting = binder.enter_expression();
+    types::require_like_fields((*ours)[i].type.id, (*theirs)[i].type.id, i);
+    require_comparable(binder, (*ours)[i].type, (*theirs)[i].type);
+  }
+}
+
 ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
-  const Type from = expr->type;
+  const Type from = expr->type.base();
   const bool keeps_modifier = how != CastContext::kExplicit || to.id == TypeId::kRecord;
   if (from == to || (from.id == to.id && to.typmod < 0 && keeps_modifier)) {
     return expr;
@@ -172,8 +264,9 @@ ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   if (types::is_record(from.id) && to.id == TypeId::kRecord) {
     return relabel(expr, to);
   }
-  const auto plan = types::find_cast(from, to, how);
-  return plan ? apply_cast(*plan, expr, to) : nullptr;
+  const auto plan = types::find_cast(
+      from, to, is_row_of_partition(from.id, to.id, binder.catalog) ? CastContext::kExplicit : how);
+  return plan ? apply_cast(*plan, settle_fields(binder, expr, to, false), to) : nullptr;
 }
 
 // Operands are cast before the expression that holds them, so theirs are in its text already.
@@ -198,11 +291,22 @@ void show_cast(Recording& recording, const ExprPtr& expr, TypeId to) {
 }  // namespace
 
 ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
-  ExprPtr result = convert(binder, expr, {to.id, to.typmod}, how);
+  // An array's own modifier is applied afterwards, but its elements' domain has one to read them
+  // by.
+  const bool reads_intervals = to.has_domain() && expr->type.id == TypeId::kUnknown &&
+                               expr->as<bound::Constant>() &&
+                               types::element_of(to.id) == TypeId::kInterval;
+  ExprPtr result = reads_intervals ? read_literal(binder, expr, to.base())
+                                   : convert(binder, expr, to.base(), how);
   if (result && binder.recording != nullptr && how != CastContext::kExplicit) {
     show_cast(*binder.recording, expr, to.id);
   }
-  return result;
+  if (!result || result->type.domain == to.domain) {
+    return result;
+  }
+  return to.has_domain() ? make_expr(bound::Call{domain_check(binder)}, to, {result})
+         : how == CastContext::kExplicit ? relabel(result, result->type.base())
+                                         : result;
 }
 
 ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
@@ -211,14 +315,6 @@ ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   }
   throw SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", type_name(expr->type),
                  type_name(to));
-}
-
-ExprPtr into_domain(Binder& binder, const ExprPtr& value, Type to) {
-  if (to.has_domain()) {
-    return make_expr(bound::Call{binder.catalog.functions().overloads("baton_in_domain").front()},
-                     to, {value});
-  }
-  return value->type.has_domain() ? relabel(value, to) : value;
 }
 
 ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to,
@@ -233,11 +329,21 @@ ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to,
 ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
                          std::string_view what) {
   if (ExprPtr result = try_coerce(binder, expr, column.type, CastContext::kAssignment)) {
-    return result;
+    return !column.type.has_domain() || is_known_to_fit(binder, *result)
+               ? result
+               : make_expr(bound::Call{domain_check(binder)}, column.type, {result});
   }
   throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but {} is of type {}",
                  column.name, type_name(column.type), what, type_name(expr->type))
       .with_hint("You will need to rewrite or cast the expression.");
+}
+
+void match_records(Binder& binder, ExprPtr& left, ExprPtr& right) {
+  if (types::is_record(left->type.id) && types::is_record(right->type.id)) {
+    right = settle_fields(binder, right, left->type, true);
+    left = settle_fields(binder, left, right->type, true);
+    require_comparable(binder, left->type, right->type);
+  }
 }
 
 ExprPtr settle_type(Binder& binder, const ExprPtr& expr) {
@@ -259,12 +365,13 @@ ExprPtr settle_literal(Binder& binder, const ExprPtr& expr) {
 
 Type common_type(const ExprList& exprs, std::string_view construct) {
   const Type first = exprs.front()->type;
-  if (first.id != TypeId::kUnknown &&
-      std::ranges::all_of(exprs, [&](const ExprPtr& expr) { return expr->type == first; })) {
+  if (first.id != TypeId::kUnknown && std::ranges::all_of(exprs, [&](const ExprPtr& expr) {
+        return expr->type.base() == first.base();
+      })) {
     const auto shares_domain = [&](const ExprPtr& expr) {
       return expr->type.domain == first.domain;
     };
-    return std::ranges::all_of(exprs, shares_domain) ? first : Type(first.id, first.typmod);
+    return std::ranges::all_of(exprs, shares_domain) ? first : first.base();
   }
   return types::common_type(types_of(exprs), construct);
 }
@@ -326,6 +433,9 @@ ExprPtr coerce_operand(Binder& binder, const ExprPtr& expr, TypeId to,
 
 void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args) {
   const std::vector<TypeId>& declared = resolution.function->params;
+  if (resolution.function->comparison != types::Comparison::kNone) {
+    match_records(binder, args[0], args[1]);
+  }
   for (std::size_t i = 0; i < args.size(); ++i) {
     const bool takes_anything = declared[std::min(i, declared.size() - 1)] == TypeId::kAny;
     args[i] = takes_anything

@@ -9,7 +9,7 @@
 
 namespace baton::sql::binding {
 
-// Null if `how` does not allow the cast.
+// Null if `how` does not allow the cast. It checks a domain that the value does not have yet.
 ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how);
 ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to,
                CastContext how = CastContext::kImplicit);
@@ -17,9 +17,14 @@ ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to,
 // For the argument of a construct, such as WHERE or LIMIT, that takes one type.
 ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to, std::string_view construct);
 
+// It also checks a value that has the domain but may be older than one of its rules.
 // `what` is "expression" or "default expression".
 ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
                          std::string_view what = "expression");
+
+// Readies two values for being compared. If they are records, a ROW(...) takes the other's types
+// where it can, and fields that stay unlike get 42804.
+void match_records(Binder& binder, ExprPtr& left, ExprPtr& right);
 
 // Makes an unknown literal or parameter text.
 ExprPtr settle_type(Binder& binder, const ExprPtr& expr);
@@ -44,8 +49,5 @@ ExprPtr coerce_operand(Binder& binder, const ExprPtr& expr, TypeId to,
 void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprList& args);
 ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args);
 ExprPtr call_scalar(Binder& binder, std::string_view name, ExprList args);
-
-// Ends an explicit cast, whose value already has the base type of `to`.
-ExprPtr into_domain(Binder& binder, const ExprPtr& value, Type to);
 
 }  // namespace baton::sql::binding

@@ -384,12 +384,13 @@ ExprPtr bind_node(Scope& scope, const ast::Subquery& subquery) {
 ExprPtr null_if_equal(Binder& binder, const ExprPtr& left, const ExprPtr& right) {
   // The result has the type that = takes, but PostgreSQL compares dates and times without a cast.
   const bool keeps_type = types::type_info(left->type.id).category == types::Category::kDateTime ||
-                          left->type.id == TypeId::kFloat4;
+                          left->type.id == TypeId::kFloat4 || types::is_row_type(left->type.id);
   SharedOperands operands(binder);
   const ExprPtr value =
       operands.share(keeps_type ? left : compare(binder, "=", left, right)->args[0]);
+  const ExprPtr plain = coerce(binder, value, value->type.base(), CastContext::kExplicit);
   return operands.finish(
-      if_else(compare(binder, "=", value, right), null_constant(value->type), value));
+      if_else(compare(binder, "=", value, right), null_constant(plain->type), plain));
 }
 
 ExprPtr bind_row_subquery(Scope& scope, const ast::Query& query) {

@@ -90,6 +90,11 @@ using Steps = std::span<const ast::Expr* const>;
 
 ExprPtr with_part(Scope& scope, const ExprPtr& whole, Steps steps, const ExprPtr& value);
 
+ExprPtr with_checked_part(Scope& scope, const ExprPtr& whole, Steps steps, const ExprPtr& value) {
+  return coerce_to_column(scope.binder, with_part(scope, whole, steps, value),
+                          {.type = whole->type});
+}
+
 ExprPtr with_field(Scope& scope, const ExprPtr& record, Steps steps, const ExprPtr& value) {
   Binder& binder = scope.binder;
   const std::string& name = steps.front()->as<ast::FieldSelection>()->name;
@@ -99,13 +104,13 @@ ExprPtr with_field(Scope& scope, const ExprPtr& record, Steps steps, const ExprP
                    type_name(record->type));
   }
   const ExprPtr part =
-      with_part(scope, select_field(binder, record, name), steps.subspan(1), value);
+      with_checked_part(scope, select_field(binder, record, name), steps.subspan(1), value);
   std::vector<NamedValue> fields = record_fields(binder, record);
   for (NamedValue& field : fields) {
     field.expr = null_constant(field.expr->type);
   }
   const auto index = std::ranges::find(fields, name, &NamedValue::name) - fields.begin();
-  return make_expr(bound::Call{&syntax_functions().with_field}, record->type,
+  return make_expr(bound::Call{&syntax_functions().with_field}, record->type.base(),
                    {record, part, int_constant(index), make_record(binder, fields)});
 }
 
@@ -125,7 +130,8 @@ ExprPtr with_subscripted(Scope& scope, const ExprPtr& whole, Steps steps, const 
       }
       args.push_back(coerce(scope.binder, key, TypeId::kText, CastContext::kExplicit));
     }
-    return make_expr(bound::Call{&syntax_functions().with_member}, whole->type, std::move(args));
+    return make_expr(bound::Call{&syntax_functions().with_member}, whole->type.base(),
+                     std::move(args));
   }
   require_array(whole, subscripts);
   for (const ast::Subscript* step : subscripts) {
@@ -133,24 +139,26 @@ ExprPtr with_subscripted(Scope& scope, const ExprPtr& whole, Steps steps, const 
                                : bind_position(scope, *step->upper));
   }
   const ExprPtr element = make_expr(bound::Call{&syntax_functions().element},
-                                    {types::element_of(whole->type.id), whole->type.typmod}, args);
-  args.insert(args.begin() + 1, with_part(scope, element, steps, value));
-  return make_expr(bound::Call{&syntax_functions().with_element}, whole->type, std::move(args));
+                                    types::element_type_of(whole->type), args);
+  args.insert(args.begin() + 1, with_checked_part(scope, element, steps, value));
+  return make_expr(bound::Call{&syntax_functions().with_element}, whole->type.base(),
+                   std::move(args));
 }
 
 // The whole is read twice, and may itself be the result of an assignment, so it gets a name.
+// The result has the base type, since the whole's own domain waits for the last assignment.
 ExprPtr with_part(Scope& scope, const ExprPtr& whole, Steps steps, const ExprPtr& value) {
   Binder& binder = scope.binder;
   if (steps.empty()) {
-    const ExprPtr cast = try_coerce(binder, value, whole->type, CastContext::kAssignment);
-    return cast ? into_domain(binder, cast, whole->type)
+    const ExprPtr cast = try_coerce(binder, value, whole->type.base(), CastContext::kAssignment);
+    return cast ? cast
                 : throw SqlError(sqlstate::kDatatypeMismatch,
                                  "the assigned part is of type {} but expression is of type {}",
                                  type_name(whole->type), type_name(value->type));
   }
   const ColumnId name = binder.new_column(whole->type);
   const auto change = steps.front()->as<ast::Subscript>() ? with_subscripted : with_field;
-  return make_expr(bound::Let{name}, whole->type,
+  return make_expr(bound::Let{name}, whole->type.base(),
                    {whole, change(scope, binder.reference(name), steps, value)});
 }
 
@@ -230,8 +238,8 @@ ExprPtr bind_node(Scope& scope, const ast::Subscript& subscript) {
   for (const ast::Subscript* step : steps) {
     args.push_back(bind_position(scope, *step->upper));
   }
-  return make_expr(bound::Call{&syntax_functions().element},
-                   {types::element_of(array->type.id), array->type.typmod}, std::move(args));
+  return make_expr(bound::Call{&syntax_functions().element}, types::element_type_of(array->type),
+                   std::move(args));
 }
 
 ExprList bind_row_fields(Scope& scope, const ast::RowConstructor& row) {
@@ -287,7 +295,13 @@ ExprPtr make_record(Binder& binder, const std::vector<NamedValue>& fields) {
   std::vector<RecordField> shape;
   for (const NamedValue& field : fields) {
     args.push_back(binder.text_constant(field.name));
-    args.push_back(settle_literal(binder, field.expr));
+    if (field.expr->type.id == TypeId::kUnknown) {
+      args.push_back(field.expr->as<bound::Parameter>() ? null_constant(TypeId::kText)
+                                                        : settle_type(binder, field.expr));
+      binder.untyped_fields[args.back()] = field.expr;
+    } else {
+      args.push_back(field.expr);
+    }
     shape.push_back({field.name, args.back()->type});
   }
   return make_expr(bound::Call{&syntax_functions().row}, binder.record_type(std::move(shape)),

@@ -53,9 +53,11 @@ ExprPtr cast_for_use(Binder& binder, const ExprPtr& value, ExpressionUse use,
     return settle_type(binder, value);
   }
   if (use == ExpressionUse::kDefault || use == ExpressionUse::kGeneration) {
-    return coerce_to_column(binder, value, *target, "default expression");
+    return coerce_to_column(binder, value, {.name = target->name, .type = target->type.base()},
+                            "default expression");
   }
-  if (ExprPtr cast = try_coerce(binder, value, target->type, types::CastContext::kAssignment)) {
+  if (ExprPtr cast =
+          try_coerce(binder, value, target->type.base(), types::CastContext::kAssignment)) {
     return cast;
   }
   throw SqlError(sqlstate::kDatatypeMismatch,
@@ -140,8 +142,8 @@ bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table
   Binder binder({catalog, {}, any_session});
   ExprPtr value = binder.in_stored_text([&] {
     return coerce(binder,
-                  bind_over_row(binder, *parse_expression(sql), table, "stored expressions"), type,
-                  types::CastContext::kAssignment);
+                  bind_over_row(binder, *parse_expression(sql), table, "stored expressions"),
+                  type.base(), types::CastContext::kAssignment);
   });
   return {std::move(value), std::move(binder.statement.arena)};
 }

@@ -28,8 +28,8 @@ class Comparer {
     if (left == right || !left || !right) {
       return left == right;
     }
-    if (left->node.index() != right->node.index() || left->type != right->type ||
-        !same_node(*left, *right)) {
+    if (left->node.index() != right->node.index() || left->type.base() != right->type.base() ||
+        (left->as<bound::Call>() && left->type != right->type) || !same_node(*left, *right)) {
       return false;
     }
     if (const auto* subquery = left->as<bound::Subquery>(); subquery && subquery->wording != 0) {

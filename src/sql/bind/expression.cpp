@@ -167,16 +167,15 @@ ExprPtr bind_cast(Scope& scope, const ast::Expr& expr) {
   const Type type = bind_type(binder, cast.type);
   if (const auto* array = cast.argument->as<ast::ArrayConstructor>();
       array && types::is_array(type.id)) {
-    return into_domain(binder, bind_array_as(scope, *array, type), type);
+    return coerce(binder, bind_array_as(scope, *array, type.base()), type, CastContext::kExplicit);
   }
   const ExprPtr value = bind_expr(scope, *cast.argument);
   if (Recording* recording = scope.binder.recording;
       recording && type.typmod < 0 && !type.has_domain() && recording->literals.contains(value)) {
     recording->literals[value] = &expr;  // The fixed literal brings its own cast.
   }
-  return located(value->type.id == TypeId::kUnknown ? cast.argument->offset : -1, [&] {
-    return into_domain(binder, coerce(binder, value, type, CastContext::kExplicit), type);
-  });
+  return located(value->type.id == TypeId::kUnknown ? cast.argument->offset : -1,
+                 [&] { return coerce(binder, value, type, CastContext::kExplicit); });
 }
 
 // The parser lets through only collations that order by bytes, as all text here does.

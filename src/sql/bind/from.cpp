@@ -281,10 +281,10 @@ class FromBinder {
     return query.rel;
   }
 
-  // Adds the call and its columns. A column of no name of its own gets `name`. Returns whether it
-  // gives rows, and not single values.
-  bool add_call(const ast::Expr& syntax, std::string_view name, bound::ExpandSets& expand,
-                std::vector<NamedValue>& columns) {
+  // Adds the call and its columns. A column of no name of its own gets `name`. Returns the type of
+  // its rows, or none if it gives single values.
+  TypeId add_call(const ast::Expr& syntax, std::string_view name, bound::ExpandSets& expand,
+                  std::vector<NamedValue>& columns) {
     ExprPtr value = settle_type(binder_, bind_in_clause(scope_, syntax, kFromFunction));
     const std::vector<PendingSet> sets = std::exchange(scope_.sets, {});
     const auto* call = syntax.as<ast::FunctionCall>();
@@ -302,6 +302,9 @@ class FromBinder {
     std::vector<RecordField> fields = !sets.empty()      ? sets.front().columns
                                       : shape != nullptr ? *shape
                                                          : std::vector<RecordField>();
+    // unnest() of an array of rows gives each as one value, which FROM takes apart.
+    const bool spreads = fields.empty() && types::is_row_type(value->type.id);
+    const TypeId row_type = shape != nullptr ? value->type.id : TypeId::kInvalid;
     if (fields.empty()) {
       fields = {{is_users && !scope_.last_call.second.empty() ? scope_.last_call.second : name,
                  value->type}};
@@ -316,24 +319,12 @@ class FromBinder {
       }
       columns.push_back({fields[i].name, binder_.reference(set.columns[i])});
     }
-    return shape != nullptr;
-  }
-
-  // unnest() of an array of rows gives each as one value, which FROM takes apart.
-  RelPtr spread_rows(RelPtr rel, std::vector<NamedValue>& columns, std::size_t count) {
-    ColumnMaker maker(binder_);
-    std::vector<NamedValue> spread;
-    for (const NamedValue& column : columns) {
-      if (&column >= columns.data() + count || !types::is_row_type(column.expr->type.id)) {
-        spread.push_back(column);
-        continue;
-      }
-      for (const NamedValue& field : record_fields(binder_, column.expr)) {
-        spread.push_back({field.name, maker.reference_for(field.expr, field.name)});
-      }
+    if (spreads) {
+      const ExprPtr whole = columns.back().expr;
+      columns.pop_back();
+      std::ranges::move(record_fields(binder_, whole), std::back_inserter(columns));
     }
-    columns = std::move(spread);
-    return maker.compute(std::move(rel));
+    return row_type;
   }
 
   // unnest(a, b) stands for ROWS FROM (unnest(a), unnest(b)).
@@ -357,13 +348,14 @@ class FromBinder {
 
   RelPtr bind_item(const ast::FromFunctions& functions, const ast::FromItem& item) {
     const auto* first = functions.calls.front()->as<ast::FunctionCall>();
+    std::vector<Type> listed;  // The function is told neither their modifiers nor their domains.
     if (!item.alias.column_types.empty() && first != nullptr && functions.calls.size() == 1 &&
         !find_routines(first->name, binder_.catalog, binder_.search_path).empty()) {
       scope_.listed_for = first;
       scope_.listed_columns.clear();
       for (const ast::TypeName& type : item.alias.column_types) {
-        scope_.listed_columns.push_back(
-            {item.alias.columns[scope_.listed_columns.size()], bind_type(binder_, type)});
+        scope_.listed_columns.push_back({item.alias.columns[scope_.listed_columns.size()],
+                                         listed.emplace_back(bind_type(binder_, type)).id});
       }
     } else if (!item.alias.column_types.empty()) {
       const BoundQuery rows = bind_json_records(scope_, functions, item.alias);
@@ -374,26 +366,31 @@ class FromBinder {
     const bool alias_names_column = calls.size() == 1 && !item.alias.name.empty();
     bound::ExpandSets expand{.input = one_empty_row(), .is_in_from = true};
     std::vector<NamedValue> columns;
-    bool gives_rows = false;
+    TypeId row_type = TypeId::kInvalid;
     for (const ast::ExprPtr& call : calls) {
-      gives_rows |= add_call(
+      row_type = add_call(
           *call,
           alias_names_column ? item.alias.name : binder_.statement.arena.copy(name_of(*call)),
           expand, columns);
     }
-    const std::size_t from_calls = columns.size();
-    const bool spreads = std::ranges::any_of(
-        columns, [](const NamedValue& each) { return types::is_row_type(each.expr->type.id); });
+    ColumnMaker maker(binder_);
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      ExprPtr& value = columns[i].expr;
+      value = maker.reference_for(
+          i < listed.size() ? coerce(binder_, value, listed[i], CastContext::kAssignment) : value,
+          columns[i].name);
+    }
     if (functions.with_ordinality) {
       expand.ordinality = binder_.new_column(TypeId::kInt8, "ordinality");
       columns.push_back({"ordinality", binder_.reference(*expand.ordinality)});
     }
-    RelPtr rel = make_rel(std::move(expand));
-    if (spreads) {
-      rel = spread_rows(std::move(rel), columns, from_calls);
+    RelPtr rel = maker.compute(make_rel(std::move(expand)));
+    RangeEntry& entry =
+        add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), columns, item.alias);
+    entry.scalar = columns.size() == 1 && row_type == TypeId::kInvalid;
+    if (calls.size() == 1 && !functions.with_ordinality && types::is_row_type(row_type)) {
+      entry.row_type = row_type;
     }
-    add_entry(EntryKind::kFunction, name_of(*functions.calls.front()), columns, item.alias).scalar =
-        columns.size() == 1 && !gives_rows;
     if (binder_.recording != nullptr) {
       record_names(functions, item.alias, scope_.entries.back());
     }

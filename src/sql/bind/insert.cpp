@@ -8,6 +8,7 @@
 #include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/names.h"
 #include "sql/bind/query.h"
 #include "sql/bind/row_security.h"
 #include "sql/parse/parse.h"
@@ -41,10 +42,24 @@ class RowBinder {
            query.locking.empty();
   }
 
-  static bool is_star(const ast::ExprPtr& cell) {
-    const auto* column = cell->as<ast::ColumnRef>();
-    const auto* field = cell->as<ast::FieldSelection>();
-    return (column != nullptr && column->star) || (field != nullptr && field->name.empty());
+  struct Cell {
+    const ast::Expr* written;
+    ExprPtr bound;  // If it is one of the values that a star stands for.
+  };
+
+  std::vector<Cell> cells_of(const ast::ExprList& row) {
+    std::vector<Cell> cells;
+    cells.reserve(row.size());
+    for (const ast::ExprPtr& written : row) {
+      if (const auto expanded = expand_star(scope_, *written)) {
+        for (const NamedValue& value : *expanded) {
+          cells.push_back({written.get(), value.expr});
+        }
+      } else {
+        cells.push_back({written.get()});
+      }
+    }
+    return cells;
   }
 
   // Without a list of columns, a short row fills the first ones.
@@ -94,25 +109,23 @@ class RowBinder {
            insert_.overriding != Overriding::kUserValue;
   }
 
-  ExprPtr bind_cell(const ast::Expr& cell, const catalog::Column& column) {
-    ExprPtr value = bind_column_value(scope_, cell, column);
-    return cell.as<ast::Default>() || takes_value(column) ? value : default_value(binder_, column);
+  ExprPtr bind_cell(const Cell& cell, const catalog::Column& column) {
+    ExprPtr value = cell.bound ? coerce_to_column(binder_, cell.bound, column)
+                               : bind_column_value(scope_, *cell.written, column);
+    return cell.written->as<ast::Default>() || takes_value(column) ? value
+                                                                   : default_value(binder_, column);
   }
 
   RelPtr bind_values(const ast::Values& values) {
     const Override in_values(scope_.clause,
                              Clause{.name = "VALUES", .sets = values.rows.size() == 1});
-    if (values.rows.size() == 1 && std::ranges::any_of(values.rows.front(), is_star)) {
-      give(bind_row_fields(scope_, {values.rows.front()}));
-      return expand_sets(one_empty_row(), scope_.sets);
-    }
-    const std::vector<catalog::ColumnPosition> positions =
-        target_columns(values.rows.front().size());
+    std::vector<Cell> row = cells_of(values.rows.front());
+    const std::vector<catalog::ColumnPosition> positions = target_columns(row.size());
     given_.reserve(positions.size());
     if (values.rows.size() == 1) {
-      for (const ast::ExprPtr& cell : values.rows.front()) {
+      for (const Cell& cell : row) {
         const catalog::ColumnPosition position = positions[given_.size()];
-        given_.push_back({position, bind_cell(*cell, table_.columns[position])});
+        given_.push_back({position, bind_cell(cell, table_.columns[position])});
       }
       return expand_sets(one_empty_row(), scope_.sets);
     }
@@ -123,11 +136,14 @@ class RowBinder {
       given_.push_back({position, binder_.reference(result.columns.back())});
     }
     result.rows.reserve(values.rows.size());
-    for (const ast::ExprList& row : values.rows) {
-      check_row_length(values, row);
+    for (const ast::ExprList& written : values.rows) {
+      if (!result.rows.empty()) {
+        row = cells_of(written);
+      }
+      check_row_length(written, row.size(), positions.size());
       ExprList& cells = result.rows.emplace_back(row.size());
       for (std::size_t i = 0; i < row.size(); ++i) {
-        cells[i] = bind_cell(*row[i], table_.columns[positions[i]]);
+        cells[i] = bind_cell(row[i], table_.columns[positions[i]]);
       }
     }
     return make_rel(std::move(result));
@@ -143,7 +159,10 @@ class RowBinder {
     const std::vector<catalog::ColumnPosition> positions = target_columns(values.size());
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const catalog::Column& column = table_.columns[positions[i]];
-      ExprPtr value = coerce_to_column(binder_, values[i], column);
+      // No validated rule covers a temporary table.
+      ExprPtr value = table_.is_temporary() && values[i]->type == column.type
+                          ? values[i]
+                          : coerce_to_column(binder_, values[i], column);
       if (takes_value(column)) {
         given_.push_back({positions[i], std::move(value)});
       }

@@ -49,6 +49,11 @@ ExprPtr read_field(Binder& binder, const ExprPtr& object, const std::string& key
       stays_json ? if_else(is_null(text), null_constant(object->type),
                            respelled(binder, call_operator(binder, "->", {object, name}), text))
                  : text;
+  if (type.id == TypeId::kInterval) {  // Its modifier says what a bare number counts.
+    const auto plan = types::find_cast(TypeId::kUnknown, type.base(), CastContext::kAssignment);
+    return coerce(binder, make_expr(bound::Call{plan->front().function}, type.base(), {text}),
+                  type);
+  }
   return coerce(binder, coerce(binder, source, type.id, CastContext::kExplicit), type,
                 CastContext::kAssignment);
 }

@@ -174,6 +174,7 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   refuse_row_in_stored_expression(user);
   std::vector<NamedValue> fields;
   fields.reserve(found.entry->columns.size());
+  const std::vector<RecordField>* named = user.binder.fields_of(found.entry->row_type);
   Recording* recording = user.binder.recording;
   const Override unrecorded(user.binder.recording,
                             recording && recording->follows_columns ? nullptr : recording);
@@ -182,6 +183,8 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
     fields.push_back(use_column(user, *found.owner, column, offset));
     if (const catalog::Table* table = found.entry->table) {
       fields.back().name = table->columns[column.origin.number - 1].name;  // Not its alias.
+    } else if (named != nullptr) {
+      fields.back().name = (*named)[fields.size() - 1].name;
     }
   }
   if (found.entry->scalar) {
@@ -191,6 +194,8 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   if (const catalog::Table* table = found.entry->table;
       table && table->oid >= catalog::kFirstUserOid) {
     row = make_expr(row->node, types::row_type_of(table->oid), row->args);
+  } else if (found.entry->row_type != TypeId::kInvalid) {
+    row = make_expr(row->node, found.entry->row_type, row->args);
   }
   return {found.entry->name, null_if_unmatched(user, found, std::move(row), offset)};
 }

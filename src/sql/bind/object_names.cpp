@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
+#include "sql/bind/routine_names.h"
 #include "types/io.h"
 
 namespace baton::sql {
@@ -108,17 +109,12 @@ types::Type resolve_type(const ast::TypeName& name, const catalog::Catalog& cata
   const bool built_in = name.name.schema.empty() && types::find_type(name.name.name) != nullptr;
   const types::TypeId user =
       built_in ? types::TypeId::kInvalid : find_enum_type(name.name, catalog, search_path);
-  if (const catalog::Table* domain = catalog.find_table(types::object_of(user));
-      domain != nullptr && domain->kind == catalog::TableKind::kDomain) {
-    types::Type type = domain->columns[0].type;
-    type.id = name.is_array ? types::array_of(type.id) : type.id;
-    type.domain =
-        types::with_modifiers(name.is_array ? types::array_of(user) : user, name.modifiers).id;
-    return type;
-  }
   return user == types::TypeId::kInvalid
              ? resolve_type(name)
-             : types::with_modifiers(name.is_array ? types::array_of(user) : user, name.modifiers);
+             : resolve_domain(types::with_modifiers(name.is_array ? types::array_of(user) : user,
+                                                    name.modifiers)
+                                  .id,
+                              catalog);
 }
 
 std::string without_database(std::string_view text, std::string_view database) {

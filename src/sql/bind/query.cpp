@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/bind/coerce.h"
+#include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/from.h"
@@ -111,13 +112,13 @@ BoundQuery bind_values(Scope& scope, const ast::Values& values) {
   bound::Values result;
   result.rows.reserve(values.rows.size());
   for (const ast::ExprList& row : values.rows) {
-    check_row_length(values, row);
-    result.rows.push_back(bind_exprs(scope, row));
+    result.rows.push_back(bind_row_fields(scope, {row}));
+    check_row_length(row, result.rows.back().size(), result.rows.front().size());
   }
   Binder& binder = scope.binder;
   std::vector<NamedValue> columns;
   ExprList cells(result.rows.size());
-  for (std::size_t i = 0; i < values.rows.front().size(); ++i) {
+  for (std::size_t i = 0; i < result.rows.front().size(); ++i) {
     std::ranges::transform(result.rows, cells.begin(), [&](const ExprList& row) { return row[i]; });
     const Type type = coerce_to_common_type(binder, cells, "VALUES");
     for (std::size_t row = 0; row < cells.size(); ++row) {
@@ -141,8 +142,12 @@ std::vector<NamedValue> match_columns(Binder& binder, const ast::SetOperation& o
   std::vector<NamedValue> columns;
   for (std::size_t i = 0; i < left.columns.size(); ++i) {
     ExprList pair{left.columns[i].expr, right.columns[i].expr};
+    const bool compares = !operation.all || operation.kind != ast::SetOperation::Kind::kUnion;
+    if (compares) {
+      match_records(binder, pair[0], pair[1]);
+    }
     const Type type = coerce_to_common_type(binder, pair, name);
-    if (!operation.all || operation.kind != ast::SetOperation::Kind::kUnion) {
+    if (compares) {
       require_equality(type);
     }
     left.columns[i].expr = pair[0];
@@ -322,8 +327,8 @@ std::vector<ColumnId> ids_of(const std::vector<NamedValue>& columns) {
   return ids;
 }
 
-void check_row_length(const ast::Values& values, const ast::ExprList& row) {
-  if (row.size() != values.rows.front().size()) {
+void check_row_length(const ast::ExprList& row, std::size_t length, std::size_t wanted) {
+  if (length != wanted) {
     throw SqlError(sqlstate::kSyntaxError, "VALUES lists must all be the same length")
         .at(row.front()->offset);
   }

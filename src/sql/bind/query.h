@@ -44,6 +44,6 @@ const CommonTable* find_common_table(Scope& scope, std::string_view name);
 std::vector<NamedValue> copy_columns(Binder& binder, const std::vector<NamedValue>& columns);
 std::vector<ColumnId> ids_of(const std::vector<NamedValue>& columns);
 
-void check_row_length(const ast::Values& values, const ast::ExprList& row);
+void check_row_length(const ast::ExprList& row, std::size_t length, std::size_t wanted);
 
 }  // namespace baton::sql::binding

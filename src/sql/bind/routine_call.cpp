@@ -27,16 +27,37 @@ struct Overload {
   std::vector<std::size_t> places;  // Among the passed parameters.
   bool gathers = false;             // The last parameter takes several arguments.
   bool is_ambiguous = false;
-  types::Function signature;
+  std::vector<Type> declared;
+  types::Function signature;  // As resolution sees those: with no domain, or as a partition's row.
 };
 
-TypeId gathered_type(TypeId array) {
-  return array == TypeId::kAnyArray             ? TypeId::kAnyElement
-         : array == TypeId::kAnyCompatibleArray ? TypeId::kAnyCompatible
-                                                : types::element_of(array);
+Type gathered_type(Type array) {
+  return array.id == TypeId::kAnyArray             ? TypeId::kAnyElement
+         : array.id == TypeId::kAnyCompatibleArray ? TypeId::kAnyCompatible
+                                                   : types::element_type_of(array);
 }
 
-std::optional<Overload> overload_for(const Routine& routine, const ast::FunctionCall& call) {
+bool is_exact(const Overload& overload, const ExprList& args) {
+  return std::ranges::equal(overload.declared, args, [](Type declared, const ExprPtr& arg) {
+    return declared.declared().id == arg->type.declared().id;
+  });
+}
+
+// Decides between those that resolution cannot tell apart. Short of an exact match, a parameter
+// that has a domain counts for nothing.
+auto closeness(const Overload& overload, const ExprList& args) {
+  int same = 0;
+  int preferred = 0;
+  for (std::size_t i = 0; i < args.size(); ++i) {
+    const TypeId declared = overload.declared[i].declared().id;
+    same += declared == args[i]->type.id ? 1 : 0;
+    preferred += types::type_info(declared).preferred ? 1 : 0;
+  }
+  return std::tuple(is_exact(overload, args), same, preferred);
+}
+
+std::optional<Overload> overload_for(const Binder& binder, const Routine& routine,
+                                     const ast::FunctionCall& call, const ExprList& args) {
   const std::vector<const RoutineParameter*> passed = routine.passed_parameters();
   const std::size_t count = call.arguments.size();
   const std::size_t positional = count - call.argument_names.size();
@@ -57,8 +78,13 @@ std::optional<Overload> overload_for(const Routine& routine, const ast::Function
     }
     given[place] = true;
     overload.places.push_back(place);
-    const TypeId type = passed[place]->type.id;
-    overload.signature.params.push_back(is_gathered ? gathered_type(type) : type);
+    const TypeId type =
+        overload.declared
+            .emplace_back(is_gathered ? gathered_type(passed[place]->type) : passed[place]->type)
+            .id;
+    const TypeId given = args[i]->type.id;
+    overload.signature.params.push_back(is_row_of_partition(given, type, binder.catalog) ? given
+                                                                                         : type);
   }
   for (std::size_t place = 0; place < passed.size(); ++place) {
     if (!given[place] && passed[place]->default_sql.empty()) {
@@ -70,11 +96,11 @@ std::optional<Overload> overload_for(const Routine& routine, const ast::Function
 
 // Of two that take the same types, the one earlier in the path hides the other, and in one schema a
 // plain one hides a variadic one.
-std::deque<Overload> overloads_for(std::span<const Routine* const> routines,
-                                   const ast::FunctionCall& call) {
+std::deque<Overload> overloads_for(const Binder& binder, std::span<const Routine* const> routines,
+                                   const ast::FunctionCall& call, const ExprList& args) {
   std::deque<Overload> overloads;
   for (const Routine* routine : routines) {
-    std::optional<Overload> next = overload_for(*routine, call);
+    std::optional<Overload> next = overload_for(binder, *routine, call, args);
     if (!next) {
       continue;
     }
@@ -82,6 +108,11 @@ std::deque<Overload> overloads_for(std::span<const Routine* const> routines,
                                         [](const Overload& each) { return each.signature.params; });
     if (same == overloads.end()) {
       overloads.push_back(*std::move(next));
+    } else if (same->declared != next->declared) {
+      same->is_ambiguous |= closeness(*next, args) == closeness(*same, args);
+      if (closeness(*next, args) > closeness(*same, args)) {
+        *same = *std::move(next);
+      }
     } else if (same->routine->schema == routine->schema && same->gathers == next->gathers) {
       same->is_ambiguous = true;
     } else if (same->routine->schema == routine->schema && same->gathers) {
@@ -93,7 +124,8 @@ std::deque<Overload> overloads_for(std::span<const Routine* const> routines,
 
 std::vector<const types::Function*> candidates_of(const Binder& binder,
                                                   const ast::FunctionCall& call,
-                                                  const std::deque<Overload>& overloads) {
+                                                  const std::deque<Overload>& overloads,
+                                                  const ExprList& args) {
   std::vector<const types::Function*> built_in;
   if (call.name.schema.empty() && call.argument_names.empty() && !call.variadic) {
     std::ranges::copy(binder.catalog.functions().overloads(call.name.name),
@@ -109,7 +141,9 @@ std::vector<const types::Function*> candidates_of(const Binder& binder,
         std::ranges::find(built_in, overload.signature.params, &types::Function::params);
     if (same == built_in.end()) {
       candidates.push_back(&overload.signature);
-    } else if (place_of(overload.routine->schema) < place_of(catalog::kSystemSchema)) {
+    } else if (std::ranges::any_of(overload.declared, &Type::has_domain)
+                   ? is_exact(overload, args)
+                   : place_of(overload.routine->schema) < place_of(catalog::kSystemSchema)) {
       *same = &overload.signature;
     }
   }
@@ -135,8 +169,9 @@ ExprList arrange_arguments(Binder& binder, const Overload& overload,
   ExprList gathered;
   for (std::size_t i = 0; i < args.size(); ++i) {
     const bool is_gathered = overload.gathers && overload.places[i] == passed.size() - 1;
-    (is_gathered ? gathered.emplace_back() : arranged[overload.places[i]]) =
-        coerce(binder, args[i], resolution.args[i]);
+    (is_gathered ? gathered.emplace_back() : arranged[overload.places[i]]) = coerce(
+        binder, args[i],
+        types::is_row_type(overload.declared[i].id) ? overload.declared[i].id : resolution.args[i]);
   }
   if (!gathered.empty()) {
     const Type type = types::array_of(gathered.front()->type.id);
@@ -151,8 +186,21 @@ ExprList arrange_arguments(Binder& binder, const Overload& overload,
   const types::Function* only = &signature;
   const types::Resolution whole =
       types::resolve_among({&only, 1}, overload.routine->name, types_of(arranged));
+  std::vector<Type> given;
   for (std::size_t place = 0; place < passed.size(); ++place) {
+    const std::size_t i = std::ranges::find(overload.places, place) - overload.places.begin();
+    const bool is_untyped =
+        (i < args.size() ? args[i] : arranged[place])->type.id == TypeId::kUnknown &&
+        (!overload.gathers || place != passed.size() - 1);
     arranged[place] = coerce(binder, arranged[place], whole.args[place]);
+    given.push_back(is_untyped ? TypeId::kUnknown : arranged[place]->type);
+  }
+  // The caller checks the domains, with its own rights.
+  for (std::size_t place = 0; place < passed.size(); ++place) {
+    if (passed[place]->is_input()) {
+      arranged[place] = coerce(binder, arranged[place],
+                               actual_type(passed[place]->type, *overload.routine, given));
+    }
   }
   return arranged;
 }
@@ -241,11 +289,11 @@ ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const Exp
   if (routines.empty() && !call.is_procedure) {
     return nullptr;
   }
-  const std::deque<Overload> overloads = overloads_for(routines, call);
+  const std::deque<Overload> overloads = overloads_for(binder, routines, call, args);
   const std::string name =
       call.name.schema.empty() ? call.name.name : call.name.schema + "." + call.name.name;
   const types::Resolution resolution =
-      types::resolve_among(candidates_of(binder, call, overloads), name, types_of(args));
+      types::resolve_among(candidates_of(binder, call, overloads, args), name, types_of(args));
   const auto chosen = std::ranges::find(overloads, resolution.function,
                                         [](const Overload& each) { return &each.signature; });
   if (call.is_procedure != (chosen != overloads.end() && chosen->routine->is_procedure)) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "catalog/named_objects.h"
+#include "catalog/partitions.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
 #include "types/io.h"
@@ -16,7 +17,7 @@ std::vector<types::TypeId> listed_types(const ast::RoutineName& name,
                                         catalog::SearchPath search_path) {
   std::vector<types::TypeId> listed;
   for (const ast::ParameterType& type : name.inputs.value_or(std::vector<ast::ParameterType>())) {
-    listed.push_back(resolve_parameter_type(type, catalog, search_path).id);
+    listed.push_back(resolve_parameter_type(type, catalog, search_path).declared().id);
   }
   return listed;
 }
@@ -71,7 +72,7 @@ const catalog::Routine* find_routine(const ast::RoutineName& name, const catalog
   const auto has_types = [&](const catalog::Routine& routine) {
     return routine.input_types() == wanted ||
            std::ranges::equal(routine.passed_parameters(), wanted, {},
-                              [](const auto* parameter) { return parameter->type.id; });
+                              [](const auto* parameter) { return parameter->type.declared().id; });
   };
   const catalog::Routine* found = nullptr;
   for (const catalog::Routine* routine : find_routines(name.name, catalog, search_path)) {
@@ -156,6 +157,26 @@ const catalog::Table* relation_of_type(types::TypeId type, const catalog::Catalo
   return types::holds_rows(type) ? catalog.find_table(types::object_of(type)) : nullptr;
 }
 
+types::Type resolve_domain(types::TypeId id, const catalog::Catalog& catalog) {
+  const catalog::Table* domain = relation_of_type(id, catalog);
+  if (domain == nullptr || domain->kind != catalog::TableKind::kDomain) {
+    return id;
+  }
+  types::Type type = domain->columns[0].type;
+  type.id = types::is_array(id) ? types::array_of(type.id) : type.id;
+  type.domain = id;
+  return type;
+}
+
+bool is_row_of_partition(types::TypeId row, types::TypeId of_table,
+                         const catalog::Catalog& catalog) {
+  const catalog::Table* table = types::is_row_type(row) ? relation_of_type(row, catalog) : nullptr;
+  return table != nullptr && row != of_table &&
+         std::ranges::any_of(catalog::lineage_of(catalog, *table), [&](const catalog::Table* each) {
+           return types::row_type_of(each->oid) == of_table;
+         });
+}
+
 types::RowShape row_shape_of(const catalog::Table& table) {
   types::RowShape shape;
   for (const catalog::ColumnPosition position : table.live_columns()) {
@@ -174,16 +195,27 @@ types::Type actual_type(types::Type declared, const catalog::Routine& routine,
   if (!types::is_polymorphic(declared.id)) {
     return declared;
   }
+  std::optional<types::Type> found;
   for (std::size_t i = 0;
        const catalog::RoutineParameter* parameter : routine.passed_parameters()) {
     const types::TypeId id = parameter->type.id;
-    const types::TypeId given = passed[i++].id;
-    if (types::is_polymorphic(id) && is_compatible(id) == is_compatible(declared.id)) {
-      const types::TypeId element = is_of_array(id) ? types::element_of(given) : given;
-      return is_of_array(declared.id) ? types::array_of(element) : element;
+    const types::Type given = passed[i++];
+    if (types::is_polymorphic(id) && is_compatible(id) == is_compatible(declared.id) &&
+        given.id != kUnknown) {
+      types::Type element = is_of_array(id) ? types::element_type_of(given) : given;
+      element.typmod = -1;
+      found = !found || found == element ? element : found->base();
     }
   }
-  throw SqlError(sqlstate::kDatatypeMismatch, "could not determine polymorphic type");
+  if (!found && !is_compatible(declared.id)) {
+    throw SqlError(sqlstate::kDatatypeMismatch, "could not determine polymorphic type");
+  }
+  types::Type type = found.value_or(kText);
+  if (is_of_array(declared.id)) {
+    type.id = types::array_of(type.id);
+    type.domain = type.has_domain() ? types::array_of(type.domain) : kInvalid;
+  }
+  return type;
 }
 
 }  // namespace baton::sql

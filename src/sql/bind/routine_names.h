@@ -38,10 +38,15 @@ types::Type type_of_column(const ast::Names& path, const catalog::Catalog& catal
 
 // The relation whose row type this is, or is an array of. Null if there is none.
 const catalog::Table* relation_of_type(types::TypeId type, const catalog::Catalog& catalog);
+bool is_row_of_partition(types::TypeId row, types::TypeId of_table,
+                         const catalog::Catalog& catalog);
 types::RowShape row_shape_of(const catalog::Table& table);
 
 // What a polymorphic parameter or result stands for, given the types that a call passes.
 types::Type actual_type(types::Type declared, const catalog::Routine& routine,
                         std::span<const types::Type> passed);
+
+// The type that an OID names. A domain's, or its array's, gives the base type with that domain.
+types::Type resolve_domain(types::TypeId id, const catalog::Catalog& catalog);
 
 }  // namespace baton::sql

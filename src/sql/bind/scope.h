@@ -40,6 +40,7 @@ struct RangeEntry {
   Kind kind = Kind::kTable;
   std::string_view name;
   const catalog::Table* table = nullptr;  // For kTable, which includes views.
+  TypeId row_type = TypeId::kInvalid;     // For kFunction, if its rows have a named type.
   bool aliased = false;
   std::vector<ScopeColumn> columns;
   std::optional<ScopeColumn> marker;  // Added by an outer join, if there is no other witness.

@@ -72,20 +72,9 @@ Value build_record(Row row) {
   return types::make_record(fields, row.call.arena());
 }
 
-// A function can make a record of a row type after changing that type.
-types::Field& field_of_type(std::span<types::Field> fields, std::size_t index,
-                            types::TypeId wanted) {
-  if (index >= fields.size() ||
-      (fields[index].type != wanted &&
-       !(types::is_record(fields[index].type) && types::is_record(wanted)))) {
-    throw SqlError(sqlstate::kDatatypeMismatch, "a record does not have the fields of its type");
-  }
-  return fields[index];
-}
-
 Value take_field(Row row) {
   std::vector<types::Field> fields = types::record_fields(row[0]);
-  return field_of_type(fields, row[1].as_int(), row.call.result_type.id).value;
+  return types::field_of_type(fields, row[1].as_int(), row.call.result_type.id).value;
 }
 
 std::vector<Value> assigned_subscripts(Row row, std::size_t first) {
@@ -112,7 +101,7 @@ Value put_member(Row row) {
 
 Value put_field(Row row) {
   std::vector<types::Field> fields = types::record_fields(row[0].is_null() ? row[3] : row[0]);
-  field_of_type(fields, row[2].as_int(), row.type(1).id).value = row[1];
+  types::field_of_type(fields, row[2].as_int(), row.type(1).id).value = row[1];
   return types::make_record(fields, row.call.arena());
 }
 

@@ -9,11 +9,19 @@ namespace {
 // It must take exactly those types. Gives its stored name and its result.
 std::pair<std::string, types::Type> find_step(Edit& edit, catalog::Routine& aggregate,
                                               const ast::QualifiedName& name,
-                                              const std::vector<types::TypeId>& inputs) {
+                                              const std::vector<types::Type>& inputs) {
   const CatalogPtr newest = edit.catalog();
-  for (const catalog::Routine* routine :
-       find_routines(name, *newest, edit.context().facts.search_path())) {
-    if (routine->input_types() == inputs && !routine->is_procedure && !routine->returns_set &&
+  const auto takes = [&](const catalog::Routine* routine, auto part) {
+    return std::ranges::equal(
+        routine->passed_parameters(), inputs, [&](auto* parameter, types::Type input) {
+          return std::invoke(part, parameter->type) == std::invoke(part, input);
+        });
+  };
+  auto routines = find_routines(name, *newest, edit.context().facts.search_path());
+  std::ranges::stable_partition(routines,
+                                [&](auto* each) { return takes(each, &types::Type::domain); });
+  for (const catalog::Routine* routine : routines) {
+    if (takes(routine, &types::Type::id) && !routine->is_procedure && !routine->returns_set &&
         !routine->aggregation) {
       edit.authority(*newest).require(*newest->find_schema(routine->schema), catalog::kUsage);
       aggregate.volatility = std::max(aggregate.volatility, routine->volatility);
@@ -21,8 +29,9 @@ std::pair<std::string, types::Type> find_step(Edit& edit, catalog::Routine& aggr
     }
   }
   for (const types::Function* function : newest->functions().overloads(name.name)) {
-    if (function->params == inputs && function->kind == types::FunctionKind::kScalar &&
-        !function->variadic && (name.schema.empty() || name.schema == "pg_catalog")) {
+    if (std::ranges::equal(function->params, inputs, {}, {}, &types::Type::id) &&
+        function->kind == types::FunctionKind::kScalar && !function->variadic &&
+        (name.schema.empty() || name.schema == "pg_catalog")) {
       return {name.name, function->result};
     }
   }
@@ -40,8 +49,10 @@ void define_aggregation(Edit& edit, catalog::Routine& aggregate,
       resolve_parameter_type(written.state, *edit.catalog(), edit.context().facts.search_path());
   parts.initial = written.initial;
   aggregate.volatility = 'i';
-  std::vector<types::TypeId> inputs = aggregate.input_types();
-  inputs.insert(inputs.begin(), parts.state.id);
+  std::vector inputs{parts.state};
+  for (const catalog::RoutineParameter* parameter : aggregate.passed_parameters()) {
+    inputs.push_back(parameter->type);
+  }
   std::tie(parts.transition, aggregate.result) =
       find_step(edit, aggregate, written.transition, inputs);
   if (aggregate.result.id != parts.state.id ||
@@ -52,7 +63,7 @@ void define_aggregation(Edit& edit, catalog::Routine& aggregate,
   }
   if (!written.final.name.empty()) {
     std::tie(parts.final, aggregate.result) =
-        find_step(edit, aggregate, written.final, {parts.state.id});
+        find_step(edit, aggregate, written.final, {parts.state});
   }
 }
 

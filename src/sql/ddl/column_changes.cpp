@@ -35,7 +35,7 @@ using types::TypeId;
 
 // Whether every stored value and key of one type is also the right one for the other.
 bool is_relabelling(Type from, Type to) {
-  if (from == to) {
+  if (from.base() == to.base()) {
     return true;
   }
   const auto is_string = [](Type type) {

@@ -114,7 +114,9 @@ void set_default(Edit& edit, Table& table, ColumnPosition position, const ast::E
   }
   clear_default(column);
   const ast::Literal* literal = expr != nullptr ? expr->as<ast::Literal>() : nullptr;
-  if (expr == nullptr || (literal != nullptr && literal->kind == ast::Literal::Kind::kNull)) {
+  // NULL is worth keeping only to override a domain's default.
+  if (expr == nullptr || (literal != nullptr && literal->kind == ast::Literal::Kind::kNull &&
+                          !types::is_row_type(column.type.domain))) {
     return;
   }
   ExpressionDefinition definition = edit.define(*expr, ExpressionUse::kDefault, table, &column);

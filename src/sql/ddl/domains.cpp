@@ -11,6 +11,7 @@
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
+#include "sql/parse/parse.h"
 #include "types/array.h"
 #include "types/record.h"
 
@@ -47,10 +48,8 @@ void fit_within(types::Value value, types::Type type, Oid domain, const catalog:
     shape.oid == domain ? void(types::fit_domain(value, type, context))
                         : fit(value, shape.columns[0].type);
   } else if (!value.is_null() && types::is_array(declared)) {
-    type.domain = type.has_domain() ? types::element_of(type.domain) : type.domain;
-    type.id = types::element_of(type.id);
     for (const types::Value element : types::Array::unpack(value).elements) {
-      fit(element, type);
+      fit(element, types::element_type_of(type));
     }
   } else if (!value.is_null()) {
     for (const types::Field& field : types::record_fields(value)) {
@@ -74,6 +73,21 @@ void validate_domain(Edit& edit, Oid domain, const Table& table, const std::set<
     for (RowCursor rows(view, table, {&position, 1}); rows.next();) {
       context.arena = &rows.arena();
       fit_within(rows.decode()[position], type, domain, *newest, context);
+    }
+  }
+}
+
+// A domain with no default of its own reads its base's, but must not follow a change to that.
+void pin_defaults_over(Edit& edit, const Table& base) {
+  std::set<Oid> users;
+  lock_users(edit, base.oid, users);
+  for (const Oid oid : users) {
+    if (Table user = edit.lock(oid).value();
+        user.kind == TableKind::kDomain && user.columns[0].default_sql.empty() &&
+        user.columns[0].type.domain == types::row_type_of(base.oid)) {
+      const std::string sql = catalog::default_of(user.columns[0], *edit.catalog());
+      set_default(edit, user, 0, parse_expression(sql.empty() ? "NULL" : sql).get());
+      edit.save(user);
     }
   }
 }
@@ -110,7 +124,8 @@ void alter_domain(Edit& edit, const ast::AlterDomain& statement) {
   }
   bool validates = false;
   if (const auto* given = std::get_if<alter::SetDefault>(&statement.action)) {
-    set_default(edit, domain, 0, given->value.get());
+    pin_defaults_over(edit, domain);
+    set_default(edit, domain, 0, (given->value ? given->value : parse_expression("NULL")).get());
   } else if (const auto* nulls = std::get_if<alter::SetNotNull>(&statement.action)) {
     validates = domain.columns[0].not_null = nulls->not_null;
   } else if (const auto* added = std::get_if<alter::AddConstraint>(&statement.action)) {

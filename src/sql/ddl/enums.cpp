@@ -374,7 +374,7 @@ void rely_on_objects(Edit& edit, const Table& table) {
   }
   const Table* saved = before->find_table(table.oid);
   const auto is_same_field = [](const Column& a, const Column& b) {
-    return a.name == b.name && a.type == b.type && a.type.domain == b.type.domain;
+    return a.name == b.name && a.type == b.type;
   };
   if (saved != nullptr && table.kind == TableKind::kComposite &&
       !std::ranges::equal(saved->columns, table.columns, is_same_field) &&

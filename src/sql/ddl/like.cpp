@@ -45,7 +45,7 @@ void expand(const catalog::Catalog& catalog, const Table& source, const ast::Lik
 
 ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column& column,
                                   const ast::Like& like) {
-  const ast::ExprPtr cast = parse_expression("NULL::" + types::format_type(column.type));
+  const ast::ExprPtr cast = parse_expression("NULL::" + types::format_type(column.type.declared()));
   ast::ColumnDefinition copy{
       .name = column.name, .type = cast->as<ast::Cast>()->type, .not_null = column.not_null};
   if (column.type.typmod < 0) {

@@ -25,7 +25,8 @@ void require_same_columns(const Table& before, const Table& after) {
     if (was.type != now.type) {
       throw SqlError(sqlstate::kInvalidTableDefinition,
                      "cannot change data type of view column \"{}\" from {} to {}", was.name,
-                     types::format_type(was.type), types::format_type(now.type));
+                     types::format_type(was.type.declared()),
+                     types::format_type(now.type.declared()));
     }
   }
 }

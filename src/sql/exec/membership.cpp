@@ -31,7 +31,9 @@ class Membership final : public Evaluator {
     }
     const bool lasts = state_.plan != nullptr && usage.free().empty() && !usage.is_volatile &&
                        usage.cte_scans.empty();
-    if (lasts && op.comparison == (all ? types::Comparison::kNe : types::Comparison::kEq) &&
+    // Only comparing shows that two records have unlike fields.
+    if (lasts && item_type_.id != types::TypeId::kRecord &&
+        op.comparison == (all ? types::Comparison::kNe : types::Comparison::kEq) &&
         (is_array || items_.size() >= kMinHashedItems)) {
       set_.emplace(std::span(&item_type_, 1));
     }

@@ -5,6 +5,7 @@
 #include "runtime/heap.h"
 #include "sql/exec/operator.h"
 #include "types/array.h"
+#include "types/record.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -58,6 +59,9 @@ class SetCall {
  public:
   SetCall(const bound::SetCall& call, const Scope& scope)
       : state_(scope.state), type_(call.call->type), starts_(call.columns.size()) {
+    for (const ColumnId column : call.columns) {
+      column_types_.push_back(state_.plan->statement.type_of(column).id);
+    }
     const auto* function = call.call->as<bound::Call>();
     if (function != nullptr && function->function->open != nullptr) {
       open_ = function->function->open;
@@ -111,15 +115,17 @@ class SetCall {
   void write_single_row(std::span<Value* const> columns, std::size_t row) const {
     const Value value = values_[0][0];
     const bool spreads = width() > 1 && !value.is_null();
-    const std::vector<types::Field> fields =
+    std::vector<types::Field> fields =
         spreads ? types::record_fields(value) : std::vector<types::Field>();
     for (std::size_t column = 0; column < width(); ++column) {
-      columns[column][row] = spreads ? fields.at(column).value : value;
+      columns[column][row] =
+          spreads ? types::field_of_type(fields, column, column_types_[column]).value : value;
     }
   }
 
   State& state_;
   types::Type type_;
+  std::vector<types::TypeId> column_types_;
   types::RowSourceOpener open_ = nullptr;
   std::vector<EvaluatorPtr> args_;
   std::vector<Argument> values_;

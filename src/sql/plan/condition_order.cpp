@@ -28,7 +28,7 @@ bool takes_any_value(const types::Function& function, const Expr& call) {
     const bool widens =
         types::is_integer(from) && (to == TypeId::kNumeric || to == TypeId::kFloat8);
     const bool is_text = to == TypeId::kText && category_of(from) == types::Category::kString;
-    return call.type == types::Type(to) &&
+    return call.type.base() == types::Type(to) &&
            (widens || is_text ||
             (!types::is_array(to) && &function == types::find_comparison_cast(from, to)));
   }

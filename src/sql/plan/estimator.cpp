@@ -206,7 +206,9 @@ const ColumnSample* Estimator::sample_of(const Expr& expr) {
     return nullptr;
   }
   const types::Type stored = facts->table->columns[facts->position].type;
-  if (!same_ordering(stored, expr.type) || types::find_ordering(stored.id) == nullptr) {
+  // A row type has an ordering even if a field has none, so sorting a sample could fail.
+  if (!same_ordering(stored, expr.type) || types::find_ordering(stored.id) == nullptr ||
+      types::holds_rows(stored.id)) {
     return nullptr;
   }
   if (!facts->sample) {

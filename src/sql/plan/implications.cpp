@@ -275,7 +275,7 @@ ExprPtr narrow_operand(const Expr& widened) {
   const auto* call = widened.as<bound::Call>();
   const bool widens =
       call != nullptr && call->function->kind == types::FunctionKind::kCast &&
-      widened.type == types::Type(widened.type.id) && !types::is_array(widened.type.id) &&
+      widened.type.typmod < 0 && !types::is_array(widened.type.id) &&
       types::find_comparison_cast(widened.args[0]->type.id, widened.type.id) != nullptr;
   return widens ? widened.args[0] : nullptr;
 }

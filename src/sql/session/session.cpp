@@ -13,6 +13,7 @@
 #include "sql/parse/replication_command.h"
 #include "sql/session/commands/replication.h"
 #include "sql/session/monitoring/slow_log.h"
+#include "types/record.h"
 
 namespace baton::sql {
 namespace {
@@ -352,7 +353,8 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
   types::Context context = env_.functions;
   context.arena = &portal.arena;
   for (std::size_t position = 0; position < types.size(); ++position) {
-    portal.parameters.push_back(read_parameter(parameters[position], types[position], context));
+    portal.parameters.push_back(types::fit_domain(
+        read_parameter(parameters[position], types[position], context), types[position], context));
   }
   // A named portal may be run much later, and must not see what is done meanwhile. And a reader
   // takes no lock, so only its view keeps the columns that its client is about to be told.

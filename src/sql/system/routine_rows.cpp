@@ -29,15 +29,15 @@ types::Value number_in(const std::string& text) {
 void set_parameters(RowBuilder& rows, const catalog::Routine& routine) {
   using Parameter = catalog::RoutineParameter;
   const std::vector<Parameter>& all = routine.parameters;
-  const auto type_of = [](const Parameter& each) { return raw(each.type.id); };
+  const auto type_of = [](const Parameter& each) { return raw(each.type.declared().id); };
   const auto variadic = std::ranges::find(all, Parameter::Mode::kVariadic, &Parameter::mode);
   std::vector<std::string> names(all.size());
   std::ranges::transform(all, names.begin(), &Parameter::name);
   rows.set(
       {{"pronargs", routine.input_types().size()},
        {"pronargdefaults", std::ssize(all) - std::ranges::count(all, "", &Parameter::default_sql)},
-       {"provariadic",
-        variadic != all.end() ? types::element_of(variadic->type.id) : types::TypeId{}},
+       {"provariadic", variadic != all.end() ? types::element_type_of(variadic->type).declared().id
+                                             : types::TypeId{}},
        {"proargtypes", rows.numbers(types::TypeId::kOid, 0, routine.input_types(),
                                     [](types::TypeId id) { return raw(id); })}});
   if (std::ranges::count(all, Parameter::Mode::kIn, &Parameter::mode) != std::ssize(all)) {

@@ -206,7 +206,7 @@ Value read_binary_array(std::string_view bytes, Type type, Context& context) {
   if (dimensions < 0 || flags > 1) {
     throw_invalid_binary("invalid array header");
   }
-  if (raw(array.element_type) >= kFirstEnumOid && object_of(type.id) != 0) {
+  if (raw(array.element_type) >= kFirstEnumOid && object_of(type.declared().id) != 0) {
     array.element_type = element_of(type.id);  // The data may come from another database.
   }
   if (array.element_type != element_of(type.id)) {
@@ -324,7 +324,9 @@ Value read_binary_record(std::string_view bytes, Type type, Context& context) {
   }
   std::vector<Value> values;
   for (const RowField& field : shape) {
-    if (TypeId{in.read<Oid>()} != field.type.id && object_of(field.type.id) == 0) {
+    if (const TypeId sent{in.read<Oid>()};
+        sent != field.type.id && object_of(field.type.id) == 0 &&
+        (!field.type.has_domain() || raw(sent) < kFirstEnumOid)) {
       throw SqlError(sqlstate::kDatatypeMismatch, "binary data has the wrong type for field \"{}\"",
                      field.name);
     }

@@ -25,13 +25,17 @@ class Populator {
     }
     const RowShape shape = find_row_shape(type, context_);
     const std::vector<Field> old = base.is_null() ? std::vector<Field>() : record_fields(base);
+    if (!base.is_null() && !has_shape(old, shape)) {
+      throw outdated_record();
+    }
     std::vector<Value> values;
     for (const RowField& field : shape) {
-      const Value kept = values.size() < old.size() ? old[values.size()].value : Value::null();
+      const Value kept = base.is_null() ? Value::null() : old[values.size()].value;
       json::Node* member = node.member(field.name);
-      values.push_back(fit_domain(
-          member != nullptr ? value(*member, {field.type.id, field.type.typmod}, kept) : kept,
-          field.type, context_));
+      values.push_back(member != nullptr ? fit_domain(value(*member, field.type.base(), kept),
+                                                      field.type, context_)
+                       : base.is_null()  ? fit_domain(kept, field.type, context_)
+                                         : kept);
     }
     return make_record(shape, values, *context_.arena);
   }
@@ -53,8 +57,7 @@ class Populator {
     } else {
       text = node.source;
     }
-    return convert_loosely(from_text(context_.arena->copy(text), type.id, context_), type.id, type,
-                           context_);
+    return from_text(context_.arena->copy(text), type, context_);
   }
 
   Value array(json::Node& node, Type type) {
@@ -81,7 +84,8 @@ void populate_records(const Call& call, Value* out) {
     out[row] = call.args[0][row];
     if (const Value text = call.args[1][row]; !text.is_null()) {
       json::Node object = json::parse(text.as_bytes());
-      out[row] = Populator(call.context).record(object, call.result_type.id, out[row]);
+      out[row] = fit_domain(Populator(call.context).record(object, call.result_type.id, out[row]),
+                            call.args[0].type, call.context);
     }
   }
 }
@@ -97,7 +101,8 @@ std::unique_ptr<RowSource> populate_set(const Call& call) {
   }
   auto rows = std::make_unique<RowList>();
   for (Populator populator(call.context); json::Node & object : list.children) {
-    rows->add(populator.record(object, call.args[0].type.id, call.args[0][0]));
+    rows->add(fit_domain(populator.record(object, call.args[0].type.id, call.args[0][0]),
+                         call.args[0].type, call.context));
   }
   return rows;
 }

@@ -82,7 +82,7 @@ void start(Environment& env, Portal& portal, const ast::Prepare& prepare) {
   types.reserve(prepare.parameter_types.size());
   env.use_transactions_catalog();
   for (const ast::TypeName& type : prepare.parameter_types) {
-    types.push_back(resolve_type(type, env.statement_catalog(), env.search_path()).id);
+    types.push_back(resolve_type(type, env.statement_catalog(), env.search_path()).declared().id);
   }
   PreparedPtr query = Prepared::of_query(portal.statement()->text(), prepare.query, types);
   query->share_memory_of(*portal.statement());

@@ -15,6 +15,7 @@
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
 #include "sql/session/old_releases/corrections.h"
+#include "sql/session/old_releases/lost_domains.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -301,6 +302,9 @@ std::vector<Oid> outdated_tables(const catalog::Catalog& catalog) {
 void upgrade_table(Oid table, const Context& context) {
   Edit edit(context);
   if (std::optional<Table> locked = edit.lock(table)) {
+    if (differs_in_domains(*locked, *edit.catalog())) {
+      take_domains_of_table(edit, *locked);
+    }
     // Or else a copy that cannot succeed would take their room each time.
     if (std::ranges::any_of(locked->columns, &Column::postponed)) {
       locked = TableUpgrade(edit, *std::move(locked)).rebuild_postponed_indexes();

@@ -8,6 +8,7 @@
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
 #include "sql/session/no_client.h"
+#include "sql/session/old_releases/lost_domains.h"
 #include "sql/session/old_releases/table_upgrade.h"
 
 namespace baton::sql {
@@ -64,9 +65,23 @@ void upgrade(Engine& engine, const catalog::Catalog& catalog,
   }
 }
 
+// No replica waits for this, since its primary may still run the release that lost them.
+void mend_domains(Engine& engine) {
+  const catalog::CatalogPtr catalog = published_catalog(engine);
+  const auto differs = [&](const catalog::Table& table) {
+    return ddl::differs_in_domains(table, *catalog);
+  };
+  if (const auto tables = ddl::relations_where(*catalog, differs); !tables.empty()) {
+    upgrade(engine, *catalog, tables);
+  }
+}
+
 }  // namespace
 
 void finish_upgrade(Engine& engine) {
+  if (engine.store.is_primary()) {
+    mend_domains(engine);
+  }
   for (bool is_first = true;; is_first = false) {
     const catalog::CatalogPtr catalog = published_catalog(engine);
     const std::vector<catalog::Oid> tables = ddl::outdated_tables(*catalog);
@@ -86,8 +101,15 @@ void finish_upgrade(Engine& engine) {
 void resume_upgrade(Engine& engine) {
   Duration pause = kFirstPauseBetweenTries;
   std::uint64_t enough_bytes = 0;
+  bool has_led = false;
   for (Deadline next_try = kNever;;
        runtime::sleep_for(kPauseBetweenLooks, runtime::Interruptible::kYes)) {
+    if (!engine.store.is_primary()) {
+      continue;
+    }
+    if (!std::exchange(has_led, true)) {
+      mend_domains(engine);
+    }
     const catalog::CatalogPtr catalog = published_catalog(engine);
     const std::vector<catalog::Oid> tables =
         ddl::relations_where(*catalog, catalog::has_postponed_parts);
@@ -95,7 +117,7 @@ void resume_upgrade(Engine& engine) {
       return;
     }
     const std::uint64_t room = free_bytes(engine);
-    if (engine.store.is_primary() && (room >= enough_bytes || Clock::now() >= next_try)) {
+    if (room >= enough_bytes || Clock::now() >= next_try) {
       upgrade(engine, *catalog, tables);
       // It never falls, since the room that a failed try gives back must not start another.
       enough_bytes = std::max({enough_bytes, room + room / 8, kKeptFreeBytes});

@@ -9,8 +9,8 @@ namespace baton::sql {
 // does the work, a table to a transaction, and a replica waits for it. Call it from a task.
 void finish_upgrade(Engine& engine);
 
-// After that, beside sessions: returns once no table has a postponed part. A primary tries those
-// again when it has more room, and otherwise ever more seldom.
+// After that, beside sessions: returns once this node leads and no table has a postponed part. It
+// tries those again when it has more room, and otherwise ever more seldom.
 void resume_upgrade(Engine& engine);
 
 }  // namespace baton::sql

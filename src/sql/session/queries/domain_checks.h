@@ -1,4 +1,5 @@
-// Runs domains' constraints, as the newest catalog has them.
+// Runs domains' constraints, as the statement's catalog has them. A writer whose catalog has older
+// rules than the newest gets 40001 (catalog::Session::lock_for_write).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,7 +21,7 @@ class DomainChecks {
   struct Compiled;
 
   std::shared_ptr<const Compiled> compiled(const catalog::Table& domain,
-                                           const catalog::Catalog& catalog);
+                                           const catalog::CatalogPtr& catalog);
 
   absl::flat_hash_map<catalog::Oid, std::shared_ptr<const Compiled>> compiled_;
 };

@@ -40,6 +40,8 @@ class Portal final : public exec::RowSource {
   // What its tag tells the client, and its rows if it has any.
   txn::Reveals reveals() const { return reveals_; }
 
+  const PlannedQueryPtr& planned() const { return planned_; }  // Null unless it runs a query.
+
   // Those that it has given, changed or copied.
   std::uint64_t rows_handled() const;
 

@@ -222,7 +222,8 @@ void Prepared::replan(Environment& env, const txn::View& view) {
   std::vector<types::TypeId> types = declared_.value_or(std::vector<types::TypeId>());
   if (has_fixed_types_) {
     types.resize(parameter_types().size());
-    std::ranges::transform(parameter_types(), types.begin(), &types::Type::id);
+    std::ranges::transform(parameter_types(), types.begin(),
+                           [](types::Type type) { return type.declared().id; });
   }
   PlannedQueryPtr next = shares_plans_ ? env.plans.find(*text_, types) : nullptr;
   if (!next || !has_path(*next, env) || !suits(*next, env, view)) {
@@ -268,7 +269,7 @@ PlannedQueryPtr Prepared::make_planned(Environment& env, const txn::View& view,
 
 void require_same_columns(const ColumnsPtr& told, const ColumnsPtr& actual) {
   const auto same = [](const bound::OutputColumn& a, const bound::OutputColumn& b) {
-    return a.name == b.name && a.type == b.type;
+    return a.name == b.name && a.type.base() == b.type.base();
   };
   if (told != actual && !(told && actual && std::ranges::equal(*told, *actual, same))) {
     SqlError error(sqlstate::kFeatureNotSupported, "cached plan must not change result type");

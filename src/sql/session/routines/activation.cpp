@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "runtime/heap.h"
+#include "sql/bind/routine_names.h"
+#include "sql/session/routines/carry_over.h"
 #include "sql/session/routines/interpreter.h"
 
 namespace baton::sql::routines {
@@ -63,7 +65,8 @@ Activation::~Activation() {
   for (const Variable& variable : variables) {
     bytes += sizeof(Variable) + variable.kept_bytes();
   }
-  if (bytes * (spare.size() + 1) <= kMostKeptBytes) {
+  if (bytes * (spare.size() + 1) <= kMostKeptBytes &&
+      std::ranges::none_of(variables, &Variable::keeps_a_catalog)) {
     spare.push_back(std::move(variables));
   }
 }
@@ -150,33 +153,58 @@ void Activation::add_row(std::span<const Value> values) {
   rows_->add({1, columns.data()});
 }
 
+void Activation::change_source(const catalog::CatalogPtr& catalog) {
+  other_source_ = catalog;
+  const TypeId result = result_type_.type.id;
+  const catalog::Table* table =
+      types::is_row_type(result) ? relation_of_type(result, *catalog) : nullptr;
+  source_shape_ = table != nullptr && row_shape_of(*table) != row_shape_of(*relation_of_type(
+                                                                  result, *compiled->catalog))
+                      ? variable_type(result, *catalog).shape
+                      : nullptr;
+}
+
 void Activation::give(TypedValue given) {
-  const auto& [type, shape] = result_type_;
+  const Type type = result_type_.type;
+  const ShapePtr& shape = result_shape();
   if (types::is_record(type.id) && !given.value.is_null() && !types::is_record(given.type.id)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "cannot return non-composite value from function returning composite type");
   }
   if (shape && (rows_ || !given.value.is_null())) {
     std::vector<Value> values(shape->size());
-    const ShapePtr found = given.value.is_null() ? shape : split_record(given.value, shape, values);
-    return give_row(found, values);
+    if (given.value.is_null()) {
+      types::convert_loosely(given.value, given.type, type,
+                             context());  // Its domain may refuse it.
+      return give_fields(shape, values, false);
+    }
+    const ShapePtr found = split_record(given.value, shape, values,
+                                        types::is_row_type(type.id) && given.type.id == type.id);
+    return give_fields(found, values, given.type.domain != type.domain);
   }
-  result_ = given.type == type && !type.has_domain()
-                ? given.value
-                : types::convert_loosely(given.value, given.type, type, context());
+  result_ = given.type == type ? given.value
+                               : types::convert_loosely(given.value, given.type, type, context());
+  if (other_source_) [[unlikely]] {
+    result_ = carry_over(result_, type.id, *other_source_, *compiled->catalog, context());
+  }
   if (rows_) {
     add_row({&result_, 1});
   }
 }
 
 void Activation::give_row(const ShapePtr& shape, std::span<const Value> values) {
-  const ShapePtr& wanted = result_type_.shape;
   if (!types::is_record(result_type_.type.id) && values.size() == 1) {
     return give({values[0], shape->front().type});
   }
-  if (!wanted && result_type_.type.id == TypeId::kRecord) {
+  if (!result_type_.shape && result_type_.type.id == TypeId::kRecord) {
     return give({types::make_record(*shape, values, scratch), TypeId::kRecord});
   }
+  give_fields(shape, values, true);
+}
+
+void Activation::give_fields(const ShapePtr& shape, std::span<const Value> values,
+                             bool checks_domain) {
+  const ShapePtr& wanted = result_shape();
   if (!wanted || wanted->size() != values.size()) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "returned record type does not match expected record type")
@@ -189,17 +217,33 @@ void Activation::give_row(const ShapePtr& shape, std::span<const Value> values) 
     converted.push_back(
         types::convert_loosely(values[i], (*shape)[i].type, (*wanted)[i].type, context()));
   }
+  const Type type = result_type_.type;
+  if (checks_domain && type.has_domain()) {
+    types::fit_domain(types::make_record(*wanted, converted, scratch), type, context());
+  }
+  if (other_source_) [[unlikely]] {
+    const std::vector<types::Field> fields =
+        types::record_fields(carry_over(types::make_record(*wanted, converted, scratch), type.id,
+                                        *other_source_, *compiled->catalog, context()));
+    converted.resize(fields.size());
+    std::ranges::transform(fields, converted.begin(), &types::Field::value);
+  }
   if (rows_) {
     add_row(converted);
   } else {
-    result_ = types::make_record(*wanted, converted, scratch);
+    result_ = types::make_record(*result_type_.shape, converted, scratch);
   }
 }
 
 void Activation::give_outputs() {
+  take_from(compiled->catalog);
   absl::InlinedVector<Value, 16> values;
   for (const pl::VariableId id : compiled->outputs) {
-    values.push_back(variables[id].get(scratch));
+    const Variable& output = variables[id];
+    values.push_back(output.goes_by(compiled->catalog)
+                         ? output.get(scratch)
+                         : carry_over(output.get(scratch), output.type().id, *output.catalog(),
+                                      *compiled->catalog, context()));
   }
   if (values.size() == 1 && !compiled->routine->is_procedure) {
     give({values[0], variables[compiled->outputs[0]].type()});
@@ -215,8 +259,7 @@ void Activation::require_result_shape(const types::RowShape& shape) const {
   }
   const auto id_of = [](const types::RowField& field) { return field.type.id; };
   if (!std::ranges::equal(
-          shape,
-          result_type_.shape ? *result_type_.shape : types::RowShape{{"", result_type_.type}}, {},
+          shape, result_shape() ? *result_shape() : types::RowShape{{"", result_type_.type}}, {},
           id_of, id_of)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "structure of query does not match function result type");

@@ -19,7 +19,7 @@ class Activation {
   Activation& operator=(const Activation&) = delete;
   ~Activation();
 
-  // The values must last until it ends.
+  // The values must have their parameters' types, and last until it ends.
   void pass(std::size_t position, Value argument) {
     variables[compiled->passed[position]].borrow(argument, context());
   }
@@ -39,6 +39,16 @@ class Activation {
   // Takes the rows of one that returns a set. They have a column for each field, if those are
   // known.
   std::unique_ptr<StoredRows> take_rows();
+
+  // The catalog of the statement whose values are about to be assigned or given.
+  const catalog::CatalogPtr& source() const {
+    return other_source_ ? other_source_ : compiled->catalog;
+  }
+  void take_from(const catalog::CatalogPtr& catalog) {
+    if (catalog != source()) [[unlikely]] {
+      change_source(catalog);
+    }
+  }
 
   // For the interpreter. Each adds a row to a set, or else sets the result.
   void give(TypedValue value);
@@ -74,6 +84,11 @@ class Activation {
   void refresh_context();
   void apply_settings(const catalog::Routine& routine);
   void restore_settings();
+  void change_source(const catalog::CatalogPtr& catalog);
+  const ShapePtr& result_shape() const {
+    return source_shape_ ? source_shape_ : result_type_.shape;
+  }
+  void give_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain);
   void add_row(std::span<const Value> values);
 
   StatementFrame frame_;
@@ -84,6 +99,8 @@ class Activation {
   std::uint64_t settings_version_ = 0;
   std::uint64_t first_settings_version_ = env.settings.version();
   VariableType result_type_;
+  catalog::CatalogPtr other_source_;
+  ShapePtr source_shape_;  // Of the result, if its row type differs in the source.
   Value result_;
   std::unique_ptr<StoredRows> rows_;
 };

@@ -18,7 +18,11 @@ class AggregateStep {
       : types_(std::move(inputs)) {
     const types::Registry& registry = env.statement_catalog().functions();
     if (const catalog::Oid oid = catalog::stored_oid(name, catalog::kRoutineNamePrefix)) {
-      is_strict = callable(env, oid).strict;
+      const catalog::Routine& routine = callable(env, oid);
+      is_strict = routine.strict;
+      for (const catalog::RoutineParameter* parameter : routine.passed_parameters()) {
+        parameters_.push_back(actual_type(parameter->type, routine, types_));
+      }
       function_ = registry.overloads(bound::routine_runner_name()).front();
       hidden_ = {Value::of_int(oid), Value::null()};
       types_.insert(types_.begin(), {TypeId::kInt8, TypeId::kRecord});
@@ -31,6 +35,11 @@ class AggregateStep {
   }
 
   Value run(std::vector<Value> values, Type result, types::Context& context) const {
+    for (std::size_t i = 0; i < parameters_.size(); ++i) {
+      if (parameters_[i].domain != types_[hidden_.size() + i].domain) {
+        values[i] = types::fit_domain(values[i], parameters_[i], context);
+      }
+    }
     values.insert(values.begin(), hidden_.begin(), hidden_.end());
     return types::call_function(*function_, context, values, types_, result);
   }
@@ -40,6 +49,7 @@ class AggregateStep {
  private:
   const types::Function* function_;
   std::vector<Type> types_;
+  std::vector<Type> parameters_;  // Of a user's function.
   std::vector<Value> hidden_;
 };
 
@@ -60,8 +70,10 @@ struct Folding {
   }
 
   Value value_of(const FoldedState& state, types::Context& context) const {
-    return state.has_begun || !parts.initial ? state.value.get()
-                                             : types::from_text(*parts.initial, types[0], context);
+    return state.has_begun || !parts.initial
+               ? state.value.get()
+               : types::fit_domain(types::from_text(*parts.initial, types[0], context), types[0],
+                                   context);
   }
 
   Environment& env;

@@ -1,4 +1,5 @@
 // How the interpreter evaluates expressions and sets variables.
+#include "sql/session/routines/carry_over.h"
 #include "sql/session/routines/interpreter.h"
 #include "types/io.h"
 #include "types/json/assignment.h"
@@ -8,7 +9,11 @@ namespace baton::sql::routines {
 [[gnu::noinline]] TypedValue Interpreter::evaluate_slowly(pl::SqlId id, Type wanted) {
   const auto simple =
       evaluate_simple(around_, program_.sql[id], compiled_.plans[id], wanted, call_.context());
-  return simple ? *simple : evaluate_query(id);
+  if (!simple) {
+    return evaluate_query(id);
+  }
+  call_.take_from(env_.frame().catalog(env_.catalogs));
+  return *simple;
 }
 
 [[gnu::noinline]] TypedValue Interpreter::evaluate_query(pl::SqlId id) {
@@ -53,18 +58,23 @@ void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape
                       std::span<const Value> row) {
   if (Variable& first = variables_[targets[0].variable];
       targets.size() == 1 && targets[0].fields.empty() && first.has_fields()) {
-    return first.set_row(shape, row, call_.context());
+    return first.take(call_.source(),
+                      [&](Variable& variable) { variable.set_row(shape, row, call_.context()); });
   }
   for (std::size_t i = 0; i < targets.size(); ++i) {
     set(targets[i], i < row.size() ? TypedValue{row[i], (*shape)[i].type}
-                                   : TypedValue{Value::null(), type_of(targets[i])});
+                                   : TypedValue{Value::null(), type_of(targets[i]).base()});
   }
 }
 
 [[gnu::noinline]] Value Interpreter::with_element(const pl::Assign& step, Type type) {
   const pl::Target& target = step.target;
   const auto whole = [&] {
-    const Variable& variable = variables_[target.variable];
+    Variable& variable = variables_[target.variable];
+    variable.follow(call_.source(), call_.context());
+    if (type_of(target) != type) {
+      throw types::outdated_record();
+    }
     return target.fields.empty() ? variable.get(call_.scratch) : variable.field(field_of(target));
   };
   if (type.id == TypeId::kJsonb) {
@@ -95,29 +105,39 @@ void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape
   for (const pl::SqlId subscript : target.subscripts) {
     subscripts.push_back(evaluate_integer(subscript, "array subscript in assignment"));
   }
-  const Type element(types::element_of(type.id), type.typmod);
+  const Type element = types::element_type_of(type);
   const Value value = evaluate_as(step.value, element);
   return types::with_element(whole(), element.id, subscripts, value, call_.scratch);
 }
 
 Interpreter::Flow Interpreter::run(const pl::Assign& step) {
   Variable& variable = variables_[step.target.variable];
-  if (!variable.has_fields() && step.target.fields.empty() && step.target.subscripts.empty() &&
-      !program_.variables[step.target.variable].not_null) [[likely]] {
+  if (variable.catalog() == nullptr && step.target.fields.empty() &&
+      step.target.subscripts.empty() && !program_.variables[step.target.variable].not_null)
+      [[likely]] {
     const Value value = evaluate_as(step.value, variable.type());
     variable.set(value, variable.type(), call_.context());
     if (EmbeddedPlan* plan = compiled_.plans[step.value].get();
         holds_plainly(around_, plan, variable.type())) {
-      plan->assigns_scalar = plan->type == variable.type() && !plan->type.has_domain() &&
+      plan->assigns_scalar = plan->type == variable.type() &&
                              std::ranges::none_of(plan->uses, [](const EmbeddedPlan::Use& use) {
-                               return types::is_record(use.type.id);
+                               return may_hold_rows(use.type.id);
                              });
     }
     return Flow::kNext;
   }
+  // The field may be newer than the variable's value.
+  if (!step.target.fields.empty() && around_.is_volatile &&
+      !env_.catalogs.is_current(variable.catalog())) {
+    variable.follow(env_.catalogs.snapshot_catalog(), call_.context());
+  }
   const Type type = type_of(step.target);
-  set(step.target, step.target.subscripts.empty() ? evaluate(step.value, type)
-                                                  : TypedValue{with_element(step, type), type});
+  if (step.target.subscripts.empty()) {
+    set(step.target, evaluate(step.value, type));
+  } else {  // In an array of a domain, only the new element needs its check.
+    set(step.target,
+        {with_element(step, type), types::is_row_type(type.domain) ? type.base() : type});
+  }
   return Flow::kNext;
 }
 

@@ -50,7 +50,7 @@ bool call_for_row(Environment& env, const Routine& routine, const types::Call& c
   if (!activation) {
     absl::InlinedVector<Type, 8> types;
     for (const types::Argument& argument : arguments) {
-      types.emplace_back(argument.type.id);
+      types.emplace_back(argument.type).typmod = -1;
     }
     activation.emplace(env, routine, Usage{types});
     activation->expect(call.args[1][0]);

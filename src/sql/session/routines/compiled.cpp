@@ -93,6 +93,11 @@ void type_trigger_variables(Compiled& compiled, const Usage& usage) {
   compiled.variables = {row,    row,     {kName}, {kText}, {kText},     {kText},
                         {kOid}, {kName}, {kName}, {kInt4}, {kTextArray}};
   compiled.result = row;
+  if (row.shape) {  // The writer checks the domains of the row that it gets, with its own rights.
+    types::RowShape plain = *row.shape;
+    std::ranges::for_each(plain, [](types::RowField& field) { field.type = field.type.base(); });
+    compiled.result.shape = std::make_shared<const types::RowShape>(std::move(plain));
+  }
   compiled.reads_trigger_variables =
       absl::AsciiStrToLower(compiled.routine->body).find("tg_") != std::string::npos;
   if (usage.trigger != nullptr) {
@@ -131,7 +136,8 @@ void check_sql_result(const Compiled& compiled, const ShapePtr& given) {
     return from.type.id == TypeId::kText ||  // As a literal of unknown type has become.
            types::can_cast(from.type.id, to.type.id, types::CastContext::kAssignment);
   };
-  const auto& [type, shape] = compiled.result;
+  const Type type = compiled.result.type;
+  const ShapePtr& shape = compiled.result.shape;
   const bool is_whole = given && given->size() == 1 && fits(given->front(), {"", type});
   const bool is_spread =
       given && types::is_record(type.id) && (!shape || std::ranges::equal(*given, *shape, fits));
@@ -145,17 +151,6 @@ void check_sql_result(const Compiled& compiled, const ShapePtr& given) {
 
 }  // namespace
 
-VariableType variable_type(Type type, const catalog::Catalog& catalog) {
-  if (!types::is_row_type(type.id)) {
-    return {type};
-  }
-  const catalog::Table* table = relation_of_type(type.id, catalog);
-  if (table == nullptr) {
-    throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(type.id));
-  }
-  return {type, std::make_shared<const types::RowShape>(row_shape_of(*table))};
-}
-
 CompiledPtr compile(Environment& env, const catalog::CatalogPtr& catalog, const Routine& routine,
                     const Usage& usage, const Compiled* like) {
   auto compiled = boost::make_local_shared<Compiled>(
@@ -166,7 +161,7 @@ CompiledPtr compile(Environment& env, const catalog::CatalogPtr& catalog, const 
                .title = routine.oid == catalog::kNoOid
                             ? routine.name
                             : routine_signature(routine, *catalog, env.search_path())});
-  std::ranges::transform(usage.arguments, std::back_inserter(compiled->argument_types), &Type::id);
+  compiled->argument_types.assign(usage.arguments.begin(), usage.arguments.end());
   compiled->program = like != nullptr && like->routine == &routine
                           ? like->program
                           : std::make_shared<const pl::Program>(parse_body(routine));
@@ -249,8 +244,7 @@ CompiledPtr CompiledCache::get(Environment& env, const catalog::CatalogPtr& cata
   CompiledPtr like;
   if (const auto found = entries_.find(key); found != entries_.end()) {
     for (const CompiledPtr& each : found->second) {
-      if (each->catalog == catalog &&
-          std::ranges::equal(each->argument_types, usage.arguments, {}, {}, &Type::id) &&
+      if (each->catalog == catalog && std::ranges::equal(each->argument_types, usage.arguments) &&
           (each->path_version == env.path_version() ||
            std::ranges::equal(each->search_path, env.search_path()))) [[likely]] {
         each->path_version = env.path_version();

@@ -40,7 +40,7 @@ struct Compiled {
   const catalog::Routine* routine = nullptr;  // In that catalog, unless it is a DO block's.
   std::vector<std::string> search_path;
   std::uint64_t path_version = 0;  // The last that was found to be that path.
-  std::vector<TypeId> argument_types;
+  std::vector<Type> argument_types;
   catalog::Oid trigger = catalog::kNoOid;
 
   std::string title;  // As an error's context names it.
@@ -57,8 +57,6 @@ struct Compiled {
   std::vector<std::vector<Variable>> spare_variables;  // Left by earlier calls.
 };
 using CompiledPtr = boost::local_shared_ptr<Compiled>;
-
-VariableType variable_type(Type type, const catalog::Catalog& catalog);
 
 // `like` is an earlier one of the same routine, or null.
 CompiledPtr compile(Environment& env, const catalog::CatalogPtr& catalog,

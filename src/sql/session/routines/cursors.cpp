@@ -78,6 +78,9 @@ Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
   const std::unique_ptr<StoredRows> rows = scroll(env_, *cursor, fetch);
   row_count_ = rows->size();
   if (!step.into.empty()) {
+    if (cursor->planned()) {
+      call_.take_from(cursor->planned()->plan->catalog);
+    }
     set(step.into, shape_of(*cursor->columns),
         row_count_ != 0 ? row_of(rows->next(1), 0, cursor->columns->size()) : Row());
   }

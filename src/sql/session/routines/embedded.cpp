@@ -28,7 +28,8 @@ class BodyVariables final : public Variables {
 
   Use use(std::span<const std::string> path) override {
     const auto [id, parts] = *find(path);
-    const Variable& variable = around_.variables[id];
+    Variable& variable = around_.variables[id];
+    variable.follow(around_.env.frame().catalog(around_.env.catalogs), around_.env.functions);
     EmbeddedPlan::Use used{id, std::nullopt, variable.type(), variable.shape()};
     Use result{parts, variable.type(), variable.shape().get()};
     if (parts < path.size()) {
@@ -82,6 +83,7 @@ bool still_holds(EmbeddedPlan& plan, const Surroundings& around,
   }
   plan.path_version = env.path_version();
   return std::ranges::all_of(plan.uses, [&](const EmbeddedPlan::Use& use) {
+    around.variables[use.variable].follow(catalog, env.functions);
     return use.still_holds(around.variables[use.variable]);
   });
 }

@@ -79,7 +79,7 @@ struct Surroundings {
 
   Environment& env;
   const pl::Program& program;
-  std::span<const Variable> variables;
+  std::span<Variable> variables;
   std::span<const catalog::Table> transition_tables;
   bool is_volatile = true;
 };
@@ -107,7 +107,8 @@ inline bool holds_plainly(const Surroundings& around, const EmbeddedPlan* plan,
   bool holds = true;
   for (const EmbeddedPlan::Use& use : plan->uses) {
     const Variable& variable = around.variables[use.variable];
-    holds &= variable.type() == use.type && variable.shape() == use.shape;
+    holds &= variable.type() == use.type && variable.shape() == use.shape &&
+             variable.goes_by(plan->catalog);
   }
   return holds;
 }
@@ -135,7 +136,8 @@ class EmbeddedStatement final : public exec::RowSource {
   EmbeddedStatement(const Surroundings& around, const pl::Sql& sql, EmbeddedPlanPtr& kept);
   ~EmbeddedStatement() override;
 
-  const ShapePtr& shape() const { return shape_; }  // Null if it returns no rows.
+  const ShapePtr& shape() const { return shape_; }       // Null if it returns no rows.
+  const EmbeddedPlanPtr& plan() const { return plan_; }  // Null unless it is a query.
   const pl::Sql& sql() const { return sql_; }
   bool is_query() const { return !portal_; }
   bool changes_rows() const;

@@ -140,7 +140,7 @@ Interpreter::Flow Interpreter::run(const pl::Choice& choice) {
   if (choice.subject != pl::kNone) {
     const TypedValue subject = evaluate(choice.subject);
     variables_[choice.subject_variable].declare(
-        {types::is_record(subject.type.id) ? TypeId::kRecord : subject.type});
+        types::is_record(subject.type.id) ? TypeId::kRecord : subject.type, call_.source());
     set(choice.subject_variable, subject);
   }
   for (const pl::Choice::Branch& branch : choice.branches) {
@@ -158,7 +158,7 @@ Interpreter::Flow Interpreter::run(const pl::Choice& choice) {
 bool Interpreter::give_plainly(pl::SqlId id) {
   const Type& type = call_.result_type().type;
   const EmbeddedPlanPtr& plan = compiled_.plans[id];
-  if (types::is_record(type.id) || compiled_.routine->returns_set || type.has_domain() ||
+  if (call_.result_type().catalog != nullptr || compiled_.routine->returns_set ||
       !holds_plainly(around_, plan.get(), type) || plan->type != type) {
     return false;
   }
@@ -196,7 +196,8 @@ void Interpreter::give_rows(EmbeddedStatement& statement, bool may_be_whole) {
   const ShapePtr& wanted = call_.result_type().shape;
   const bool is_whole =
       may_be_whole && shape->size() == 1 && types::is_record(shape->front().type.id) &&
-      (!wanted || wanted->size() != 1 || wanted->front().type != shape->front().type);
+      (!wanted || wanted->size() != 1 || wanted->front().type.id != shape->front().type.id);
+  take_from(statement);
   const bool takes_all = compiled_.routine->returns_set;
   while (const exec::Batch batch = statement.next(takes_all ? exec::kBatchRows : 1)) {
     for (std::size_t row = 0; row < batch.rows; ++row) {
@@ -213,6 +214,7 @@ void Interpreter::give_rows(EmbeddedStatement& statement, bool may_be_whole) {
 
 [[gnu::noinline]] Interpreter::Flow Interpreter::run(const pl::ReturnQuery& step) {
   open(step.source, [&](EmbeddedStatement& statement) {
+    take_from(statement);
     call_.require_result_shape(*require_rows(statement));
     give_rows(statement, false);
     row_count_ = statement.rows_handled();
@@ -231,6 +233,7 @@ Interpreter::Flow Interpreter::run(const pl::Result& step) {
                           : evaluate_simple(around_, program_.sql[step.sql],
                                             compiled_.plans[step.sql], type, call_.context());
   if (simple) {
+    call_.take_from(env_.frame().catalog(env_.catalogs));
     call_.give(*simple);
   } else {
     open({step.sql}, [&](EmbeddedStatement& statement) {

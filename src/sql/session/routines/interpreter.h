@@ -56,6 +56,7 @@ class Interpreter {
       return evaluate_slowly(id, wanted);
     }
     const Type type = plan->type;
+    call_.take_from(plan->catalog);
     return {evaluate_plain(around_, plan, call_.context()), type};
   }
   TypedValue evaluate_slowly(pl::SqlId id, Type wanted);
@@ -63,6 +64,7 @@ class Interpreter {
   Value evaluate_as(pl::SqlId id, const Type& type) {
     if (const EmbeddedPlanPtr& plan = compiled_.plans[id];
         holds_plainly(around_, plan.get(), type) && plan->type == type) [[likely]] {
+      call_.take_from(plan->catalog);
       return evaluate_plain(around_, plan, call_.context());
     }
     const TypedValue result = evaluate(id, type);
@@ -80,7 +82,10 @@ class Interpreter {
                      "null value cannot be assigned to variable \"{}\" declared NOT NULL",
                      program_.variables[id].name);
     }
-    variables_[id].set(given.value, given.type, call_.context());
+    types::Context& context = call_.context();
+    variables_[id].take(call_.source(), [&](Variable& variable) {
+      variable.set(given.value, given.type, context);
+    });
   }
   std::size_t field_of(const pl::Target& target) const;
   Type type_of(const pl::Target& target) const {
@@ -93,9 +98,12 @@ class Interpreter {
   }
   // It leaves subscripts aside.
   void set(const pl::Target& target, TypedValue given) {
-    target.fields.empty() ? set(target.variable, given)
-                          : variables_[target.variable].set_field(field_of(target), given.value,
-                                                                  given.type, call_.context());
+    if (target.fields.empty()) {
+      return set(target.variable, given);
+    }
+    variables_[target.variable].follow(call_.source(), call_.context());
+    variables_[target.variable].set_field(field_of(target), given.value, given.type,
+                                          call_.context());
   }
   void set(std::span<const pl::Target> targets, const ShapePtr& shape, std::span<const Value> row);
   Value with_element(const pl::Assign& step, Type type);
@@ -111,6 +119,11 @@ class Interpreter {
 
   // statements.cpp
   void fetch_ahead();
+  void take_from(const EmbeddedStatement& statement) {
+    if (statement.plan()) {
+      call_.take_from(statement.plan()->catalog);
+    }
+  }
   Row row_of(const exec::Batch& batch, std::size_t row, std::size_t width);
   std::optional<Row> take_row(EmbeddedStatement& statement);
   static const ShapePtr& require_rows(const EmbeddedStatement& statement);

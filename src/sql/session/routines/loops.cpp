@@ -113,6 +113,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
     while (const exec::Batch batch = next_rows()) {
       found = true;
       for (std::size_t row = 0; row < batch.rows; ++row) {
+        take_from(statement);
         set(loop.targets, shape, row_of(batch, row, shape->size()));
         if (!go_round()) {
           return;
@@ -120,6 +121,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
       }
     }
     if (!found) {
+      take_from(statement);
       set(loop.targets, shape, {});
     }
   });
@@ -136,6 +138,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "FOREACH needs an array, and a variable of an array type only with SLICE");
   }
+  const catalog::CatalogPtr source = call_.source();
   Arena kept;
   const types::Array array = types::Array::unpack(value.copy_to(kept));
   if (loop.slice > std::ssize(array.dimensions)) {
@@ -150,8 +153,9 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
   for (auto next = array.elements.begin(); next != array.elements.end();
        next += std::ssize(slice.elements)) {
     slice.elements.assign(next, next + static_cast<std::ptrdiff_t>(width));
+    call_.take_from(source);
     if (loop.slice > 0) {
-      set(loop.targets[0], {slice.pack(call_.scratch), type});
+      set(loop.targets[0], {slice.pack(call_.scratch), type.base()});
     } else if (loop.targets.size() > 1 && types::is_record(array.element_type)) {
       std::vector<Value> fields;
       const ShapePtr shape = next->is_null() ? nullptr : split_record(*next, nullptr, fields);

@@ -37,6 +37,7 @@ Interpreter::Row Interpreter::row_of(const exec::Batch& batch, std::size_t row, 
 }
 
 std::optional<Interpreter::Row> Interpreter::take_row(EmbeddedStatement& statement) {
+  take_from(statement);
   const exec::Batch batch = statement.next(1);
   return batch ? std::optional(row_of(batch, 0, statement.shape()->size())) : std::nullopt;
 }
@@ -73,7 +74,7 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
   std::vector<Variable> arguments(source.arguments.size());
   for (int i = 0; i < std::ssize(arguments); ++i) {
     const auto [value, type] = evaluate(source.arguments[i]);
-    arguments[i].declare(variable_type(type, env_.statement_catalog()));
+    arguments[i].declare(type, call_.source());
     arguments[i].set(value, type, call_.context());
     numbered.names.push_back({fmt::format("${}", i + 1), i, i - 1});
   }

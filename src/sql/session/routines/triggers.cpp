@@ -173,6 +173,10 @@ bool Triggers::fire(const Trigger& trigger, const Event& event, std::span<Value>
     return false;
   }
   if (!new_row.empty()) {
+    if (call.returned_row != nullptr &&
+        call.returned_row->shape() != call.compiled->variables[kNewRow].shape) {
+      throw catalog::outdated_shape(event.table.name);
+    }
     const auto fields = call.returned_row != nullptr ? std::vector<types::Field>()
                                                      : types::record_fields(call.result());
     for_each_field(event.table, [&](std::size_t position, std::size_t field) {
@@ -195,7 +199,24 @@ std::unique_ptr<catalog::RowExpression> Triggers::compile_condition(const catalo
 
 bool Triggers::run_before(const Trigger& trigger, const Event& event, std::span<Value> new_row,
                           Arena& arena) {
-  return fire(trigger, event, event.new_row.empty() ? std::span<Value>() : new_row, &arena);
+  new_row = event.new_row.empty() ? std::span<Value>() : new_row;
+  absl::InlinedVector<std::pair<std::size_t, Value>, 4> in_domains;
+  for (std::size_t position = 0; position < new_row.size(); ++position) {
+    if (event.table.columns[position].type.has_domain()) {
+      in_domains.emplace_back(position, new_row[position]);
+    }
+  }
+  if (!fire(trigger, event, new_row, &arena)) {
+    return false;
+  }
+  for (const auto& [position, before] : in_domains) {
+    if (!before.identical(new_row[position])) {
+      types::Context context = env_.functions;
+      context.arena = &arena;
+      types::fit_domain(new_row[position], event.table.columns[position].type, context);
+    }
+  }
+  return true;
 }
 
 void Triggers::queue_after(const Trigger& trigger, const Event& event, std::uint64_t turn) {

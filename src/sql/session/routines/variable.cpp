@@ -4,12 +4,69 @@
 
 #include "base/error.h"
 #include "runtime/heap.h"
+#include "sql/bind/routine_names.h"
+#include "sql/session/routines/carry_over.h"
 
 namespace baton::sql::routines {
 
 void Cell::make_room(std::size_t bytes) {
   bytes >= runtime::heap::kLargeBytes ? runtime::heap::make_room(bytes)
                                       : runtime::heap::make_room();
+}
+
+VariableType variable_type(Type type, const catalog::Catalog& catalog) {
+  if (!types::is_row_type(type.id)) {
+    return {type, nullptr, may_hold_rows(type.id) ? &catalog : nullptr};
+  }
+  const catalog::Table* table = relation_of_type(type.id, catalog);
+  if (table == nullptr) {
+    throw SqlError(sqlstate::kUndefinedObject, "type with OID {} does not exist", raw(type.id));
+  }
+  return {type, std::make_shared<const types::RowShape>(row_shape_of(*table)), &catalog};
+}
+
+void Variable::declare(Type type, const catalog::CatalogPtr& catalog) {
+  // A row outlives its dropped table, and plans know an unchanged shape by its address.
+  const catalog::Table* table = relation_of_type(type.id, *catalog);
+  const bool keeps_shape = type == type_ && shape_ && types::is_row_type(type.id) &&
+                           (table == nullptr || row_shape_of(*table) == *shape_);
+  declare(keeps_shape ? VariableType{type, shape_, catalog.get()} : variable_type(type, *catalog));
+  if (catalog_ != nullptr) {
+    kept_catalog_ = catalog;
+  }
+}
+
+void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context context) {
+  Arena scratch;
+  context.arena = &scratch;
+  const Value value = carry_over(get(scratch), type_.id, *catalog_, *catalog, context);
+  const ShapePtr shape = shape_;
+  declare(type_, catalog);
+  if (type_.id == TypeId::kRecord) {
+    declare_fields(shape);
+  }
+  if (std::vector<Value> values; has_fields() && !value.is_null()) {
+    const ShapePtr found = split_record(value, shape_, values, true);
+    set_fields(found, values, false, context);
+  } else {
+    whole_.set(value);
+  }
+}
+
+void Variable::take_anew(const catalog::CatalogPtr& catalog,
+                         absl::FunctionRef<void(Variable&)> assign) {
+  Variable fresh;  // A failure leaves this one as it was.
+  fresh.declare({type_, shape_});
+  fresh.declare(type_, catalog);
+  assign(fresh);
+  declare(type_, catalog);
+  if (has_fields()) {
+    shape_ = fresh.shape_;
+    fields_.swap(fresh.fields_);
+    is_null_row_ = fresh.is_null_row_;
+  } else {
+    whole_.set(fresh.whole_.get());
+  }
 }
 
 void Variable::declare_fields(const ShapePtr& shape) {
@@ -53,15 +110,19 @@ void Variable::convert_and_set(Value value, Type from, types::Context& context) 
   if (!has_fields()) {
     whole_.set(types::convert_loosely(value, from, type_, context));
   } else if (value.is_null()) {
-    declare({type_, type_.id == TypeId::kRecord ? nullptr : shape_});
+    types::convert_loosely(value, from, type_, context);  // Its domain may refuse NULL.
+    declare_fields(type_.id == TypeId::kRecord ? nullptr : shape_);
   } else if (type_.id == TypeId::kRecord && !types::is_record(from.id)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "cannot assign non-composite value to a record variable");
   } else {
-    value = types::is_record(from.id) ? value : types::convert_loosely(value, from, type_, context);
+    if (!types::is_record(from.id)) {
+      value = types::convert_loosely(value, std::exchange(from, type_), type_, context);
+    }
     std::vector<Value> values;
-    const ShapePtr shape = split_record(value, shape_, values);
-    set_row(shape, values, context);
+    const ShapePtr shape =
+        split_record(value, shape_, values, types::is_row_type(from.id) && from.id == type_.id);
+    set_fields(shape, values, from.domain != type_.domain, context);
   }
 }
 
@@ -71,12 +132,24 @@ void Variable::borrow_field(std::size_t index, Value value) {
 }
 
 void Variable::set_field(std::size_t index, Value value, Type from, types::Context& context) {
-  fields_[index].set(types::convert_loosely(value, from, (*shape_)[index].type, context));
+  value = types::convert_loosely(value, from, (*shape_)[index].type, context);
+  if (type_.has_domain()) {
+    std::vector<Value> values(fields_.size());
+    std::ranges::transform(fields_, values.begin(), &Cell::get);
+    values[index] = value;
+    types::fit_domain(types::make_record(*shape_, values, *context.arena), type_, context);
+  }
+  fields_[index].set(value);
   is_null_row_ = false;
 }
 
 void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
                        types::Context& context) {
+  set_fields(shape, values, true, context);
+}
+
+void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain,
+                          types::Context& context) {
   std::size_t growth = 0;
   const Cell fresh;
   for (std::size_t i = 0; i < values.size(); ++i) {
@@ -87,10 +160,18 @@ void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
     take_shape(shape);
   }
   absl::InlinedVector<Value, 16> converted(fields_.size());  // A failure leaves the row as it was.
-  for (std::size_t i = 0; i < std::min(converted.size(), values.size()); ++i) {
-    converted[i] = shape == shape_ ? values[i]
-                                   : types::convert_loosely(values[i], (*shape)[i].type,
-                                                            (*shape_)[i].type, context);
+  for (std::size_t i = 0; i < converted.size(); ++i) {
+    const Type& type = (*shape_)[i].type;
+    if (i < values.size()) {
+      converted[i] = shape == shape_
+                         ? values[i]
+                         : types::convert_loosely(values[i], (*shape)[i].type, type, context);
+    } else if (type_.id != TypeId::kRecord) {
+      types::fit_domain(Value::null(), type, context);
+    }
+  }
+  if (checks_domain && type_.has_domain()) {
+    types::fit_domain(types::make_record(*shape_, converted, *context.arena), type_, context);
   }
   for (std::size_t i = 0; i < converted.size(); ++i) {
     fields_[i].set_within_room(converted[i]);
@@ -98,14 +179,16 @@ void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
   is_null_row_ = false;
 }
 
-ShapePtr split_record(Value record, const ShapePtr& likely, std::vector<Value>& values) {
+ShapePtr split_record(Value record, const ShapePtr& likely, std::vector<Value>& values,
+                      bool has_its_type) {
   const std::vector<types::Field> fields = types::record_fields(record);
   values.resize(fields.size());
   std::ranges::transform(fields, values.begin(), &types::Field::value);
-  const auto is_same = [](const types::RowField& known, const types::Field& field) {
-    return known.name == field.name && known.type == Type(field.type);
+  const auto is_plain = [](const types::RowField& field) {
+    return field.type == Type(field.type.id);
   };
-  if (likely && std::ranges::equal(*likely, fields, is_same)) {
+  if (likely && types::has_shape(fields, *likely) &&
+      (has_its_type || std::ranges::all_of(*likely, is_plain))) {
     return likely;
   }
   auto shape = std::make_shared<types::RowShape>();

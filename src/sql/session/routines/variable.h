@@ -1,6 +1,7 @@
 // A variable of a running function. One that holds a row has a cell for each field.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <functional>
 #include <memory>
 #include <numeric>
@@ -8,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "types/record.h"
 
 namespace baton::sql::routines {
@@ -53,20 +55,29 @@ class Cell {
 // What a declaration says.
 struct VariableType {
   Type type;
-  ShapePtr shape;  // Of a row type.
+  ShapePtr shape;                             // Of a row type.
+  const catalog::Catalog* catalog = nullptr;  // Null unless it may hold rows.
 };
 
+VariableType variable_type(Type type, const catalog::Catalog& catalog);
+
 // It must not move once it has a value. The contexts' arenas are for scratch.
+//
+// Invariant: the rows in it have the fields that their types have in catalog().
 class Variable {
  public:
   // Leaves it NULL.
   void declare(const VariableType& declared) {
     type_ = declared.type;
+    catalog_ = declared.catalog;
     whole_.borrow(Value::null());
     if (has_fields()) {
       declare_fields(declared.shape);
     }
   }
+  // The same, for a catalog that may not last as long as the variable.
+  void declare(Type type, const catalog::CatalogPtr& catalog);
+  bool keeps_a_catalog() const { return kept_catalog_ != nullptr; }
   std::size_t kept_bytes() const {
     return std::transform_reduce(fields_.begin(), fields_.end(), whole_.kept_bytes(), std::plus(),
                                  std::mem_fn(&Cell::kept_bytes));
@@ -77,6 +88,22 @@ class Variable {
   const ShapePtr& shape() const { return shape_; }  // Null for a record that has had no row.
   bool is_null() const { return has_fields() ? is_null_row_ : whole_.get().is_null(); }
 
+  const catalog::Catalog* catalog() const { return catalog_; }
+  bool goes_by(const catalog::CatalogPtr& catalog) const {
+    return catalog_ == nullptr || catalog_ == catalog.get();
+  }
+  // Call before a statement with this catalog reads it, or sets a part of it.
+  void follow(const catalog::CatalogPtr& catalog, const types::Context& context) {
+    if (!goes_by(catalog)) [[unlikely]] {
+      carry_to(catalog, context);
+    }
+  }
+  // `assign` sets the whole of a variable, from a statement with this catalog.
+  template <typename Assign>
+  void take(const catalog::CatalogPtr& catalog, const Assign& assign) {
+    goes_by(catalog) ? assign(*this) : take_anew(catalog, assign);
+  }
+
   Value get(Arena& arena) const { return has_fields() ? get_row(arena) : whole_.get(); }
   Cell& scalar() { return whole_; }  // If it has no fields.
   Value field(std::size_t index) const { return fields_[index].get(); }
@@ -84,7 +111,7 @@ class Variable {
   std::size_t find_field(std::string_view variable_name, std::string_view name) const;
 
   void set(Value value, const Type& from, types::Context& context) {
-    if (from == type_ && !has_fields() && !type_.has_domain()) [[likely]] {
+    if (from == type_ && !has_fields()) [[likely]] {
       whole_.set(value);
     } else {
       convert_and_set(value, from, context);
@@ -92,8 +119,7 @@ class Variable {
   }
   // For a value of its own type, as Cell::borrow().
   void borrow(Value value, types::Context& context) {
-    has_fields() || type_.has_domain() ? convert_and_set(value, type_, context)
-                                       : whole_.borrow(value);
+    has_fields() ? convert_and_set(value, type_, context) : whole_.borrow(value);
   }
   void borrow_field(std::size_t index, Value value);
   void set_field(std::size_t index, Value value, Type from, types::Context& context);
@@ -105,15 +131,23 @@ class Variable {
   Value get_row(Arena& arena) const;
   void convert_and_set(Value value, Type from, types::Context& context);
   void take_shape(const ShapePtr& shape);
+  void set_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain,
+                  types::Context& context);
+  void carry_to(const catalog::CatalogPtr& catalog, types::Context context);
+  void take_anew(const catalog::CatalogPtr& catalog, absl::FunctionRef<void(Variable&)> assign);
 
   Type type_;
+  const catalog::Catalog* catalog_ = nullptr;
+  catalog::CatalogPtr kept_catalog_;
   Cell whole_;
   ShapePtr shape_;
   std::vector<Cell> fields_;
   bool is_null_row_ = true;
 };
 
-// The shape and values of a record. `likely` is used if it is that shape.
-ShapePtr split_record(Value record, const ShapePtr& likely, std::vector<Value>& values);
+// The shape and values of a record. `likely` is used if it is that shape. A record names only base
+// types, so `likely` may have modifiers and domains only if the record is known to have its type.
+ShapePtr split_record(Value record, const ShapePtr& likely, std::vector<Value>& values,
+                      bool has_its_type = false);
 
 }  // namespace baton::sql::routines

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "catalog/domains.h"
+#include "types/record.h"
 #include "types/utf8.h"
 
 namespace baton::sql::subscriptions {
@@ -42,10 +44,11 @@ TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& 
     const bool is_indexed = std::ranges::any_of(table_.indexes, [&](const catalog::Index& index) {
       return catalog::contains(index.uses, position);
     });
-    sources_.push_back(
-        {position, &types::codec_of(own_type), identifies,
-         is_indexed && raw(own_type) < catalog::kFirstUserOid,
-         type == raw(own_type) || std::min<Oid>(type, raw(own_type)) >= catalog::kFirstUserOid});
+    sources_.push_back({position, &types::codec_of(own_type), identifies,
+                        is_indexed && raw(own_type) < catalog::kFirstUserOid,
+                        type == raw(own_type) ||
+                            std::min<Oid>(type, raw(table_.columns[position].type.declared().id)) >=
+                                catalog::kFirstUserOid});
     if (identifies) {
       identity_.push_back(position);
     }
@@ -55,10 +58,15 @@ TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& 
   }
   for (const ColumnPosition position : table_.live_columns()) {
     const catalog::Column& column = table_.columns[position];
-    if (!catalog::contains(sent_, position) && !column.default_sql.empty()) {
-      defaults_.emplace_back(position, compiler_.compile(table_, column.default_sql, column.type));
-    } else if (!catalog::contains(sent_, position) && column.identity != catalog::Identity::kNone) {
+    if (catalog::contains(sent_, position) || column.is_generated()) {
+      continue;
+    }
+    if (const std::string& sql = catalog::default_of(column, *catalog_);
+        column.identity != catalog::Identity::kNone) {
       defaults_.emplace_back(position, nullptr);
+    } else if (!sql.empty() || column.type.has_domain()) {
+      defaults_.emplace_back(position,
+                             compiler_.compile(table_, sql.empty() ? "NULL" : sql, column.type));
     }
   }
   for (const catalog::Table* member : catalog::family_of(*catalog_, table_)) {
@@ -104,6 +112,16 @@ void TargetTable::parse(const stream::input::Cells& cells, bool Source::* only) 
     if (only == nullptr || sources_[i].*only) {
       row_[sources_[i].position] = parse(cells[i], sources_[i]);
     }
+    if (only == nullptr && cells[i].kind != Cell::kUnchanged) {
+      check_domain(sources_[i].position);
+    }
+  }
+}
+
+void TargetTable::check_domain(ColumnPosition position) {
+  if (const catalog::Column& column = table_.columns[position];
+      column.type.has_domain() && !column.is_generated()) {
+    row_[position] = types::fit_domain(row_[position], column.type, parsing_);
   }
 }
 
@@ -112,6 +130,7 @@ void TargetTable::fill_defaults() {
     row_[position] = expression ? expression->evaluate(row_, arena_)
                                 : Value::of_int(env_.catalogs.next_value(
                                       catalog_->table(table_.columns[position].identity_sequence)));
+    check_domain(position);
   }
 }
 

@@ -38,6 +38,7 @@ class TargetTable {
 
   void parse(const stream::input::Cells& cells, bool Source::* only = nullptr);
   types::Value parse(const stream::input::Cell& cell, const Source& source);
+  void check_domain(catalog::ColumnPosition position);
   void fill_defaults();
   bool change_row(const catalog::WriteContext& context, const RowChange& change);
   void choose_assigned(const catalog::WriteContext& context, const catalog::Table& holder,
