@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, epochs, end, losses)
 
 namespace baton::pages {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoomReport, capacity, available, full, log_limit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RoomReport, capacity, available, full, log_limit,
+                                                least_capacity)
 
 }  // namespace baton::pages
 

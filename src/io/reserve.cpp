@@ -10,7 +10,6 @@
 namespace baton::io {
 namespace {
 
-constexpr const char* kReserveFile = "reserve";
 constexpr std::uint64_t kHalfBytes = 1 << 20;
 constexpr std::uint64_t kDrawBytes = 16 << 10;
 
@@ -26,31 +25,47 @@ bool resize_reserve(const std::filesystem::path& dir, std::uint64_t bytes) {
   }
 }
 
+std::uint64_t reserved_on(const std::filesystem::path& device) {
+  std::error_code missing;
+  const std::uint64_t bytes = std::filesystem::file_size(device / kReserveFile, missing);
+  return missing ? 0 : bytes;
+}
+
 }  // namespace
 
 void keep_or_spend_reserve(const std::filesystem::path& dir) {
-  if (free_bytes_at(dir) < 2 * kHalfBytes || !resize_reserve(dir, kHalfBytes)) {
-    resize_reserve(dir, 0);
+  for (const auto& device : devices_of(dir)) {
+    if (free_bytes_at(device) < 2 * kHalfBytes || !resize_reserve(device, kHalfBytes)) {
+      resize_reserve(device, 0);
+    }
   }
 }
 
 void regain_reserve(const std::filesystem::path& dir) {
   try {
-    if (std::error_code missing; std::filesystem::file_size(dir / kReserveFile, missing) == 0) {
-      resize_reserve(dir, std::min(round_down_to_block(free_bytes_at(dir)), 2 * kHalfBytes));
+    for (const auto& device : devices_of(dir)) {
+      if (reserved_on(device) == 0) {
+        resize_reserve(device,
+                       std::min(round_down_to_block(free_bytes_at(device)), 2 * kHalfBytes));
+      }
     }
   } catch (const SqlError& error) {
     spdlog::warn("no room is kept for the next start: {}", error.message);
   }
 }
 
-void fill_reserve(const std::filesystem::path& dir) { resize_reserve(dir, 2 * kHalfBytes); }
+void fill_reserve(const std::filesystem::path& dir) {
+  for (const auto& device : devices_of(dir)) {
+    if (reserved_on(device) < 2 * kHalfBytes) {
+      resize_reserve(device, 2 * kHalfBytes);
+    }
+  }
+}
 
-bool draw_on_reserve(const std::filesystem::path& dir, std::uint64_t lacking) {
-  std::error_code missing;
-  const std::uint64_t bytes = std::filesystem::file_size(dir / kReserveFile, missing);
-  return !missing && bytes >= kHalfBytes + std::max(lacking, kDrawBytes) &&
-         resize_reserve(dir, bytes - kDrawBytes);
+bool draw_on_reserve(const std::filesystem::path& device, std::uint64_t lacking) {
+  const std::uint64_t bytes = reserved_on(device);
+  return bytes >= kHalfBytes + std::max(lacking, kDrawBytes) &&
+         resize_reserve(device, bytes - kDrawBytes);
 }
 
 }  // namespace baton::io

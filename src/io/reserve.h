@@ -1,5 +1,6 @@
-// A file in the data folder that keeps a little room from whatever else may fill the disk. Without
-// any, a node could neither start nor take the checkpoint that gives a dropped table's room back.
+// A file on each of a data folder's devices that keeps a little room from whatever else may fill
+// it. Without any, a node could neither start nor take the checkpoint that gives a dropped table's
+// room back.
 //
 // Half of it is for each of those. A failure to get room is ignored.
 #pragma once
@@ -9,6 +10,10 @@
 
 namespace baton::io {
 
+inline constexpr const char* kReserveFile = "reserve";
+// What a checkpoint's journals may count on. Its maps and small files need the rest.
+inline constexpr std::uint64_t kReserveForJournals = 256 << 10;
+
 // At a start, which writes a few small files. On a full disk, they get all that was kept.
 void keep_or_spend_reserve(const std::filesystem::path& dir);
 // Once such a start has done with them, takes back what is left, for the next. Never throws.
@@ -17,6 +22,6 @@ void regain_reserve(const std::filesystem::path& dir);
 void fill_reserve(const std::filesystem::path& dir);
 // Gives up a few blocks of that, or returns false if none is left, or less than the write is known
 // to lack. Whatever filled the disk may take all that a write leaves over. One thread at a time.
-bool draw_on_reserve(const std::filesystem::path& dir, std::uint64_t lacking);
+bool draw_on_reserve(const std::filesystem::path& device, std::uint64_t lacking);
 
 }  // namespace baton::io

@@ -43,12 +43,6 @@ bool is_told_to_end() {
 
 }  // namespace
 
-// An error reads as endless room. Whatever caused it will fail a write too.
-std::uint64_t free_bytes_at(const std::filesystem::path& path) {
-  std::error_code ignored;
-  return std::filesystem::space(path, ignored).available;
-}
-
 bool try_without_waiting(const std::function<void()>& write) {
   const absl::Cleanup restores = [was = std::exchange(is_impatient, true)] { is_impatient = was; };
   try {
@@ -66,7 +60,7 @@ void give_up_if_out_of_room(const Disk& disk) {
 }
 
 template <typename Change>
-auto WaitingDisk::when_room(const Change& change) {
+auto WaitingDisk::when_room(const Path& path, const Change& change) {
   bool waits = false;
   const absl::Cleanup stops_waiting = [&] {
     if (waits) {
@@ -100,37 +94,36 @@ auto WaitingDisk::when_room(const Change& change) {
       waiting_ += std::exchange(waits, true) ? 0 : 1;
     }
     measure();
-    if (!find_room_in_reserve(lacking)) {
+    if (!find_room_in_reserve(path, lacking)) {
       std::this_thread::sleep_for(kRetryInterval);
     }
   }
 }
 
-bool WaitingDisk::find_room_in_reserve(std::uint64_t lacking) {
+bool WaitingDisk::find_room_in_reserve(const Path& path, std::uint64_t lacking) {
   const std::scoped_lock lock(reserve_mutex_);
-  has_reserve_ = false;
-  return !data_dir_.empty() && draw_on_reserve(data_dir_, lacking);
+  return !data_dir_.empty() && draw_on_reserve(device_of(data_dir_, path), lacking);
 }
 
 class WaitingDisk::WaitingFile final : public File {
  public:
-  WaitingFile(WaitingDisk& disk, std::unique_ptr<File> file)
-      : disk_(disk), file_(std::move(file)) {}
+  WaitingFile(WaitingDisk& disk, Path path, std::unique_ptr<File> file)
+      : disk_(disk), path_(std::move(path)), file_(std::move(file)) {}
 
   int descriptor() const override { return file_->descriptor(); }
   bool can_write_sectors() const override { return file_->can_write_sectors(); }
   void read(std::uint64_t offset, std::span<char> blocks) override { file_->read(offset, blocks); }
   void write(std::uint64_t offset, std::span<const char> blocks) override {
-    disk_.when_room([&] { file_->write(offset, blocks); });
+    disk_.when_room(path_, [&] { file_->write(offset, blocks); });
   }
   void write_and_sync(std::uint64_t offset, std::span<const char> blocks) override {
-    disk_.when_room([&] { file_->write_and_sync(offset, blocks); });
+    disk_.when_room(path_, [&] { file_->write_and_sync(offset, blocks); });
   }
   void sync() override { file_->sync(); }
   std::uint64_t size() override { return file_->size(); }
   void resize(std::uint64_t bytes) override {
-    disk_.when_room([&] {
-      disk_.require_free(bytes - std::min(bytes, file_->size()));
+    disk_.when_room(path_, [&] {
+      disk_.require_free(path_, bytes - std::min(bytes, file_->size()));
       file_->resize(bytes);
     });
     disk_.measure();
@@ -139,6 +132,7 @@ class WaitingDisk::WaitingFile final : public File {
 
  private:
   WaitingDisk& disk_;
+  const Path path_;
   std::unique_ptr<File> file_;
 };
 
@@ -146,12 +140,16 @@ WaitingDisk::WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes, 
     : disk_(disk), free_bytes_(std::move(free_bytes)), data_dir_(std::move(data_dir)) {}
 
 // A file system that fails to reserve space may keep the part that it could, and leave none.
-void WaitingDisk::require_free(std::uint64_t bytes) {
+void WaitingDisk::require_free(const Path& file, std::uint64_t bytes) {
   if (bytes == 0) {
     return;
   }
   const std::uint64_t needed = bytes + (is_impatient ? kLastBytes : 0);
-  if (const std::uint64_t free = free_bytes_(); free < needed) {
+  std::uint64_t free = free_bytes_();
+  if (devices_of(data_dir_).size() > 1) {
+    free = free_bytes_at(file.parent_path());
+  }
+  if (free < needed) {
     throw Shortfall(bytes, needed - free);
   }
 }
@@ -168,10 +166,9 @@ bool WaitingDisk::allows(DiskUse use) const {
 std::uint64_t WaitingDisk::measure_free(std::uint64_t promised) {
   promised_ = promised;
   const std::uint64_t free = measure();
-  if (!data_dir_.empty() && fullness_ < Fullness::kFull && !has_reserve_) {
+  if (!data_dir_.empty() && fullness_ < Fullness::kFull) {
     const std::scoped_lock lock(reserve_mutex_);
     fill_reserve(data_dir_);
-    has_reserve_ = true;
   }
   return free;
 }
@@ -188,19 +185,19 @@ std::uint64_t WaitingDisk::measure() const {
 }
 
 std::unique_ptr<File> WaitingDisk::open(const Path& file, Create create) {
-  auto opened = when_room([&] { return disk_.open(file, create); });
+  auto opened = when_room(file, [&] { return disk_.open(file, create); });
   if (create == Create::kIfMissing) {
     measure();
   }
-  return std::make_unique<WaitingFile>(*this, std::move(opened));
+  return std::make_unique<WaitingFile>(*this, file, std::move(opened));
 }
 
 void WaitingDisk::rename(const Path& from, const Path& to) {
-  when_room([&] { disk_.rename(from, to); });
+  when_room(to, [&] { disk_.rename(from, to); });
 }
 
 void WaitingDisk::create_folder(const Path& folder) {
-  when_room([&] { disk_.create_folder(folder); });
+  when_room(folder, [&] { disk_.create_folder(folder); });
 }
 
 }  // namespace baton::io

@@ -11,12 +11,10 @@
 #include <mutex>
 
 #include "base/clock.h"
+#include "io/devices.h"
 #include "io/disk.h"
 
 namespace baton::io {
-
-// For the file system that holds `path`.
-std::uint64_t free_bytes_at(const std::filesystem::path& path);
 
 // Returns false where `write` would have waited for room, or would have taken the disk's last
 // megabytes. Those are left for the small files, without which nothing gives room back.
@@ -28,7 +26,8 @@ class WaitingDisk final : public Disk {
  public:
   static constexpr std::uint64_t kMarginBytes = io::kMarginBytes;
 
-  // It draws on the reserve (reserve.h) of `data_dir`, if that is given.
+  // `free_bytes` is for the fuller device. It draws on the reserves (reserve.h) of `data_dir`, if
+  // that is given.
   WaitingDisk(Disk& disk, std::function<std::uint64_t()> free_bytes, Path data_dir = {});
 
   // From now on a lack of room throws, also for those who are waiting.
@@ -50,16 +49,15 @@ class WaitingDisk final : public Disk {
   class WaitingFile;
 
   template <typename Change>
-  auto when_room(const Change& change);
-  bool find_room_in_reserve(std::uint64_t lacking);
-  void require_free(std::uint64_t bytes);
+  auto when_room(const Path& path, const Change& change);
+  bool find_room_in_reserve(const Path& path, std::uint64_t lacking);
+  void require_free(const Path& file, std::uint64_t bytes);
   std::uint64_t measure() const;
 
   Disk& disk_;
   const std::function<std::uint64_t()> free_bytes_;
   const Path data_dir_;
   std::mutex reserve_mutex_;
-  std::atomic<bool> has_reserve_ = false;  // All of it.
   std::atomic<bool> may_wait_ = true;
   std::atomic<int> waiting_ = 0;
   std::atomic<Deadline> given_up_until_{};  // A write that gave up counts as waiting until then.

@@ -71,19 +71,41 @@ Control decode(std::string_view body) {
 
 }  // namespace
 
-ControlFile::ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial)
-    : disk_(disk), path_(dir / kControlFile), control_(initial) {
+ControlFile::ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial,
+                         const std::filesystem::path& mirror_dir)
+    : disk_(disk), path_(dir / kControlFile), mirror_dir_(mirror_dir), control_(initial) {
+  std::optional<Control> mirrored;
+  if (!mirror_dir.empty() && is_in(disk_, mirror_dir)) {
+    is_undamaged([&] { mirrored = read(disk_, mirror_dir); });
+  }
   if (disk_.exists(path_)) {
     control_ = read(disk_, dir);
-    return;
+    if (!mirrored ||
+        (mirrored->saved <= control_.saved && mirrored->epochs.size() <= control_.epochs.size())) {
+      return;
+    }
   }
   disk_.create_folder(dir);
-  if (std::ranges::any_of(disk_.list(dir), [](const std::string& name) {
-        return parse_numbered_name(name).has_value();
-      })) {
+  if (mirrored) {
+    control_ = *mirrored;
+  } else if (std::ranges::any_of(disk_.list(dir), [](const std::string& name) {
+               return parse_numbered_name(name).has_value();
+             })) {
     throw SqlError(sqlstate::kDataCorrupted, "file \"{}\" is missing", path_.string());
   }
   kControlFormat.replace(disk_, path_, encode(control_));
+}
+
+bool ControlFile::is_in(io::Disk& disk, const std::filesystem::path& dir) {
+  return disk.exists(dir / kControlFile);
+}
+
+// A release before cluster version 5 would leave the copy to grow old.
+void ControlFile::store(const Control& control) const {
+  kControlFormat.replace(disk_, path_, encode(control));
+  if (!mirror_dir_.empty() && control.version > kFirstClusterVersion) {
+    kControlFormat.replace(disk_, mirror_dir_ / kControlFile, encode(control));
+  }
 }
 
 Control ControlFile::read(io::Disk& disk, const std::filesystem::path& dir) {
@@ -119,7 +141,7 @@ void ControlFile::change(const std::function<void(Control&)>& edit) {
   if (after == before) {
     return;
   }
-  kControlFormat.replace(disk_, path_, encode(after));
+  store(after);
   const std::scoped_lock lock(mutex_);
   control_ = std::move(after);
 }

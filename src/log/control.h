@@ -37,8 +37,12 @@ struct Control {
 
 class ControlFile {
  public:
-  // Reads the file, or creates it from `initial` if the folder is new.
-  ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial);
+  // Reads the file, or creates it from `initial` if the folder is new. Any mirror gets a copy,
+  // which stands in for a file that is gone or older.
+  ControlFile(io::Disk& disk, const std::filesystem::path& dir, const Control& initial,
+              const std::filesystem::path& mirror_dir = {});
+
+  static bool is_in(io::Disk& disk, const std::filesystem::path& dir);
 
   // Changes nothing. Throws SqlError if the file is missing or damaged.
   static Control read(io::Disk& disk, const std::filesystem::path& dir);
@@ -51,8 +55,11 @@ class ControlFile {
   bool mend();
 
  private:
+  void store(const Control& control) const;
+
   io::Disk& disk_;
   const std::filesystem::path path_;
+  const std::filesystem::path mirror_dir_;
   std::mutex change_mutex_;
   mutable ThreadMutex mutex_;
   Control control_ GUARDED_BY_LOCK(mutex_);

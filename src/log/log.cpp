@@ -38,7 +38,8 @@ Control new_control(const LogOptions& options, const History& history, Checksum 
 
 Log::Log(const LogOptions& options, Lsn known_saved)
     : on_damage_(options.on_damage),
-      control_(*options.disk, options.dir, new_control(options, {}, Checksum::kUnknown)),
+      control_(*options.disk, options.dir, new_control(options, {}, Checksum::kUnknown),
+               options.mirror_dir),
       segments_(*options.disk, options.dir, control_.get().segment_bytes,
                 [this](Lsn end) { note_file(end); }),
       mirror_(options.mirror_dir.empty()
@@ -83,8 +84,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
 Log::~Log() { housekeeper_.stop(); }
 
 void Log::create_after(const LogOptions& options, const History& history, Checksum checksum) {
-  CHECK(!options.disk->exists(options.dir) || options.disk->list(options.dir).empty(),
-        "a log is already there");
+  CHECK(!ControlFile::is_in(*options.disk, options.dir), "a log is already there");
   const ControlFile created(*options.disk, options.dir, new_control(options, history, checksum));
 }
 
@@ -95,6 +95,12 @@ Lsn Log::recover(Lsn known_saved) {
   // Whatever a peer has of these epochs is the same as what was here.
   const History history{control_.get().epochs, Lsn{UINT64_MAX}};
   if (known_saved < oldest() || (lacks_start && mend(known_saved, history, history.end).empty())) {
+    throw_missing_log(known_saved);
+  }
+  // A log that was put back from an image stops short of the pages, and may lack their epochs.
+  if (const Lsn noted = std::max(control_.get().saved, oldest());
+      !mirror_ && noted < known_saved &&
+      find_end(segments_, noted, known_saved, known_saved) < known_saved) {
     throw_missing_log(known_saved);
   }
   for (Lsn end = known_saved;;) {

@@ -86,16 +86,22 @@ bool BlockAllocator::seek_free_run(std::uint32_t blocks) {
   return false;
 }
 
+std::uint32_t BlockAllocator::count_in_empty_regions(std::uint32_t end) const {
+  std::uint32_t count = 0;
+  for (std::size_t word = 0; word < std::min(end, limit_) / kWordBits; ++word) {
+    count += taken(word) == 0 ? kWordBits : 0;
+  }
+  return count;
+}
+
 // Many scattered blocks are of no use, but every one in an empty region is.
 bool BlockAllocator::has_enough_free() const {
   std::uint32_t count = 0;
-  std::uint32_t in_empty_regions = 0;
   for (std::size_t word = 0; word < limit_ / kWordBits; ++word) {
     count += std::popcount(~taken(word));
-    in_empty_regions += taken(word) == 0 ? kWordBits : 0;
   }
   return count > limit_ / kSlackDivisor ||
-         in_empty_regions > limit_ / kSlackDivisor / kSlackDivisor;
+         count_in_empty_regions(limit_) > limit_ / kSlackDivisor / kSlackDivisor;
 }
 
 std::uint32_t BlockAllocator::count_scattered_sectors() const {

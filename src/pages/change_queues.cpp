@@ -168,6 +168,7 @@ bool ChangeQueues::add(std::size_t page, std::string_view list, ChunkPool::Force
   count_ += list_bytes == 0 && !list.empty() ? 1 : 0;
   list_bytes += list.size();
   total_bytes_ += list.size();
+  added_bytes_ += list.size();
   has_news_[page / kGroupPages] = true;
   return true;
 }

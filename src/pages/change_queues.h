@@ -38,6 +38,8 @@ class ChangeQueues {
     return page < end() ? groups_[page / kGroupPages].list_bytes[page % kGroupPages] : 0;
   }
   std::uint64_t total_bytes() const { return total_bytes_; }
+  // All that was ever added, so it never falls.
+  std::uint64_t added_bytes() const { return added_bytes_; }
   std::size_t count() const { return count_; }
 
   // Returns false, having changed nothing, if there is no room.
@@ -91,6 +93,7 @@ class ChangeQueues {
   PageArray<Chain> chains_;  // Every group's first, then every second, so unused ones cost nothing.
   std::vector<bool> has_news_;  // For each group, so that a checkpoint need not look at them all.
   std::uint64_t total_bytes_ = 0;
+  std::uint64_t added_bytes_ = 0;
   std::size_t count_ = 0;  // Of queues that are not empty.
   bool takes_slabs_ = false;
   ChunkId spare_ = ChunkId::kNone;

@@ -4,7 +4,10 @@
 #include <bit>
 
 #include "base/error.h"
+#include "io/devices.h"
 #include "io/lodged_folder.h"
+#include "io/reserve.h"
+#include "log/control.h"
 #include "log/file_format.h"
 
 namespace baton::pages {
@@ -12,7 +15,7 @@ namespace {
 
 constexpr const char* kLockFile = "lock";
 constexpr const char* kCopyingFile = "copying";
-constexpr const char* kLogDir = "log";
+constexpr const char* kLogDir = io::kLogFolder;
 constexpr const char* kMirrorDir = "mirror";
 constexpr const char* kPagesDir = "pages";
 
@@ -96,7 +99,8 @@ void Folder::check_can_open() const {
   // cut short.
   const auto log_dir = options_.dir / kLogDir;
   if ((disk().exists(checkpoint_file()) || disk().exists(options_.dir / kMirrorDir)) &&
-      (!disk().exists(log_dir) || disk().list(log_dir).empty())) {
+      !log::ControlFile::is_in(disk(), log_dir) &&
+      !log::ControlFile::is_in(disk(), options_.dir / kMirrorDir)) {
     throw SqlError(sqlstate::kDataCorrupted, "data folder \"{}\" has lost its log",
                    options_.dir.string());
   }
@@ -129,7 +133,12 @@ void Folder::remove_log() const {
   disk().sync_folder(options_.dir);
 }
 
-void Folder::lodge_log() const { io::lodge_folder(options_.dir / kLogDir, options_.log_home); }
+void Folder::lodge_log() const {
+  io::lodge_folder(options_.dir / kLogDir, options_.log_home);
+  if (io::devices_of(options_.dir).size() == 1) {
+    disk().remove(options_.dir / kLogDir / io::kReserveFile);
+  }
+}
 
 void Folder::empty() const {
   if (!is_given_up(options_)) {

@@ -94,6 +94,10 @@ Holdings::Holdings(const Folder& folder, LocalStore& local, const ShardList& lis
       leave_hole(hole, any_change_);
     }
   }
+  if (keeping() ==
+      Keeping::kShards) {  // A crash may have come before release()'s erasure was stored.
+    erase(ShardSet::kAll - list.held);
+  }
 }
 
 void Holdings::prepare() {

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "base/schedule_point.h"
+#include "io/reserve.h"
 #include "log/file_format.h"
 #include "pages/changes.h"
 
@@ -446,13 +447,12 @@ std::vector<PageId> LocalStore::take_long_queues(std::size_t most) {
 bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()>& approve) {
   queue_saved(checkpoint.redo);
   const std::vector<QueueFiles::Chain> unused_chains = find_unused_chains();
-  std::string body;
-  ByteWriter out(body);
+  PageId versions_start{};
   Slices kept;
   std::vector<PageId> dropped;
   {
     const std::scoped_lock lock(mutex_);
-    out.varint(checkpoint.redo).sized(checkpoint.state).varint(versions_start_);
+    versions_start = versions_start_;
     for (const auto& [first, slice] : slices_) {
       if (is_slice_dropped(first)) {
         dropped.push_back(first);
@@ -469,9 +469,23 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
       changed.push_back(slice.get());
     }
   }
+  // Without room for a journal, the position stays. The maps are stored all the same, since only
+  // that frees blocks.
+  std::vector journaling(changed.size(), Slice::Journaling::kRenew);
+  if (!disk_.allows(io::DiskUse::kSlack)) {
+    std::uint64_t spare = io::kReserveForJournals;
+    for (std::size_t index = 0; index < changed.size(); ++index) {
+      journaling[index] = changed[index]->fit_journal(spare);
+    }
+  }
+  const bool is_whole = std::ranges::count(journaling, Slice::Journaling::kNothing) == 0;
+  const Checkpoint reached = is_whole ? checkpoint : last_checkpoint();
+  std::string body;
+  ByteWriter out(body);
+  out.varint(reached.redo).sized(reached.state).varint(versions_start);
   std::mutex written_mutex;
   for_slices(changed.size(), kSlicesCommittedByAThread, [&](std::size_t index) {
-    if (changed[index]->begin_checkpoint()) {
+    if (changed[index]->begin_checkpoint(journaling[index])) {
       const std::scoped_lock lock(written_mutex);
       written.push_back(changed[index]);
     }
@@ -490,18 +504,20 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
   schedule_point("pages.commit.before_replace");
   kCheckpointFormat.replace(disk_, checkpoint_file_, body);
   needs_mending_ = false;
-  std::ranges::for_each(unused_chains, [this](auto chain) { queue_files_.remove(chain); });
+  if (std::ranges::none_of(changed, &Slice::wants_renewal)) {  // Or a journal still names them.
+    std::ranges::for_each(unused_chains, [this](auto chain) { queue_files_.remove(chain); });
+  }
 
   for (const auto& [first, slice] : kept) {
     slice->end_checkpoint();
   }
   const std::scoped_lock lock(mutex_);
-  checkpoint_ = checkpoint;
+  checkpoint_ = reached;
   for (const PageId first : dropped) {
     slices_.erase(first);
     remover_.add(path_of(first));
   }
-  return true;
+  return is_whole;
 }
 
 }  // namespace baton::pages

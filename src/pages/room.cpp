@@ -106,9 +106,13 @@ void Room::measure() {
                  ? kLeastAllowedBytes
                  : excess(available_, kMarginBytes) +
                        std::max(std::min(free, kMarginBytes) / 4, kLeastAllowedBytes);
-  std::error_code error;
-  const std::uint64_t capacity = std::filesystem::space(dir_, error).capacity;
-  capacity_ = error ? 0 : capacity;
+  const auto capacity_at = [](const std::filesystem::path& folder) -> std::uint64_t {
+    std::error_code error;
+    const std::uint64_t capacity = std::filesystem::space(folder, error).capacity;
+    return error ? 0 : capacity;
+  };
+  capacity_ = capacity_at(dir_);
+  least_capacity_ = std::min(capacity_.load(), capacity_at(dir_ / io::kLogFolder));
 }
 
 bool Room::is_short() const {
@@ -218,7 +222,8 @@ void Room::await() {
 RoomReport Room::report() const {
   const std::uint64_t available = available_;
   const std::uint64_t lead = excess(available, kMarginBytes + 2 * debt()) / 2 + kLeastLeadBytes;
-  return {capacity_, available, !disk_.allows(io::DiskUse::kNewData), applied() + lead};
+  return {capacity_, available, !disk_.allows(io::DiskUse::kNewData), applied() + lead,
+          least_capacity_};
 }
 
 void Room::set_peers(Peers kind, std::vector<PeerRoom> peers) {

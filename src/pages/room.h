@@ -143,6 +143,7 @@ class Room {
   std::atomic<std::uint64_t> available_ = 0;
   std::atomic<std::uint64_t> inherited_ = 0;
   std::atomic<std::uint64_t> capacity_ = 0;
+  std::atomic<std::uint64_t> least_capacity_ = 0;
   std::atomic<Deadline> next_look_{};
   std::atomic<bool> stopped_ = false;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> promised_ = 0;

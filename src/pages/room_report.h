@@ -13,6 +13,7 @@ struct RoomReport {
   std::uint64_t available = 0;  // Free, and not promised.
   bool full = false;
   Lsn log_limit{};  // It has room for the log up to here, and for the pages that this makes.
+  std::uint64_t least_capacity = 0;  // Of its two devices, or zero. `available` is the fuller's.
 };
 
 struct PeerRoom {

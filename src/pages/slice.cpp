@@ -41,8 +41,11 @@ Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot
       map_(pages_in_slice(first)),
       queues_(chunks, pages_in_slice(first)) {
   load();
-  // Rewriting every page between two checkpoints doubles a file. Any more is from pages lost.
-  most_live_blocks_ = file_.bytes() / io::kBlockBytes / 2;
+  // How many it had is not stored, so all gaps beyond the usual slack count as pages lost.
+  const std::uint32_t length = file_.bytes() / io::kBlockBytes;
+  most_live_blocks_ = file_.with_blocks([&](const BlockAllocator& blocks) {
+    return length > blocks.limit_with(BlockAllocator::Slack::kAmple) ? length : blocks.count_live();
+  });
 }
 
 // Recovery starts a whole turn before the journal was written, so most of what it would queue is

@@ -107,9 +107,14 @@ class Slice {
   std::size_t list_queued(std::size_t index, std::size_t end, std::size_t least_bytes,
                           std::size_t most, std::vector<PageId>& found) const;
 
+  // The most that a checkpoint may do to the journal. After kNothing the log must still be replayed
+  // from the last checkpoint's position.
+  enum class Journaling { kNothing, kAppend, kRenew };
+  // What there is room for, as SliceFile::make_room() finds.
+  Journaling fit_journal(std::uint64_t& spare_bytes);
   // One thread at a time. Writes what the root names, which must then be synced, and keeps both
   // those pages and the last checkpoint's until end_checkpoint(). Returns whether anything changed.
-  bool begin_checkpoint();
+  bool begin_checkpoint(Journaling journaling);
   // Whether that has any work, or else had none a moment ago.
   bool has_changed() const;
   const SliceRoot& root() const { return root_; }
@@ -151,7 +156,7 @@ class Slice {
   void load() WITHOUT_LOCK_CHECKS;
   void load_map() WITHOUT_LOCK_CHECKS;
   void load_journal() WITHOUT_LOCK_CHECKS;
-  bool write_journal();
+  bool write_journal(bool may_renew);
   void fold_journal();
   void pin_map(BlockAllocator& blocks) const;
   bool move_pages_down();
@@ -193,7 +198,8 @@ class Slice {
   std::size_t stored_pages_ GUARDED_BY_LOCK(mutex_) = 0;
   ChangeQueues queues_ GUARDED_BY_LOCK(mutex_);
   bool has_new_changes_ GUARDED_BY_LOCK(mutex_) = false;  // Since the journal was last written.
-  Lsn last_recovered_{};                                  // The last position that the journal had.
+  std::uint64_t added_at_journal_ GUARDED_BY_LOCK(mutex_) = 0;  // To the queues, by then.
+  Lsn last_recovered_{};  // The last position that the journal had.
   std::uint32_t most_live_blocks_ GUARDED_BY_LOCK(mutex_) = 0;  // Since it last began to shrink.
   std::uint32_t wanted_limit_ GUARDED_BY_LOCK(mutex_) = 0;      // Of the last shrinking.
   std::uint32_t lasting_gaps_ GUARDED_BY_LOCK(mutex_) = 0;  // The blocks by which it missed that.

@@ -245,6 +245,7 @@ void Slice::load_journal() {
     stream.erase(0, stream.size() - from.remaining());
   }
   queues_.end_load();
+  added_at_journal_ = queues_.added_bytes();
 }
 
 // ---- Storing ----
@@ -260,10 +261,28 @@ bool Slice::is_journal_wasteful() const {
          static_cast<std::uint64_t>(wanted) + (queues_.count() > 0 ? kSmallJournalBytes : 0);
 }
 
-// Adds what has been queued since the last call, or starts again.
-bool Slice::write_journal() {
+Slice::Journaling Slice::fit_journal(std::uint64_t& spare_bytes) {
+  constexpr std::uint64_t kItemHeadBytes = 10;
   std::unique_lock lock(mutex_);
-  const bool renews = renews_journal_.exchange(false) || is_journal_wasteful();
+  const bool renews = renews_journal_ || is_journal_wasteful();
+  const std::uint64_t all = queues_.total_bytes();
+  const std::uint64_t added = std::min(queues_.added_bytes() - added_at_journal_, all);
+  const std::uint64_t heads = kItemHeadBytes * queues_.count();
+  lock.unlock();
+  const auto has_room = [&](std::uint64_t bytes) {
+    return file_.make_room(Twins().size() * (bytes + std::min(bytes, heads)), spare_bytes);
+  };
+  if (renews && has_room(all)) {
+    return Journaling::kRenew;
+  }
+  return has_room(added) ? Journaling::kAppend : Journaling::kNothing;
+}
+
+// Adds what has been queued since the last call, or starts again.
+bool Slice::write_journal(bool may_renew) {
+  std::unique_lock lock(mutex_);
+  const bool renews = may_renew && (renews_journal_.exchange(false) || is_journal_wasteful());
+  added_at_journal_ = queues_.added_bytes();
   if (!std::exchange(has_new_changes_, false) && !renews) {
     return false;
   }
@@ -366,8 +385,9 @@ bool Slice::has_changed() const {
 
 // The journal comes before the map is fixed. A page that is written in between then only leaves
 // items that no longer apply. The other way round, its queue would be gone and its new self missed.
-bool Slice::begin_checkpoint() {
-  const bool journal_changed = write_journal();
+bool Slice::begin_checkpoint(Journaling journaling) {
+  const bool journal_changed =
+      journaling != Journaling::kNothing && write_journal(journaling == Journaling::kRenew);
   schedule_point("pages.commit.journal_written");
   std::unique_lock lock(mutex_);
   const bool map_changed = renews_map_ || !remapped_.empty();

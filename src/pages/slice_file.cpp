@@ -140,6 +140,20 @@ void SliceFile::grow_to(std::uint32_t blocks) {
   }
 }
 
+bool SliceFile::make_room(std::uint64_t wanted, std::uint64_t& spare_bytes) {
+  const std::uint32_t end = bytes() / kBlockBytes;
+  const std::uint64_t inside = with_blocks([&](const BlockAllocator& blocks) {
+    return std::uint64_t{blocks.count_in_empty_regions(end)} * kBlockBytes;
+  });
+  const std::uint64_t growth = std::max(wanted, inside) - inside;
+  if (growth <= spare_bytes) {
+    spare_bytes -= growth;
+    return true;
+  }
+  return io::try_without_waiting(
+      [&] { grow_to(end + io::round_up_to_block(growth) / kBlockBytes); });
+}
+
 void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing) {
   const bool may_fill_gaps = placing == Placing::kAnywhere && can_fill_gaps_;
   const std::uint32_t longest_step = growth_step_for(extents);

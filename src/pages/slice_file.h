@@ -47,6 +47,9 @@ class SliceFile {
   }
   std::uint32_t count_live() const { return with_blocks(std::mem_fn(&BlockAllocator::count_live)); }
   std::uint32_t limit() const { return with_blocks(std::mem_fn(&BlockAllocator::limit)); }
+  // Whether so many bytes can be written with no wait. It makes the file longer if it can, unless
+  // what it lacks can be taken from `spare_bytes`.
+  bool make_room(std::uint64_t wanted, std::uint64_t& spare_bytes);
 
  private:
   void free(std::span<const Extent> extents);

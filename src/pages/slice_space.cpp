@@ -7,6 +7,7 @@
 
 #include "base/schedule_point.h"
 #include "io/batch.h"
+#include "io/waiting_disk.h"
 #include "pages/slice.h"
 
 namespace baton::pages {
@@ -92,13 +93,13 @@ bool Slice::move_pages_down() {
       movers.push_back({PageId{raw(first_) + index}, extent});
     }
   }
-  if (movers.empty()) {
+  lock.unlock();
+  // Pages that fit no gap make the file longer, which must not take the checkpoint's last room.
+  if (movers.empty() || !io::try_without_waiting([&] { move_pages(std::move(movers)); })) {
+    lock.lock();
     renew_own_pages();  // They move too.
     shrinking_ = Shrinking::kMoved;
-    return true;
   }
-  lock.unlock();
-  move_pages(std::move(movers));
   return true;
 }
 

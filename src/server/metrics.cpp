@@ -5,6 +5,7 @@
 
 #include <limits>
 #include <vector>
+#include "io/devices.h"
 #include "runtime/heap.h"
 #include "runtime/residence.h"
 #include "runtime/wait_times.h"
@@ -143,10 +144,8 @@ void add_machine(Families& to, const Readings& readings) {
   to.gauge("heap_limit_bytes", "What large statements may raise that to.", heap.limit);
   to.gauge("memory_waiters", "Statements that are waiting for memory.", heap.waiting);
   to.counter("memory_refusals", "Statements that failed for lack of it.", heap.refusals);
-  std::error_code error;
-  if (const auto disk = std::filesystem::space(readings.data_dir, error); !error) {
-    to.gauge("disk_free_bytes", "Room on the data folder's file system.", disk.available);
-  }
+  to.gauge("disk_free_bytes", "Room on the data's file system, or on the log's if that has less.",
+           io::free_bytes_on_fuller_device(readings.data_dir));
   if (readings.certificate_expiry) {
     to.gauge("certificate_expiry_timestamp_seconds", "When the certificate in use ends.",
              *readings.certificate_expiry);

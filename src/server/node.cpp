@@ -272,7 +272,7 @@ std::uint64_t room_for_data(const Config& config, std::uint64_t promised) {
          sql::exec::SpillFile::sacrifice_largest()) {
     room = io::free_bytes_at(config.data_dir);
   }
-  return config.log_dir.empty() ? room : std::min(room, io::free_bytes_at(config.log_dir));
+  return io::free_bytes_on_fuller_device(config.data_dir);
 }
 
 void take_memory(const Config& config) {

@@ -75,22 +75,30 @@ VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_numbe
   Lane& lane = lanes[shelf == Shelf::kPlaced ? lane_number : lane_number % kLanesForThreads];
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
-  const bool opens = !lane.page || lane.summary.used_bytes + bytes > kPageBytes ||
-                     growth() - lane.growth_at_opening > longest_span;
-  if (opens) {
+  // Getting the page can fail, so it comes first: a gap in a page would hide the versions after it.
+  std::optional<pages::WriteGuard> page;
+  if (lane.page && lane.summary.used_bytes + bytes <= kPageBytes &&
+      growth() - lane.growth_at_opening <= longest_span) {
+    try {
+      page.emplace(pool_.write(version_page_id(*lane.page)));
+    } catch (const SqlError& error) {  // This writer needs nothing of what that page had.
+      if (error.state != sqlstate::kDataCorrupted && error.state != sqlstate::kIoError) {
+        throw;
+      }
+    }
+  }
+  if (!page) {
     close_page(lane);
     lane.page = end_++;
     lane.summary = {.used_bytes = kFirstOffset};
     lane.growth_at_opening = growth();
     deletions_.note_opening(*lane.page);
+    page.emplace(pool_.create(version_page_id(*lane.page)));
   }
-  // This can fail, so it comes first: a gap in a page would hide the versions after it.
-  const PageId id = version_page_id(*lane.page);
-  pages::WriteGuard page = opens ? pool_.create(id) : pool_.write(id);
   const VersionAddress address{*lane.page * kPageBytes + lane.summary.used_bytes};
   lane.summary.add(version, lane.summary.used_bytes + bytes);
   deletions_.add(version.deleted_bytes);
-  return {std::move(lock), std::move(page), address};
+  return {std::move(lock), *std::move(page), address};
 }
 
 void VersionStore::close_page(Lane& lane) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/devices.h"
 #include "txn/core.h"
 
 namespace baton::txn {
@@ -24,13 +25,16 @@ std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::
   };
   for (const auto& [disk, shards] : room.peers_to_fit()) {
     if (const unsigned share = what == Kept::kLog ? pages::kShards : count(shards); share > 0) {
-      fit(disk.capacity, disk.available, share);
+      const bool is_on_smaller = what == Kept::kLog && disk.least_capacity != 0;
+      fit(is_on_smaller ? disk.least_capacity : disk.capacity, disk.available, share);
     }
   }
   // Without word from any page server, this disk stands in for theirs.
   if (what == Kept::kLog || core.options.storage.keeping != pages::Keeping::kNothing || !least) {
+    const auto devices = io::devices_of(core.options.storage.dir);
+    const auto& device = what == Kept::kLog ? devices.back() : devices.front();
     std::error_code error;
-    if (const auto own = std::filesystem::space(core.options.storage.dir, error); !error) {
+    if (const auto own = std::filesystem::space(device, error); !error) {
       fit(own.capacity, own.available - std::min(own.available, room.promised()), pages::kShards);
     }
   }

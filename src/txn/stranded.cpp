@@ -18,6 +18,8 @@ using tree::VersionAddress;
 
 constexpr Duration kShortestPause = std::chrono::seconds(1);
 constexpr int kPauseOverWork = 20;
+// A try that waits for peers is long, and the rows are refused until the one after their repair.
+constexpr Duration kLongestRest = std::chrono::seconds(5);
 
 // A row's earlier versions may have been passed while its page still read well.
 void copy_chain(tree::Forest& forest, UndoDebts& debts, const tree::VersionPage::Item& item) {
@@ -105,7 +107,11 @@ Duration Stranded::settle(const std::stop_token& stop) {
     lock.lock();
     debtor = has_ended ? debtors_.erase(debtor) : std::next(debtor);
   }
-  return std::max(kShortestPause, kPauseOverWork * (Clock::now() - began));
+  return pause_after(Clock::now() - began);
+}
+
+Duration Stranded::pause_after(Duration last_try) {
+  return std::clamp(kPauseOverWork * last_try, kShortestPause, kLongestRest);
 }
 
 void Stranded::check_running(const std::stop_token& stop) const {

@@ -27,6 +27,7 @@ class Stranded {
   // Tries each debt once, and returns how long to pause. For one thread. Throws SqlError if a page
   // is out of reach.
   Duration settle(const std::stop_token& stop);
+  static Duration pause_after(Duration last_try);
 
   // A damaged page of versions may read well again, so from here on they should be kept.
   tree::VersionPageNumber first_wanted_page();

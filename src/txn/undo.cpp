@@ -44,7 +44,10 @@ void undo_chains(tree::Forest& forest, UndoBatch& batch) {
   }
 }
 
-void note_undone(std::vector<UndoneRange>& undone, const UndoneRange& range) {
+void note_undone(std::vector<UndoneRange>& undone, UndoneRange range) {
+  if (!undone.empty()) {
+    range.last = std::max(range.last, undone.back().last);
+  }
   std::erase_if(undone, [&](const UndoneRange& older) {
     return older.kept >= range.kept ||
            tree::page_number_of(older.last) < tree::page_number_of(range.kept);

@@ -71,7 +71,8 @@ Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
         return end;
       }
     }
-    if (room.look(); !room.is_short()) {
+    // A measure of free room may be out of date, so only a disk that is merely slow goes by it.
+    if (room.look(); Clock::now() > give_up && !room.is_short()) {
       return core.order.append_schema_change(id, notified_from, pages::kAnyPosition);
     }
     if (Clock::now() > give_up && core.options.storage.disk->is_out_of_room()) {

@@ -6,7 +6,7 @@ import re
 
 import psycopg
 import pytest
-from harness import wait_until
+from harness import RANDOM_TEXT, wait_until
 
 MARK = "QuiteUnlikeAnyOtherRow"
 TABLES = f"""CREATE TABLE sound (n int); INSERT INTO sound VALUES (1);
@@ -53,6 +53,24 @@ def assert_only_that_page_fails(node):
     with pytest.raises(psycopg.errors.DataCorrupted):
         node.rows("SELECT * FROM hurt WHERE id = 2000")
     assert node.rows("SELECT n FROM hurt WHERE id = 4000") == [(0,)]
+
+
+def test_writes_go_on_when_the_open_page_of_old_versions_is_damaged(start_cluster):
+    node = start_cluster(replicas=0, memory="32MB")
+    with node.connect() as report, node.connect() as session:
+        session.execute(f"""{TABLES}; CREATE TABLE large (id int PRIMARY KEY, noise text);
+            INSERT INTO large SELECT id, {RANDOM_TEXT} FROM generate_series(1, 60000) id""")
+        report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE sound")
+        session.execute("UPDATE hurt SET note = 'new' WHERE id = 2000")
+        session.execute("CHECKPOINT")
+        for step in 7919, 104729, 1009, 3001, 7919, 104729:  # So that it leaves memory.
+            session.execute(f"""
+                SELECT sum(length(noise)) FROM generate_series(1, 8000) n, LATERAL (
+                  SELECT noise FROM large WHERE id = n::int8 * {step} % 60000 LIMIT 1) found""")
+        replace_in_pages(node.folder / "node0", max, MARK[:5], MARK[:5].swapcase())
+        session.execute("UPDATE sound SET n = 2")
+        session.execute("INSERT INTO sound VALUES (3)")
+    assert node.rows("SELECT sum(n) FROM sound") == [(5,)]
 
 
 def test_the_node_opens_though_its_log_changes_the_page(standalone):

@@ -104,6 +104,19 @@ class SchemaChangeRoomTest : protected SmallDisk, public StoreTest {
   }
 };
 
+TEST_F(SchemaChangeRoomTest, DoesNotGoByAMeasureOfTheDiskNearAFilesEnd) {
+  log::Log& log = primary().log();
+  const std::uint64_t segment_bytes = options_.storage.log_segment_bytes;
+  Client client(primary(), kCatalogTree);
+  for (int each = 0; raw(log.appended()) % segment_bytes < segment_bytes - 4000; ++each) {
+    client.put_new(key_of(each), std::string(100, 'x'));
+  }
+  bool had_its_file = false;
+  const ScheduleHook hook("commit.found_room", [&] { had_its_file = true; });
+  client.commit();
+  EXPECT_TRUE(had_its_file);
+}
+
 // Every session would wait for a commit that lay in a file which cannot be made.
 TEST_F(SchemaChangeRoomTest, IsRefusedIfOthersTakeTheLastOfTheLogFirst) {
   log::Log& log = primary().log();

@@ -1,0 +1,15 @@
+# On a full disk, a slice's journal kept a drop from freeing room
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After scattered updates, `DROP TABLE` on a full disk freed nothing, also after a restart.
+
+**Cause.** Only a commit of the checkpoint frees blocks, and each first wrote megabytes of journal, waiting for room with its lock held.
+
+**Fix.** On a full disk a commit first makes room for each journal. A renewal that does not fit is put off. If the new changes do not fit either, the maps alone are committed, with the last checkpoint's position.
+
+**Failed attempt.** The first version only compared sizes. It passed the test, but not on ext4: no write had failed, so the node did not count as out of room, and cleanup waited for a checkpoint that could not advance. Really trying to grow the file mended that.
+
+**Test.** `test_with_no_room_for_the_journal`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# A standalone node that lost its log's device did not use its mirror
+
+**Found by** an independent tester (a model).
+
+**How it showed.** It ended with "has lost its log", though the mirror had every commit.
+
+**Cause.** Both copies of `log/control` were on that device.
+
+**Fix.** The mirror has a copy, which stands in for one that is gone or older. It is written only from cluster version 5, since 0.4.0 would let it grow old.
+
+**Test.** `test_a_standalone_node_mends_it_from_the_mirror`.
+
+**Cost.** On a standalone node, one more small file is replaced at each checkpoint and each new file of log.
