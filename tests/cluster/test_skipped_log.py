@@ -3,12 +3,15 @@
 import ctypes
 import shutil
 import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from etcd_faults import says
-from harness import wait_until
+from harness import RANDOM_TEXT, wait_until
 from lost_disks import make_durable_everywhere, start
+from payers import Payers
 
 TOTAL = "SELECT sum(balance) FROM accounts"
 ENVELOPE = struct.Struct("<8sIIQ")
@@ -102,3 +105,27 @@ def test_a_disowned_folder_neither_answers_nor_votes(node2_has_skipped):
     start(cluster, 0)
     cluster.wait_until_all_serve()
     assert cluster.rows(TOTAL, 2) == [(10,)]
+
+
+def test_sound_nodes_never_differ_under_writes_and_schema_changes(start_cluster, baton):
+    cluster, done = start_cluster(replicas=3, memory="32MB"), threading.Event()
+    cluster.load_night(20_000)
+
+    def churn():
+        while not done.is_set():
+            cluster.psql(f"""
+                CREATE UNLOGGED TABLE notes (id serial PRIMARY KEY, body text);
+                INSERT INTO notes (body) SELECT string_agg({RANDOM_TEXT}, '')
+                  FROM generate_series(1, 200) n GROUP BY n % 10;
+                BEGIN; DELETE FROM notes; ROLLBACK;
+                UPDATE notes SET body = body || id; ANALYZE notes;
+                ALTER TABLE notes ALTER id TYPE bigint; TRUNCATE notes; DROP TABLE notes""", 0)
+
+    with Payers(cluster, 20_000, sessions=4), ThreadPoolExecutor() as pool:
+        churning = pool.submit(churn)
+        try:
+            checks = [baton("check", env=cluster.environment(node)) for node in range(4)]
+        finally:
+            done.set()
+        churning.result()
+    assert [each.stdout + each.stderr for each in checks if each.returncode != 0] == []

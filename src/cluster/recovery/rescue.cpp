@@ -70,6 +70,7 @@ void receive_donation(StoreKeeper& keeper, const KnownPast& own, bool may_copy,
   if (offer.gift == Gift::kCopy) {
     keeper.close_for_new_data();
     replication::receive_copy(channel, keeper.storage_options());
+    keeper.note_new_data();
     return;
   }
   log::Log& log = keeper.store()->log();

@@ -260,9 +260,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
           show(progress.total_bytes > 0 ? replication::describe(progress) : "");
         });
     show({});
-    folder_.set_damaged(false);
-    folder_.set_disowned(false);
-    keeper_.set_stranded(false);
+    keeper_.note_new_data();
     differs_in_.reset();
     keeper_.open();
     answer = keeper_.store() ? keeper_.follower().request(channel, place.guest, folder_.damaged())

@@ -48,6 +48,12 @@ class StoreKeeper {
     close();
     kept_pages_ = {};
   }
+  // Once a copy is whole: the old folder's marks go.
+  void note_new_data() {
+    folder_.set_damaged(false);
+    folder_.set_disowned(false);
+    set_stranded(false);
+  }
   // As in Folder. Such a node answers no queries, and lends nothing.
   void set_stranded(bool stranded);
   txn::Store* store() const { return store_.get(); }
