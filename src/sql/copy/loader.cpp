@@ -5,6 +5,7 @@
 #include "runtime/heap.h"
 #include "runtime/task.h"
 #include "sql/exec/bulk_insert.h"
+#include "types/record.h"
 #include "types/scan.h"
 #include "types/utf8.h"
 
@@ -173,6 +174,9 @@ void Loader::convert_fields() {
       types::check_value_size(types::is_array(target.column.type.id)
                                   ? values_[slot].as_bytes().size()
                                   : field->bytes.size());
+    }
+    if (target.column.type.has_domain()) [[unlikely]] {
+      values_[slot] = types::fit_domain(values_[slot], target.column.type, context_);
     }
     slot += exec::kBatchRows;
     ++field;

@@ -98,7 +98,7 @@ NodePtr Planner::plan_op(const bound::Lock& lock, Request request) {
   for (const bound::LockTarget& target : lock.targets) {
     rows.push_back(target.row);
   }
-  RecheckBuilder builder(statement(), input, rows);
+  RecheckBuilder builder(statement(), catalog(), input, rows);
   plan_.rewritten.push_back(builder.input());
   Request below{
       request.needed | builder.carried() | ColumnSet(rows), {}, request.order, request.goal};
@@ -158,7 +158,8 @@ NodePtr Planner::plan_op(const bound::Modify& written, Request request) {
   }
   if (!inserts) {
     const bool merges = change.kind == bound::ModifyKind::kMerge;
-    RecheckBuilder builder(statement(), merges ? matches_of(*input) : input, {&change.row, 1});
+    RecheckBuilder builder(statement(), catalog(), merges ? matches_of(*input) : input,
+                           {&change.row, 1});
     input = merges ? input : plan_.rewritten.emplace_back(builder.input());
     read.add(builder.carried());
     read.add(change.row);

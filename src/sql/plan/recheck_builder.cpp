@@ -32,11 +32,22 @@ bool is_union_all(const bound::Rel& rel) {
   return operation != nullptr && operation->kind == bound::SetKind::kUnion && operation->all;
 }
 
+// A row type has an ordering even if one of its fields has none.
+bool can_be_sorted(types::TypeId type, const catalog::Catalog& catalog) {
+  const catalog::Table* rows =
+      types::holds_rows(type) ? catalog.find_table(types::object_of(type)) : nullptr;
+  return rows == nullptr ? types::find_ordering(type) != nullptr
+                         : std::ranges::all_of(rows->columns, [&](const catalog::Column& field) {
+                             return field.dropped || can_be_sorted(field.type.id, catalog);
+                           });
+}
+
 // A value of the union's first row. The sort makes that the same row for each of its columns.
-ExprPtr first_value(const RelPtr& rel, ColumnId column, const bound::Statement& statement) {
+ExprPtr first_value(const RelPtr& rel, ColumnId column, const bound::Statement& statement,
+                    const catalog::Catalog& catalog) {
   bound::Sort sort{rel};
   for (const ColumnId key : rel->as<bound::SetOperation>()->columns) {
-    if (types::find_ordering(statement.type_of(key).id) != nullptr) {
+    if (can_be_sorted(statement.type_of(key).id, catalog)) {
       sort.keys.push_back({key});
     }
   }
@@ -60,9 +71,9 @@ bool has_only_expressions(const bound::Rel& rel) {
 
 }  // namespace
 
-RecheckBuilder::RecheckBuilder(bound::Statement& statement, const RelPtr& input,
-                               std::span<const ColumnId> rows)
-    : statement_(statement), rows_(rows) {
+RecheckBuilder::RecheckBuilder(bound::Statement& statement, const catalog::Catalog& catalog,
+                               const RelPtr& input, std::span<const ColumnId> rows)
+    : statement_(statement), catalog_(catalog), rows_(rows) {
   for (const ColumnId row : rows) {
     const bound::Scan* scan = find_scan(*input, row);
     if (scan == nullptr || scan->table->virtual_rows != nullptr) {
@@ -220,7 +231,8 @@ RelPtr RecheckBuilder::walk_union(const RelPtr& rel) {
     const ColumnId column = original.columns[i];
     const ExprPtr null = constant({}, statement_.type_of(column));
     // A step of its own, as the subquery has columns with the same numbers as the branches'.
-    const ExprPtr other_row = define(by_branch(null, null, first_value(rel, column, statement_)));
+    const ExprPtr other_row =
+        define(by_branch(null, null, first_value(rel, column, statement_, catalog_)));
     compute(column, by_branch(statement_.reference(original.left.columns[i]),
                               statement_.reference(original.right.columns[i]), other_row));
   }

@@ -7,6 +7,7 @@
 
 #include <span>
 
+#include "catalog/catalog.h"
 #include "sql/plan/node.h"
 
 namespace baton::sql::plan {
@@ -14,7 +15,8 @@ namespace baton::sql::plan {
 class RecheckBuilder {
  public:
   // `rows` has the Scan::row of each table.
-  RecheckBuilder(bound::Statement& statement, const RelPtr& input, std::span<const ColumnId> rows);
+  RecheckBuilder(bound::Statement& statement, const catalog::Catalog& catalog, const RelPtr& input,
+                 std::span<const ColumnId> rows);
 
   // To be planned in place of the one that was given.
   const RelPtr& input() const { return input_; }
@@ -35,6 +37,7 @@ class RecheckBuilder {
   RelPtr walk(const RelPtr& rel);
 
   bound::Statement& statement_;
+  const catalog::Catalog& catalog_;
   const ColumnSet rows_;
   RelPtr input_;
   Recheck recheck_;

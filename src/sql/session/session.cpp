@@ -13,6 +13,7 @@
 #include "sql/parse/replication_command.h"
 #include "sql/session/commands/replication.h"
 #include "sql/session/monitoring/slow_log.h"
+#include "sql/session/replies/result_writer.h"
 #include "types/record.h"
 
 namespace baton::sql {
@@ -102,16 +103,6 @@ void note_memory_of(const PreparedPtr& statement, RecentMemory& recent) {
   const char* end = start + sizeof(Prepared);
   recent.note({&statement, start, start + kCacheLineBytes, start + 2 * kCacheLineBytes,
                end - 2 * kCacheLineBytes, end - kCacheLineBytes, end, statement->text().get()});
-}
-
-absl::InlinedVector<types::Writer, 16> writers_of(const Portal& portal) {
-  absl::InlinedVector<types::Writer, 16> writers;
-  for (const bound::OutputColumn& column : *portal.columns) {
-    const types::Codec& codec = types::codec_of(column.type.id);
-    const bool is_text = format_at(portal.formats, writers.size()) == Format::kText;
-    writers.push_back(is_text ? codec.write_text : codec.write_binary);
-  }
-  return writers;
 }
 
 }  // namespace
@@ -453,13 +444,16 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
   if (portal.columns) {
     const std::uint64_t limit =
         max_rows != 0 ? max_rows : std::numeric_limits<std::uint64_t>::max();
-    const auto writers = writers_of(portal);
+    ResultWriter writer;
+    for (std::size_t i = 0; const bound::OutputColumn& column : *portal.columns) {
+      writer.add_column(column.type, format_at(portal.formats, i++) == Format::kText);
+    }
     while (sent < limit) {
       const exec::Batch batch = portal.next_for_client(std::min(limit - sent, exec::kBatchRows));
       if (!batch) {
         break;
       }
-      env_.replies.client().send_rows(batch, writers, env_.functions);
+      writer.send(env_.replies.client(), batch, env_.functions);
       sent += batch.rows;
       if (sent >= exec::kBatchRows) {
         runtime::yield_point();

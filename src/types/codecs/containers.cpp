@@ -5,6 +5,7 @@
 #include "runtime/pace.h"
 #include "types/array.h"
 #include "types/codecs/codecs.h"
+#include "types/declared_binary.h"
 #include "types/record.h"
 
 namespace baton::types::codecs {
@@ -231,19 +232,35 @@ Value read_binary_array(std::string_view bytes, Type type, Context& context) {
   return array.pack(*context.arena);
 }
 
-void write_binary_array(Value value, const Context& context, std::string& out) {
+void append_declared(Value value, Type type, const Context& context, std::string& out) {
+  if (value.is_null() || !holds_rows(type.declared().id)) {
+    return append_sized(value, codec_of(type.id).write_binary, context, out);
+  }
+  std::string bytes;
+  write_declared_binary(value, type, context, bytes);
+  append_sized(Value::of_bytes(bytes), write_bytes, context, out);
+}
+
+void write_binary_elements(Value value, std::optional<Type> declared, const Context& context,
+                           std::string& out) {
   const Array array = Array::unpack(value);
   append_big_endian(static_cast<std::int32_t>(array.dimensions.size()), out);
   append_big_endian<std::int32_t>(std::ranges::any_of(array.elements, &Value::is_null), out);
-  append_big_endian(raw(array.element_type), out);
+  const Type type = declared.value_or(array.element_type);
+  append_big_endian(raw(type.declared().id), out);
   for (const auto [length, lower] : array.dimensions) {
     append_big_endian(length, out);
     append_big_endian(lower, out);
   }
   const Writer write = codec_of(array.element_type).write_binary;
   for (const Value element : array.elements) {
-    append_sized(element, write, context, out);
+    declared&& holds_rows(type.id) ? append_declared(element, type, context, out)
+                                   : append_sized(element, write, context, out);
   }
+}
+
+void write_binary_array(Value value, const Context& context, std::string& out) {
+  write_binary_elements(value, {}, context, out);
 }
 
 Value read_vector(std::string_view input, Type type, Context& context) {
@@ -391,3 +408,25 @@ void baton::types::write_array_text(Value array, const Context& context, std::st
     drain();
   });
 }
+
+namespace baton::types {
+
+void write_declared_binary(Value value, Type type, const Context& context, std::string& out) {
+  if (is_array(type.id)) {
+    return codecs::write_binary_elements(value, element_type_of(type), context, out);
+  }
+  const auto shape =
+      is_row_type(type.id) ? context.host_as<EnumHost>().find_row_shape(type.id) : std::nullopt;
+  const std::vector<Field> fields = shape ? record_fields(value) : std::vector<Field>();
+  // A cursor's rows can be older than their type.
+  if (!shape || !has_shape(fields, *shape)) {
+    return codec_of(type.id).write_binary(value, context, out);
+  }
+  append_big_endian(static_cast<std::int32_t>(fields.size()), out);
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    append_big_endian(raw((*shape)[i].type.declared().id), out);
+    codecs::append_declared(fields[i].value, (*shape)[i].type, context, out);
+  }
+}
+
+}  // namespace baton::types

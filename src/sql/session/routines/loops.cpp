@@ -161,7 +161,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
       const ShapePtr shape = next->is_null() ? nullptr : split_record(*next, nullptr, fields);
       set(loop.targets, shape, fields);
     } else {
-      set(loop.targets[0], {*next, array.element_type});
+      set(loop.targets[0], {*next, types::element_type_of(type)});
     }
     if (!go_round()) {
       break;

@@ -76,7 +76,7 @@ void prepared_rows(const VirtualContext& context, RowSink& sink) {
   for (const auto& [name, statement] : table_env_of(context).statements.named()) {
     std::vector<Value> parameters;
     for (const types::Type type : statement->parameter_types()) {
-      parameters.push_back(Value::of_int(raw(type.id)));
+      parameters.push_back(Value::of_int(raw(type.declared().id)));
     }
     sink.add(std::array{text(context, name), text(context, *statement->text()),
                         types::make_array(kRegType, parameters, context.arena)});
