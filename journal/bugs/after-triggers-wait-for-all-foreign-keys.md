@@ -12,4 +12,6 @@ The queues are merged by it. Rows with no trigger between them still share one s
 
 **Test.** `tests/sql/cases/routines/cascades_and_triggers.case`.
 
-**Cost.** A parent with an AFTER row trigger has its children looked for row by row.
+**What the first fix cost.** A child table with no index on its key was then read once for each parent, as in PostgreSQL.
+Deleting 1,000 parents under a trigger, beside 200,000 children, went from 0.04 s to 15 s. `ChildForecast` now reads it
+once for 1,024 turns. At the commit, between deferred triggers, it is still read for each.

@@ -11,5 +11,3 @@ parents.
 own, so a change to a later parent's children is no fault.
 
 **Test.** `tests/sql/cases/routines/cascades_and_triggers.case`.
-
-**Cost.** A child table that has triggers, and no index on its key, is read once for each parent, as in PostgreSQL.

@@ -91,6 +91,9 @@ void ChildAction::note(const WriteContext& context, std::uint64_t turn,
 TableWriter* ChildAction::act_through(const WriteContext& context, std::uint64_t last_turn) {
   act(context, noted_, last_turn);
   noted_.clear_if_empty();
+  if (noted_.empty()) {
+    forecast_ = nullptr;
+  }
   return std::exchange(changed_child_, false) ? writer_.get() : nullptr;
 }
 
@@ -111,6 +114,10 @@ void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_
     Round round{searched, changing, {child_, key_, context.session.deferred().make_overflow}};
     unpack(round, noted, last_turn);
     if (round.changes.empty()) {
+      continue;
+    }
+    if (const std::vector<std::string>* rows = foreseen_children(round)) {
+      std::ranges::for_each(*rows, [&](const std::string& row) { act_on(round, row); });
       continue;
     }
     const bool in_order =
@@ -138,6 +145,31 @@ void ChildAction::unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn)
       round.changes.push_back(change);
     }
   }
+}
+
+const std::vector<std::string>* ChildAction::foreseen_children(const Round& round) {
+  if (round.changes.size() != 1) {
+    return nullptr;
+  }
+  const ChildFinder::Key key = round.changes.front().before;
+  if (!forecast_ || !forecast_->covers(key)) {
+    if (noted_.empty() || round.children.has_index(compiler_)) {
+      return nullptr;
+    }
+    // It is for the keys after this one.
+    const KeyQueue::Place place = noted_.place();
+    forecast_ = std::make_unique<ChildForecast>(round.context.session.deferred(), child_, key_,
+                                                round.searched, [&](Arena& arena) {
+                                                  if (noted_.empty()) {
+                                                    return ChildFinder::Key();
+                                                  }
+                                                  ByteReader in(noted_.take().substr(1));
+                                                  return unpack_key(in, key.size(), arena);
+                                                });
+    noted_.go_back(place);
+    return nullptr;
+  }
+  return forecast_->children_of(key, round.searched);
 }
 
 void ChildAction::act_on(Round& round, std::string row_key) {

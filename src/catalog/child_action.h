@@ -15,6 +15,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/child_finder.h"
+#include "catalog/child_forecast.h"
 #include "catalog/parent_check.h"
 #include "catalog/table_writer.h"
 
@@ -65,6 +66,8 @@ class ChildAction {
 
   void act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn);
   void unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn);
+  // Null if the round has to search for them.
+  const std::vector<std::string>* foreseen_children(const Round& round);
   void act_on(Round& round, std::string row_key);
   TableWriter& writer();
   void apply(const Round& round, const txn::Entry& child, const Change& change);
@@ -86,6 +89,7 @@ class ChildAction {
   std::vector<types::Value> values_;
   std::string packed_;
   KeyQueue noted_;  // For each change: whether it is a deletion, then packed values.
+  std::unique_ptr<ChildForecast> forecast_;  // Only while keys are noted.
   bool changed_child_ = false;
 };
 

@@ -77,7 +77,15 @@ std::optional<std::size_t> ChildFinder::number_of(const txn::Entry& child,
                                                   LargeValueSource source) {
   scratch_.reset();
   reader_.read(child, source, scratch_, values_.data());
-  const auto found = numbers_.find(identity(values_));
+  return number_of(values_);
+}
+
+bool ChildFinder::has_index(ExpressionCompiler& compiler) const {
+  return index_over(child_, foreign_key_.columns, &compiler) != nullptr;
+}
+
+std::optional<std::size_t> ChildFinder::number_of(Key key) const {
+  const auto found = numbers_.find(identity(key));
   return found != numbers_.end() ? std::optional(found->second) : std::nullopt;
 }
 

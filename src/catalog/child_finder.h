@@ -32,6 +32,7 @@ class ChildFinder {
   bool empty() const { return keys_.empty(); }
   Key key(std::size_t number) const { return keys_[number]; }
 
+  std::optional<std::size_t> number_of(Key key) const;
   // The number of the key that a row refers to, if it is one of these.
   std::optional<std::size_t> number_of(const txn::Entry& child, LargeValueSource source);
 
@@ -40,6 +41,7 @@ class ChildFinder {
   void for_each(const txn::View& view, bool in_order, Visit visit,
                 ExpressionCompiler* compiler = nullptr);
 
+  bool has_index(ExpressionCompiler& compiler) const;
   bool is_same(Key left, Key right) const { return identity(left) == identity(right); }
 
  private:

@@ -20,6 +20,7 @@
 namespace baton::catalog {
 
 class Catalog;
+class ChildForecast;
 class Session;
 struct WriteContext;
 
@@ -44,6 +45,7 @@ class DeferredChecks {
   };
 
   MakeOverflow make_overflow;  // For every queue of the session. Set it before any is used.
+  std::vector<ChildForecast*> forecasts;  // Each lists itself, to be told of new children.
 
   bool defers(Oid constraint, Timing timing) const {
     return timing != Timing::kNotDeferrable && is_deferred(constraint, timing);

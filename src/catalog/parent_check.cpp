@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "catalog/child_finder.h"
+#include "catalog/child_forecast.h"
 #include "catalog/keys.h"
 #include "catalog/partitions.h"
 #include "catalog/postponed.h"
@@ -150,6 +151,9 @@ void ParentCheck::check(const WriteContext& context, std::uint64_t turn, std::sp
     return;
   }
   DeferredChecks& deferred = context.session.deferred();
+  for (ChildForecast* forecast : deferred.forecasts) {
+    forecast->note_new_child(key_.oid, values_);
+  }
   if (deferred.defers(key_.oid, key_.timing)) {
     KeyQueue& queue =
         deferred.queue({DeferredChecks::Kind::kHasParent, child_.oid, key_.oid, child_.oid});

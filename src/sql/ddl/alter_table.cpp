@@ -387,6 +387,13 @@ void alter_table(Edit& edit, const ast::AlterTable& statement) {
   for (const alter::Action& action : statement.actions) {
     require_kind_for(*target, action);
   }
+  if (std::ranges::any_of(statement.actions,
+                          [](const auto& each) { return pass_of(each) == Pass::kDrop; })) {
+    for (const CatalogPtr newest = edit.catalog();
+         const Table* member : catalog::family_of(*newest, target->table)) {
+      edit.require_no_deferred_checks(*member, "ALTER TABLE");
+    }
+  }
   FamilyChanges changes = prepare_new_types(edit, target->table, statement.actions);
   const std::vector<Column> columns = alter_relation(edit, *target, statement.actions, changes);
   if (is_table && target->table.partitioning &&
