@@ -88,8 +88,8 @@ bool BlockAllocator::seek_free_run(std::uint32_t blocks) {
 
 std::uint32_t BlockAllocator::count_in_empty_regions(std::uint32_t end) const {
   std::uint32_t count = 0;
-  for (std::size_t word = 0; word < std::min(end, limit_) / kWordBits; ++word) {
-    count += taken(word) == 0 ? kWordBits : 0;
+  for (std::size_t word = 0; word < end / kWordBits; ++word) {
+    count += word >= live_.size() || taken(word) == 0 ? kWordBits : 0;
   }
   return count;
 }

@@ -50,7 +50,7 @@ class BlockAllocator {
   static constexpr std::uint32_t kRegionSectors = 64 * kSectorsInBlock;
   // Unused ones in regions that have a page.
   std::uint32_t count_scattered_sectors() const;
-  // The blocks below both `end` and the limit whose whole region is free.
+  // The blocks below `end` whose whole region is free.
   std::uint32_t count_in_empty_regions(std::uint32_t end) const;
   // For each region. One that is being filled counts as full.
   std::vector<std::uint32_t> count_live_sectors() const;
