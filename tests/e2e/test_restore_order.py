@@ -57,6 +57,17 @@ SCHEMAS = {
         "CREATE VIEW caller AS SELECT 0 AS n; CREATE VIEW a AS SELECT 1;"
         + function("f(numeric) RETURNS int", "SELECT 2") + OF_ROW
         + "CREATE OR REPLACE VIEW caller AS SELECT f(1) AS n", "TABLE caller"),
+    "an overload in a unique index": (
+        function("f(varchar, numeric) RETURNS int", "SELECT 1")
+        + function("f(int) RETURNS int", "SELECT 2")
+        + """CREATE TABLE t AS SELECT 'a'::varchar(5) AS a, 1.5 AS n;
+             CREATE UNIQUE INDEX ON t (f(a, n)) WHERE f(a, n) > 0""",
+        "INSERT INTO t TABLE t ON CONFLICT (f(a, n)) WHERE f(a, n) > 0 DO NOTHING RETURNING a"),
+    "an index that reads a partitioned table": (
+        TWICE + ROWS + """CREATE TABLE p (a int) PARTITION BY LIST (twice(a));
+                          CREATE TABLE p1 PARTITION OF p DEFAULT; INSERT INTO p VALUES (2);"""
+        + function("key(int) RETURNS int", "SELECT $1 * (TABLE public.p)")
+        + "CREATE UNIQUE INDEX ON t (key(n))", LOOKUP.format("")),
     "circles": (
         "CREATE DOMAIN id AS bigint NOT NULL; CREATE VIEW v AS SELECT 1 AS n;"
         + function("next_id() RETURNS id", "SELECT 7::id")
@@ -172,3 +183,19 @@ def test_a_caller_cannot_give_a_definer_the_path_of_a_restore(standalone):
                    "SECURITY DEFINER SET search_path = public")
         + "SET baton_restore.search_path = s; SELECT renew()")
     assert standalone.rows("TABLE m") == [(2,)]
+
+
+def test_a_member_of_the_owner_restores_what_the_owner_has_closed(standalone, start_cluster, baton,
+                                                                  tmp_path):
+    standalone.psql(SCHEMAS["the owner's own search path"][0] + """
+        ALTER TABLE t ADD PRIMARY KEY (n); CREATE TABLE child (n int REFERENCES t);
+        REVOKE REFERENCES ON t FROM o""")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    target.psql("CREATE ROLE o; ALTER ROLE o SET search_path = s;"
+                "GRANT CREATE ON DATABASE baton TO o")
+    for node in (standalone, target):
+        node.psql("CREATE USER member PASSWORD 'secret' IN ROLE o")
+    target.run(target.program, "restore", "-f", tmp_path / "dump",
+               "-d", "user=member password=secret")
+    assert_same(standalone, target)

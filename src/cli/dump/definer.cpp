@@ -32,6 +32,34 @@ Steps joined(std::initializer_list<Steps> lists) {
   return all;
 }
 
+// Partitions come first, each after its indexes, since another index's function may read them.
+Steps indexes_and_attachments(const RestorePlan& plan) {
+  std::multimap<Object, const Steps*> left;
+  for (const Steps& list : plan.indexes) {
+    if (!list.empty()) {
+      left.emplace(list[0].needs.empty() ? Object() : list[0].needs[0], &list);
+    }
+  }
+  Steps steps;
+  const auto add = [&](const Steps& list) { steps.insert(steps.end(), list.begin(), list.end()); };
+  if (!plan.attachments.empty()) {
+    add(plan.refreshes_for_indexes);
+  }
+  for (const Step& attachment : plan.attachments) {
+    for (const Object& table : attachment.needs) {
+      while (const auto list = left.extract(table)) {
+        add(*list.mapped());
+      }
+    }
+    steps.push_back(attachment);
+  }
+  add(plan.refreshes_for_indexes);
+  for (const auto& [table, list] : left) {
+    add(*list);
+  }
+  return steps;
+}
+
 }  // namespace
 
 std::string Definer::done_note(const Step& step) { return note_on("done", step); }
@@ -227,9 +255,20 @@ Steps Definer::steps_put_off() const {
     }
   }
   std::ranges::copy_if(plan_.privileges, std::back_inserter(steps), [&](const Step& step) {
-    return !gives_owner(step) || !notes_.contains(kOwnersGiven) ||
-           notes_.contains(note_on("later", step));
+    if (!notes_.contains(kOwnersGiven)) {
+      return !step.sql.starts_with("REVOKE ");
+    }
+    return !gives_owner(step) || notes_.contains(note_on("later", step));
   });
+  return steps;
+}
+
+// A restorer who is no superuser may need the rights that an owner has given up, until the end.
+Steps Definer::exact_grants() const {
+  Steps steps;
+  if (!notes_.contains(kOwnersGiven)) {
+    std::ranges::remove_copy_if(plan_.privileges, std::back_inserter(steps), gives_owner);
+  }
   return steps;
 }
 
@@ -274,14 +313,12 @@ void Definer::refresh(const Steps& steps, const RowWork& work) {
 }
 
 void Definer::finish(const RowWork& work) {
-  Steps indexes;
-  for (const Steps& list : plan_.indexes) {
-    indexes.insert(indexes.end(), list.begin(), list.end());
-  }
+  const Steps keys = indexes_and_attachments(plan_);
   std::set<std::string> rules;
-  for (const Step& step : joined({indexes, plan_.attachments, plan_.checks, plan_.foreign_keys})) {
+  for (const Step& step : joined({keys, plan_.checks, plan_.foreign_keys})) {
     rules.insert(step.sql);
   }
+  std::map<std::string, Object> waiting;  // The tables of the rules that have been refused so far.
   const auto attempt = [&](const Step& step) -> std::optional<ClientError> {
     if (is_needless(step)) {
       return std::nullopt;
@@ -290,18 +327,29 @@ void Definer::finish(const RowWork& work) {
       attempt_work([&] { work.refresh(step); });
       return std::nullopt;
     }
-    return rules.contains(step.sql)
-               ? unless_made_before(step, attempt_work([&] { work.add_rule(step); }))
-               : attempt_step(step);
+    if (!rules.contains(step.sql)) {
+      return attempt_step(step);
+    }
+    // An attachment would make an index of its own in place of one that is missing.
+    if (std::ranges::any_of(
+            waiting,
+            [&](const auto& rule) { return std::ranges::count(step.needs, rule.second) > 0; }) &&
+        std::ranges::count(plan_.attachments, step) > 0) {
+      return ClientError("42P17", "an index of the table is refused");
+    }
+    auto error = unless_made_before(step, attempt_work([&] { work.add_rule(step); }));
+    waiting.erase(step.sql);
+    if (error && step.needs.size() == 1) {
+      waiting.emplace(step.sql, step.needs[0]);
+    }
+    return error;
   };
-  report(run_in_rounds(
-      joined({steps_put_off(), plan_.defaults_and_policies, plan_.refreshes_for_indexes, indexes}),
-      attempt));
+  report(run_in_rounds(joined({steps_put_off(), plan_.defaults_and_policies, keys}), attempt));
   work.load_the_rest();
-  report(run_in_rounds(plan_.attachments, attempt));
   refresh(plan_.refreshes, work);
-  report(run_in_rounds(
-      joined({plan_.checks, plan_.foreign_keys, plan_.last, plan_.database_privileges}), attempt));
+  report(run_in_rounds(joined({plan_.checks, plan_.foreign_keys, plan_.last, exact_grants(),
+                               plan_.database_privileges}),
+                       attempt));
   require_no_failure();
 }
 

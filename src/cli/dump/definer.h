@@ -59,6 +59,7 @@ class Definer {
   void skip_existing_types();
   void create_objects();
   Steps steps_put_off() const;
+  Steps exact_grants() const;
   void refresh(const Steps& steps, const RowWork& work);
   void require_no_failure() const;
 

@@ -6,6 +6,7 @@
 #include "catalog/named_objects.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/object_literals.h"
+#include "sql/bind/overloaded_calls.h"
 #include "sql/bind/routine_names.h"
 #include "types/io.h"
 
@@ -51,53 +52,6 @@ types::Value read_with(types::OneEnum labels, std::string_view text, TypeId type
 
 std::string print_with(types::OneEnum labels, types::Value value, TypeId type) {
   return types::to_text(value, type, {.host = &labels});
-}
-
-// Stored text knows its routine, but a reader of the name chooses among today's overloads.
-std::optional<std::string> deciding_type(const ast::FunctionCall& call, std::size_t argument,
-                                         const Catalog& catalog, catalog::SearchPath search_path) {
-  using catalog::RoutineParameter;
-  const catalog::Routine* routine =
-      catalog.find_routine(catalog::stored_oid(call.name.name, catalog::kRoutineNamePrefix));
-  const auto is_rival = [&](const catalog::Routine* other) {
-    return other != routine &&
-           (other->extension == catalog::kNoOid || other->extension != routine->extension);
-  };
-  if (routine == nullptr || std::ranges::none_of(catalog.routines_named(routine->name), is_rival)) {
-    return std::nullopt;
-  }
-  const std::vector<const RoutineParameter*> passed = routine->passed_parameters();
-  const std::size_t positional = call.arguments.size() - call.argument_names.size();
-  const auto parameter =
-      argument < positional
-          ? passed.begin() + std::min<std::ptrdiff_t>(argument, std::ssize(passed) - 1)
-          : std::ranges::find(passed, call.argument_names[argument - positional],
-                              &RoutineParameter::name);
-  if (parameter == passed.end()) {
-    return std::nullopt;
-  }
-  TypeId type = (*parameter)->type.declared().id;
-  if (types::is_polymorphic(type) || type == TypeId::kRecord) {
-    return std::nullopt;
-  }
-  if ((*parameter)->mode == RoutineParameter::Mode::kVariadic && !call.variadic) {
-    type = types::element_of(type);
-  }
-  if (const auto* cast = call.arguments[argument]->as<ast::Cast>();
-      cast != nullptr && resolve_type(cast->type, catalog, {}).declared().id == type) {
-    return std::nullopt;
-  }
-  // No index can have a cast to a domain or composite, even of a value that has the type.
-  if (types::holds_rows(type) && call.arguments[argument]->as<ast::Literal>() == nullptr) {
-    return std::nullopt;
-  }
-  // Without a length, the usual names of these two mean a length of one.
-  if (const TypeId element = types::is_array(type) ? types::element_of(type) : type;
-      element == TypeId::kBpchar || element == TypeId::kBit) {
-    return fmt::format("{}{}", element == TypeId::kBit ? "\"bit\"" : "bpchar",
-                       element == type ? "" : "[]");
-  }
-  return type_display_name(type, catalog, search_path);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "catalog/extensions.h"
 #include "sql/bind/definition.h"
+#include "sql/bind/overloaded_calls.h"
 #include "sql/ddl/indexes.h"
 #include "sql/parse/parse.h"
 #include "sql/parse/print.h"
@@ -120,7 +121,8 @@ std::string Definitions::index_part(const catalog::Table& table,
   if (part.column) {
     return quote_identifier(table.columns[*part.column].name);
   }
-  const std::string text = expression(part.expression_sql);
+  const std::string text =
+      expression(name_overloaded_calls(part.expression_sql, table, catalog_, path_));
   const ast::ExprPtr parsed = parse_expression(text);
   return parsed->as<ast::FunctionCall>() || parsed->as<ast::SpecialCall>() ? text
                                                                            : "(" + text + ")";
@@ -153,7 +155,9 @@ std::string Definitions::index(catalog::Relation index) const {
                                 : "btree",
       fmt::join(parts, ", "), include_clause(*index.table, &shape), nulls_clause(&shape),
       with_clause(shape.options),
-      shape.is_partial() ? " WHERE " + expression(shape.predicate_sql) : "");
+      shape.is_partial() ? " WHERE " + expression(name_overloaded_calls(
+                                           shape.predicate_sql, *index.table, catalog_, path_))
+                         : "");
 }
 
 std::string Definitions::constraint(const Constraint& constraint) const {
