@@ -79,6 +79,7 @@ struct Access {
   std::vector<Acl> columns;  // By position. May be shorter than the table.
   // The row outlives its object, for the snapshots that still see that.
   TxnId dropped_by{};
+  std::optional<RowSecurity> last_row_security;  // Of a dropped table that had it enabled.
 
   Acl acl_or_initial(Securable kind) const { return acl ? *acl : initial_acl(kind, owner); }
 };

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "catalog/named_objects.h"
+#include "catalog/partitions.h"
+#include "catalog/routine_reach.h"
 
 namespace baton::catalog {
 namespace {
@@ -125,6 +128,18 @@ void hide_newer_rules(const Table& seen, Table& adapted) {
   }
 }
 
+bool keeps_contents(const Table& seen, const Catalog& newest) {
+  const Table* now = newest.find_table(seen.oid);
+  const auto is_kept = [](const Column& was, const Column& is) {
+    return was.dropped || !is.dropped;
+  };
+  return now == &seen ||
+         (now != nullptr && now->view_sql == seen.view_sql &&
+          (seen.partition_of == kNoOid || now->partition_of == seen.partition_of) &&
+          (now->tree == seen.tree || seen.is_materialized()) &&
+          std::ranges::mismatch(seen.columns, now->columns, is_kept).in1 == seen.columns.end());
+}
+
 }  // namespace
 
 TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid table) {
@@ -154,15 +169,39 @@ bool has_lost_its_name(const Catalog& snapshot, const Catalog& newest, const Tab
   return &snapshot != &newest && (is_taken(snapshot.schema_name(seen.schema)) || is_taken(""));
 }
 
-bool shows_no_more(const Table& seen, const Catalog& newest) {
-  const Table* now = newest.find_table(seen.oid);
-  const auto is_kept = [](const Column& was, const Column& is) {
-    return was.dropped || !is.dropped;
+bool runs_as_before(const Routine& seen, const Catalog& newest) {
+  const Routine* now = newest.find_routine(seen.oid);
+  return now == &seen || (now != nullptr && now->security_definer == seen.security_definer &&
+                          now->body == seen.body && now->settings == seen.settings);
+}
+
+bool shows_no_more(Oid object, const Catalog& snapshot, const Catalog& newest) {
+  std::vector<Oid> left{object};
+  std::set<Oid> found{object};
+  const auto add = [&](Oid oid) {
+    if (found.insert(oid).second) {
+      left.push_back(oid);
+    }
   };
-  return now == &seen ||
-         (now != nullptr && now->view_sql == seen.view_sql &&
-          (now->tree == seen.tree || seen.is_materialized()) &&
-          std::ranges::mismatch(seen.columns, now->columns, is_kept).in1 == seen.columns.end());
+  while (!left.empty()) {
+    const Oid oid = left.back();
+    left.pop_back();
+    if (const Table* table = snapshot.find_table(oid)) {
+      if (!keeps_contents(*table, newest)) {
+        return false;
+      }
+      std::ranges::for_each(partitions_of(*table), add);
+      std::ranges::for_each(table->view_uses, add, &Dependency::relation);
+      std::ranges::for_each(objects_in(table->view_sql), add);
+    }
+    for (const Routine* routine : routines_reached(snapshot, {oid})) {
+      if (!runs_as_before(*routine, newest)) {
+        return false;
+      }
+      std::ranges::for_each(relations_reached(snapshot, *routine), add);
+    }
+  }
+  return true;
 }
 
 }  // namespace baton::catalog

@@ -20,7 +20,11 @@ TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid t
 bool has_lost_its_name(const Catalog& snapshot, const Catalog& newest, const Table& seen,
                        SearchPath path);
 
-// Whether a grant on the relation as it is now gives away all that `seen` shows.
-bool shows_no_more(const Table& seen, const Catalog& newest);
+// Whether the routine still exists, and does what `seen` does with the same role's rights.
+bool runs_as_before(const Routine& seen, const Catalog& newest);
+
+// Whether a grant on the relation or routine as it is now gives away all that it shows in the
+// snapshot, itself or through the partitions, relations and routines under it.
+bool shows_no_more(Oid object, const Catalog& snapshot, const Catalog& newest);
 
 }  // namespace baton::catalog

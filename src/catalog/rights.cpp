@@ -162,6 +162,12 @@ void Authority::require(const Schema& schema, Privileges privileges) const {
   }
 }
 
+void Authority::require_execute(const Routine& routine) const {
+  if (!may_execute(routine.oid)) {
+    throw permission_denied(routine.kind_name(), routine.name);
+  }
+}
+
 void Authority::require_superuser(std::string_view action) const {
   if (!is_superuser()) {
     throw lacks_attribute("SUPERUSER", action);
@@ -223,6 +229,9 @@ void Rights::set_roles(std::vector<std::shared_ptr<const Role>> roles) {
   }
   Role named = *roles.front();
   named.name = superuser_;
+  while (std::ranges::count(roles.begin() + 1, roles.end(), named.name, &Role::name) != 0) {
+    named.name += "_superuser";
+  }
   roles.front() = std::make_shared<const Role>(std::move(named));
   roles_.reserve(roles.size());
   for (std::shared_ptr<const Role>& role : roles) {

@@ -17,6 +17,7 @@
 #include "base/error.h"
 #include "catalog/grants.h"
 #include "catalog/role.h"
+#include "catalog/routine.h"
 #include "catalog/shared_map.h"
 
 namespace baton::catalog {
@@ -57,15 +58,22 @@ class Authority {
   Privileges held_on_any_column(const Table& table) const;
   Privileges grantable(const Acl& acl) const;
   bool meets(const Need& need) const;
+  bool may_execute(Oid routine) const {
+    return (held(routine, Securable::kRoutine) & kExecute) != 0;
+  }
   bool is_bound_by_policies(const Table& table) const {
-    return table.row_security.enabled && !is_superuser() && !role_->bypass_row_security &&
-           (table.row_security.forced || !owns(table.oid));
+    return is_bound_by(table.row_security, table.oid);
+  }
+  bool is_bound_by(const RowSecurity& security, Oid table) const {
+    return security.enabled && !is_superuser() && !role_->bypass_row_security &&
+           (security.forced || !owns(table));
   }
 
   // These throw 42501. Where several privileges are given, one is enough.
   void require(const Table& table, Privileges privileges) const;
   void require(const Need& need) const;
   void require(const Schema& schema, Privileges privileges) const;
+  void require_execute(const Routine& routine) const;
   void require_superuser(std::string_view action) const;
   void require_replication(std::string_view action) const;
 
@@ -107,7 +115,8 @@ class Rights {
     std::vector<std::shared_ptr<const Access>> accesses;
   };
 
-  // Has the predefined roles, and the bootstrap superuser under this name.
+  // Has the predefined roles, and the bootstrap superuser under this name. While a stored role has
+  // that, it adds "_superuser" to it.
   explicit Rights(std::string superuser);
   Rights(const Rights& before, const Changes& changes);
   Rights(const Rights&) = delete;

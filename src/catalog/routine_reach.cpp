@@ -73,6 +73,17 @@ std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector
   return found;
 }
 
+std::vector<Oid> relations_reached(const Catalog& catalog, const Routine& routine) {
+  const std::string body = absl::AsciiStrToLower(routine.body);
+  std::vector<Oid> found;
+  for (const TablePtr& table : catalog.tables()) {
+    if (has_word(body, absl::AsciiStrToLower(table->name))) {
+      found.push_back(table->oid);
+    }
+  }
+  return found;
+}
+
 std::vector<Oid> objects_reached(const Catalog& catalog, std::vector<Oid> objects) {
   std::set<Oid> found;
   for (std::size_t next = 0; next < objects.size(); ++next) {

@@ -13,6 +13,9 @@ std::vector<const Routine*> callers_of(const Catalog& catalog, Oid changed);
 // The routines among `objects`, and all that they may call.
 std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects);
 
+// The relations that its own body may read.
+std::vector<Oid> relations_reached(const Catalog& catalog, const Routine& routine);
+
 // The objects, with all that their domains and composite types use and their routines may call.
 std::vector<Oid> objects_reached(const Catalog& catalog, std::vector<Oid> objects);
 

@@ -13,6 +13,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
@@ -30,15 +31,16 @@ class TriggerHost;
 
 class Session {
  public:
-  // While it lives, expressions run with the rights of the table's or routine's owner.
+  // While it lives, expressions run as the table's owner. A role's OID stands for that role.
   class [[nodiscard]] AsOwner {
    public:
-    AsOwner(Session& session, Oid object)
-        : session_(session), before_(std::exchange(session.acting_for_, object)) {}
+    AsOwner(Session& session, Oid object) : session_(session), before_(session.acting_for_) {
+      session.act_for(object);
+    }
     AsOwner(Session& session, const Table& table) : AsOwner(session, table.oid) {}
     AsOwner(const AsOwner&) = delete;
     AsOwner& operator=(const AsOwner&) = delete;
-    ~AsOwner() { session_.acting_for_ = before_; }
+    ~AsOwner() { session_.act_for(before_); }
 
    private:
     Session& session_;
@@ -65,6 +67,9 @@ class Session {
   bool has_triggers() const { return triggers_ != nullptr; }
   TriggerHost& triggers() const { return *triggers_; }
   Oid acting_for() const { return acting_for_; }  // The object of an AsOwner, or kNoOid.
+  void on_new_actor(std::function<void()> follow) { follow_actor_ = std::move(follow); }
+  // Set while a deleted row's entries in it are worked out, which takes no right to its functions.
+  const Index* erasing_from = nullptr;
 
   // Lets it write to that subscription's Subscription::filling, which lock_for_write() refuses.
   void copy_for(Oid subscription) { copies_for_ = subscription; }
@@ -147,6 +152,11 @@ class Session {
     std::vector<std::uint64_t> written_since;
   };
 
+  void act_for(Oid object) {
+    if (std::exchange(acting_for_, object) != object && follow_actor_) {
+      follow_actor_();
+    }
+  }
   void refresh(const txn::View& view);
   const CatalogPtr& with_own_changes(const txn::View& view, Own& own);
   bool is_newest(const Table& table, const Catalog& newest) const;
@@ -163,6 +173,7 @@ class Session {
   TemporaryShapes temporary_{transaction_};
   TriggerHost* triggers_ = nullptr;
   Oid acting_for_ = kNoOid;
+  std::function<void()> follow_actor_;
   Oid copies_for_ = kNoOid;
   bool wrote_catalog_ = false;
   Lsn version_{};

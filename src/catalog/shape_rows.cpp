@@ -251,8 +251,13 @@ Shape decode_shape(std::string_view bytes) {
       return decode_table(in);
     case ShapeKind::kRole:
       return decode_as<Role>(in);
-    case ShapeKind::kAccess:
-      return decode_as<Access>(in);
+    case ShapeKind::kAccess: {
+      auto access = decode_as<Access>(in);
+      if (!in.done()) {
+        get(in, access->last_row_security.emplace());
+      }
+      return access;
+    }
     case ShapeKind::kPublication: {
       auto publication = decode_as<Publication>(in);
       publication->first_name = in.done() ? "" : in.sized();
@@ -424,7 +429,12 @@ void write_access(Session& session, const Access& access) {
     return session.change_temporary().set(access_key(access.object),
                                           std::make_shared<const Access>(access));
   }
-  replace_pieces(session, access_key(access.object), encode(ShapeKind::kAccess, access));
+  std::string bytes = encode(ShapeKind::kAccess, access);
+  if (std::optional<RowSecurity> last = access.last_row_security) {
+    ByteWriter out(bytes);
+    put(out, *last);
+  }
+  replace_pieces(session, access_key(access.object), bytes);
 }
 
 void erase_access(Session& session, Oid object) {

@@ -1,4 +1,6 @@
 // How a TableWriter updates and deletes rows.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "catalog/deferrable_key.h"
@@ -305,6 +307,8 @@ Outcome TableWriter::Impl::erase_row(const WriteContext& context, const txn::Ent
   encoder_.write_large_values(context);
   const bool holds_back = later != nullptr && may_hold_back();
   for (std::size_t i = 0; i < indexes_.size(); ++i) {
+    context.session.erasing_from = &indexes_[i].index();
+    const absl::Cleanup end = [&] { context.session.erasing_from = nullptr; };
     const auto erase = [&](const txn::Entry& entry) {
       holds_back ? later->add(i + 1, entry) : erase_entry(context, indexes_[i], entry);
     };

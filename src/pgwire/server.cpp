@@ -320,6 +320,11 @@ class Server::Service {
     }
   }
 
+  struct Account {
+    std::string user;  // As sql::Login has it.
+    Verifier verifier;
+  };
+
   // Returns nothing if the client only came to cancel a statement.
   std::optional<StartupRequest> log_in(Channel& channel, CancelKey key) {
     runtime::Timeout timeout(authentication_timed_out);
@@ -330,7 +335,8 @@ class Server::Service {
       return std::nullopt;
     }
     auto& request = std::get<StartupRequest>(first);
-    if (!authenticate(channel, request.user, verifier_of(request.user, key.pid), brake_)) {
+    const Account account = account_of(request.user, key.pid);
+    if (!authenticate(channel, request.user, account.verifier, brake_)) {
       traffic_.count(Traffic::kFailedLogin);
       spdlog::warn("password authentication failed for user \"{}\" from {}",
                    absl::Utf8SafeCEscape(request.user.substr(0, kLongestLoggedName)),
@@ -342,6 +348,7 @@ class Server::Service {
       throw SqlError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist",
                      request.database);
     }
+    request.user = account.user;
     return std::move(request);
   }
 
@@ -371,25 +378,27 @@ class Server::Service {
     });
   }
 
-  Verifier verifier_of(const std::string& user, std::int32_t pid) {
+  Account account_of(const std::string& user, std::int32_t pid) {
     const auto admission = admit(pid);
     std::unique_lock lock(mutex_);
     Verifier first = verifier_;
     lock.unlock();
-    if (user == options_.user) {
-      return first;
+    const std::string superuser = engine_->bootstrap_superusers_name();
+    if (user == superuser) {
+      return {"", first};
+    }
+    if (superuser != options_.user && !has_named_superuser_.exchange(true)) {
+      spdlog::warn(
+          R"(another role is named "{}", so the first superuser is "{}". Change the setting user)",
+          options_.user, superuser);
     }
     const std::optional<std::string> stored = engine_->find_verifier(user);
-    return stored ? Verifier::parse(*stored) : decoy_verifier(user, first);
+    return {user, stored ? Verifier::parse(*stored) : decoy_verifier(user, first)};
   }
 
   void converse(Channel& channel, CancelKey key, const StartupRequest& request) {
-    sql::Login login{key.pid,
-                     channel.socket().peer(),
-                     request.settings,
-                     request.user == options_.user ? "" : request.user,
-                     request.replication,
-                     channel.socket().local()};
+    sql::Login login{key.pid,      channel.socket().peer(), request.settings,
+                     request.user, request.replication,     channel.socket().local()};
     {
       const std::scoped_lock lock(mutex_);
       strangers_.erase(connections_.at(key.pid).arrival);
@@ -424,6 +433,7 @@ class Server::Service {
   Verifier verifier_ GUARDED_BY_LOCK(mutex_);
   Traffic traffic_;
   GuessBrake brake_;
+  std::atomic<bool> has_named_superuser_ = false;  // In the log.
   UpgradeGate upgrade_;
 
   runtime::Mutex mutex_;

@@ -126,6 +126,7 @@ struct CreateTableAs {
   bool with_data = true;
   Options storage;
   OnCommit on_commit = OnCommit::kUnstated;
+  bool is_select_into = false;
 };
 
 struct CreateMaterializedView {

@@ -109,6 +109,13 @@ bound::Statement bind_copy_from(const catalog::Table& table,
   return std::move(statement);
 }
 
+void require_may_name(const catalog::Authority& role, std::string_view schema,
+                      const catalog::Catalog& catalog) {
+  if (const catalog::Schema* found = schema.empty() ? nullptr : catalog.find_schema(schema)) {
+    role.require(*found, catalog::kUsage);
+  }
+}
+
 bound::RowExpr bind_argument(const ast::Expr& argument, int number, types::Type type,
                              const BindContext& context) {
   Binder binder(context);

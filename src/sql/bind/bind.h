@@ -23,6 +23,9 @@ struct BindContext {
   catalog::SearchPath search_path;
   const types::Context& session;   // For reading literals. Its arena is not used.
   Variables* variables = nullptr;  // Inside a function.
+  // For text that no plan is authorized for, such as a definition: who must be able to use the
+  // schemas that it names.
+  const catalog::Authority* author = nullptr;
 };
 
 // For a statement that cannot have parameters, as in the simple protocol.
@@ -50,6 +53,10 @@ bound::Statement bind_copy_from(const catalog::Table& table,
 // The argument of EXECUTE for parameter `number`, cast as by assignment.
 bound::RowExpr bind_argument(const ast::Expr& argument, int number, types::Type type,
                              const BindContext& context);
+
+// Throws 42501 unless the role may write that schema before a name. It may be empty.
+void require_may_name(const catalog::Authority& role, std::string_view schema,
+                      const catalog::Catalog& catalog);
 
 // Throws 42704 for an unknown type. `serial` and its kin are not types.
 types::Type resolve_type(const ast::TypeName& name);

@@ -28,7 +28,8 @@ Binder::Binder(const BindContext& bind_context)
     : catalog(bind_context.catalog),
       search_path(bind_context.search_path),
       session(bind_context.session),
-      variables(bind_context.variables) {
+      variables(bind_context.variables),
+      author_(bind_context.author) {
   session.arena = &statement.arena;
 }
 
@@ -100,6 +101,15 @@ std::size_t Binder::need(const catalog::Table& table, catalog::Privileges privil
   statement.needs.reserve(kTypicalNeeds);
   statement.needs.push_back({.table = &table, .privilege = privilege, .through_view = inside_view});
   return statement.needs.size() - 1;
+}
+
+void Binder::need_schema(std::string_view name) {
+  if (author_ != nullptr) {
+    require_may_name(*author_, name, catalog);
+  } else if (const catalog::Schema* schema = name.empty() ? nullptr : catalog.find_schema(name);
+             schema != nullptr && std::ranges::count(statement.named_schemas, schema->oid) == 0) {
+    statement.named_schemas.push_back(schema->oid);
+  }
 }
 
 void Binder::need_column(std::size_t need, catalog::ColumnPosition column) {

@@ -70,6 +70,8 @@ class Binder {
   // Lists a privilege that the statement takes, and returns its place in the list.
   std::size_t need(const catalog::Table& table, catalog::Privileges privilege);
   void need_column(std::size_t need, catalog::ColumnPosition column);
+  // For one that is written before a function or a type. The search path has only usable ones.
+  void need_schema(std::string_view name);
 
   // A record's fields are known by its type modifier, which means nothing outside this binder.
   Type record_type(std::vector<RecordField> fields);
@@ -96,7 +98,6 @@ class Binder {
     Recording* const outer_recording = std::exchange(recording, nullptr);
     const catalog::SearchPath outer_path = std::exchange(search_path, {});
     Variables* const outer_variables = std::exchange(variables, nullptr);
-    const bool was_stored = std::exchange(is_in_stored_text, true);
     const bool read_session = statement.reads_session;  // Stored literals mean one thing to all.
     try {
       auto result = bind();
@@ -104,7 +105,6 @@ class Binder {
       recording = outer_recording;
       search_path = outer_path;
       variables = outer_variables;
-      is_in_stored_text = was_stored;
       return result;
     } catch (SqlError& error) {
       error.offset = -1;
@@ -117,7 +117,6 @@ class Binder {
   bound::Statement statement;
   types::Context session;  // Allocates in the statement's arena.
   Variables* variables;
-  bool is_in_stored_text = false;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   std::vector<ast::QueryPtr> view_queries;     // Kept for the names in them.
@@ -125,8 +124,11 @@ class Binder {
   // The text that stands in a ROW(...) for each untyped literal or parameter, until a cast of the
   // row gives that a type.
   std::map<ExprPtr, ExprPtr> untyped_fields;
+  // The policies that are being expanded: each one's test, and the view that it is read through.
+  std::vector<std::pair<const catalog::RowTest*, catalog::Oid>> open_policies;
 
  private:
+  const catalog::Authority* author_;
   bool has_parameters_ = false;
   std::uint32_t cte_count_ = 0;
   std::uint32_t wording_count_ = 0;

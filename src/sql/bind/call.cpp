@@ -248,6 +248,7 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
       scope.binder.catalog.functions().overloads(name).empty() &&
       types::is_enum(find_enum_type(call.name, scope.binder.catalog, scope.binder.search_path))) {
     refuse_aggregate_syntax(call);
+    scope.binder.need_schema(call.name.schema);
     const Type type = resolve_type({call.name}, scope.binder.catalog, scope.binder.search_path);
     if (scope.binder.recording != nullptr) {
       scope.binder.recording->substitutions[&call.arguments] = type_name(type);

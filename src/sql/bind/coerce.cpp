@@ -1,5 +1,7 @@
 #include "sql/bind/coerce.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -121,12 +123,47 @@ bool has_times(Binder& binder, TypeId type) {
                              });
 }
 
+// The session's names and types, without its checks of domains.
+class UncheckedHost final : public types::EnumHost {
+ public:
+  explicit UncheckedHost(types::EnumHost& session) : session_(session) {}
+
+  std::optional<std::string> object_name(TypeId kind, types::Oid oid) override {
+    return session_.object_name(kind, oid);
+  }
+  types::Oid object_oid(TypeId kind, std::string_view name) override {
+    return session_.object_oid(kind, name);
+  }
+  std::optional<types::RowShape> find_row_shape(TypeId id) override {
+    return session_.find_row_shape(id);
+  }
+  const types::EnumType* find_enum(TypeId id, types::EnumUse use) override {
+    return session_.find_enum(id, use);
+  }
+
+ private:
+  types::EnumHost& session_;
+};
+
+// A definition is bound again by whoever copies it, as to a new partition, and a domain's functions
+// must not get that role's rights. They run when the literal is used.
+Value read_row_literal(Binder& binder, const bound::Constant& written, Type type) {
+  if (binder.recording == nullptr) {
+    return read_in_session(binder, written, type);
+  }
+  UncheckedHost unchecked(binder.session.host_as<types::EnumHost>());
+  const absl::Cleanup end = [&, host = std::exchange(binder.session.host, &unchecked)] {
+    binder.session.host = host;
+  };
+  return read_in_session(binder, written, type);
+}
+
 // The literal as text that means the same in every session. Refuses a bad one even if no row will
 // need it.
 ExprPtr fix_row_literal(Binder& binder, const ExprPtr& literal, Type type) {
   const bound::Constant& written = *literal->as<bound::Constant>();
   if (!written.is_stored && binder.session.host != nullptr) {
-    if (const Value value = read_in_session(binder, written, type); has_times(binder, type.id)) {
+    if (const Value value = read_row_literal(binder, written, type); has_times(binder, type.id)) {
       const std::string text = types::to_text(value, type.id, {.host = binder.session.host});
       binder.statement.reads_session = true;
       if (binder.recording != nullptr) {
@@ -405,6 +442,7 @@ void require_equality(Type type) {
 }
 
 Type bind_type(Binder& binder, const ast::TypeName& name) {
+  binder.need_schema(name.name.schema);
   const Type type = resolve_type(name, binder.catalog, binder.search_path);
   if (binder.recording != nullptr && types::object_of(type.declared().id) != 0) {
     binder.recording->substitutions[&name] = type_name(type.declared());

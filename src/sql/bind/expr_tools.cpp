@@ -35,8 +35,8 @@ class Comparer {
     if (const auto* subquery = left->as<bound::Subquery>(); subquery && subquery->wording != 0) {
       return true;  // The text includes its test.
     }
-    return bound::have_same_operands(
-        *left, *right, [this](const ExprPtr& a, const ExprPtr& b) { return same(a, b); });
+    return std::ranges::equal(left->args, right->args,
+                              [this](const ExprPtr& a, const ExprPtr& b) { return same(a, b); });
   }
 
  private:

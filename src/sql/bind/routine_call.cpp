@@ -268,8 +268,7 @@ ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine
   const bool has_fields = type.id == TypeId::kRecord && !fields.empty();
   type = has_fields ? binder.record_type(fields) : type;
   args.insert(args.begin(),
-              {int_constant(routine.oid + (binder.is_in_stored_text ? 0 : bound::kRoutineIsNamed),
-                            TypeId::kInt8),
+              {int_constant(routine.oid, TypeId::kInt8),
                has_fields ? expected_record(binder, fields) : null_constant(TypeId::kRecord)});
   ExprPtr result = make_expr(bound::Call{runner_of(binder, routine)}, type, std::move(args));
   scope.last_call = {&call, fields.size() == 1 && !has_fields ? fields[0].name : ""};
@@ -320,6 +319,10 @@ ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const Exp
                    name);
   }
   const Routine& routine = *chosen->routine;
+  binder.need_schema(call.name.schema);
+  if (std::ranges::count(binder.statement.routines, &routine) == 0) {
+    binder.statement.routines.push_back(&routine);
+  }
   if (binder.recording != nullptr) {
     binder.recording->substitutions[&call.arguments] =
         fmt::format("\"{}{}\"", catalog::kRoutineNamePrefix, routine.oid);

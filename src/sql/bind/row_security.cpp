@@ -1,5 +1,9 @@
 #include "sql/bind/row_security.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
@@ -23,6 +27,16 @@ ExprPtr connected(ExprList parts) {
 
 ExprPtr bind_row_test(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
                       const catalog::RowTest& test) {
+  const std::pair opened(&test, binder.inside_view);
+  if (std::ranges::count(binder.open_policies, opened) != 0) {
+    return ask_about_role(binder, "baton_ends_policies", table.oid);
+  }
+  binder.open_policies.push_back(opened);
+  // Only a role that the policy binds needs its functions, so each call checks for itself.
+  const absl::Cleanup end = [&, listed = binder.statement.routines.size()] {
+    binder.open_policies.pop_back();
+    binder.statement.routines.resize(listed);
+  };
   return binder.in_stored_text([&] {
     const Binder::Nesting nesting = binder.enter_query();
     const ast::Query& query = *binder.view_queries.emplace_back(parse_query(test.query));

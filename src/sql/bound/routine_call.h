@@ -4,8 +4,6 @@
 // returns any record, one of NULLs with the fields that its caller expects. The rest are its own.
 #pragma once
 
-#include <algorithm>
-#include <span>
 #include <string>
 
 #include "catalog/shape.h"
@@ -14,9 +12,6 @@
 namespace baton::sql::bound {
 
 inline constexpr std::size_t kHiddenRoutineArguments = 2;
-
-// Added to the OID if the caller wrote the routine's name, and so must be able to use its schema.
-inline constexpr std::int64_t kRoutineIsNamed = std::int64_t{1} << 32;
 
 // No query can spell it.
 inline std::string routine_runner_name() {
@@ -34,17 +29,6 @@ inline catalog::Oid called_routine(const Expr& expr) {
   return call != nullptr && call->function->name.starts_with(catalog::kHiddenNamePrefix)
              ? static_cast<catalog::Oid>(expr.args[0]->as<Constant>()->value.as_int())
              : catalog::kNoOid;
-}
-
-// Whether two expressions of one kind have the same operands. A call in an index is the same as one
-// in a query, though only the second has kRoutineIsNamed.
-template <typename Same>
-bool have_same_operands(const Expr& left, const Expr& right, const Same& same) {
-  const catalog::Oid routine = called_routine(left);
-  const std::size_t first = routine != catalog::kNoOid ? 1 : 0;
-  return routine == called_routine(right) &&
-         std::ranges::equal(std::span(left.args).subspan(first),
-                            std::span(right.args).subspan(first), same);
 }
 
 }  // namespace baton::sql::bound

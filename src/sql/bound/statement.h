@@ -40,8 +40,10 @@ struct StatementParts {
   bool calls_stable_routine = false;                // Or an immutable one.
   catalog::Oid called_procedure = catalog::kNoOid;  // Whose arguments the query of CALL gives.
   std::vector<types::Type> parameters;
-  std::vector<ColumnInfo> columns;   // By ColumnId.
-  std::vector<catalog::Need> needs;  // The privileges that running it takes.
+  std::vector<ColumnInfo> columns;          // By ColumnId.
+  std::vector<catalog::Need> needs;         // The privileges that running it takes.
+  std::vector<catalog::Oid> named_schemas;  // It takes USAGE on these, for functions and types.
+  std::vector<const catalog::Routine*> routines;  // And EXECUTE on these, even if an index answers.
 };
 
 struct Statement : StatementParts {

@@ -24,6 +24,7 @@ std::pair<std::string, types::Type> find_step(Edit& edit, catalog::Routine& aggr
     if (takes(routine, &types::Type::id) && !routine->is_procedure && !routine->returns_set &&
         !routine->aggregation) {
       edit.authority(*newest).require(*newest->find_schema(routine->schema), catalog::kUsage);
+      edit.authority(*newest).require_execute(*routine);
       aggregate.volatility = std::max(aggregate.volatility, routine->volatility);
       return {fmt::format("{}{}", catalog::kRoutineNamePrefix, routine->oid), routine->result};
     }

@@ -145,7 +145,9 @@ std::string command_name(const ast::Ddl& statement) {
   return std::visit(
       Overloaded{
           [](const ast::CreateTable&) { return tag("CREATE", Kind::kTable); },
-          [](const ast::CreateTableAs&) { return std::string("CREATE TABLE AS"); },
+          [](const ast::CreateTableAs& each) {
+            return std::string(each.is_select_into ? "SELECT INTO" : "CREATE TABLE AS");
+          },
           [](const ast::CreateMaterializedView&) { return tag("CREATE", Kind::kMaterializedView); },
           [](const ast::Refresh&) { return tag("REFRESH", Kind::kMaterializedView); },
           [](const ast::CreateIndex&) { return tag("CREATE", Kind::kIndex); },

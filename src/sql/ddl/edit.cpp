@@ -68,7 +68,8 @@ ast::ObjectKind kind_of(const Locked& locked) {
 }  // namespace
 
 BindContext Edit::binding(const catalog::Catalog& catalog) const {
-  return {catalog, context_.facts.search_path(), context_.functions};
+  return {catalog, context_.facts.search_path(), context_.functions, nullptr,
+          context_.is_restoring ? nullptr : &authority(catalog)};
 }
 
 const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {
@@ -446,8 +447,9 @@ void Edit::save(const catalog::Schema& schema) {
 }
 
 void Edit::erase(Oid oid) {
+  const CatalogPtr before = catalog();
   catalog::erase_shape(context_.session, oid);
-  retire_access(*this, oid);
+  retire_access(*this, oid, *before);
 }
 
 ExpressionDefinition Edit::define(const ast::Expr& expr, ExpressionUse use, const Table& table,

@@ -412,11 +412,8 @@ void rely_on_objects(Edit& edit, const std::vector<Oid>& objects, const std::vec
 
 types::Type resolve_type(const Edit& edit, const ast::TypeName& name) {
   const CatalogPtr newest = edit.catalog();
-  const types::Type type = sql::resolve_type(name, *newest, edit.context().facts.search_path());
-  if (const EnumType* found = newest->find_enum(raw(types::enum_of(type.id)))) {
-    edit.authority(*newest).require(*newest->find_schema(found->schema), catalog::kUsage);
-  }
-  return type;
+  require_may_name(edit.authority(*newest), name.name.schema, *newest);
+  return sql::resolve_type(name, *newest, edit.context().facts.search_path());
 }
 
 }  // namespace baton::sql::ddl

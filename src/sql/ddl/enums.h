@@ -24,7 +24,7 @@ void rely_on_objects(Edit& edit, const Table& table);
 void rely_on_objects(Edit& edit, const std::vector<Oid>& objects,
                      const std::vector<Oid>& known = {});
 
-// Throws as resolve_type() does, and 42501 if the current role may not look into an enum's schema.
+// Throws as resolve_type() does, and 42501 if the current role may not look into its schema.
 types::Type resolve_type(const Edit& edit, const ast::TypeName& name);
 
 // A composite type or a domain that has yet to get its columns and be saved.

@@ -27,7 +27,7 @@ void create_access(Edit& edit, const Table& table);
 void create_access(Edit& edit, const catalog::Schema& schema, Oid owner);
 void create_access(Edit& edit, const types::EnumType& type);
 void create_access(Edit& edit, const catalog::Routine& routine);
-void retire_access(Edit& edit, Oid object);
+void retire_access(Edit& edit, Oid object, const catalog::Catalog& before);
 
 // The caller has checked that the current role owns the object. A table takes its sequences along.
 void change_owner(Edit& edit, const Table& table, Oid owner);

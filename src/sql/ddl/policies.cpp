@@ -32,7 +32,7 @@ void set_policy(Edit& edit, const Table& table, catalog::Policy& policy,
       policy.roles = {catalog::kNoOid};
       break;
     }
-    policy.roles.push_back(find_role(edit, role));
+    policy.roles.push_back(rely_on_role(edit, find_role(edit, role)));
   }
 }
 
@@ -107,6 +107,27 @@ void change_policy(Edit& edit, const ast::Policy& statement) {
     set_policy(edit, *table, *policy, statement);
   }
   edit.save(*table);
+}
+
+void remove_from_policies(Edit& edit, Oid role) {
+  const auto names_role = [&](const Table& table) {
+    return std::ranges::any_of(table.row_security.policies, [&](const catalog::Policy& policy) {
+      return std::ranges::count(policy.roles, role) != 0;
+    });
+  };
+  for (const Oid oid : edit.lock_listed(
+           [&](const catalog::Catalog& newest) { return relations_where(newest, names_role); })) {
+    Table table = edit.lock(oid).value();
+    for (catalog::Policy& policy : table.row_security.policies) {
+      // No role may free itself of another's restriction.
+      if (policy.permissive || edit.authority(*edit.catalog()).owns(oid)) {
+        std::erase(policy.roles, role);
+      }
+    }
+    std::erase_if(table.row_security.policies,
+                  [](const catalog::Policy& policy) { return policy.roles.empty(); });
+    edit.save(table);
+  }
 }
 
 void change_rule(Edit& edit, const ast::Rule& statement) {

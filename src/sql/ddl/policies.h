@@ -6,6 +6,8 @@
 namespace baton::sql::ddl {
 
 void change_policy(Edit& edit, const ast::Policy& statement);
+// For DROP OWNED. A policy that was for this role alone is dropped.
+void remove_from_policies(Edit& edit, Oid role);
 void change_rule(Edit& edit, const ast::Rule& statement);
 
 // A policy's text names what it reads. Throws if saving this shape would change what that means.

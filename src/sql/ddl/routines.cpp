@@ -29,6 +29,8 @@ SqlError bad_routine(fmt::format_string<Args...> format, Args&&... args) {
 
 types::Type parameter_type(Edit& edit, const ast::ParameterType& type) {
   const CatalogPtr newest = edit.catalog();
+  require_may_name(edit.authority(*newest),
+                   type.column.size() == 3 ? type.column[0] : type.name.name.schema, *newest);
   return resolve_parameter_type(type, *newest, edit.context().facts.search_path());
 }
 

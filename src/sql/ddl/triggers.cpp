@@ -48,9 +48,7 @@ Oid trigger_function(Edit& edit, const ast::QualifiedName& name) {
   }
   const catalog::Authority& actor = edit.authority(*newest);
   actor.require(*newest->find_schema(routine->schema), catalog::kUsage);
-  if ((actor.held(routine->oid, catalog::Securable::kRoutine) & catalog::kExecute) == 0) {
-    throw catalog::permission_denied("function", routine->name);
-  }
+  actor.require_execute(*routine);
   if (routine->result.id != types::TypeId::kTrigger) {
     throw bad_trigger(fmt::format("function {} must return type trigger", routine->name));
   }
@@ -144,6 +142,11 @@ void create_trigger(Edit& edit, const ast::CreateTrigger& statement) {
   }
   if (table.partitioning || table.partition_of != catalog::kNoOid) {
     require_fit_for_partitions(trigger);
+  }
+  if (const CatalogPtr newest = edit.catalog(); trigger.for_each_row) {
+    for (const Table* member : catalog::family_of(*newest, table)) {
+      edit.authority(*newest).require(*member, catalog::kTrigger);
+    }
   }
   for (const std::string& name : statement.columns) {
     if (catalog::contains(trigger.columns, require_column(table, name))) {

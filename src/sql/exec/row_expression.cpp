@@ -62,6 +62,12 @@ class CompiledExpression final : public catalog::RowExpression {
   EvaluatorPtr evaluator_;
 };
 
+// Whatever makes a composite, as from text or JSON, checks the domains of its fields.
+bool may_check_domains(const bound::Expr& expr) {
+  return (types::holds_rows(expr.type.id) || expr.type.has_domain()) &&
+         binding::volatility_of({expr.node, expr.type}) != types::Volatility::kImmutable;
+}
+
 }  // namespace
 
 std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
@@ -76,7 +82,7 @@ std::unique_ptr<catalog::RowExpression> ShapeCompiler::make(const catalog::Table
                                                             bool for_index) const {
   const auto uses_rights = [&](const bound::Expr& expr) {
     const auto* call = expr.as<bound::Call>();
-    return bound::called_routine(expr) != catalog::kNoOid ||
+    return bound::called_routine(expr) != catalog::kNoOid || may_check_domains(expr) ||
            (run_as_ == RunAs::kOwner && call != nullptr && call->function->needs_session &&
             call->function->volatility != types::Volatility::kImmutable);
   };

@@ -279,7 +279,10 @@ std::optional<ast::Ddl> convert_ddl(const Node& node) {
       return convert_table_as(as<CreateTableAsStmt>(&node));
     case T_SelectStmt: {
       const auto& select = as<SelectStmt>(&node);
-      return convert_into(*select.intoClause, convert_select_ignoring_into(select, {}), false);
+      ast::CreateTableAs table =
+          convert_into(*select.intoClause, convert_select_ignoring_into(select, {}), false);
+      table.is_select_into = true;
+      return table;
     }
     case T_RefreshMatViewStmt: {
       const auto& refresh = as<RefreshMatViewStmt>(&node);

@@ -411,8 +411,17 @@ ast::QualifiedName convert_name(const List* parts, int offset) {
   if (count == 3) {
     require_own_database(nth<String>(parts, 0)->sval, offset);
   }
-  return {count >= 2 ? nth<String>(parts, count - 2)->sval : "",
-          nth<String>(parts, count - 1)->sval, offset};
+  const std::string name = nth<String>(parts, count - 1)->sval;
+  for (const std::string_view prefix : {"routine#", "enum#", "row#"}) {
+    if (!reads_catalog && name.starts_with(prefix) && name[prefix.size()] >= '0' &&
+        name[prefix.size()] <= '9') {
+      throw SqlError(
+          prefix == "routine#" ? sqlstate::kUndefinedFunction : sqlstate::kUndefinedObject,
+          "\"{}\" does not exist", name)
+          .at(offset);
+    }
+  }
+  return {count >= 2 ? nth<String>(parts, count - 2)->sval : "", name, offset};
 }
 
 ast::QualifiedName convert_name(const RangeVar& relation) {

@@ -73,6 +73,7 @@ Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Or
   {
     const raw_tree::MemoryScope memory;
     raw_tree::own_database = origin.database;
+    raw_tree::reads_catalog = origin.is_catalog;
     const AddingNames adding(aliases);
     const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(text.c_str());
     free(parsed.stderr_buffer);

@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "sql/parse/pieces.h"
@@ -28,10 +30,17 @@ std::string cut_at(std::string_view text, std::size_t end) {
   return std::string(text.substr(0, end)).append(" ").append(kMark);
 }
 
+std::string redacted(std::string_view text, int depth);
+
 class Redactor {
  public:
+  explicit Redactor(int depth) : depth_(depth) {}
+
   void add(PieceKind kind, std::string_view piece) {
     has_open_quote_ = piece.starts_with('\'') && std::ranges::count(piece, '\'') % 2 == 1;
+    if (is_body(kind, piece) && next_ == Next::kAnything && add_body(piece)) {
+      return;
+    }
     if (kind == PieceKind::kSpace) {
       next_ = next_ == Next::kInSecret || piece == ";" ? Next::kAnything : next_;
     } else if (next_ != Next::kAnything && (piece != "=" || next_ == Next::kInSecret)) {
@@ -59,11 +68,57 @@ class Redactor {
  private:
   enum class Next { kAnything, kSecret, kInSecret };
 
+  // The constant of DO, or the one after AS.
+  bool is_body(PieceKind kind, std::string_view piece) {
+    if (kind == PieceKind::kSpace && piece != ";") {
+      return false;
+    }
+    const bool is_due = before_[0] == "do" || before_[0] == "as" ||
+                        (before_[2] == "do" && before_[1] == "language");
+    std::shift_right(before_.begin(), before_.end(), 1);
+    before_[0] =
+        kind == PieceKind::kOther ? absl::AsciiStrToLower({piece.data(), piece.size()}) : "";
+    return is_due && kind == PieceKind::kConstant;
+  }
+
+  // A body is statements, which the word must not hide. False if its quotes are of another kind.
+  bool add_body(std::string_view piece) {
+    constexpr int kMostDepth = 16;
+    const bool is_plain = piece.starts_with('\'');
+    const std::string_view quote = piece.substr(0, is_plain ? 1 : piece.find('$', 1) + 1);
+    if (depth_ == kMostDepth || !(is_plain || quote.starts_with('$'))) {
+      return false;
+    }
+    piece.remove_prefix(quote.size());
+    const std::string_view closing = piece.ends_with(quote) ? quote : "";
+    const std::string body(piece.substr(0, piece.size() - closing.size()));
+    shown_.append(quote)
+        .append(is_plain ? absl::StrReplaceAll(
+                               redacted(absl::StrReplaceAll(body, {{"''", "'"}}), depth_ + 1),
+                               {{"'", "''"}})
+                         : redacted(body, depth_ + 1))
+        .append(closing);
+    hides_constants_ |= end_of_word(body) != std::string::npos;
+    return true;
+  }
+
+  const int depth_;
+  std::array<std::string, 3> before_;  // The last words, with the latest first.
   std::string shown_;
   Next next_ = Next::kAnything;
   bool hides_constants_ = false;
   bool has_open_quote_ = false;
 };
+
+std::string redacted(std::string_view text, int depth) {
+  const std::size_t end = end_of_word(text);
+  if (end == std::string::npos) {
+    return std::string(text);
+  }
+  Redactor redactor(depth);
+  for_each_piece(text, [&](PieceKind kind, std::string_view piece) { redactor.add(kind, piece); });
+  return redactor.has_open_quote() ? cut_at(text, end) : redactor.shown();
+}
 
 }  // namespace
 
@@ -72,13 +127,7 @@ std::string shown_text(std::string_view text, std::size_t max_bytes) {
     --max_bytes;  // Back to the start of a character.
   }
   text = text.substr(0, max_bytes);
-  const std::size_t end = end_of_word(text);
-  if (end == std::string::npos) {
-    return std::string(text);
-  }
-  Redactor redactor;
-  for_each_piece(text, [&](PieceKind kind, std::string_view piece) { redactor.add(kind, piece); });
-  return redactor.has_open_quote() ? cut_at(text, end) : redactor.shown();
+  return redacted(text, 0);
 }
 
 }  // namespace baton::sql

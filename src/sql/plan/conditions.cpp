@@ -220,7 +220,7 @@ bool same_expression(const Expr& left, const Expr& right) {
   const bool modifier_matters = left.as<bound::Call>() != nullptr;
   return (modifier_matters ? left.type == right.type : left.type.id == right.type.id) &&
          same_node(left.node, right.node) &&
-         bound::have_same_operands(left, right, [](const ExprPtr& one, const ExprPtr& other) {
+         std::ranges::equal(left.args, right.args, [](const ExprPtr& one, const ExprPtr& other) {
            return same_expression(*one, *other);
          });
 }

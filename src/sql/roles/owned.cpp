@@ -3,6 +3,7 @@
 
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/policies.h"
 #include "sql/ddl/routines.h"
 #include "sql/roles/role_rows.h"
 
@@ -226,6 +227,7 @@ void run(Edit& edit, const ast::DropOwned& statement) {
   for (const Oid role : roles) {
     revoke_everything(edit, role);
     remove_from_defaults(edit, role);
+    ddl::remove_from_policies(edit, role);
   }
 }
 

@@ -46,6 +46,11 @@ std::optional<std::string> Engine::find_verifier(std::string_view user) {
   return has_expired ? std::nullopt : std::optional(found->role().verifier);
 }
 
+std::string Engine::bootstrap_superusers_name() {
+  txn::Transaction transaction(store);
+  return catalogs.committed(transaction.newest_view())->rights().name_of(catalog::kBootstrapRole);
+}
+
 Engine::Counts Engine::node_counts() {
   Counts counts = store.counters();
   counts["checkpoints"] = store.checkpoints_begun();

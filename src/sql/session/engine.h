@@ -57,6 +57,8 @@ class Engine {
   // The verifier of a role made with SQL. Nothing if there is no such role, or it has no password
   // that is valid now. The bootstrap superuser's is in the configuration. Call it from a task.
   std::optional<std::string> find_verifier(std::string_view user);
+  // The configured one, unless a stored role has that. Call it from a task.
+  std::string bootstrap_superusers_name();
 
   // The store's and the workspace's, which only rise.
   using Counts = std::map<std::string_view, std::uint64_t>;

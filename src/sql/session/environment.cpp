@@ -112,16 +112,6 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
   apply_settings();
 }
 
-Environment::AsDefiner::AsDefiner(Environment& env, catalog::Oid routine)
-    : env_(env), as_owner_(env.catalogs, routine), outer_(env.identity.define_by(routine)) {
-  env.follow_identity();
-}
-
-Environment::AsDefiner::~AsDefiner() {
-  env_.identity.define_by(outer_);
-  env_.follow_identity();
-}
-
 // One who replaces a function rebuilds others' indexes, and must not choose what their names mean.
 void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) {
   require_stack_for_call();
@@ -155,6 +145,7 @@ void Environment::run_for_key(absl::FunctionRef<void()> work) {
 
 void Environment::run_as(catalog::Oid actor, const SettingsPtr& own_settings,
                          absl::FunctionRef<void()> work) {
+  const catalog::Session::AsOwner as_owner(catalogs, actor);
   const SettingScopes::State before = settings.mark();
   const absl::Cleanup end = [&] {
     if (const SettingScopes::State now = settings.mark();
@@ -162,7 +153,6 @@ void Environment::run_as(catalog::Oid actor, const SettingsPtr& own_settings,
       settings.restore(before);
     }
   };
-  const catalog::Session::AsOwner as_owner(catalogs, actor);
   if (own_settings != before.current) {
     settings.restore({own_settings, before.after_commit});
   }
@@ -183,7 +173,9 @@ bool Environment::may_name_any_relation() const {
 }
 
 bool Environment::is_restoring() const {
-  return authority().is_superuser() && settings.current()->find("baton.restoring") == "on";
+  return authority().is_superuser() &&
+         identity.authority_under(identity.assumed()).is_superuser() &&
+         settings.current()->find("baton.restoring") == "on";
 }
 
 // The rest of the stack is what one statement may need.
@@ -217,27 +209,18 @@ void Environment::apply_settings() {
   put_settings_in(functions);
   transaction.set_lock_timeout(values.lock_timeout);
   block.follow_settings();
-  identity.assume(values.assumed);
-  follow_identity();
+  identity.assume(values.assumed, values.search_path);
   activity.update([&](ActivityReport& report) { report.settings = settings.current(); });
-}
-
-void Environment::follow_identity() {
-  std::vector<std::string> path = identity.usable_path(settings.values().search_path);
-  if (path != search_path_) {
-    search_path_ = std::move(path);
-    thread_local std::uint64_t last_version = 0;
-    path_version_ = ++last_version;
-  }
 }
 
 bool Environment::takes_data_as_stored() const {
   return settings.current()->find("baton.as_stored") == "on";
 }
 
-void Environment::authorize(const plan::Plan& plan, AssumedRoles roles) {
-  refresh_identity();
-  identity.require(plan.statement.needs, *plan.catalog, roles);
+void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
+  const catalog::Authority& role = identity.authority_of(actor);
+  identity.require(plan.statement, *plan.catalog, role);
+  frame_->reader = role.role().oid;
   for (const catalog::Need& need : plan.statement.needs) {
     // It comes first in any search path, and its triggers or query would run with the owner's
     // rights.
@@ -265,7 +248,8 @@ void Environment::authorize(const plan::Plan& plan, AssumedRoles roles) {
 
 // The error names only the table that has the constraint, but a foreign key's may show a parent's
 // values.
-void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const {
+void Environment::hide_unreadable(SqlError& error, const catalog::Catalog& catalog,
+                                  std::span<const catalog::Oid> targets) const {
   if (error.table.empty() || identity.is_superuser()) {
     return;
   }
@@ -274,16 +258,15 @@ void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const
     return table != nullptr && actor != nullptr && (actor->held(*table) & catalog::kSelect) != 0 &&
            !actor->is_bound_by_policies(*table);
   };
-  const catalog::Catalog& catalog = *plan.catalog;
   const auto is_hidden = [&](catalog::Oid table) {
     return !is_readable(catalog.find_table(table));
   };
   const catalog::Table* named = catalog.find_relation(error.schema, error.table, {}).table;
   const auto hides_parent = [&](const catalog::ForeignKey& key) {
-    return key.name == error.constraint &&
-           std::ranges::count(plan.target_tables, named->oid) == 0 && is_hidden(key.parent);
+    return key.name == error.constraint && std::ranges::count(targets, named->oid) == 0 &&
+           is_hidden(key.parent);
   };
-  if (!is_readable(named) || std::ranges::any_of(plan.target_tables, is_hidden) ||
+  if (!is_readable(named) || std::ranges::any_of(targets, is_hidden) ||
       std::ranges::any_of(named->foreign_keys, hides_parent)) {
     error.detail.clear();
   }
@@ -291,7 +274,7 @@ void Environment::hide_unreadable(SqlError& error, const plan::Plan& plan) const
 
 BindContext Environment::bind_context(const catalog::CatalogPtr& catalog) {
   use_catalog(catalog);
-  return {statement_catalog(), search_path_, functions, frame_->variables};
+  return {statement_catalog(), search_path(), functions, frame_->variables};
 }
 
 exec::Context Environment::execution_context(const txn::View& view,

@@ -49,20 +49,6 @@ class Environment final : public system::Host,
                           public catalog::SessionFacts,
                           public exec::UpkeepHost {
  public:
-  // While it lives, the session acts as the routine's owner.
-  class [[nodiscard]] AsDefiner {
-   public:
-    AsDefiner(Environment& env, catalog::Oid routine);
-    AsDefiner(const AsDefiner&) = delete;
-    AsDefiner& operator=(const AsDefiner&) = delete;
-    ~AsDefiner();
-
-   private:
-    Environment& env_;
-    const catalog::Session::AsOwner as_owner_;
-    const catalog::Oid outer_;
-  };
-
   Environment(Engine& shared, Client& client, const Login& login);
 
   txn::View open_view(txn::Transaction::Intent intent) {
@@ -84,16 +70,19 @@ class Environment final : public system::Host,
   }
   void use_catalog(const catalog::CatalogPtr& catalog) { frame_->use_catalog(catalog); }
   // Catches up with changes to roles and grants.
-  void refresh_identity() {
-    if (identity.refresh()) [[unlikely]] {
-      follow_identity();
-    }
-  }
+  void refresh_identity() { identity.refresh(); }
   // Throws 42501 unless the plan may run now.
-  void authorize(const plan::Plan& plan, AssumedRoles roles);
-  void authorize(const plan::Plan& plan) { authorize(plan, identity.assumed()); }
+  void authorize(const plan::Plan& plan, const Actor& actor);
+  void authorize(const plan::Plan& plan) {
+    refresh_identity();
+    authorize(plan, identity.actor());
+  }
   // Takes the detail from a constraint's error if it could show values that the role cannot read.
-  void hide_unreadable(SqlError& error, const plan::Plan& plan) const;
+  void hide_unreadable(SqlError& error, const catalog::Catalog& catalog,
+                       std::span<const catalog::Oid> targets) const;
+  void hide_unreadable(SqlError& error, const plan::Plan& plan) const {
+    hide_unreadable(error, *plan.catalog, plan.target_tables);
+  }
 
   void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) override;
   void run_for_key(absl::FunctionRef<void()> work) override;
@@ -150,10 +139,8 @@ class Environment final : public system::Host,
   bool may_name_any_relation() const override;
   bool is_replication_session() const override { return takes_replication_commands; }
   std::string_view database_name() const override { return engine.options.database; }
-  catalog::SearchPath search_path() const override { return search_path_; }
-  std::uint64_t path_version() const {
-    return path_version_;
-  }  // No other path on this thread has it.
+  catalog::SearchPath search_path() const override { return identity.search_path(); }
+  std::uint64_t path_version() const { return identity.path_version(); }
   std::vector<catalog::SettingRow> all_settings() const override;
 
  private:
@@ -185,11 +172,8 @@ class Environment final : public system::Host,
 
  private:
   void apply_settings();
-  void follow_identity();
   void assume(std::string_view name, std::optional<std::string_view> text, bool local);
 
-  std::vector<std::string> search_path_;
-  std::uint64_t path_version_ = 0;
   runtime::Task& task_ = runtime::Task::current();
   const char* const stack_start_ = static_cast<const char*>(__builtin_frame_address(0));
   runtime::Pace call_pace_;

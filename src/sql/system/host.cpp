@@ -120,8 +120,11 @@ types::Oid Host::object_oid(TypeId kind, std::string_view name) {
     return schema->oid;
   }
   if (kind == TypeId::kRegType) {
-    return raw(
-        resolve_type(type_named(name), catalog_of_names(), facts().search_path()).declared().id);
+    const ast::TypeName type = type_named(name);
+    if (!facts().may_name_any_relation()) {
+      require_may_name(facts().authority(), type.name.schema, catalog_of_names());
+    }
+    return raw(resolve_type(type, catalog_of_names(), facts().search_path()).declared().id);
   }
   if (kind == TypeId::kRegRole) {
     return catalog_of_names().rights().get(identifier(name)).role().oid;

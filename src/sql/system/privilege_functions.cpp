@@ -90,7 +90,9 @@ class Inquiry {
       return row_[first_].as_int();
     }
     const std::string_view name = row_[first_].as_bytes();
-    return host_.object_oid(kind, kind == kRegClass ? name : types::quote_identifier(name));
+    return host_.object_oid(kind, kind == kRegNamespace || kind == kRegRole
+                                      ? types::quote_identifier(name)
+                                      : std::string(name));
   }
 
   const Table* table() const { return host_.statement_catalog().find_table(object(kRegClass)); }

@@ -28,5 +28,20 @@ TEST(Redact, NoStatementHidesBehindTheWord) {
   }
 }
 
+TEST(Redact, ABodyIsReadAsStatements) {
+  for (const char* text :
+       {"DO $$ /* password */ BEGIN DELETE FROM ledger; END $$",
+        "SELECT 1 AS password; DO $$ BEGIN DELETE FROM ledger; END $$",
+        "DO LANGUAGE plpgsql $a$ BEGIN ALTER ROLE r PASSWORD $$hunter$$; DELETE FROM ledger",
+        "DO 'BEGIN ALTER ROLE r PASSWORD ''hunter''; DELETE FROM ledger; END'",
+        "DO $$ BEGIN EXECUTE 'ALTER ROLE r PASSWORD ''hunter'''; DELETE FROM ledger; END $$",
+        "CREATE PROCEDURE p() AS $$ -- password: hunter\n DELETE FROM ledger $$ LANGUAGE sql"}) {
+    EXPECT_THAT(shown_text(text, 1000), HasSubstr("DELETE FROM ledger"));
+    for (std::size_t bytes = 0; bytes < 100; ++bytes) {
+      EXPECT_THAT(shown_text(text, bytes), Not(HasSubstr("hun")));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace baton::sql

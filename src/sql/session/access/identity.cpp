@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/newer_shape.h"
+#include "catalog/routine_reach.h"
 
 namespace baton::sql {
 namespace {
@@ -19,20 +20,9 @@ const Authority& role_for_setting(const catalog::Rights& rights, std::string_vie
   return *found;
 }
 
-// The newest grants and owners were chosen for the newest definitions. Where the plan has an older
-// one, those of its own time must allow it too.
-void require_in_snapshot(const catalog::Need& need, Oid role, const catalog::Catalog& snapshot,
-                         const catalog::Catalog& newest) {
-  const catalog::Table* view = snapshot.find_table(need.through_view);
-  if (catalog::shows_no_more(*need.table, newest) &&
-      (view == nullptr || catalog::shows_no_more(*view, newest))) {
-    return;
-  }
-  const catalog::Rights& rights = snapshot.rights();
-  const Authority* actor = rights.find(view != nullptr ? rights.access(view->oid).owner : role);
-  if (!(actor != nullptr ? *actor : rights.everyone()).meets(need)) {
-    throw catalog::outdated_shape(view != nullptr ? view->name : need.table->name);
-  }
+const Authority& authority_in(const catalog::Catalog& snapshot, Oid role) {
+  const Authority* found = snapshot.rights().find(role);
+  return found != nullptr ? *found : snapshot.rights().everyone();
 }
 
 }  // namespace
@@ -40,7 +30,9 @@ void require_in_snapshot(const catalog::Need& need, Oid role, const catalog::Cat
 Identity::Identity(catalog::Session& catalogs, std::string_view user, std::string_view database)
     : catalogs_(catalogs), catalog_(catalogs.newest_catalog()) {
   const Authority* found = user.empty() ? rights().find(login_) : rights().find(user);
-  if (found == nullptr || !found->role().login) {
+  // Another role's name can have passed to the bootstrap superuser since its password was checked.
+  if (found == nullptr || !found->role().login ||
+      user.empty() != (found->role().oid == catalog::kBootstrapRole)) {
     throw SqlError(sqlstate::kInvalidAuthorizationSpecification,
                    "role \"{}\" is not permitted to log in", user);
   }
@@ -50,6 +42,7 @@ Identity::Identity(catalog::Session& catalogs, std::string_view user, std::strin
         .with_detail("User does not have CONNECT privilege.");
   }
   login_ = found->role().oid;
+  catalogs.on_new_actor([this] { follow_actor(); });
 }
 
 void Identity::adopt_newest() {
@@ -60,14 +53,44 @@ void Identity::adopt_newest() {
         .fatal();
   }
   catalog_ = newest;
+  ++changes_;
+  follow_actor();
 }
 
-// A role stands for itself. An object that has been dropped has no owner, and its OID is no role's.
+void Identity::assume(AssumedRoles assumed, const std::vector<std::string>& written_path) {
+  if (assumed != assumed_ || written_path != written_path_) {
+    assumed_ = assumed;
+    written_path_ = written_path;
+    ++changes_;
+    follow_actor();
+  }
+}
+
+// A role stands for itself. A table that has been dropped has no owner, and its OID is no role's.
+//
+// A partition runs what the owners of the tables above it wrote. So one that a superuser made for
+// another role's table must not lend that role more than it has.
 Oid Identity::owner_acted_for() const {
-  const Oid object = catalogs_.acting_for();
-  const bool exists =
-      catalog_->find_table(object) != nullptr || catalog_->find_routine(object) != nullptr;
-  return exists ? rights().access(object).owner : object;
+  const catalog::Table* table = catalog_->find_table(catalogs_.acting_for());
+  if (table == nullptr) {
+    return catalogs_.acting_for();
+  }
+  Oid least = rights().access(table->oid).owner;
+  while ((table = catalog_->find_table(table->partition_of)) != nullptr) {
+    const Oid above = rights().access(table->oid).owner;
+    if (authority_in(*catalog_, least).is_member_of(above) &&
+        !authority_in(*catalog_, above).is_superuser()) {
+      least = above;
+    }
+  }
+  return least;
+}
+
+Oid Identity::owner_of(Oid object, const catalog::Catalog& seen_in) const {
+  const catalog::Access& access = rights().access(object);
+  const bool is_known = access.object == object || catalog_->find_table(object) != nullptr ||
+                        catalog_->find_routine(object) != nullptr;
+  return (is_known ? access : seen_in.rights().access(object)).owner;
 }
 
 Oid Identity::role_under(AssumedRoles assumed) const {
@@ -119,14 +142,24 @@ Oid Identity::session_role_to_set(std::string_view name) const {
   return role == login_ ? 0 : role;
 }
 
+void Identity::require(const bound::Statement& statement, const catalog::Catalog& bound_in,
+                       const Authority& own) const {
+  for (const Oid schema : statement.named_schemas) {
+    own.require(*bound_in.find_schema(schema), catalog::kUsage);
+  }
+  require(statement.needs, bound_in, own);
+  for (const catalog::Routine* routine : statement.routines) {
+    require(*routine, bound_in, own);
+  }
+}
+
 void Identity::require(std::span<const catalog::Need> needs, const catalog::Catalog& bound_in,
-                       AssumedRoles assumed) const {
-  const Authority& own = acts_as_owner() ? authority() : authority_under(assumed);
+                       const Authority& own) const {
   for (const catalog::Need& need : needs) {
     const catalog::Table& table = *need.table;
     const Authority* actor = &own;
     if (need.through_view != catalog::kNoOid) {
-      actor = rights().find(rights().access(need.through_view).owner);
+      actor = rights().find(owner_of(need.through_view, bound_in));
     } else if (own.is_superuser()) {
       continue;
     } else if ((own.held(table.schema, Securable::kSchema) & catalog::kUsage) == 0) {
@@ -136,27 +169,73 @@ void Identity::require(std::span<const catalog::Need> needs, const catalog::Cata
       throw catalog::permission_denied(catalog::kind_name(table), table.name);
     }
     if (&bound_in != catalog_.get()) [[unlikely]] {
-      require_in_snapshot(need, own.role().oid, bound_in, *catalog_);
-      if (const catalog::Table* newest = catalog_->find_table(table.oid);
-          newest != nullptr && actor->is_bound_by_policies(*newest) &&
-          newest->row_security != table.row_security) {
-        throw catalog::outdated_shape(table.name);
-      }
+      require_in_snapshot(need, *actor, bound_in);
     }
   }
 }
 
-std::vector<std::string> Identity::usable_path(std::vector<std::string> path) const {
-  const Oid role =
-      definer_ != catalog::kNoOid ? rights().access(definer_).owner : role_under(assumed_);
-  std::ranges::replace(path, std::string("$user"), rights().name_of(role));
-  const Authority* current = rights().find(role);
-  std::erase_if(path, [&](const std::string& name) {
+// The newest grants and owners were chosen for the newest definitions. Where the plan has an older
+// one, those of its own time must allow it too.
+void Identity::require_in_snapshot(const catalog::Need& need, const Authority& actor,
+                                   const catalog::Catalog& snapshot) const {
+  const catalog::Table& table = *need.table;
+  const catalog::Table* view = snapshot.find_table(need.through_view);
+  const catalog::Table& granted = view != nullptr ? *view : table;
+  const Oid role = view != nullptr ? snapshot.rights().access(view->oid).owner : actor.role().oid;
+  if (!authority_in(snapshot, role).meets(need) &&
+      !catalog::shows_no_more(granted.oid, snapshot, *catalog_)) {
+    throw catalog::outdated_shape(granted.name);
+  }
+  const catalog::Table* newest = catalog_->find_table(table.oid);
+  const std::optional<catalog::RowSecurity>& last = rights().access(table.oid).last_row_security;
+  const catalog::RowSecurity& security = newest != nullptr ? newest->row_security
+                                         : last            ? *last
+                                                           : table.row_security;
+  if (actor.is_bound_by(security, table.oid) && security != table.row_security) {
+    throw catalog::outdated_shape(table.name);
+  }
+}
+
+void Identity::require(const catalog::Routine& routine, const catalog::Catalog& bound_in,
+                       const Authority& own) const {
+  own.require_execute(routine);
+  if (&bound_in != catalog_.get() && !own.is_superuser() &&
+      !authority_in(bound_in, own.role().oid).may_execute(routine.oid) &&
+      !catalog::shows_no_more(routine.oid, bound_in, *catalog_)) [[unlikely]] {
+    throw catalog::outdated_shape(routine.name);
+  }
+}
+
+// A report goes on reading through what has been dropped, as it does through a view.
+void Identity::require_still_lent(const catalog::Routine& routine,
+                                  const catalog::Catalog& bound_in) const {
+  if (!catalog::runs_as_before(routine, *catalog_) &&
+      (catalog_->find_routine(routine.oid) != nullptr ||
+       std::ranges::any_of(catalog::routines_reached(bound_in, {routine.oid}),
+                           &catalog::Routine::is_volatile))) {
+    throw catalog::outdated_shape(routine.name);
+  }
+}
+
+void Identity::follow_actor() {
+  path_ = &paths_[actor().owner];
+  if (path_->changes_seen == changes_) {
+    return;
+  }
+  const Oid role = current_role();
+  std::vector<std::string> schemas = written_path_;
+  std::ranges::replace(schemas, std::string("$user"), rights().name_of(role));
+  const Authority& current = authority_in(*catalog_, role);
+  std::erase_if(schemas, [&](const std::string& name) {
     const catalog::Schema* schema = catalog_->find_schema(name);
-    return schema != nullptr && current != nullptr &&
-           (current->held(schema->oid, Securable::kSchema) & catalog::kUsage) == 0;
+    return schema != nullptr &&
+           (current.held(schema->oid, Securable::kSchema) & catalog::kUsage) == 0;
   });
-  return path;
+  if (schemas != path_->schemas) {
+    thread_local std::uint64_t last_version = 0;
+    *path_ = {std::move(schemas), ++last_version};
+  }
+  path_->changes_seen = changes_;
 }
 
 }  // namespace baton::sql

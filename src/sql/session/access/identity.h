@@ -3,7 +3,12 @@
 // A session logs in as one role. SET SESSION AUTHORIZATION and SET ROLE make it act as another,
 // for only as long as the newest catalog entitles it to. During a foreign key's action, the current
 // role is the owner of the table that it changes, and in a SECURITY DEFINER routine its owner.
+//
+// Invariant: privileges, policies and the search path all follow the one current role. No object
+// passes to another role by being dropped.
 #pragma once
+
+#include <absl/container/node_hash_map.h>
 
 #include <cstdint>
 #include <optional>
@@ -14,32 +19,36 @@
 #include <vector>
 
 #include "catalog/session.h"
+#include "sql/bound/statement.h"
 #include "sql/session/settings/settings.h"
 
 namespace baton::sql {
+
+// Who began something that goes on later, such as a cursor.
+struct Actor {
+  AssumedRoles assumed;
+  catalog::Oid owner = catalog::kNoOid;  // The role that overruled those, if any.
+};
 
 class Identity {
  public:
   // Throws unless the role may log in. An empty name is the bootstrap superuser's.
   Identity(catalog::Session& catalogs, std::string_view user, std::string_view database);
+  Identity(const Identity&) = delete;
+  Identity& operator=(const Identity&) = delete;
 
-  // Call as each step begins. Returns whether the catalog has changed. Ends the session if the
-  // role that logged in has been dropped.
-  bool refresh() {
-    if (catalogs_.newest_catalog() == catalog_) [[likely]] {
-      return false;
+  // Call as each step begins. Ends the session if the role that logged in has been dropped.
+  void refresh() {
+    if (catalogs_.newest_catalog() != catalog_) [[unlikely]] {
+      adopt_newest();
     }
-    adopt_newest();
-    return true;
   }
 
   // As of the last refresh, like all that is const here.
   const catalog::Rights& rights() const { return catalog_->rights(); }
   const catalog::Authority& login() const { return rights().acting(login_); }
 
-  void assume(AssumedRoles assumed) { assumed_ = assumed; }
-  // The SECURITY DEFINER routine whose owner the search path is for. Returns the last one.
-  catalog::Oid define_by(catalog::Oid routine) { return std::exchange(definer_, routine); }
+  void assume(AssumedRoles assumed, const std::vector<std::string>& written_path);
   AssumedRoles assumed() const { return assumed_; }
   catalog::Oid session_role() const { return assumed_.session != 0 ? assumed_.session : login_; }
   bool acts_as_owner() const { return catalogs_.acting_for() != catalog::kNoOid; }
@@ -47,10 +56,15 @@ class Identity {
     return acts_as_owner() ? owner_acted_for() : role_under(assumed_);
   }
   bool is_superuser() const;
+  Actor actor() const { return {assumed_, acts_as_owner() ? owner_acted_for() : catalog::kNoOid}; }
+  // Its newest owner. If it has gone without a trace, the one that it has in `seen_in`.
+  catalog::Oid owner_of(catalog::Oid object, const catalog::Catalog& seen_in) const;
 
   // These throw 42501 if the session is no longer entitled to the role.
-  const catalog::Authority& authority() const {
-    return acts_as_owner() ? rights().acting(current_role()) : authority_under(assumed_);
+  const catalog::Authority& authority() const { return authority_of(actor()); }
+  const catalog::Authority& authority_of(const Actor& actor) const {
+    return actor.owner != catalog::kNoOid ? rights().acting(actor.owner)
+                                          : authority_under(actor.assumed);
   }
   const catalog::Authority& authority_under(AssumedRoles assumed) const;
 
@@ -58,14 +72,34 @@ class Identity {
   catalog::Oid role_to_set(std::string_view name) const;
   catalog::Oid session_role_to_set(std::string_view name) const;
 
-  // Throws 42501 unless all are met.
+  // Each throws 42501 unless the role has the rights now, and 40001 if it has them only for a newer
+  // definition than that of `bound_in`.
+  void require(const bound::Statement& statement, const catalog::Catalog& bound_in,
+               const catalog::Authority& own) const;
   void require(std::span<const catalog::Need> needs, const catalog::Catalog& bound_in,
-               AssumedRoles assumed) const;
+               const catalog::Authority& own) const;
+  void require(const catalog::Routine& routine, const catalog::Catalog& bound_in,
+               const catalog::Authority& own) const;
+  // For a routine that would run with a definer's rights. Throws 40001 if its owner has withdrawn
+  // it since `bound_in`.
+  void require_still_lent(const catalog::Routine& routine, const catalog::Catalog& bound_in) const;
 
-  // With "$user" replaced, and without the schemas that the role may not look into.
-  std::vector<std::string> usable_path(std::vector<std::string> path) const;
+  // With "$user" replaced, and without the schemas that the role may not look into. Acting as an
+  // owner meanwhile leaves it valid.
+  catalog::SearchPath search_path() const { return path_->schemas; }
+  // No other path on this thread has it.
+  std::uint64_t path_version() const { return path_->version; }
 
  private:
+  struct Path {
+    std::vector<std::string> schemas;
+    std::uint64_t version = 0;
+    std::uint64_t changes_seen = 0;
+  };
+
+  void follow_actor();
+  void require_in_snapshot(const catalog::Need& need, const catalog::Authority& actor,
+                           const catalog::Catalog& snapshot) const;
   void adopt_newest();
   catalog::Oid owner_acted_for() const;
   catalog::Oid role_under(AssumedRoles assumed) const;
@@ -74,7 +108,10 @@ class Identity {
   catalog::CatalogPtr catalog_;
   catalog::Oid login_ = catalog::kBootstrapRole;
   AssumedRoles assumed_;
-  catalog::Oid definer_ = catalog::kNoOid;
+  std::vector<std::string> written_path_;
+  std::uint64_t changes_ = 0;                      // To anything that a path is made from.
+  absl::node_hash_map<catalog::Oid, Path> paths_;  // By Actor::owner.
+  Path* path_ = &paths_[catalog::kNoOid];
 };
 
 }  // namespace baton::sql

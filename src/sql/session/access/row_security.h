@@ -5,9 +5,9 @@
 
 namespace baton::sql {
 
-// For the current role, or the owner of the view that the table is read through.
-bool is_bound_by_policies(const Environment& env, const catalog::Table& table,
-                          catalog::Oid view = catalog::kNoOid);
+// Each answer about the role that lets the plan's policies show it more rows, in a fixed order.
+std::vector<bool> policy_allowances(const Identity& identity, const plan::Plan& plan,
+                                    const catalog::Authority& role);
 
 // For whatever reads or writes rows without a plan that has the policies. Throws 0A000.
 void require_no_policies(const Environment& env, const catalog::Table& table);

@@ -127,8 +127,8 @@ void start(Environment& env, Portal& portal, const ast::Fetch& fetch) {
   if (!cursor->statement()->is_query() || cursor->state() == Portal::State::kReady) {
     throw unsupported("FETCH from a portal that is not a running query");
   }
+  cursor->reauthorize(env);
   portal.reads_from(*cursor);
-  portal.reauthorize(env);
   auto rows = cursor->scrollable_rows ? scroll(env, *cursor, fetch) : advance(cursor, fetch);
   if (fetch.move) {
     portal.start_command(fmt::format("MOVE {}", drain(*rows)));

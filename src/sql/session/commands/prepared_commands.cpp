@@ -25,10 +25,12 @@ PreparedPtr bind_arguments(Environment& env, Portal& portal, const ast::Execute&
   const catalog::CatalogPtr catalog = env.catalogs.catalog(view);
   const StatementFrame::Running running(env.frame(), catalog, view);
   portal.parameters.clear();
+  BindContext context = env.bind_context(catalog);
   for (std::size_t position = 0; position < types.size(); ++position) {
-    const auto argument = exec::compile(bind_argument(*execute.arguments[position], position + 1,
-                                                      types[position], env.bind_context(catalog)),
-                                        env.functions);
+    context.author = &env.authority();
+    const auto argument = exec::compile(
+        bind_argument(*execute.arguments[position], position + 1, types[position], context),
+        env.functions);
     portal.parameters.push_back(argument->evaluate({}, portal.arena).copy_to(portal.arena));
   }
   return query;
@@ -82,6 +84,7 @@ void start(Environment& env, Portal& portal, const ast::Prepare& prepare) {
   types.reserve(prepare.parameter_types.size());
   env.use_transactions_catalog();
   for (const ast::TypeName& type : prepare.parameter_types) {
+    require_may_name(env.authority(), type.name.schema, env.statement_catalog());
     types.push_back(resolve_type(type, env.statement_catalog(), env.search_path()).declared().id);
   }
   PreparedPtr query = Prepared::of_query(portal.statement()->text(), prepare.query, types);

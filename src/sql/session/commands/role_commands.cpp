@@ -1,10 +1,12 @@
 // Statements about roles and privileges.
 #include <algorithm>
+#include <array>
 
 #include "sql/bound/walk.h"
 #include "sql/ddl/catalog_memory.h"
 #include "sql/roles/statements.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/routines/event_triggers.h"
 
 namespace baton::sql {
 namespace {
@@ -40,12 +42,7 @@ void change_settings(Environment& env, const ast::AlterRoleSetting& statement,
   settings.push_back(name + "=" + *value);
 }
 
-}  // namespace
-
-void start(Environment& env, Portal& portal, const ast::AccessControl& statement) {
-  const std::string_view tag = roles::command_name(statement);
-  env.block.require_writable(tag);
-  env.block.mark_as_queried();
+void change_rights(Environment& env, const ast::AccessControl& statement) {
   const ddl::Context context = ddl_context(env);
   ddl::Edit edit(context);
   const ddl::CatalogMemory room(context, ddl::CatalogMemory::For::kRights);
@@ -59,6 +56,32 @@ void start(Environment& env, Portal& portal, const ast::AccessControl& statement
              },
              statement);
   room.require_if_grown();
+}
+
+// As event triggers name it. They see nothing of roles or of the database.
+std::string_view kind_granted_on(const ast::AccessControl& statement) {
+  constexpr std::array kKinds{"TABLE", "SEQUENCE", "SCHEMA", "", "FUNCTION"};
+  constexpr std::array kPlurals{"TABLES", "SEQUENCES", "SCHEMAS", "", "FUNCTIONS"};
+  if (const auto* defaults = std::get_if<ast::AlterDefaultPrivileges>(&statement)) {
+    return kPlurals.at(raw(defaults->grant.kind));
+  }
+  const auto* grant = std::get_if<ast::Grant>(&statement);
+  return grant != nullptr ? kKinds.at(raw(grant->kind)) : "";
+}
+
+}  // namespace
+
+void start(Environment& env, Portal& portal, const ast::AccessControl& statement) {
+  const std::string_view tag = roles::command_name(statement);
+  env.block.require_writable(tag);
+  env.block.mark_as_queried();
+  const std::string_view kind = kind_granted_on(statement);
+  if (kind.empty() && !std::holds_alternative<ast::DropOwned>(statement)) {
+    change_rights(env, statement);
+  } else {
+    routines::run_between_event_triggers(env, {.tag = std::string(tag), .granted_on = kind},
+                                         [&] { change_rights(env, statement); });
+  }
   portal.start_command(tag);
 }
 

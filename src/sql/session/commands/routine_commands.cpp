@@ -4,6 +4,7 @@
 #include "sql/session/queries/stored_rows.h"
 #include "sql/session/routines/calls.h"
 #include "sql/session/routines/compiled.h"
+#include "sql/session/routines/own_settings.h"
 #include "types/array.h"
 
 namespace baton::sql {
@@ -79,13 +80,10 @@ std::string stored_setting(Environment& env, const ast::RoutineOptions::Setting&
 
 // After an error, the rollback that must follow puts the settings back.
 void check_body_if_asked(Environment& env, const catalog::Routine& routine) {
-  const SettingScopes::State before = env.settings.mark();
-  if (before.current->find("check_function_bodies") == "off") {
-    return;
+  if (env.settings.current()->find("check_function_bodies") != "off") {
+    const routines::OwnSettings own(env.settings, routine);
+    routines::check_body(env, routine);
   }
-  env.settings.restore({routines::settings_for(routine, before.current), before.after_commit});
-  routines::check_body(env, routine);
-  env.settings.restore(before);
 }
 
 }  // namespace baton::sql

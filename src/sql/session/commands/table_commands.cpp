@@ -79,7 +79,7 @@ std::vector<Lockable> find_tables(Environment& env, const ast::QualifiedName& na
           (table->kind != catalog::TableKind::kTable && table->kind != catalog::TableKind::kView)) {
         continue;
       }
-      rights.acting(rights.access(view.oid).owner).require(*table, wanted);
+      rights.acting(env.identity.owner_of(view.oid, *catalog)).require(*table, wanted);
       if (seen.insert(table->oid).second) {
         found.push_back({table->oid, table->name});
       }
@@ -234,7 +234,12 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
     finish();
     env.block.commit_if_implicit();
   };
-  portal.start_command(ddl::execute(ddl, context));
+  try {
+    portal.start_command(ddl::execute(ddl, context));
+  } catch (SqlError& error) {
+    env.hide_unreadable(error, *event.before, {});
+    throw;
+  }
   finish();
   if (stands_alone) {
     env.block.commit_if_implicit();

@@ -38,7 +38,9 @@ Value split(const Call& call, types::Oid oid, std::int64_t rows, std::int32_t mo
   Environment& env = env_of(call);
   const catalog::Table* table = env.statement_catalog().find_table(oid);
   require_stored(table);
-  env.authority().require(*table, catalog::kSelect);
+  env.authority().require(*table, catalog::kSelect);  // That on some columns will not do.
+  const catalog::Need need{table, catalog::kSelect};
+  env.identity.require({&need, 1}, env.statement_catalog(), env.authority());
   require_no_policies(env, *table);
   const txn::View& view = view_of(call);
   const double wanted =

@@ -7,6 +7,7 @@
 
 #include "runtime/heap.h"
 #include "sql/session/access/put_off_work.h"
+#include "sql/session/access/row_security.h"
 #include "sql/session/environment.h"
 
 namespace baton::sql {
@@ -27,9 +28,15 @@ void Portal::start_query(Environment& env, txn::View&& view, const PlannedQueryP
   note_query(env, planned);
 }
 
-void Portal::note_query(Environment& env, const PlannedQueryPtr& planned) {
+void Portal::reads_from(Environment& env, const PlannedQueryPtr& planned) {
   planned_ = planned;
-  started_as_ = env.identity.assumed();
+  started_as_ = env.identity.actor();
+  allowances_ =
+      policy_allowances(env.identity, *planned->plan, env.identity.authority_of(started_as_));
+}
+
+void Portal::note_query(Environment& env, const PlannedQueryPtr& planned) {
+  reads_from(env, planned);
   const bound::Command command = query_->plan().statement.command;
   // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
   tag_ = command == bound::Command::kInsert ? "INSERT 0" : command_name(command);
@@ -59,16 +66,51 @@ void Portal::start_counted(std::string_view tag, std::unique_ptr<exec::RowSource
   count_ = Count::kRowsSent;
 }
 
-void Portal::reauthorize(Environment& env) const {
+void Portal::reauthorize(Environment& env) {
   if (planned_) {
-    env.authorize(*planned_->plan, started_as_);
+    require_rights(env);
+    keep_role(env);
     env.use_catalog(planned_->plan->catalog);  // Stored rows are printed by it too.
   }
+}
+
+void Portal::require_rights(Environment& env) {
+  if (!planned_) {
+    return;
+  }
+  const plan::Plan& plan = *planned_->plan;
+  env.refresh_identity();
+  env.authorize(plan, started_as_);
+  std::vector<bool> now =
+      policy_allowances(env.identity, plan, env.identity.authority_of(started_as_));
+  if (!std::ranges::equal(allowances_, now, std::less_equal<bool>())) {
+    throw SqlError(sqlstate::kInsufficientPrivilege,
+                   "permission denied for rows that row-level security let the cursor read");
+  }
+  allowances_ = std::move(now);
+  for (const catalog::Routine* routine : plan.statement.routines) {
+    if (query_ && routine->security_definer) {
+      env.identity.require_still_lent(*routine, *plan.catalog);
+    }
+  }
+}
+
+void Portal::keep_role(Environment& env) {
+  if (!opener_) {
+    const catalog::Oid role =
+        planned_ ? env.identity.authority_of(started_as_).role().oid : env.current_role();
+    opener_ = std::make_unique<Opener>(Opener{&env, role, env.settings.current()});
+  }
+}
+
+void Portal::run_as_opener(absl::FunctionRef<void()> work) {
+  opener_ ? run_for(*opener_->env, opener_->role, *opener_->settings, work) : work();
 }
 
 void Portal::reads_from(const Portal& cursor) {
   planned_ = cursor.planned_;
   started_as_ = cursor.started_as_;
+  allowances_ = cursor.allowances_;
 }
 
 exec::Batch Portal::next(std::size_t limit) {
@@ -76,7 +118,8 @@ exec::Batch Portal::next(std::size_t limit) {
     return {};
   }
   absl::Cleanup on_error = [&] { close(); };
-  const exec::Batch batch = query_ ? query_->next(limit) : rows_->next(limit);
+  exec::Batch batch;
+  run_as_opener([&] { batch = query_ ? query_->next(limit) : rows_->next(limit); });
   std::move(on_error).Cancel();
   position_ += batch.rows;
   if (!batch) {
@@ -103,7 +146,7 @@ exec::Batch Portal::next_for_client(std::size_t limit) {
 }
 
 void Portal::make_scrollable(Environment& env) {
-  opener_ = std::make_unique<Opener>(Opener{&env, env.current_role(), env.settings.current()});
+  keep_role(env);
   scrollable_rows = std::make_unique<StoredRows>(env.engine.workspace, columns->size());
   if (!query_ || !query_->plan().is_volatile) {
     keep_rows(SIZE_MAX);
@@ -124,7 +167,7 @@ void Portal::keep_rows(std::size_t count) {
       }
     }
   };
-  run_for(*opener_->env, opener_->role, *opener_->settings, run);
+  run_as_opener(run);
 }
 
 void Portal::store_rest(Environment& env) {
@@ -136,7 +179,8 @@ void Portal::store_rest(Environment& env) {
   }
   auto stored = std::make_unique<StoredRows>(env.engine.workspace, columns ? columns->size() : 0,
                                              StoredRows::Spill::kIfNeeded);
-  stored->add_all(query_ ? *query_ : *rows_);
+  keep_role(env);
+  run_as_opener([&] { stored->add_all(query_ ? *query_ : *rows_); });
   end_rows();
   rows_ = std::move(stored);
   stored_ = true;

@@ -17,6 +17,7 @@
 
 #include "base/arena.h"
 #include "base/cpu.h"
+#include "sql/session/access/identity.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
 #include "sql/session/settings/settings.h"
@@ -54,8 +55,12 @@ class Portal final : public exec::RowSource {
   // The same, for a tag that ends with the number of rows.
   void start_counted(std::string_view tag, std::unique_ptr<exec::RowSource> rows);
 
-  // Throws 42501 if the role that started its query could not start it now.
-  void reauthorize(Environment& env) const;
+  // Throws 42501 if the role that started its query could not read all of it now.
+  void require_rights(Environment& env);
+  // The same, for a client that comes back for more rows. The query goes on as that role.
+  void reauthorize(Environment& env);
+  // Its rows are that plan's, which the current role has just been authorized for.
+  void reads_from(Environment& env, const PlannedQueryPtr& planned);
   // For a FETCH, whose rows are then subject to the cursor's privileges.
   void reads_from(const Portal& cursor);
 
@@ -98,6 +103,8 @@ class Portal final : public exec::RowSource {
   };
 
   void note_query(Environment& env, const PlannedQueryPtr& planned);
+  void keep_role(Environment& env);
+  void run_as_opener(absl::FunctionRef<void()> work);
   void end_rows();
 
   State state_ = State::kClosed;
@@ -105,11 +112,12 @@ class Portal final : public exec::RowSource {
   PreparedPtr statement_;
   std::optional<QueryRun> query_;
   PlannedQueryPtr planned_;  // Outlasts `query_`, as its stored rows do.
-  AssumedRoles started_as_;
+  Actor started_as_;
+  std::vector<bool> allowances_;  // Its policy_allowances(), when last asked.
   std::unique_ptr<exec::RowSource> rows_;
   bool stored_ = false;
   bool is_keeping_rows_ = false;
-  std::unique_ptr<Opener> opener_;  // Of a scrollable one.
+  std::unique_ptr<Opener> opener_;  // Once its rows have been put off.
   std::uint64_t position_ = 0;
   std::string tag_;
   Count count_ = Count::kNone;

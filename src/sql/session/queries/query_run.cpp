@@ -110,6 +110,7 @@ QueryRun::QueryRun(Environment& env, const txn::View& view, PlannedQueryPtr plan
 }
 
 void QueryRun::start(std::span<const types::Value> parameters) {
+  reader_ = env_.frame().reader;
   if (planned_->spare_executions.empty()) {
     growth_.emplace();
   }
@@ -132,6 +133,7 @@ QueryRun::~QueryRun() {
 }
 
 exec::Batch QueryRun::next(std::size_t limit) {
+  env_.frame().reader = reader_;
   const StatementFrame::Running running(env_.frame(), plan().catalog, view_,
                                         &plan().written_tables);
   try {

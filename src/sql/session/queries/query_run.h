@@ -51,6 +51,7 @@ class QueryRun final : public exec::RowSource {
   std::optional<txn::View> own_view_;
   const txn::View& view_;
   PlannedQueryPtr planned_;
+  catalog::Oid reader_ = catalog::kNoOid;
   std::optional<runtime::heap::Growth> growth_;  // If the execution is a new one.
   std::unique_ptr<exec::Execution> execution_;
 };

@@ -59,6 +59,7 @@ class [[nodiscard]] StatementFrame {
       outer_change_ = std::max(outer_->outer_change_, outer_->schema_change);
       altered_tables = outer_->altered_tables;
       defines_by_snapshot = outer_->defines_by_snapshot;
+      is_in_definer = outer_->is_in_definer;
     }
   }
   StatementFrame(const StatementFrame&) = delete;
@@ -122,6 +123,9 @@ class [[nodiscard]] StatementFrame {
   // Of that change, or of the one that this frame runs inside. See ddl::Context.
   const std::vector<catalog::Oid>* altered_tables = nullptr;
   bool defines_by_snapshot = false;
+  bool is_in_definer = false;  // It is a SECURITY DEFINER routine's, or lies inside one.
+  // The role that the running plan was authorized for, whose policies it keeps to its end.
+  catalog::Oid reader = catalog::kNoOid;
   bool may_commit = false;         // It is a procedure's, and no view or handler is open around it.
   Variables* variables = nullptr;  // For a statement that is not a query.
 

@@ -24,7 +24,7 @@ void require_same_definer(Environment& env, const catalog::Routine& routine) {
   const catalog::Routine* newest = env.catalogs.newest_catalog()->find_routine(routine.oid);
   if ((newest == nullptr || newest->revision != routine.revision) &&
       env.statement_catalog().rights().access(routine.oid).owner !=
-          env.identity.rights().access(routine.oid).owner) {
+          env.identity.owner_of(routine.oid, env.statement_catalog())) {
     throw catalog::outdated_shape(routine.name);
   }
 }
@@ -38,15 +38,24 @@ Activation::Activation(Environment& session, const catalog::Routine& routine, co
   }
   if (routine.security_definer) {
     require_same_definer(env, routine);
-    as_definer_.emplace(env, routine.oid);
+    as_definer_.emplace(env.catalogs, env.identity.owner_of(routine.oid, env.statement_catalog()));
+    frame_.is_in_definer = true;
+  }
+  // Under READ COMMITTED an outdated one is that of a running statement, which may finish.
+  if (frame_.is_in_definer && routine.oid != catalog::kNoOid &&
+      env.transaction.isolation() == txn::Isolation::kRepeatableRead) {
+    env.identity.require_still_lent(routine, env.statement_catalog());
   }
   if (!routine.settings.empty()) {
-    apply_settings(routine);
+    own_settings_.emplace(env.settings, routine);
   }
   const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
   compiled = routine.oid == catalog::kNoOid
                  ? compile(env, catalog::CatalogPtr(catalog), routine, usage, nullptr)
                  : env.compiled_routines().get(env, catalog, routine, usage);
+  for (const std::string& schema : compiled->named_schemas) {
+    require_may_name(env.authority(), schema, *catalog);
+  }
   if (compiled->spare_variables.empty()) {
     variables.resize(compiled->variables.size());
   } else {
@@ -87,28 +96,6 @@ bool Activation::start_again() {
   return true;
 }
 
-// After an error, the rollback that must follow puts them back.
-void Activation::apply_settings(const catalog::Routine& routine) {
-  callers_settings_ = env.settings.mark();
-  own_settings_ = settings_for(routine, callers_settings_->current);
-  env.settings.restore({own_settings_, callers_settings_->after_commit});
-}
-
-// What the body has set stays, unless it is a SET LOCAL of one of the routine's own.
-void Activation::restore_settings() {
-  SettingScopes::State state = env.settings.mark();
-  if (state.current == own_settings_) {
-    return env.settings.restore(*callers_settings_);
-  }
-  for (const std::string& setting : compiled->routine->settings) {
-    const std::string_view name = std::string_view(setting).substr(0, setting.find('='));
-    const bool lasts = state.after_commit->was_set_since(*callers_settings_->after_commit, name);
-    const Settings& source = lasts ? *state.after_commit : *callers_settings_->current;
-    state.current = state.current->with(name, source.find(name).value_or(""));
-  }
-  env.settings.restore(std::move(state));
-}
-
 void Activation::expect(Value record) {
   if (!record.is_null() && !result_type_.shape) {
     std::vector<Value> nulls;
@@ -117,7 +104,7 @@ void Activation::expect(Value record) {
 }
 
 // A commit could not put back a role or a setting.
-void Activation::allow_commits() { env.frame().may_commit = !as_definer_ && !callers_settings_; }
+void Activation::allow_commits() { env.frame().may_commit = !as_definer_ && !own_settings_; }
 
 void Activation::refresh_context() {
   context_ = env.functions;
@@ -135,8 +122,8 @@ void Activation::run() {
   if (compiled->routine->is_volatile()) {
     frame_.show_changes_to_caller(env.catalogs);
   }
-  if (callers_settings_) {
-    restore_settings();
+  if (own_settings_) {
+    own_settings_->finish();
   }
 }
 

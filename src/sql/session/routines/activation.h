@@ -7,6 +7,7 @@
 
 #include "sql/session/queries/stored_rows.h"
 #include "sql/session/routines/compiled.h"
+#include "sql/session/routines/own_settings.h"
 
 namespace baton::sql::routines {
 
@@ -82,8 +83,6 @@ class Activation {
  private:
   void declare_variables();
   void refresh_context();
-  void apply_settings(const catalog::Routine& routine);
-  void restore_settings();
   void change_source(const catalog::CatalogPtr& catalog);
   const ShapePtr& result_shape() const {
     return source_shape_ ? source_shape_ : result_type_.shape;
@@ -92,9 +91,8 @@ class Activation {
   void add_row(std::span<const Value> values);
 
   StatementFrame frame_;
-  std::optional<Environment::AsDefiner> as_definer_;
-  std::optional<SettingScopes::State> callers_settings_;
-  SettingsPtr own_settings_;
+  std::optional<catalog::Session::AsOwner> as_definer_;
+  std::optional<OwnSettings> own_settings_;
   types::Context context_;
   std::uint64_t settings_version_ = 0;
   std::uint64_t first_settings_version_ = env.settings.version();

@@ -14,17 +14,21 @@ namespace {
 // An aggregate's transition or final function.
 class AggregateStep {
  public:
-  AggregateStep(Environment& env, const std::string& name, std::vector<Type> inputs)
+  AggregateStep(Environment& env, const catalog::Routine& aggregate, const std::string& name,
+                std::vector<Type> inputs)
       : types_(std::move(inputs)) {
     const types::Registry& registry = env.statement_catalog().functions();
     if (const catalog::Oid oid = catalog::stored_oid(name, catalog::kRoutineNamePrefix)) {
-      const catalog::Routine& routine = callable(env, oid);
+      const catalog::Routine& routine = callable(env, oid + kCallIsGranted);
+      env.identity.rights()
+          .acting(env.identity.owner_of(aggregate.oid, env.statement_catalog()))
+          .require_execute(routine);
       is_strict = routine.strict;
       for (const catalog::RoutineParameter* parameter : routine.passed_parameters()) {
         parameters_.push_back(actual_type(parameter->type, routine, types_));
       }
       function_ = registry.overloads(bound::routine_runner_name()).front();
-      hidden_ = {Value::of_int(oid), Value::null()};
+      hidden_ = {Value::of_int(oid + kCallIsGranted), Value::null()};
       types_.insert(types_.begin(), {TypeId::kInt8, TypeId::kRecord});
     } else {
       std::vector<TypeId> ids(types_.size());
@@ -85,7 +89,8 @@ struct Folding {
 // A strict transition skips NULLs, and with no initial state starts from the first value.
 void fold_rows(const types::Call& call, const types::States& states) {
   const Folding folding(call);
-  const AggregateStep transition(folding.env, folding.parts.transition, folding.types);
+  const AggregateStep transition(folding.env, folding.aggregate, folding.parts.transition,
+                                 folding.types);
   const bool takes_first =
       transition.is_strict && !folding.parts.initial && folding.types[0].id == folding.types[1].id;
   std::vector<Value> values(call.args.size());
@@ -113,10 +118,10 @@ Value finish_fold(const types::Call& call, const char* state) {
   const Folding folding(call);
   const Value value = folding.value_of(*reinterpret_cast<const FoldedState*>(state), call.context)
                           .copy_to(call.arena());
-  return folding.parts.final.empty()
-             ? value
-             : AggregateStep(folding.env, folding.parts.final, {folding.types[0]})
-                   .run({value}, call.result_type, call.context);
+  return folding.parts.final.empty() ? value
+                                     : AggregateStep(folding.env, folding.aggregate,
+                                                     folding.parts.final, {folding.types[0]})
+                                           .run({value}, call.result_type, call.context);
 }
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "sql/session/routines/calls.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "catalog/named_objects.h"
 #include "runtime/pace.h"
 #include "sql/bound/routine_call.h"
 #include "sql/session/routines/activation.h"
@@ -21,13 +24,10 @@ const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
   if (routine == nullptr) {
     throw SqlError(sqlstate::kUndefinedFunction, "function with OID {} does not exist", oid);
   }
-  if (const catalog::Authority& actor = env.authority(); !actor.is_superuser()) {
-    if ((oid_and_mark & bound::kRoutineIsNamed) != 0) {
-      actor.require(*catalog.find_schema(routine->schema), catalog::kUsage);
-    }
-    if ((actor.held(oid, catalog::Securable::kRoutine) & catalog::kExecute) == 0) {
-      throw catalog::permission_denied(routine->kind_name(), routine->name);
-    }
+  const catalog::Index* index = env.catalogs.erasing_from;
+  if ((oid_and_mark & kCallIsGranted) == 0 &&
+      (index == nullptr || std::ranges::count(catalog::objects_used_by(*index), oid) == 0)) {
+    env.identity.require(*routine, catalog, env.authority());
   }
   return *routine;
 }
@@ -47,6 +47,9 @@ bool call_for_row(Environment& env, const Routine& routine, const types::Call& c
     activation.reset();
     callable(env, call.args[0][0].as_int());  // The last call may have set another role.
   }
+  const absl::Cleanup end = [&env, index = std::exchange(env.catalogs.erasing_from, nullptr)] {
+    env.catalogs.erasing_from = index;  // What the body calls takes EXECUTE as ever.
+  };
   if (!activation) {
     absl::InlinedVector<Type, 8> types;
     for (const types::Argument& argument : arguments) {
@@ -143,7 +146,7 @@ Value run_procedure(Environment& env, catalog::Oid oid, Value arguments, bool ma
                     Arena& arena) {
   const catalog::CatalogPtr catalog = env.frame().catalog(env.catalogs);
   env.use_catalog(catalog);
-  const Routine& routine = callable(env, oid + bound::kRoutineIsNamed);
+  const Routine& routine = callable(env, oid);
   const std::vector<types::Field> fields = types::record_fields(arguments);
   std::vector<Type> types(fields.size());
   std::ranges::transform(fields, types.begin(), &types::Field::type);

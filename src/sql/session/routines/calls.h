@@ -17,6 +17,10 @@ types::Value run_procedure(Environment& env, catalog::Oid oid, types::Value argu
 // For each output, which of the call's written arguments it is.
 std::vector<std::size_t> places_of_outputs(const catalog::Routine& routine, types::Value arguments);
 
+// Added to the OID in a call for which another role's right has been checked, as an aggregate's
+// owner's is for its steps.
+inline constexpr std::int64_t kCallIsGranted = std::int64_t{1} << 32;
+
 // Throws 42501 unless the session may run it. It lasts as long as the plan that has the call.
 const catalog::Routine& callable(Environment& env, std::int64_t oid_and_mark);
 

@@ -60,6 +60,12 @@ pl::Program parse_body(const Routine& routine) {
              : parse_plpgsql(routine.body, signature_of(routine));
 }
 
+std::string schema_written_for(const pl::Variable& variable) {
+  const std::size_t parts = variable.kind == pl::Variable::Kind::kRowTypeOf ? 2 : 3;
+  return variable.path.size() >= parts ? variable.path[variable.path.size() - parts]
+                                       : variable.type.name.schema;
+}
+
 Type declared_type(const pl::Variable& variable, const Compiled& compiled) {
   using Kind = pl::Variable::Kind;
   const catalog::Catalog& catalog = *compiled.catalog;
@@ -170,6 +176,9 @@ CompiledPtr compile(Environment& env, const catalog::CatalogPtr& catalog, const 
                                : type_parameters(*compiled, usage);
   while (compiled->variables.size() < program.variables.size()) {
     const pl::Variable& variable = program.variables[compiled->variables.size()];
+    if (std::string schema = schema_written_for(variable); !schema.empty()) {
+      compiled->named_schemas.push_back(std::move(schema));
+    }
     compiled->variables.push_back(
         variable.kind == pl::Variable::Kind::kGiven
             ? VariableType{TypeId::kText}

@@ -50,6 +50,7 @@ struct Compiled {
       passed;  // The variables of the passed parameters, and of the outputs.
   std::vector<pl::VariableId> outputs;
   VariableType result;
+  std::vector<std::string> named_schemas;  // In its variables' types.
   std::vector<catalog::Table> transition_tables;
   bool reads_trigger_variables = false;
   std::optional<Foresight> foresight;  // Once it has changed rows. It holds no keys.

@@ -61,6 +61,9 @@ Interpreter::Flow Interpreter::run(const pl::OpenCursor& step) {
     if (!statement.only_reads() || !around_.transition_tables.empty() ||
         !statement.hand_over(env_, cursor)) {
       cursor.start_counted("SELECT", std::make_unique<BorrowedRows>(statement));
+      if (statement.plan()) {
+        cursor.reads_from(env_, statement.plan()->planned);
+      }
     }
     cursor.make_scrollable(env_);
     std::move(on_error).Cancel();
@@ -75,6 +78,7 @@ Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
     fetch.count = evaluate_integer(step.count, "relative or absolute cursor position");
   }
   const PortalPtr cursor = env_.portals.get(name_of_open_cursor(step.cursor), "cursor");
+  cursor->require_rights(env_);
   const std::unique_ptr<StoredRows> rows = scroll(env_, *cursor, fetch);
   row_count_ = rows->size();
   if (!step.into.empty()) {

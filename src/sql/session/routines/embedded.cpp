@@ -132,6 +132,11 @@ bool may_read_through_view(const bound::Expr& whole, const catalog::Catalog& cat
   });
 }
 
+// Other than EXECUTE, which each call checks too.
+bool takes_privileges(const bound::Statement& statement) {
+  return !statement.needs.empty() || !statement.named_schemas.empty();
+}
+
 // Null if it is not simple.
 EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type wanted,
                             const catalog::CatalogPtr& catalog) {
@@ -149,7 +154,7 @@ EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type
   plan->expression.emplace(*bound->expr);
   plan->type = bound->expr->type.id == TypeId::kRecord ? TypeId::kRecord : bound->expr->type;
   plan->needs_view = around.is_volatile && may_read_through_view(*bound->expr, *catalog);
-  plan->is_plain = plan->statement.needs.empty() && !plan->read_by && !plan->needs_view &&
+  plan->is_plain = !takes_privileges(plan->statement) && !plan->read_by && !plan->needs_view &&
                    plan->uses.size() <= kMostPlainUses;
   plan->wanted = wanted;
   return plan;
@@ -206,9 +211,9 @@ std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::
   }
   const EmbeddedPlanPtr plan = kept;
   env.use_catalog(plan->catalog);  // Until the next statement.
-  if (!plan->statement.needs.empty()) {
+  if (takes_privileges(plan->statement)) {
     env.refresh_identity();
-    env.identity.require(plan->statement.needs, *plan->catalog, env.identity.assumed());
+    env.identity.require(plan->statement, *plan->catalog, env.authority());
   }
   if (!plan->needs_view) [[likely]] {
     view.reset();

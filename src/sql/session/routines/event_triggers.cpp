@@ -35,12 +35,23 @@ class ChangedObjects {
     }
   }
 
+  void add_subscriptions() {
+    for (const catalog::Subscription& each : now_.subscriptions()) {
+      const catalog::Subscription* was = event_.before->find_subscription(each.oid);
+      if ((was != nullptr ? was : &each)->name == event_.subscription) {
+        add_row(kSubscriptions, each.oid, was == nullptr, "subscription",
+                types::quote_identifier(each.name), catalog::kNoOid);
+      }
+    }
+  }
+
   bool has_any() const { return !listed_.empty(); }
 
  private:
   static constexpr catalog::Oid kRelations = 1259;
   static constexpr catalog::Oid kRoutines = 1255;
   static constexpr catalog::Oid kSchemas = 2615;
+  static constexpr catalog::Oid kSubscriptions = 6100;
 
   void add_relation(catalog::Relation relation, std::string_view kind) {
     add_row(kRelations, relation.oid(), !event_.before->find_relation(relation.oid()), kind,
@@ -51,7 +62,8 @@ class ChangedObjects {
                const std::string& identity, catalog::Oid schema) {
     const std::string tag = (is_new ? "CREATE " : "ALTER ") + types::to_upper(kind);
     const bool is_named =
-        !has_named_ && kind != "index" && event_.tag.ends_with(types::to_upper(kind));
+        !has_named_ && kind != "index" &&
+        (event_.tag.ends_with(types::to_upper(kind)) || event_.tag == "SELECT INTO");
     if (!(is_new || is_named) || !listed_.insert(oid).second) {
       return;
     }
@@ -84,9 +96,18 @@ std::unique_ptr<types::RowSource> list_changed_objects(const types::Call& call) 
   if (event->tag.starts_with("DROP") || !event->has_ended) {
     return rows;
   }
+  if (!event->granted_on.empty()) {
+    for (const Value value :
+         {Value(), Value(), Value(), Value::of_bytes(event->tag),
+          Value::of_bytes(event->granted_on), Value(), Value(), Value::of_bool(false)}) {
+      rows->add(value);
+    }
+    return rows;
+  }
   const catalog::CatalogPtr now = env.catalogs.newest_catalog();
   ChangedObjects objects(*event, *now, *rows);
   std::ranges::for_each(event->saved, [&](catalog::Oid oid) { objects.add(oid); });
+  objects.add_subscriptions();
   constexpr std::array kListedKinds{"TABLE", "VIEW", "SEQUENCE", "CREATE INDEX", "SCHEMA"};
   if (!objects.has_any() && std::ranges::none_of(kListedKinds, [&](const char* kind) {
         return event->tag.ends_with(kind);
@@ -99,13 +120,15 @@ std::unique_ptr<types::RowSource> list_changed_objects(const types::Call& call) 
 }  // namespace
 
 void fire_event_triggers(Environment& env, const SchemaEvent& event) {
+  if (event.tag.ends_with("EVENT TRIGGER") || event.tag.starts_with("TRUNCATE") ||
+      event.tag == "REINDEX" || env.block.began_on_replica() || env.is_restoring()) {
+    return;
+  }
   const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
   std::map<std::string_view, std::pair<const catalog::Routine*, const catalog::EventTrigger*>> due;
   for (const catalog::Routine& function : catalog->routines_for_events()) {
     for (const catalog::EventTrigger& trigger : function.event_triggers) {
       if (trigger.at_start != event.has_ended && (trigger.state == 'O' || trigger.state == 'A') &&
-          !event.tag.ends_with("EVENT TRIGGER") && !event.tag.starts_with("TRUNCATE") &&
-          !env.is_restoring() &&
           (trigger.tags.empty() || std::ranges::count(trigger.tags, event.tag) != 0)) {
         due[trigger.name] = {&function, &trigger};
       }
@@ -122,6 +145,15 @@ void fire_event_triggers(Environment& env, const SchemaEvent& event) {
     call.variables[1].borrow(Value::of_bytes(event.tag), call.context());
     call.run();
   }
+}
+
+void run_between_event_triggers(Environment& env, SchemaEvent event,
+                                absl::FunctionRef<void()> command) {
+  event.before = env.catalogs.newest_catalog();
+  fire_event_triggers(env, event);
+  command();
+  event.has_ended = true;
+  fire_event_triggers(env, event);
 }
 
 void add_event_functions(types::Registry& registry) {

@@ -4,6 +4,7 @@
 #include "catalog/shape_rows.h"
 #include "sql/ddl/ownership.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/routines/event_triggers.h"
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/subscriber_session.h"
@@ -39,10 +40,9 @@ class SubscriptionEditor {
       catalog::write_shape(env_.catalogs, subscription_);
       env_.engine.subscribers->restart(subscription_.oid);
     }
-    if (publisher_) {  // No rollback would undo what it has done there.
-      env_.block.commit_if_implicit();
-    }
   }
+
+  bool used_publisher() const { return publisher_.has_value(); }
 
  private:
   const catalog::Subscription* find(const std::string& name) {
@@ -253,7 +253,15 @@ void start(Environment& env, Portal& portal, const ast::SubscriptionCommand& com
   env.block.require_writable(tag);
   env.require_superuser(absl::AsciiStrToLower(tag));
   env.block.mark_as_queried();
-  subscriptions::SubscriptionEditor(env, command).run();
+  bool used_publisher = false;
+  routines::run_between_event_triggers(env, {.tag = tag, .subscription = command.name}, [&] {
+    subscriptions::SubscriptionEditor editor(env, command);
+    editor.run();
+    used_publisher = editor.used_publisher();
+  });
+  if (used_publisher) {  // No rollback would undo what it has done there.
+    env.block.commit_if_implicit();
+  }
   portal.start_command(tag);
 }
 
