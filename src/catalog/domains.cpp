@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "types/io.h"
+#include "types/record.h"
 
 namespace baton::catalog {
 
@@ -13,6 +14,50 @@ std::vector<const Table*> domains_of(types::Type type, const Catalog& catalog) {
     type = domains.emplace_back(domain)->columns[0].type;
   }
   return domains;
+}
+
+bool holds_domain(types::Type type, const Catalog& catalog) {
+  std::vector<Oid> seen;
+  for (std::vector pending{type}; !pending.empty();) {
+    const types::Type next = pending.back();
+    pending.pop_back();
+    if (next.has_domain()) {
+      return true;
+    }
+    const Table* rows =
+        types::holds_rows(next.id) ? catalog.find_table(types::object_of(next.id)) : nullptr;
+    if (rows != nullptr && std::ranges::count(seen, rows->oid) == 0) {
+      seen.push_back(rows->oid);
+      std::ranges::transform(rows->columns, std::back_inserter(pending), &Column::type);
+    }
+  }
+  return false;
+}
+
+void for_each_in_domain(types::Value value, types::Type type, const Catalog& catalog,
+                        absl::FunctionRef<void(const Table&, types::Value, types::Type)> visit) {
+  const types::TypeId declared = type.declared().id;
+  if (!types::holds_rows(declared)) {
+    return;
+  }
+  const Table* shape = catalog.find_table(types::object_of(declared));
+  if (shape == nullptr) {
+    throw missing_domain(declared);
+  }
+  if (shape->kind == TableKind::kDomain && !types::is_array(declared)) {
+    for_each_in_domain(value, shape->columns[0].type, catalog, visit);
+    visit(*shape, value, type);
+  } else if (!value.is_null() && types::is_array(declared)) {
+    for (const types::Value element : types::Array::unpack(value).elements) {
+      for_each_in_domain(element, types::element_type_of(type), catalog, visit);
+    }
+  } else if (!value.is_null()) {
+    std::vector<types::Field> fields = types::record_fields(value);
+    for (std::size_t i = 0; const ColumnPosition position : shape->live_columns()) {
+      const types::Type field = shape->columns[position].type;
+      for_each_in_domain(types::field_of_type(fields, i++, field.id).value, field, catalog, visit);
+    }
+  }
 }
 
 SqlError missing_domain(types::TypeId domain) {

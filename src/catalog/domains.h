@@ -1,6 +1,7 @@
 // What a domain adds to the columns that have it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <vector>
 
 #include "base/error.h"
@@ -10,6 +11,14 @@ namespace baton::catalog {
 
 // The type's domain, then the one that is over, and so on.
 std::vector<const Table*> domains_of(types::Type type, const Catalog& catalog);
+
+// Whether it has a domain, or a field at any depth has.
+bool holds_domain(types::Type type, const Catalog& catalog);
+
+// Visits each part of the value that has a domain, once for each of its domains, the innermost
+// first.
+void for_each_in_domain(types::Value value, types::Type type, const Catalog& catalog,
+                        absl::FunctionRef<void(const Table&, types::Value, types::Type)> visit);
 
 // 42704, for a temporary table's domain that another session has dropped.
 SqlError missing_domain(types::TypeId domain);

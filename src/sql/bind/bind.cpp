@@ -94,8 +94,8 @@ bound::Statement bind_copy_from(const catalog::Table& table,
   for (const catalog::ColumnPosition position : columns) {
     binder.need_column(need, position);
     const catalog::Column& column = table.columns[position];
-    rows.columns.push_back(binder.new_column(column.type.base(), column.name));
-    given.push_back({position, coerce(binder, binder.reference(rows.columns.back()), column.type)});
+    rows.columns.push_back(binder.new_column(column.type, column.name));
+    given.push_back({position, binder.reference(rows.columns.back())});
   }
   bound::Statement& statement = binder.statement;
   statement.command = bound::Command::kInsert;

@@ -120,7 +120,7 @@ class Binder {
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   std::vector<ast::QueryPtr> view_queries;     // Kept for the names in them.
-  std::set<ColumnId> validated_columns;        // Those of permanent tables that have a domain.
+  std::set<ColumnId> validated_columns;        // Those of permanent tables that may hold a domain.
   // The text that stands in a ROW(...) for each untyped literal or parameter, until a cast of the
   // row gives that a type.
   std::map<ExprPtr, ExprPtr> untyped_fields;

@@ -6,12 +6,14 @@
 
 #include <algorithm>
 
+#include "catalog/domains.h"
 #include "sql/bind/containers.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/object_literals.h"
 #include "sql/bind/routine_names.h"
 #include "sql/bind/syntax_functions.h"
+#include "sql/bound/routine_call.h"
 #include "types/io.h"
 #include "types/ordering.h"
 #include "types/range.h"
@@ -28,17 +30,30 @@ ExprPtr relabel(const ExprPtr& expr, Type to) {
   return make_expr(bound::Call{&syntax_functions().relabel}, to, {expr});
 }
 
-const types::Function* domain_check(const Binder& binder) {
-  return binder.catalog.functions().overloads("baton_in_domain").front();
+constexpr std::string_view kDomainCheck = "baton_in_domain";
+// The modifier of a record that can have any of several shapes, which do not compare.
+constexpr std::int32_t kUnlikeShapes = -2;
+
+ExprPtr checked_by(std::string_view check, const Binder& binder, const ExprPtr& value, Type type) {
+  return make_expr(bound::Call{binder.catalog.functions().overloads(check).front()}, type, {value});
 }
 
-// A permanent table's values were checked when each rule was validated. Those of a variable, a
-// parameter or a temporary table were not.
-bool is_known_to_fit(const Binder& binder, const bound::Expr& value) {
-  const auto* call = value.as<bound::Call>();
-  const auto* column = value.as<bound::ColumnRef>();
-  return (call != nullptr && call->function == domain_check(binder)) ||
-         (column != nullptr && binder.validated_columns.contains(column->id));
+// A permanent table's values were checked when each rule was validated, and a cast checks what it
+// makes. Neither covers a variable, a parameter, a function's result or a temporary table.
+bool is_known_to_fit(const Binder& binder, const ExprPtr& value) {
+  if (const auto* column = value->as<bound::ColumnRef>()) {
+    return binder.validated_columns.contains(column->id);
+  }
+  if (value->type.has_domain() && !is_domain_check(*value)) {
+    return false;
+  }
+  return value->as<bound::Constant>() ||
+         (value->as<bound::Call>() && bound::called_routine(*value) == catalog::kNoOid &&
+          std::ranges::all_of(value->args, [&](const ExprPtr& part) {
+            const TypeId id =
+                types::is_array(part->type.id) ? types::element_of(part->type.id) : part->type.id;
+            return !types::is_record(id) || is_known_to_fit(binder, part);
+          }));
 }
 
 ExprPtr apply_cast(const types::CastPlan& plan, ExprPtr expr, Type to) {
@@ -272,7 +287,16 @@ ExprPtr settle_fields(Binder& binder, const ExprPtr& row, Type model, bool widen
   return make_record(binder, fields);
 }
 
+void require_one_shape(Type type) {
+  if (type.id == TypeId::kRecord && type.typmod == kUnlikeShapes) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot compare records of dissimilar column types");
+  }
+}
+
 void require_comparable(Binder& binder, Type left, Type right) {
+  require_one_shape(left);
+  require_one_shape(right);
   const std::vector<RecordField>* ours = binder.fields_of(left);
   const std::vector<RecordField>* theirs = binder.fields_of(right);
   if (ours == nullptr || theirs == nullptr || left.base() == right.base()) {
@@ -284,6 +308,37 @@ void require_comparable(Binder& binder, Type left, Type right) {
     types::require_like_fields((*ours)[i].type.id, (*theirs)[i].type.id, i);
     require_comparable(binder, (*ours)[i].type, (*theirs)[i].type);
   }
+}
+
+// Whether any two of them can be compared, as far as their fields are known.
+bool have_like_fields(Binder& binder, const ExprList& records) try {
+  std::optional<std::vector<Type>> seen;
+  for (const ExprPtr& record : records) {
+    require_one_shape(record->type);
+    if (binder.fields_of(record->type) == nullptr) {
+      continue;
+    }
+    const ExprList fields = exprs_of(record_fields(binder, record));
+    std::vector<Type>& earlier = seen ? *seen : seen.emplace(fields.size());
+    types::require_as_many_fields(earlier.size(), fields.size());
+    for (std::size_t i = 0; i < fields.size(); ++i) {
+      const auto* constant = fields[i]->as<bound::Constant>();
+      if (constant != nullptr && constant->value.is_null()) {
+        continue;
+      }
+      if (earlier[i].id != TypeId::kInvalid) {
+        types::require_like_fields(earlier[i].id, fields[i]->type.id, i);
+        require_comparable(binder, earlier[i], fields[i]->type);
+      }
+      earlier[i] = fields[i]->type;
+    }
+  }
+  return true;
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kDatatypeMismatch) {
+    throw;
+  }
+  return false;
 }
 
 ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
@@ -341,7 +396,7 @@ ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how
   if (!result || result->type.domain == to.domain) {
     return result;
   }
-  return to.has_domain() ? make_expr(bound::Call{domain_check(binder)}, to, {result})
+  return to.has_domain()                 ? checked_by(kDomainCheck, binder, result, to)
          : how == CastContext::kExplicit ? relabel(result, result->type.base())
                                          : result;
 }
@@ -366,13 +421,18 @@ ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to,
 ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
                          std::string_view what) {
   if (ExprPtr result = try_coerce(binder, expr, column.type, CastContext::kAssignment)) {
-    return !column.type.has_domain() || is_known_to_fit(binder, *result)
+    return !catalog::holds_domain(column.type, binder.catalog) || is_known_to_fit(binder, result)
                ? result
-               : make_expr(bound::Call{domain_check(binder)}, column.type, {result});
+               : checked_by("baton_still_in_domains", binder, result, column.type);
   }
   throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but {} is of type {}",
                  column.name, type_name(column.type), what, type_name(expr->type))
       .with_hint("You will need to rewrite or cast the expression.");
+}
+
+bool is_domain_check(const bound::Expr& expr) {
+  const auto* call = expr.as<bound::Call>();
+  return call != nullptr && call->function->name == kDomainCheck;
 }
 
 void match_records(Binder& binder, ExprPtr& left, ExprPtr& right) {
@@ -414,7 +474,10 @@ Type common_type(const ExprList& exprs, std::string_view construct) {
 }
 
 Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view construct) {
-  const Type type = common_type(exprs, construct);
+  Type type = common_type(exprs, construct);
+  if (type == TypeId::kRecord && !have_like_fields(binder, exprs)) {
+    type.typmod = kUnlikeShapes;
+  }
   for (ExprPtr& expr : exprs) {
     ExprPtr converted = try_coerce(binder, expr, type, CastContext::kImplicit);
     if (!converted) {
@@ -427,6 +490,7 @@ Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view con
 }
 
 void require_ordering(Type type) {
+  require_one_shape(type);
   if (types::find_ordering(type.id) == nullptr) {
     throw SqlError(sqlstate::kUndefinedFunction,
                    "could not identify an ordering operator for type {}", type_name(type))
@@ -435,6 +499,7 @@ void require_ordering(Type type) {
 }
 
 void require_equality(Type type) {
+  require_one_shape(type);
   if (types::find_ordering(type.id) == nullptr) {
     throw SqlError(sqlstate::kUndefinedFunction,
                    "could not identify an equality operator for type {}", type_name(type));

@@ -17,10 +17,12 @@ ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to,
 // For the argument of a construct, such as WHERE or LIMIT, that takes one type.
 ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to, std::string_view construct);
 
-// It also checks a value that has the domain but may be older than one of its rules.
+// It also checks a value that may be older than a rule of a domain in it.
 // `what` is "expression" or "default expression".
 ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
                          std::string_view what = "expression");
+
+bool is_domain_check(const bound::Expr& expr);
 
 // Readies two values for being compared. If they are records, a ROW(...) takes the other's types
 // where it can, and fields that stay unlike get 42804.

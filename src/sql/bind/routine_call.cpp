@@ -205,12 +205,13 @@ ExprList arrange_arguments(Binder& binder, const Overload& overload,
   return arranged;
 }
 
-// For a procedure: a record of its arguments, each named by its place in the call.
+// For a procedure: a record of its arguments, each named by its place in the call and its domain.
 ExprPtr procedure_arguments(Binder& binder, const Overload& overload, const ExprList& arranged) {
   std::vector<NamedValue> fields;
   for (const ExprPtr& value : arranged) {
     const auto place = std::ranges::find(overload.places, fields.size()) - overload.places.begin();
-    fields.push_back({binder.statement.arena.copy(std::to_string(place)), value});
+    fields.push_back(
+        {binder.statement.arena.copy(fmt::format("{} {}", place, raw(value->type.domain))), value});
   }
   binder.statement.called_procedure = overload.routine->oid;
   return make_record(binder, fields);
@@ -344,7 +345,9 @@ types::Volatility declared_volatility(const bound::Expr& expr, const catalog::Ca
                           ? Volatility::kImmutable
                           : volatility_of({expr.node, expr.type});
   for (const ExprPtr& arg : expr.args) {
-    result = std::max(result, declared_volatility(*arg, catalog));
+    // The check of a parameter's domain counts as a part of the function.
+    const bool is_checked = routine != nullptr && is_domain_check(*arg);
+    result = std::max(result, declared_volatility(is_checked ? *arg->args[0] : *arg, catalog));
   }
   return result;
 }

@@ -75,7 +75,7 @@ std::vector<ColumnId> new_table_columns(Binder& binder, const catalog::Table& ta
   ids.reserve(table.columns.size());
   for (const catalog::Column& column : table.columns) {
     ids.push_back(binder.new_column(column.type, column.name));
-    if (column.type.has_domain() && table.kind == catalog::TableKind::kTable &&
+    if (types::holds_rows(column.type.declared().id) && table.kind == catalog::TableKind::kTable &&
         !table.is_temporary()) {
       binder.validated_columns.insert(ids.back());
     }

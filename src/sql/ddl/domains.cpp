@@ -12,7 +12,6 @@
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
 #include "sql/parse/parse.h"
-#include "types/array.h"
 #include "types/record.h"
 
 namespace baton::sql::ddl {
@@ -33,31 +32,6 @@ void lock_users(Edit& edit, Oid type, std::set<Oid>& locked) {
   }
 }
 
-// It runs no check of a domain over this one, which another role may have written.
-void fit_within(types::Value value, types::Type type, Oid domain, const catalog::Catalog& catalog,
-                types::Context& context) {
-  const types::TypeId declared = type.declared().id;
-  if (!types::holds_rows(declared)) {
-    return;
-  }
-  const Table& shape = catalog.table(types::object_of(declared));
-  const auto fit = [&](types::Value part, types::Type of) {
-    fit_within(part, of, domain, catalog, context);
-  };
-  if (shape.kind == TableKind::kDomain && !types::is_array(declared)) {
-    shape.oid == domain ? void(types::fit_domain(value, type, context))
-                        : fit(value, shape.columns[0].type);
-  } else if (!value.is_null() && types::is_array(declared)) {
-    for (const types::Value element : types::Array::unpack(value).elements) {
-      fit(element, types::element_type_of(type));
-    }
-  } else if (!value.is_null()) {
-    for (const types::Field& field : types::record_fields(value)) {
-      fit(field.value, shape.columns[*shape.find_column(field.name)].type);
-    }
-  }
-}
-
 // The domain's owner chose the rule, so it runs with that role's rights, and not the table's
 // owner's.
 void validate_domain(Edit& edit, Oid domain, const Table& table, const std::set<Oid>& users) {
@@ -72,7 +46,13 @@ void validate_domain(Edit& edit, Oid domain, const Table& table, const std::set<
     types::Context context = edit.context().functions;
     for (RowCursor rows(view, table, {&position, 1}); rows.next();) {
       context.arena = &rows.arena();
-      fit_within(rows.decode()[position], type, domain, *newest, context);
+      // It runs no check of a domain over this one, which another role may have written.
+      catalog::for_each_in_domain(rows.decode()[position], type, *newest,
+                                  [&](const Table& found, types::Value value, types::Type of) {
+                                    if (found.oid == domain) {
+                                      types::fit_domain(value, of, context);
+                                    }
+                                  });
     }
   }
 }

@@ -125,6 +125,7 @@ class Environment final : public system::Host,
   const catalog::Catalog& catalog_of_names() override {
     return frame_->later_catalog() != nullptr ? *frame_->later_catalog() : statement_catalog();
   }
+  DomainChecks& domain_checks() { return domain_checks_; }
   types::Value fit_domain(types::Value value, types::Type type, types::Context& context) override {
     return domain_checks_.fit(*this, value, type, context);
   }

@@ -8,6 +8,15 @@
 #include "types/typmod.h"
 
 namespace baton::sql {
+namespace {
+
+// A temporary table can have a type that an imported snapshot lacks.
+const catalog::CatalogPtr& catalog_with(Environment& env, catalog::Oid type) {
+  const catalog::CatalogPtr& seen = env.frame().catalog(env.catalogs);
+  return seen->find_table(type) != nullptr ? seen : env.catalogs.newest_catalog();
+}
+
+}  // namespace
 
 // It points into no catalog, so an idle session keeps none alive.
 struct DomainChecks::Compiled {
@@ -44,10 +53,7 @@ types::Value DomainChecks::fit(Environment& env, types::Value value, types::Type
                                types::Context& context) {
   env.require_stack_for_call();
   const catalog::Oid oid = types::object_of(type.domain);
-  // A temporary table can have a domain that an imported snapshot lacks.
-  const catalog::CatalogPtr catalog = env.statement_catalog().find_table(oid) != nullptr
-                                          ? env.frame().catalog(env.catalogs)
-                                          : env.catalogs.newest_catalog();
+  const catalog::CatalogPtr catalog = catalog_with(env, oid);
   const catalog::Table* domain = catalog->find_table(oid);
   if (domain == nullptr) {
     throw catalog::missing_domain(type.domain);
@@ -67,22 +73,41 @@ types::Value DomainChecks::fit(Environment& env, types::Value value, types::Type
   const catalog::Column& base = domain->columns[0];
   value = base.type.has_domain() ? fit(env, value, base.type, context)
                                  : types::apply_typmod(value, base.type, false, *context.arena);
-  if (value.is_null() && base.not_null) {
+  apply_rules(*domain, catalog, value, false, context);
+  return value;
+}
+
+void DomainChecks::fit_again(Environment& env, types::Value value, types::Type type,
+                             types::Context& context) {
+  env.require_stack_for_call();
+  const catalog::CatalogPtr catalog = catalog_with(env, types::object_of(type.declared().id));
+  catalog::for_each_in_domain(value, type, *catalog,
+                              [&](const catalog::Table& domain, types::Value part, types::Type) {
+                                apply_rules(domain, catalog, part, true, context);
+                                env.step_between_calls();
+                              });
+}
+
+void DomainChecks::apply_rules(const catalog::Table& domain, const catalog::CatalogPtr& catalog,
+                               types::Value value, bool only_validated, types::Context& context) {
+  if (value.is_null() && domain.columns[0].not_null) {
     throw SqlError(sqlstate::kNotNullViolation, "domain {} does not allow null values",
-                   domain->name);
+                   domain.name);
   }
-  const std::shared_ptr<const Compiled> checks = compiled(*domain, catalog);
+  const std::shared_ptr<const Compiled> checks = compiled(domain, catalog);
   for (std::size_t i = 0; i < checks->expressions.size(); ++i) {
+    if (only_validated && !domain.checks[i].validated) {
+      continue;
+    }
     if (const types::Value passes = checks->expressions[i].evaluate(&value, context);
         !passes.is_null() && !passes.as_bool()) {
       SqlError error(sqlstate::kCheckViolation,
-                     "value for domain {} violates check constraint \"{}\"", domain->name,
-                     domain->checks[i].name);
-      error.constraint = domain->checks[i].name;
+                     "value for domain {} violates check constraint \"{}\"", domain.name,
+                     domain.checks[i].name);
+      error.constraint = domain.checks[i].name;
       throw SqlError(error);
     }
   }
-  return value;
 }
 
 }  // namespace baton::sql

@@ -16,9 +16,14 @@ class DomainChecks {
  public:
   // As types::EnumHost::fit_domain().
   types::Value fit(Environment& env, types::Value value, types::Type type, types::Context& context);
+  // For a value that has had its type for a while: only the validated rules, but of its fields too.
+  void fit_again(Environment& env, types::Value value, types::Type type, types::Context& context);
 
  private:
   struct Compiled;
+
+  void apply_rules(const catalog::Table& domain, const catalog::CatalogPtr& catalog,
+                   types::Value value, bool only_validated, types::Context& context);
 
   std::shared_ptr<const Compiled> compiled(const catalog::Table& domain,
                                            const catalog::CatalogPtr& catalog);

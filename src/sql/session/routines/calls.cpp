@@ -137,6 +137,15 @@ void add_functions(types::Registry& registry) {
                 })
       .stable();
   registry
+      .function("baton_still_in_domains", {TypeId::kAnyElement}, TypeId::kAnyElement,
+                [](types::Row row) {
+                  Environment& env = env_of(row.call);
+                  env.domain_checks().fit_again(env, row[0], row.call.result_type,
+                                                row.call.context);
+                  return row[0];
+                })
+      .stable();
+  registry
       .function("pg_trigger_depth", {}, TypeId::kInt4,
                 [](const types::Call& call) { return env_of(call).triggers.depth(); })
       .stable();
@@ -149,7 +158,11 @@ Value run_procedure(Environment& env, catalog::Oid oid, Value arguments, bool ma
   const Routine& routine = callable(env, oid);
   const std::vector<types::Field> fields = types::record_fields(arguments);
   std::vector<Type> types(fields.size());
-  std::ranges::transform(fields, types.begin(), &types::Field::type);
+  std::ranges::transform(fields, types.begin(), [](const types::Field& field) {
+    Type type = field.type;
+    type.domain = TypeId(std::stoul(std::string(field.name.substr(field.name.find(' ')))));
+    return type;
+  });
   Activation activation(env, routine, {types});
   for (std::size_t i = 0; i < fields.size(); ++i) {
     activation.pass(i, routine.parameters[i].is_input() ? fields[i].value : Value::null());
