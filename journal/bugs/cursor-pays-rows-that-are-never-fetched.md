@@ -12,5 +12,8 @@ its own cursor.
 
 **Test.** `tests/sql/cases/routines/rows_as_fetched.case`.
 
+**What the fix broke.** Such a cursor asks for its privileges at each FETCH, and at first asked for the caller's. So one
+that a SECURITY DEFINER function had returned got 42501. It now keeps the owner: see `cursors_between_roles.case`.
+
 **Left.** Three kinds still run at `OPEN`. A stable function's query has only its caller's view, and a transition table
 ends with its trigger. A change would need a new plan at its first FETCH, when its variables may be gone.
