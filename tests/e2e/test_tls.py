@@ -138,6 +138,18 @@ def test_a_deployment_starts_grows_renews_and_keeps_its_secrets(deployment, tmp_
                 if path.stat().st_mode & 0o077]
 
 
+def test_an_added_node_names_no_file_of_the_operators_machine(deployment):
+    deployment.init(1, 2, 3)
+    paths = {"archive_dir": "backups", "archive_key_file": "backup.key", "log_dir": "log"}
+    for config in map(deployment.config, deployment.hosts):
+        (key := config.parent / "backup.key").write_text("ab" * 32)
+        key.chmod(0o600)
+        config.write_text("".join(f"{name} = '{path}'\n" for name, path in paths.items())
+                          + config.read_text())
+    deployment.init(4)
+    assert paths.items() <= tomllib.loads(deployment.config("db4").read_text()).items()
+
+
 def test_a_node_refuses_an_etcd_or_a_key_that_it_cannot_trust(deployment, baton, tmp_path):
     deployment.init(1, 2)
     deployment.start("db1")

@@ -133,7 +133,12 @@ std::optional<server::Config> any_known_node(const fs::path& folder) {
       if (entry.is_directory() && fs::exists(entry.path() / kConfigFile)) {
         const fs::path file = fs::absolute(entry.path() / kConfigFile);
         server::Config config = server::read_config(file);
-        config.data_dir = server::seen_from(file, config.data_dir);
+        // What lies beside that file will lie beside the new node's, on its own machine.
+        for (fs::path* path : {&config.data_dir, &config.log_dir, &config.archive_key_file,
+                               &config.archive.s3.authority}) {
+          *path = server::seen_from(file, *path);
+        }
+        config.archive.location = server::seen_from(file, config.archive.location);
         return config;
       }
     }
