@@ -2,14 +2,14 @@
 
 import shutil
 
-import pytest
 import test_backup
+from expected import bug, known_issue
 
 restore, vault = test_backup.restore, test_backup.vault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the skip grows with the time since the point, which is then shorter")
+@known_issue("A restore from a copy of the backup folder, or after one that could not write there, "
+             "can reach sequence values that an earlier restore gave")
 def test_a_restore_to_a_later_point_starts_past_one_that_left_no_note(standalone, vault, restore):
     test_backup.restart_with_clock(standalone, -24 * 3600)
     standalone.psql("CREATE SEQUENCE s")
@@ -19,4 +19,6 @@ def test_a_restore_to_a_later_point_starts_past_one_that_left_no_note(standalone
     test_backup.restart_with_clock(standalone, 0)
     standalone.psql("CREATE TABLE later ()")
     vault.run("take", "--dir", standalone.folder)
-    assert restore().rows("SELECT nextval('s')") > first
+    second = restore().rows("SELECT nextval('s')")
+    with bug():
+        assert second > first

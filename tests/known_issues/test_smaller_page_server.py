@@ -3,18 +3,20 @@
 import time
 
 import pytest
+from expected import bug, known_issue
 from overfilled import filled_and_dropped
 from small_disks import needs_own_mounts
 
 
 @needs_own_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="it cannot replay as far as the drop, and has no room for a second copy")
+@known_issue("With two copies of each page, a page server whose smaller disk is wholly filled by "
+             "the data gets no room back from a `DROP TABLE`")
 @pytest.mark.long
 def test_a_drop_gives_room_to_one_of_two_page_servers(start_cluster):
     options = ["--page-servers=2", "--page-copies=2"]
     with filled_and_dropped(start_cluster, 4, options=options) as (_, has_caught_up):
         deadline = time.monotonic() + 40  # Waiting longer would change nothing.
         while not has_caught_up():
-            assert time.monotonic() < deadline
+            with bug():
+                assert time.monotonic() < deadline
             time.sleep(0.5)
