@@ -1,4 +1,4 @@
-"""A node stays within a tenth and 64 MB of its `memory`, and idle sessions leave room for others."""
+"""A node stays within a tenth and 64 MB of its `memory`, and idle sessions leave others room."""
 
 import contextlib
 import re
@@ -91,7 +91,8 @@ def test_idle_cursors_over_sorts_leave_room(start_cluster, open_sessions):
 def test_each_workers_memory_is_counted(start_cluster, open_sessions):
     node = start_cluster(replicas=0, memory="64MB")
     node.psql("""CREATE TABLE t (id int PRIMARY KEY, note text);
-                 INSERT INTO t SELECT n, repeat(md5(n::text), 5) FROM generate_series(1, 200000) n""")
+                 INSERT INTO t SELECT n, repeat(md5(n::text), 5)
+                 FROM generate_series(1, 200000) n""")
     change_setting(node, "workers", 200)
     with contextlib.suppress(OutOfMemory):
         for session in open_sessions(node, 200):
