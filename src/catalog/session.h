@@ -66,6 +66,9 @@ class Session {
   void set_triggers(TriggerHost& host) { triggers_ = &host; }
   bool has_triggers() const { return triggers_ != nullptr; }
   TriggerHost& triggers() const { return *triggers_; }
+  // By this a dump shows that it knows of policies, functions and triggers.
+  void note_policies_read() { has_read_policies_ = true; }
+  bool has_read_policies() const { return has_read_policies_; }
   Oid acting_for() const { return acting_for_; }  // The object of an AsOwner, or kNoOid.
   void on_new_actor(std::function<void()> follow) { follow_actor_ = std::move(follow); }
   // Set while a deleted row's entries in it are worked out, which takes no right to its functions.
@@ -173,6 +176,7 @@ class Session {
   TemporaryShapes temporary_{transaction_};
   TriggerHost* triggers_ = nullptr;
   Oid acting_for_ = kNoOid;
+  bool has_read_policies_ = false;
   std::function<void()> follow_actor_;
   Oid copies_for_ = kNoOid;
   bool wrote_catalog_ = false;

@@ -6,6 +6,8 @@ import socket
 import threading
 
 import object_store
+import psycopg
+import pytest
 import test_object_storage
 from driver.processes import free_ports
 from harness import wait_until
@@ -61,3 +63,14 @@ def test_a_server_of_a_later_release_is_refused(standalone, baton, tmp_path):
         done = baton("dump", "-f", tmp_path / "dump", "-d", f"port={relay.port} sslmode=disable",
                      env=standalone.environment())
     assert done.returncode == 1 and "dump with the server's release" in done.stderr
+
+
+@pytest.mark.parametrize("guard", [
+    "ALTER TABLE t ENABLE ROW LEVEL SECURITY", "CREATE RULE r AS ON DELETE TO t DO INSTEAD NOTHING",
+    "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'"])
+def test_a_dump_that_knows_no_guards_is_refused(standalone, build, tmp_path, guard):
+    """That of release 0.3.0 asks for its position without having read pg_policy."""
+    standalone.psql(f"CREATE TABLE t (n int); SELECT baton_snapshot_position(); {guard}")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        standalone.rows("SELECT baton_snapshot_position()")
+    standalone.run(build / "baton-previous", "dump", "-f", tmp_path / "dump")

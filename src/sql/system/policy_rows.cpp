@@ -7,6 +7,7 @@
 namespace baton::sql::system {
 
 void pg_policy_rows(const catalog::VirtualContext& context, catalog::RowSink& sink) {
+  context.session.note_policies_read();
   RowBuilder rows(context, sink);
   for (const catalog::TablePtr& table : context.catalog.tables()) {
     for (const catalog::Policy& policy : table->row_security.policies) {

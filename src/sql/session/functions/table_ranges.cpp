@@ -56,6 +56,21 @@ Value split(const Call& call, types::Oid oid, std::int64_t rows, std::int32_t mo
   return types::make_array(kBytea, bounds, call.arena());
 }
 
+// A dump asks for its position once it has read the definitions. Before release 0.4.0 it did not
+// say its release, and would leave these out without a word.
+void require_informed_dump(Environment& env) {
+  const catalog::Catalog& catalog = env.statement_catalog();
+  const auto has_guards = [](const catalog::TablePtr& table) {
+    return table->row_security != catalog::RowSecurity() || !table->rules.empty();
+  };
+  if (!env.catalogs.has_read_policies() && (!std::ranges::empty(catalog.routines()) ||
+                                            std::ranges::any_of(catalog.tables(), has_guards))) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "this dump has not read the database's functions, triggers, policies and rules")
+        .with_hint("Dump with the server's release of baton.");
+  }
+}
+
 }  // namespace
 
 void add_range_functions(types::Registry& registry) {
@@ -68,6 +83,7 @@ void add_range_functions(types::Registry& registry) {
   registry
       .function("baton_snapshot_position", {}, kLsn,
                 [](const Call& call) {
+                  require_informed_dump(env_of(call));
                   const log::Numbering& numbering = env_of(call).engine.store.log().numbering();
                   return raw(numbering.number_of(view_of(call).position()));
                 })
