@@ -6,9 +6,9 @@
 
 **Cause.** Changes to a table that was not in the newest listing were left out.
 
-**Fix.** A change is left out only if a copy has it. Keeping a list of leaving tables was set aside: it would still miss one that
-joined and left between two refreshes.
+**Fix.** A table that leaves is stored as such, with its start. The first try stored nothing, and was
+[wrong](changes-reach-a-table-that-was-never-copied.md) [twice](table-that-rejoins-is-not-copied.md).
 
 **Test.** `test_a_refresh_keeps_the_waiting_changes_of_a_table_that_has_left` in `tests/e2e/test_following.py`.
 
-**Cost.** A table that was published by mistake and taken out again still gets its changes, or stops the subscription.
+**Cost.** A table that joins and leaves between two refreshes gets nothing.

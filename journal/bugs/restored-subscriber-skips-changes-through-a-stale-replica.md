@@ -6,8 +6,9 @@
 
 **Cause.** The slot was checked as the replica had replayed it, and the stream started from the primary's.
 
-**Fix.** It is checked again once the stream holds it.
+**Fix.** The subscriber gives its position, and the publisher compares it once the stream holds the slot. Asking over a second
+connection broke roles with `CONNECTION LIMIT 1`.
 
 **Test.** `test_a_slot_that_is_further_on_than_it_looked_is_refused` in `tests/cluster/test_subscriptions_after_faults.py`.
 
-**Cost.** A short second connection whenever a stream from Baton starts.
+**Cost.** A short second connection when a stream from a replica of 0.4.0 starts.

@@ -6,6 +6,6 @@
 
 **Cause.** Every attempt took the first host that let it log in.
 
-**Fix.** After an error that may pass, the list starts one host later.
+**Fix.** When a host cannot start a stream, the list starts one host later.
 
 **Test.** `test_a_subscriber_passes_over_a_host_that_cannot_serve_it` in `tests/cluster/test_subscriptions_after_faults.py`.

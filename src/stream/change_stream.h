@@ -6,6 +6,7 @@
 
 #include "stream/commit_reader.h"
 #include "stream/pgoutput.h"
+#include "stream/remote_slot.h"
 #include "stream/slot_user.h"
 
 namespace baton::stream {
@@ -29,6 +30,10 @@ class ChangeStream final : private ChangeSink {
         reader_(log_, claim_.slot().restart, std::max(start_, claim_.consumed())),
         publications_(request.publications),
         output_(reader_, request.output, publications_, printing, sink) {
+    if (request.output.passed) {
+      require_no_gap(request.slot, log_.numbering().number_of(claim_.consumed()),
+                     *request.output.passed);
+    }
     if (!request.start.confirms) {
       log::Numbering::require_within_reach(start_, claim_.saved());
     }

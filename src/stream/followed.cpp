@@ -74,6 +74,7 @@ void FollowedPublications::take_naming(ByteReader& in, Lsn commit) {
   const std::string_view name = in.sized();
   const auto oid = in.varint<catalog::Oid>();
   const bool is_dropped = in.varint<bool>();
+  last_naming_ = commit;
   for (auto& [publication, tables, dropped_at] : all_) {
     const bool is_older = commit <= publication.made_at;
     if (is_dropped && (oid == publication.oid || (is_older && name == publication.name))) {
@@ -87,12 +88,13 @@ void FollowedPublications::take_naming(ByteReader& in, Lsn commit) {
 }
 
 // While nothing publishes a table, its changes are not logged. So any commit may have had some.
+// One that makes or drops a publication is taken to have none.
 void FollowedPublications::end(Lsn commit, bool is_sent) {
   for (const auto& [publication, tables, dropped_at] : all_) {
     if (dropped_at > publication.made_at) {
       throw no_such_publication(publication);
     }
-    if (dropped_at != Lsn{} && (is_sent || commit != dropped_at)) {
+    if (dropped_at != Lsn{} && (is_sent || commit != last_naming_)) {
       throw older_than(publication, commit);
     }
   }
@@ -101,7 +103,9 @@ void FollowedPublications::end(Lsn commit, bool is_sent) {
 Lsn FollowedPublications::dropped_at() const {
   Lsn found{};
   for (const Followed& followed : all_) {
-    found = std::max(found, followed.dropped_at);
+    if (followed.dropped_at != Lsn{} && (found == Lsn{} || followed.dropped_at < found)) {
+      found = followed.dropped_at;
+    }
   }
   return found;
 }

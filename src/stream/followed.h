@@ -52,6 +52,7 @@ class FollowedPublications {
 
   std::vector<Followed> all_;
   Lsn began_at_{};
+  Lsn last_naming_{};
 };
 
 }  // namespace baton::stream

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "catalog/virtual_table.h"
 #include "stream/logical_message.h"
+#include "stream/publisher.h"
 
 namespace baton::stream {
 namespace {
@@ -87,6 +88,8 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
       options.messages = is_on(option);
     } else if (name == "baton_rewrites") {
       options.rewrites = is_on(option);
+    } else if (name == "baton_passed") {
+      options.passed = parse_position(value.value_or(""));
     } else if (name == "origin") {
       options.only_local = absl::AsciiStrToLower(value.value_or("")) == "none";
     } else if (name != "streaming" && name != "two_phase") {

@@ -36,6 +36,8 @@ struct OutputOptions {
   bool messages = false;
   bool only_local = false;  // Leaves out what subscriptions have applied.
   bool rewrites = false;    // The consumer knows input::Rewrite.
+  std::optional<Lsn>
+      passed;  // The consumer lacks all later commits, so the slot may be no further.
 };
 
 // Throws 42601 unless the value is a boolean. An option without a value is true.

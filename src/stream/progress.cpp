@@ -31,6 +31,26 @@ void replace_progress_row(txn::Transaction& transaction, TreeId tree, catalog::O
   }
 }
 
+std::pair<TableStarts, Departures> read_table_rows(const txn::View& view,
+                                                   const catalog::Subscription& subscription) {
+  constexpr std::size_t kBatch = 256;
+  TableStarts starts;
+  Departures departures;
+  txn::Scan scan(view, subscription.progress, {progress_key(1)}, txn::Direction::kForward);
+  for (auto entries = scan.next(kBatch); !entries.empty(); entries = scan.next(kBatch)) {
+    for (const txn::Entry& entry : entries) {
+      const catalog::Oid table = __builtin_bswap64(load<std::uint64_t>(entry.key.data()));
+      ByteReader in(entry.value);
+      if (const auto start = in.varint<Lsn>(); in.done()) {
+        starts[table] = start;
+      } else {
+        departures[table] = {in.varint<Lsn>(), in.varint<Lsn>()};
+      }
+    }
+  }
+  return {starts, departures};
+}
+
 }  // namespace
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription) {
@@ -46,20 +66,15 @@ Progress read_progress(const txn::View& view, const catalog::Subscription& subsc
           std::string(in.sized()),
           in.varint(),
           !in.done() && in.varint<bool>(),
-          !in.done() && in.varint<bool>()};
+          in.done() ? Lsn{} : in.varint<Lsn>()};
 }
 
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription) {
-  constexpr std::size_t kBatch = 256;
-  TableStarts starts;
-  txn::Scan scan(view, subscription.progress, {progress_key(1)}, txn::Direction::kForward);
-  for (auto entries = scan.next(kBatch); !entries.empty(); entries = scan.next(kBatch)) {
-    for (const txn::Entry& entry : entries) {
-      starts.emplace(__builtin_bswap64(load<std::uint64_t>(entry.key.data())),
-                     ByteReader(entry.value).varint<Lsn>());
-    }
-  }
-  return starts;
+  return read_table_rows(view, subscription).first;
+}
+
+Departures read_departures(const txn::View& view, const catalog::Subscription& subscription) {
+  return read_table_rows(view, subscription).second;
 }
 
 void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
@@ -68,7 +83,7 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
   ByteWriter out(value);
   out.varint(progress.applied).varint(progress.applied_time).varint(progress.passed);
   out.varint(progress.listed).sized(progress.system).varint(progress.timeline);
-  out.varint(progress.has_parted).varint(progress.can_be_resent);
+  out.varint(progress.has_parted).varint(progress.resend_from);
   replace_progress_row(transaction, subscription.progress, catalog::kNoOid, value);
 }
 
@@ -78,6 +93,14 @@ void write_table_start(txn::Transaction& transaction, const catalog::Subscriptio
   if (start) {
     ByteWriter(value).varint(*start);
   }
+  replace_progress_row(transaction, subscription.progress, table, value);
+}
+
+// Release 0.4.0 reads only the first field, finds nothing to copy, and forgets the table.
+void write_departure(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                     catalog::Oid table, Departure departure) {
+  std::string value;
+  ByteWriter(value).varint(kAwaitsCopy).varint(departure.start).varint(departure.noticed_at);
   replace_progress_row(transaction, subscription.progress, table, value);
 }
 

@@ -25,8 +25,8 @@ struct Progress {
   std::string system;  // These two name the history that the positions are of.
   std::uint64_t timeline = 0;
   // Release 0.4.0 reads past these two, and leaves them out when it writes.
-  bool has_parted = false;     // The publisher was once found to lack what the subscriber has.
-  bool can_be_resent = false;  // A stream from before `applied` would have that transaction again.
+  bool has_parted = false;  // The publisher was once found to lack what the subscriber has.
+  Lsn resend_from{};  // A stream from here would begin with the last transaction. Zero if unknown.
 };
 
 // For each table, the position from which its changes are applied. Its copy has those before.
@@ -34,13 +34,23 @@ using TableStarts = std::map<catalog::Oid, Lsn>;
 inline constexpr Lsn kAwaitsCopy{0};
 inline constexpr Lsn kWithoutCopy{1};
 
+// A table that has left the subscription, whose earlier changes may still come.
+struct Departure {
+  Lsn start{};
+  Lsn noticed_at{};  // None of its changes is later.
+};
+using Departures = std::map<catalog::Oid, Departure>;
+
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription);
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription);
+Departures read_departures(const txn::View& view, const catalog::Subscription& subscription);
 
 // The caller holds a lock on the subscription's OID. No start takes the table out.
 void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
                     const Progress& progress);
 void write_table_start(txn::Transaction& transaction, const catalog::Subscription& subscription,
                        catalog::Oid table, std::optional<Lsn> start);
+void write_departure(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                     catalog::Oid table, Departure departure);
 
 }  // namespace baton::stream

@@ -68,14 +68,6 @@ Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
   return parse_position(rows[0][0]);
 }
 
-void require_no_gap(const std::string& slot, Lsn confirmed, const Progress& progress) {
-  if (confirmed > progress.passed) {
-    throw discontinuity(fmt::format(
-        "replication slot \"{}\" is at {}, and the subscriber lacks the changes since {}", slot,
-        format_position(confirmed), format_position(progress.passed)));
-  }
-}
-
 void require_position(Publisher& baton, Lsn position) {
   baton.query(fmt::format("SELECT baton_require_position('{}')", format_position(position)));
 }
@@ -162,6 +154,14 @@ Lsn position_of_held_slot(const Publisher& streaming, const std::string& slot) {
   return confirmed_position(second, slot);
 }
 
+void require_no_gap(const std::string& slot, Lsn confirmed, Lsn passed) {
+  if (confirmed > passed) {
+    throw discontinuity(fmt::format(
+        "replication slot \"{}\" is at {}, and the subscriber lacks the changes since {}", slot,
+        format_position(confirmed), format_position(passed)));
+  }
+}
+
 LostCommits::LostCommits(const std::string& message) : SqlError(discontinuity(message)) {}
 
 StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
@@ -188,7 +188,7 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
     }
     progress.applied = std::min(progress.applied, kept);
     progress.passed = confirmed;
-    progress.can_be_resent = false;
+    progress.resend_from = {};
   } else if (system.id != progress.system) {
     throw discontinuity("the publisher is not the system that this subscription has followed");
   } else if (newest > shared) {
@@ -205,7 +205,7 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
   } else if (system.timeline != progress.timeline) {
     progress.passed = std::min(progress.passed, shared);
   }
-  require_no_gap(subscription.slot, confirmed, progress);
+  require_no_gap(subscription.slot, confirmed, progress.passed);
   if (std::exchange(progress.has_parted, false) ||
       (!progress.system.empty() &&
        (system.id != progress.system || system.timeline != progress.timeline))) {
@@ -216,9 +216,9 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
   // A cluster that has been recovered gives nothing without the position, and checks that itself.
   const bool was_recovered =
       publisher.is_baton() && shared - progress.applied > kHalfARecoverysJump;
-  return progress.can_be_resent && confirmed < progress.applied && !was_recovered
-             ? StreamFrom::kSlot
-             : StreamFrom::kLastApplied;
+  return progress.resend_from != Lsn{} && confirmed < progress.applied && !was_recovered
+             ? StreamFrom::kBeforeLastApplied
+             : StreamFrom::kAfterLastApplied;
 }
 
 TimelineWatch::TimelineWatch(Publisher& publisher) {
@@ -235,23 +235,28 @@ void TimelineWatch::update(Progress& progress) {
 
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
                   const Progress& progress, StreamFrom from) {
-  const Lsn applied = from == StreamFrom::kSlot ? Lsn{} : progress.applied;
+  const Lsn applied =
+      from == StreamFrom::kBeforeLastApplied ? progress.resend_from : progress.applied;
   const std::string names =
       absl::StrJoin(subscription.publications, ",",
                     [](std::string* out, const std::string& name) { *out += in_quotes(name); });
   // Release 0.4.0 calls itself version 15.
-  const bool tells_of_rewrites = publisher.is_baton() && publisher.major_version() > 15;
+  const bool knows_subscribers = publisher.is_baton() && publisher.major_version() > 15;
+  const bool is_old_replica =
+      publisher.is_baton() && !knows_subscribers && is_in_recovery(publisher);
   publisher.query(fmt::format(
       "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{}{})",
       in_quotes(subscription.slot), format_position(applied), in_quotes(names, "'"),
       subscription.binary ? ", binary 'true'" : "",
       subscription.any_origin ? "" : ", origin 'none'",
-      tells_of_rewrites ? ", baton_rewrites 'true'" : ""));
-  // Until a stream has claimed the slot from the primary, a node knows it only as it has replayed
-  // it.
-  if (publisher.is_baton()) {
+      knows_subscribers ? fmt::format(", baton_rewrites 'true', baton_passed '{}'",
+                                      format_position(progress.passed))
+                        : ""));
+  // Until a stream has claimed the slot from the primary, a replica knows it only as it has
+  // replayed it. A newer one has compared it with `baton_passed`.
+  if (is_old_replica) {
     require_no_gap(subscription.slot, position_of_held_slot(publisher, subscription.slot),
-                   progress);
+                   progress.passed);
   }
 }
 

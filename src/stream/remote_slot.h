@@ -21,12 +21,15 @@ struct LostCommits : SqlError {
   explicit LostCommits(const std::string& message);
 };
 
+// Throws 55000 if the slot is further on than its subscriber.
+void require_no_gap(const std::string& slot, Lsn confirmed, Lsn passed);
+
 // Where a stream starts.
 enum class StreamFrom : bool {
-  kLastApplied,
+  kAfterLastApplied,
   // The slot is before the last transaction that was applied. So is that of a publisher whose disk
   // has been put back, and only getting that transaction again tells the two apart.
-  kSlot,
+  kBeforeLastApplied,
 };
 
 // Throws 55000 unless the slot would give every change that the subscriber lacks, and the publisher

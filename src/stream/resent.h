@@ -12,8 +12,9 @@ namespace baton::stream {
 
 using DescribedRelations = std::map<catalog::Oid, input::Relation>;
 
-// For a stream that started at StreamFrom::kSlot. Returns just after the last transaction that was
-// applied, with what later ones may rely on. Throws LostCommits if the publisher lacks that one.
+// For a stream that started at StreamFrom::kBeforeLastApplied. Returns just after the last
+// transaction that was applied, with what later ones may rely on. Throws LostCommits if the
+// publisher lacks that one.
 DescribedRelations pass_resent(Publisher& publisher, const catalog::Subscription& subscription,
                                const Progress& progress);
 

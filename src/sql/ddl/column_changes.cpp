@@ -254,6 +254,15 @@ void ColumnChanges::keep_old_rows(Table& table) const {
 
 void ColumnChanges::finish() {
   change_rows();
+  // A subscriber goes by names, so it cannot tell a column that has taken another's.
+  const CatalogPtr saved = edit_.catalog();
+  if (const Table& now = saved->table(original_.oid);
+      !now.listings.empty() && std::ranges::any_of(values_, [&](const auto& each) {
+        return original_.find_column(now.columns[each.first].name).value_or(each.first) !=
+               each.first;
+      })) {
+    catalog::record_rewrite(edit_.transaction(), *saved, now);
+  }
   const CatalogPtr newest = edit_.catalog();
   const Table& table = newest->table(original_.oid);
   for (const catalog::Check& check : catalog::checks_of_domains(table, *newest)) {

@@ -239,6 +239,10 @@ void drop_publications(Edit& edit, const ast::DropPublication& statement) {
     relist(edit, publication, {}, members_of(edit, publication));
     edit.erase(publication.oid);
     catalog::record_naming(edit.transaction(), publication, catalog::Naming::kDropped);
+    if (!publication.first_name.empty()) {  // A consumer may still know it by that.
+      catalog::record_naming(edit.transaction(), {publication.oid, publication.first_name},
+                             catalog::Naming::kDropped);
+    }
   }
 }
 

@@ -77,7 +77,7 @@ void Applier::take(const input::End& end) {
   if (end.position > progress_.applied) {
     progress_.applied = end.position;
     progress_.applied_time = end.time;
-    progress_.can_be_resent = true;
+    progress_.resend_from = commit_;
   }
   pass(end.position);
 }
@@ -100,26 +100,29 @@ Applier::Relation& Applier::relation_of(Oid remote) {
   return found->second;
 }
 
-// A table that has left has no start. But its rows may be in the copy of a table above or below it,
-// under whose name they are published now.
-Lsn Applier::start_of(const catalog::Table& table) const {
+// The rows of a table that has left may be in the copy of one above or below it, under whose name
+// they are published now. Nothing if they have never been followed.
+std::optional<Lsn> Applier::start_of(const catalog::Table& table) const {
   if (const auto own = starts_.find(table.oid); own != starts_.end()) {
     return own->second;
   }
-  Lsn start{};
+  std::optional<Lsn> start;
+  if (const auto left = departures_.find(table.oid); left != departures_.end()) {
+    start = left->second.start;
+  }
   for (const auto& relatives :
        {catalog::lineage_of(*catalog_, table), catalog::family_of(*catalog_, table)}) {
     for (const catalog::Table* relative : relatives) {
       if (const auto found = starts_.find(relative->oid); found != starts_.end()) {
-        start = std::max(start, found->second);
+        start = std::max(start.value_or(Lsn{}), found->second);
       }
     }
   }
   return start;
 }
 
-// A change is left out only if a copy has it. Of a table that was not listed, one from before the
-// listing was published before the table left, and a later one shows that it has joined.
+// Of a table that was not listed, a change from before the listing was published before the table
+// left, and a later one shows that it has joined.
 bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catalog) {
   if (catalog_ != catalog) [[unlikely]] {
     catalog_ = catalog;
@@ -141,7 +144,7 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
                    relation.remote.schema, relation.remote.name)
         .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
   }
-  return commit_ >= relation.start;
+  return relation.start && commit_ >= *relation.start;
 }
 
 void Applier::take(const input::RowChange& change) {

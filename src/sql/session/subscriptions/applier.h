@@ -14,11 +14,13 @@ namespace baton::sql::subscriptions {
 class Applier {
  public:
   Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
-          Lsn held_at = {}, stream::TimelineWatch* timeline = nullptr)
+          stream::Departures departures = {}, Lsn held_at = {},
+          stream::TimelineWatch* timeline = nullptr)
       : session_(session),
         saved_(saved),
         progress_(saved),
         starts_(std::move(starts)),
+        departures_(std::move(departures)),
         held_at_(held_at),
         timeline_(timeline) {}
 
@@ -54,7 +56,7 @@ class Applier {
     std::vector<Oid> table;  // Has one, once it has been looked up in catalog_.
     bool is_listed = false;
     bool ends_batch = false;
-    Lsn start{};
+    std::optional<Lsn> start;
     std::unique_ptr<TargetTable> target;
   };
 
@@ -66,7 +68,7 @@ class Applier {
   void take(const stream::input::Rewrite& rewrite);
 
   Relation& relation_of(Oid remote);
-  Lsn start_of(const catalog::Table& table) const;
+  std::optional<Lsn> start_of(const catalog::Table& table) const;
   bool wants_changes(Relation& relation, const catalog::CatalogPtr& catalog);
   void apply(Relation& relation, const stream::input::RowChange& change);
   void explain(SqlError& error, const Relation& relation, catalog::ChangeKind kind);
@@ -76,6 +78,7 @@ class Applier {
   stream::Progress saved_;
   stream::Progress progress_;
   const stream::TableStarts starts_;
+  const stream::Departures departures_;
   const Lsn held_at_;
   stream::TimelineWatch* const timeline_;
   Lsn reached_{};      // By this stream, between transactions.

@@ -48,9 +48,13 @@ class FollowingAttempt {
 
  private:
   void follow() try {
-    stream::Publisher publisher(stream::Publisher::route_to(
-        subscription_.connection, subscription_.name,
-        env_.engine.subscribers->status_of(subscription_.oid).hosts_passed_over));
+    const auto route_after = [&](std::size_t hosts) {
+      return stream::Publisher::route_to(subscription_.connection, subscription_.name, hosts);
+    };
+    const auto route =
+        route_after(env_.engine.subscribers->status_of(subscription_.oid).hosts_passed_over);
+    tries_later_host_ = route != route_after(0);
+    stream::Publisher publisher(route);
     stream::TimelineWatch timeline(publisher);
     check_slot(publisher);
     counter_ = "sync_error_count";
@@ -58,7 +62,8 @@ class FollowingAttempt {
     counter_ = "apply_error_count";
     const stream::StreamFrom from = check_slot(publisher);
     stream::start_stream(publisher, subscription_, progress_, from);
-    if (from == stream::StreamFrom::kSlot) {
+    is_streaming_ = true;
+    if (from == stream::StreamFrom::kBeforeLastApplied) {
       relations_ = stream::pass_resent(publisher, subscription_, progress_);
     }
     apply(publisher, timeline);
@@ -69,7 +74,7 @@ class FollowingAttempt {
 
   void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline) {
     session_.describe("applying changes");
-    Applier applier(session_, progress_, starts_,
+    Applier applier(session_, progress_, starts_, departures_,
                     env_.engine.subscribers->status_of(subscription_.oid).held_at, &timeline);
     for (const auto& [oid, relation] : relations_) {
       applier.take(relation);
@@ -91,6 +96,7 @@ class FollowingAttempt {
       const txn::View view = env_.transaction.newest_view();
       progress_ = stream::read_progress(view, subscription_);
       starts_ = stream::read_table_starts(view, subscription_);
+      departures_ = stream::read_departures(view, subscription_);
       env_.transaction.depend_on(view.position());
     });
     const stream::Progress stored = progress_;
@@ -114,6 +120,8 @@ class FollowingAttempt {
   // The log gets each error once, and without its detail or inner context, which may show a row.
   std::optional<Duration> report(const SqlError& error) {
     env_.block.fail();
+    // A later host may be one that could never serve, so its errors are not final.
+    const bool blames_host = !is_streaming_ && (tries_later_host_ || may_pass_by_itself(error));
     bool is_repeated = false;
     int earlier_failures = 0;
     session_.update_status([&](Status& status) {
@@ -125,7 +133,7 @@ class FollowingAttempt {
       earlier_failures = status.failures_in_a_row;
       status.failures_in_a_row = std::min(earlier_failures + 1, kMostRetryDoublings);
       ++status.counts[counter_];
-      status.hosts_passed_over += may_pass_by_itself(error) ? 1 : 0;
+      status.hosts_passed_over += blames_host ? 1 : 0;
     });
     if (!is_repeated) {
       std::string line = error.message;
@@ -136,7 +144,7 @@ class FollowingAttempt {
       spdlog::error("subscription \"{}\" has stopped: {}",
                     absl::Utf8SafeCEscape(subscription_.name), line);
     }
-    if (!subscription_.disable_on_error || may_pass_by_itself(error)) {
+    if (!subscription_.disable_on_error || blames_host || may_pass_by_itself(error)) {
       return kFirstRetryPause * (1 << earlier_failures);
     }
     session_.commit([&] {
@@ -153,6 +161,9 @@ class FollowingAttempt {
   const catalog::Subscription& subscription_ = session_.subscription();
   stream::Progress progress_;
   stream::TableStarts starts_;
+  stream::Departures departures_;
+  bool tries_later_host_ = false;
+  bool is_streaming_ = false;
   stream::DescribedRelations relations_;
   std::string_view counter_ = "apply_error_count";
   Lsn failed_commit_{};

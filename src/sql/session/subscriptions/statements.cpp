@@ -92,13 +92,22 @@ class SubscriptionEditor {
     return listing;
   }
 
-  // A table that has left keeps its start while changes that its copy has may still come.
   void record(Listing listing, stream::Progress progress, bool copies) {
+    for (const auto& [table, left] :
+         stream::read_departures(env_.transaction.newest_view(), subscription_)) {
+      if (left.noticed_at <= progress.passed || left.noticed_at > progress.listed) {
+        // All of its changes have come, or were of another history.
+        stream::write_table_start(env_.transaction, subscription_, table, {});
+      } else if (!copies && listing.tables.contains(table)) {
+        stream::write_table_start(env_.transaction, subscription_, table, left.start);
+      }
+    }
     for (const auto& [table, start] :
          stream::read_table_starts(env_.transaction.newest_view(), subscription_)) {
-      if (listing.tables.erase(table) == 0 &&
-          start <= std::max(progress.passed, stream::kWithoutCopy)) {
-        stream::write_table_start(env_.transaction, subscription_, table, {});
+      if (listing.tables.erase(table) == 0) {
+        stream::write_departure(
+            env_.transaction, subscription_, table,
+            {start == stream::kAwaitsCopy ? listing.position : start, listing.position});
       }
     }
     for (const Oid table : listing.tables) {
@@ -199,7 +208,7 @@ class SubscriptionEditor {
     if (subscription_.publications != before.publications ||
         subscription_.any_origin != before.any_origin) {
       stream::Progress changed = progress();
-      changed.can_be_resent = false;
+      changed.resend_from = {};
       stream::write_progress(env_.transaction, subscription_, changed);
     }
     if (wishes.refresh) {
