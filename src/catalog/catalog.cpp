@@ -112,7 +112,7 @@ void Catalog::add(const TablePtr& table) {
   for (const Oid relation : dependencies_of(*table)) {
     dependents_.set({relation, table->oid}, table.get());
   }
-  for (const Oid object : objects_used_by(*table)) {
+  for (const Oid object : needs_of(*table)) {
     users_.set({object, table->oid}, table->oid);
   }
   for (const Trigger& trigger : table->triggers) {
@@ -132,7 +132,7 @@ void Catalog::remove(const TablePtr& table) {
   for (const Oid relation : dependencies_of(*table)) {
     dependents_.erase({relation, table->oid});
   }
-  for (const Oid object : objects_used_by(*table)) {
+  for (const Oid object : needs_of(*table)) {
     users_.erase({object, table->oid});
   }
   for (const Trigger& trigger : table->triggers) {
@@ -158,7 +158,7 @@ void Catalog::add(const RoutinePtr& routine) {
   }
   routines_.set(routine->oid, routine);
   routine_names_.set({routine->name, routine->oid}, routine.get());
-  for (const Oid object : objects_used_by(*routine)) {
+  for (const Oid object : needs_of(*routine)) {
     users_.set({object, routine->oid}, routine->oid);
   }
 }
@@ -169,7 +169,7 @@ void Catalog::remove(const RoutinePtr& routine) {
   }
   routines_.erase(routine->oid);
   routine_names_.erase({routine->name, routine->oid});
-  for (const Oid object : objects_used_by(*routine)) {
+  for (const Oid object : needs_of(*routine)) {
     users_.erase({object, routine->oid});
   }
 }

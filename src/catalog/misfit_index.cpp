@@ -44,8 +44,9 @@ SqlError lacks_entry() {
 
 bool is_about_data(const SqlError& error) {
   const std::string_view state = error.state.code;
-  return std::ranges::any_of(std::array{"0A", "22", "23", "42", "54"},
-                             [&](const char* kind) { return state.starts_with(kind); });
+  constexpr std::array kClasses{"0A", "20", "21", "22", "23", "2D", "2F", "3F", "42", "54", "P0"};
+  return error.is_raised ||
+         std::ranges::any_of(kClasses, [&](const char* kind) { return state.starts_with(kind); });
 }
 
 std::optional<txn::Entry> MisfitIndex::entry_of(IndexEntries& entries,
@@ -55,7 +56,7 @@ std::optional<txn::Entry> MisfitIndex::entry_of(IndexEntries& entries,
   try {
     return entries.entry_of(row, row_key, arena, buffer);
   } catch (const SqlError& error) {
-    if (!is_about_data(error) && !error.is_raised) {
+    if (!is_about_data(error)) {
       throw;
     }
     has_failed = true;

@@ -16,6 +16,26 @@ void add_objects(std::vector<Oid>& uses, std::string_view sql, types::Type type 
   }
 }
 
+std::vector<Oid> both_lists(std::vector<Oid> first, const std::vector<Oid>& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+// Gives the text that follows each opening quote of that kind.
+void for_each_quote(std::string_view sql, char quote, auto visit) {
+  char open = 0;
+  for (std::size_t at = 0; at < sql.size(); ++at) {
+    if (sql[at] == open) {
+      open = 0;
+    } else if (open == 0 && (sql[at] == '\'' || sql[at] == '"')) {
+      open = sql[at];
+      if (open == quote) {
+        visit(sql.substr(at + 1));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bool names_routine(std::string_view sql) {
@@ -33,20 +53,13 @@ Oid stored_oid(std::string_view name, std::string_view prefix) {
 
 std::vector<Oid> objects_in(std::string_view sql) {
   std::vector<Oid> oids;
-  bool in_string = false;
-  bool in_name = false;
-  for (std::size_t at = 0; at < sql.size(); ++at) {
-    in_string ^= sql[at] == '\'' && !in_name;
-    in_name ^= sql[at] == '"' && !in_string;
-    if (!in_name || sql[at] != '"') {
-      continue;
-    }
+  for_each_quote(sql, '"', [&](std::string_view rest) {
     for (const auto prefix : {types::kEnumNamePrefix, types::kRowNamePrefix, kRoutineNamePrefix}) {
-      if (const Oid oid = stored_oid(sql.substr(at + 1), prefix); oid >= kFirstUserOid) {
+      if (const Oid oid = stored_oid(rest, prefix); oid >= kFirstUserOid) {
         oids.push_back(oid);
       }
     }
-  }
+  });
   return oids;
 }
 
@@ -130,6 +143,64 @@ std::vector<Oid> objects_used_by(const Routine& routine) {
     add_objects(uses, parameter.default_sql, parameter.type);
   }
   return uses;
+}
+
+std::vector<Oid> relations_in(std::string_view sql) {
+  std::vector<Oid> oids;
+  for_each_quote(sql, '\'', [&](std::string_view rest) {
+    const Oid oid = stored_oid(rest, "");
+    types::take_digits(rest);
+    if (oid >= kFirstUserOid &&
+        (rest.starts_with("'::regclass") || rest.starts_with("'::pg_catalog.regclass"))) {
+      oids.push_back(oid);
+    }
+  });
+  return oids;
+}
+
+std::vector<Oid> relations_named_by(const Routine& routine) {
+  std::vector<Oid> named;
+  for (const RoutineParameter& parameter : routine.parameters) {
+    named = both_lists(std::move(named), relations_in(parameter.default_sql));
+  }
+  return named;
+}
+
+std::vector<Oid> needs_of(std::string_view sql) {
+  return both_lists(objects_in(sql), relations_in(sql));
+}
+
+std::vector<Oid> needs_of(const Index& index) {
+  std::vector<Oid> needs = both_lists(objects_used_by(index), relations_in(index.predicate_sql));
+  for (const IndexPart& part : index.parts) {
+    needs = both_lists(std::move(needs), relations_in(part.expression_sql));
+  }
+  return needs;
+}
+
+std::vector<Oid> needs_of(const Trigger& trigger) {
+  return both_lists(objects_used_by(trigger), relations_in(trigger.when_sql));
+}
+
+std::vector<Oid> needs_of(const Table& table) {
+  std::vector<Oid> needs = objects_used_by(table);
+  for (const Column& column : table.columns) {
+    needs = both_lists(std::move(needs), relations_in(column.generated_sql));
+  }
+  for (const Check& check : table.checks) {
+    needs = both_lists(std::move(needs), relations_in(check.sql));
+  }
+  for (const Index& index : table.indexes) {
+    needs = both_lists(std::move(needs), needs_of(index));
+  }
+  for (const Trigger& trigger : table.triggers) {
+    needs = both_lists(std::move(needs), needs_of(trigger));
+  }
+  return needs;
+}
+
+std::vector<Oid> needs_of(const Routine& routine) {
+  return both_lists(objects_used_by(routine), relations_named_by(routine));
 }
 
 bool calls_routines(const Index& index) {

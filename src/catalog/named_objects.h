@@ -20,6 +20,18 @@ std::vector<Oid> objects_used_by(const Policy& policy);  // With the relations t
 std::vector<Oid> objects_used_by(const Table& table);
 std::vector<Oid> objects_used_by(const Routine& routine);
 
+// The relations in regclass literals, as in nextval('16393'::regclass). Views, policies and
+// columns' defaults keep lists of their own.
+std::vector<Oid> relations_in(std::string_view sql);
+std::vector<Oid> relations_named_by(const Routine& routine);
+
+// Both kinds together: what cannot be dropped while this stays.
+std::vector<Oid> needs_of(std::string_view sql);
+std::vector<Oid> needs_of(const Index& index);
+std::vector<Oid> needs_of(const Trigger& trigger);
+std::vector<Oid> needs_of(const Table& table);
+std::vector<Oid> needs_of(const Routine& routine);
+
 std::vector<std::string_view> stored_texts(const Table& table);
 
 bool names_routine(std::string_view sql);

@@ -27,50 +27,123 @@ bool has_word(std::string_view text, std::string_view word) {
   return false;
 }
 
-}  // namespace
+bool makes_statements(const Routine& routine, std::string_view lower_body) {
+  return routine.language == Routine::Language::kPlpgsql && has_word(lower_body, "execute");
+}
 
-std::vector<const Routine*> callers_of(const Catalog& catalog, Oid changed) {
-  std::vector<const Routine*> found{catalog.find_routine(changed)};
-  std::vector<std::pair<const Routine*, std::string>> others;
-  for (const Routine& routine : catalog.routines()) {
-    if (routine.oid != changed) {
-      others.emplace_back(&routine, absl::AsciiStrToLower(routine.body));
+const Table* find_view(const Catalog& catalog, Oid oid) {
+  const Table* table = catalog.find_table(oid);
+  return table != nullptr && table->kind == TableKind::kView ? table : nullptr;
+}
+
+struct NamedReach {
+  std::vector<const Routine*> routines;
+  bool makes_statements = false;
+};
+
+NamedReach reach_by_names(const Catalog& catalog, std::vector<Oid> objects) {
+  NamedReach reach;
+  std::set<Oid> seen;
+  for (std::size_t next = 0; next < objects.size(); ++next, runtime::yield_point()) {
+    if (!seen.insert(objects[next]).second) {
+      continue;
+    }
+    if (const Table* view = find_view(catalog, objects[next])) {
+      std::ranges::copy(objects_in(view->view_sql), std::back_inserter(objects));
+      std::ranges::transform(view->view_uses, std::back_inserter(objects), &Dependency::relation);
+    }
+    const Routine* caller = catalog.find_routine(objects[next]);
+    if (caller == nullptr) {
+      continue;
+    }
+    const std::string body = absl::AsciiStrToLower(caller->body);
+    reach.routines.push_back(caller);
+    reach.makes_statements |= makes_statements(*caller, body);
+    std::ranges::copy(objects_used_by(*caller), std::back_inserter(objects));
+    for (const Routine& other : catalog.routines()) {
+      if (has_word(body, absl::AsciiStrToLower(other.name))) {
+        objects.push_back(other.oid);
+      }
+    }
+    for (const TablePtr& table : catalog.tables()) {
+      if (table->kind == TableKind::kView && has_word(body, absl::AsciiStrToLower(table->name))) {
+        objects.push_back(table->oid);
+      }
     }
   }
-  for (std::size_t next = 0; next < found.size(); ++next, runtime::yield_point()) {
-    const std::string name = absl::AsciiStrToLower(found[next]->name);
-    const Oid oid = found[next]->oid;
+  return reach;
+}
+
+}  // namespace
+
+std::vector<const Routine*> callers_of(const Catalog& catalog, std::vector<Oid> changed) {
+  std::vector<std::pair<const Routine*, std::string>> others;
+  for (const Routine& routine : catalog.routines()) {
+    others.emplace_back(&routine, absl::AsciiStrToLower(routine.body));
+  }
+  std::vector<const Routine*> found;
+  const auto take = [&](auto calls) {
     std::erase_if(others, [&](const auto& other) {
-      const bool calls = has_word(other.second, name) ||
-                         std::ranges::count(objects_used_by(*other.first), oid) != 0;
-      if (calls) {
-        found.push_back(other.first);
+      const bool is_caller = calls(*other.first, other.second);
+      if (is_caller) {
+        changed.push_back(found.emplace_back(other.first)->oid);
       }
-      return calls;
+      return is_caller;
     });
+  };
+  std::set<Oid> views;
+  const auto take_view = [&](Oid oid) {
+    if (find_view(catalog, oid) != nullptr && views.insert(oid).second) {
+      changed.push_back(oid);
+    }
+  };
+  const bool is_lasting = !std::ranges::all_of(changed, [](Oid oid) { return is_temporary(oid); });
+  const auto follow_names = [&] {
+    for (; !changed.empty(); runtime::yield_point()) {
+      const Oid oid = changed.back();
+      changed.pop_back();
+      const Routine* routine = catalog.find_routine(oid);
+      const std::string name =
+          absl::AsciiStrToLower(routine != nullptr ? routine->name : catalog.table(oid).name);
+      take([&](const Routine& other, const std::string& body) {
+        return has_word(body, name) || std::ranges::count(objects_used_by(other), oid) != 0;
+      });
+      for (const Oid user : catalog.users_of(oid)) {
+        take_view(user);
+      }
+      for (const Table& reader : catalog.dependents_of(oid)) {
+        take_view(reader.oid);
+      }
+    }
+  };
+  follow_names();
+  if (const std::size_t by_name = found.size(); is_lasting) {
+    take(makes_statements);
+    follow_names();
+    found.erase(std::remove_if(found.begin() + by_name, found.end(),
+                               [](const Routine* each) { return each->volatility != 'i'; }),
+                found.end());
   }
   return found;
 }
 
 std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects) {
-  std::vector<const Routine*> found;
-  for (std::size_t next = 0; next < objects.size(); ++next, runtime::yield_point()) {
-    const Routine* caller = catalog.find_routine(objects[next]);
-    if (caller == nullptr) {
-      continue;
+  NamedReach reach = reach_by_names(catalog, std::move(objects));
+  std::vector<Oid> immutable;
+  for (const Routine* routine : reach.routines) {
+    if (reach.makes_statements && routine->volatility == 'i') {
+      immutable.push_back(routine->oid);
     }
-    found.push_back(caller);
-    const std::string body = absl::AsciiStrToLower(caller->body);
-    const std::vector<Oid> used = objects_used_by(*caller);
-    for (const Routine& other : catalog.routines()) {
-      if (std::ranges::count(objects, other.oid) == 0 &&
-          (has_word(body, absl::AsciiStrToLower(other.name)) ||
-           std::ranges::count(used, other.oid) != 0)) {
-        objects.push_back(other.oid);
+  }
+  if (reach_by_names(catalog, std::move(immutable)).makes_statements) {
+    std::erase_if(reach.routines, [](const Routine* each) { return !is_temporary(each->oid); });
+    for (const Routine& routine : catalog.routines()) {
+      if (!is_temporary(routine.oid)) {
+        reach.routines.push_back(&routine);
       }
     }
   }
-  return found;
+  return std::move(reach.routines);
 }
 
 std::vector<Oid> relations_reached(const Catalog& catalog, const Routine& routine) {

@@ -1,4 +1,5 @@
 // Which routines may call which. Bodies are text, so one may call any whose name it has as a word.
+// That goes for views too. An immutable routine that comes to an EXECUTE may call any at all.
 #pragma once
 
 #include <vector>
@@ -7,8 +8,8 @@
 
 namespace baton::catalog {
 
-// The routine itself, and all that may call it.
-std::vector<const Routine*> callers_of(const Catalog& catalog, Oid changed);
+// All that may call one of these routines or read one of these views.
+std::vector<const Routine*> callers_of(const Catalog& catalog, std::vector<Oid> changed);
 
 // The routines among `objects`, and all that they may call.
 std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects);

@@ -42,8 +42,11 @@ constexpr bool names_temporary_schema(std::string_view name) {
 }
 
 // Rises when a stored shape gains a field, and with each release that adds to
-// sql/ddl/corrections.cpp.
-inline constexpr std::uint32_t kShapeFormat = 4;
+// sql/session/old_releases/corrections.cpp.
+inline constexpr std::uint32_t kShapeFormat = 5;
+// The newest that every release which may be in the cluster writes. What it corrected, they all
+// have.
+inline constexpr std::uint32_t kCommonShapeFormat = 4;
 
 inline constexpr std::size_t kMaxColumns = 1600;
 inline constexpr std::size_t kMaxIndexParts = 32;

@@ -15,6 +15,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/virtual_table.h"
 #include "txn/scan.h"
+#include "txn/store.h"
 
 namespace baton::catalog {
 namespace {
@@ -201,10 +202,10 @@ void get(ShapeReader& in, T& value) {
 }
 
 template <typename Shape>
-std::string encode(ShapeKind kind, Shape shape) {
+std::string encode(ShapeKind kind, Shape shape, std::uint32_t format = kCommonShapeFormat) {
   std::string bytes;
   ByteWriter out(bytes);
-  out.varint(kShapeFormat).varint(kind);
+  out.varint(format).varint(kind);
   put(out, shape);
   return bytes;
 }
@@ -392,7 +393,13 @@ void write_shape(Session& session, const Table& table) {
   std::string marks;
   for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
   const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
-  replace_pieces(session, table.oid, encode(ShapeKind::kTable, table) + (is_marked ? marks : ""));
+  // Only the upgrade raises a table's format past the common one.
+  constexpr ClusterVersion kVersionOfFormat5{5};
+  const bool may_be_newer = session.transaction().store().log().version() >= kVersionOfFormat5;
+  const std::uint32_t format =
+      may_be_newer ? std::max(table.format, kCommonShapeFormat) : kCommonShapeFormat;
+  replace_pieces(session, table.oid,
+                 encode(ShapeKind::kTable, table, format) + (is_marked ? marks : ""));
 }
 
 void write_shape(Session& session, const Role& role) {

@@ -50,7 +50,7 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
     }
   }
   for (const Index& index : table.indexes) {
-    if (index.is_declared_unique() && is_postponed(table, index)) {
+    if ((index.is_declared_unique() || index.is_exclusion()) && is_postponed(table, index)) {
       postponed_keys_.push_back(&index);
     }
     if (!index.is_primary() && index.fault != IndexFault::kPostponed) {

@@ -130,12 +130,12 @@ bool RowTriggers::applies(Candidate& candidate, bool before, const WriteContext&
 }
 
 bool RowTriggers::fire_before(const WriteContext& context) {
-  for (std::size_t position = 0; position < width_ && runs_before(kind_); ++position) {
-    if (table_.columns[position].is_generated() && !context.keeps_generated) {
-      new_row()[position] = types::Value::null();
-    }
-  }
   return std::ranges::all_of(candidates_, [&](Candidate& candidate) {
+    for (std::size_t position = 0; position < width_ && runs_before(kind_); ++position) {
+      if (table_.columns[position].is_generated() && !context.keeps_generated) {
+        new_row()[position] = types::Value::null();
+      }
+    }
     return !applies(candidate, true, context) ||
            context.session.triggers().run_before(*candidate.trigger, event(), new_row(),
                                                  kind_ == kInsertChange ? inserted_ : changed_);

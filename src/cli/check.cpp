@@ -27,8 +27,8 @@ struct CheckStep {
 // A step looks its table up again, so one that has been dropped meanwhile is skipped.
 std::vector<CheckStep> steps_for_tables(Connection& node) {
   std::vector<CheckStep> steps;
-  for (const Row& table :
-       node.query("SELECT oid, oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= 16384")) {
+  for (const Row& table : node.query("SELECT oid, oid::regclass FROM pg_class WHERE relkind IN "
+                                     "('r', 'm') AND oid >= 16384")) {
     steps.push_back({"table " + table[1],
                      "SELECT unnest(baton_check(oid)) FROM pg_class WHERE oid = " + table[0]});
   }
@@ -81,10 +81,12 @@ bool check_node(const CheckOptions& options, const CheckedNode& node) {
           report(step.subject, finding[0]);
         }
       } catch (const ClientError& error) {
-        if (!error.sqlstate.starts_with("XX")) {  // Anything but damage ends this node's check.
-          throw;
+        const bool is_damage = error.sqlstate.starts_with("XX");
+        report(step.subject,
+               fmt::format("{}{}", is_damage ? "" : "could not be checked: ", error.what()));
+        if (!is_damage) {
+          session(worker).query("SELECT 1");  // Only a lost session ends this node's check.
         }
-        report(step.subject, error.what());
       }
     };
     auto work = std::async(std::launch::async, [&] {

@@ -5,22 +5,28 @@ import argparse
 import tempfile
 from pathlib import Path
 
-from make_sample import HERE, LocalCluster, pack_folder
+from make_sample import HERE, LocalCluster, pack
+
+NEXT_PART = "-- and the next release the rest."
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("version", help="the release, which names the script")
-    parser.add_argument("program", type=Path, help="that release's baton")
+    parser.add_argument("programs", type=Path, nargs="+",
+                        help="that release's baton, and one for each further part of the script")
     options = parser.parse_args()
+    script = (HERE / "outdated" / f"{options.version}.sql").read_text()
     with tempfile.TemporaryDirectory() as scratch:
-        node = LocalCluster(options.program, Path(scratch), 0, ["--memory=64MB"])
-        node.start()
-        try:
-            node.psql((HERE / "outdated" / f"{options.version}.sql").read_text())
-        finally:
-            node.stop()
-        pack_folder(Path(scratch), HERE / "outdated" / f"{options.version}.tar.xz")
+        node = LocalCluster(options.programs[0], Path(scratch), 0, ["--memory=64MB"])
+        for program, part in zip(options.programs, script.split(NEXT_PART), strict=True):
+            node.program = program
+            node.start()
+            try:
+                node.psql(part)
+            finally:
+                node.stop()
+        pack(Path(scratch), HERE / "outdated" / f"{options.version}.tar.xz")
 
 
 if __name__ == "__main__":

@@ -46,6 +46,25 @@ def test_times_at_an_abbreviation_are_worked_out_again(open_folder):
     node.run(node.program, "check")
 
 
+def test_what_the_last_upgrade_missed_is_mended(open_folder):
+    node = open_folder("0.3.0-then-0.4.0")
+    assert node.rows("SELECT id FROM trades WHERE at = '2010-07-01 09:00Z'") == [(1,)]
+    assert node.rows("SELECT conname FROM pg_constraint WHERE NOT convalidated") == [("eight",)]
+    assert node.rows("SELECT indexrelid FROM pg_index WHERE NOT indisvalid") == []
+    node.run(node.program, "check")
+
+
+def test_older_views_come_to_depend_on_the_fields_that_they_read(open_folder):
+    node = open_folder("0.3.0-then-0.4.0")
+    assert_refused(node, "ALTER TABLE rate DROP id", psycopg.errors.DependentObjectsStillExist)
+
+
+def test_a_view_whose_types_have_changed_is_not_refreshed(open_folder):
+    node = open_folder("0.3.0-then-0.4.0")
+    assert_refused(node, "REFRESH MATERIALIZED VIEW kept", psycopg.errors.InvalidObjectDefinition)
+    assert node.rows("TABLE kept") == [(7,)]
+
+
 def test_large_log_positions_take_their_places(open_folder):
     node = open_folder("0.1.0")
     assert node.rows("SELECT id FROM mark ORDER BY at DESC LIMIT 3") == [(0,), (-1,), (2000,)]

@@ -46,6 +46,20 @@ def open_on_full_disk(standalone, monkeypatch):
     return start
 
 
+def test_nothing_reads_a_waiting_column_by_another_way(standalone, open_on_full_disk):
+    node = standalone
+    make_room = open_on_full_disk("0.3.0-then-0.4.0")
+    assert node.rows("SELECT id FROM trades JOIN watched USING (id)") == [(1,)]
+    for sql in ["SELECT at FROM trades", "DELETE FROM watched",
+                "SET ROLE clerk; SELECT id FROM watched",
+                "ALTER TABLE watched ADD CHECK (at > '2010-07-01 08:30Z')",
+                "ALTER TABLE watched ADD EXCLUDE (at WITH =)"]:
+        assert_refused(node, sql, TOO_EARLY)
+    make_room()
+    assert node.rows("SELECT id FROM trades WHERE at = '2010-07-01 09:00Z'") == [(1,)]
+    assert node.rows(FINDINGS) == []
+
+
 def test_generated_columns_and_indexes_wait(standalone, open_on_full_disk, start_cluster, tmp_path):
     node = standalone
     make_room = open_on_full_disk("0.2.0")

@@ -69,6 +69,7 @@ catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& cat
                               catalog::SearchPath search_path);
 // The same text without the database's name in front of the schema's.
 std::string without_database(std::string_view text, std::string_view database);
+std::string without_database(std::string_view text, types::Host* host);
 // Whether such a text gives the OID itself, and so names nothing.
 bool is_oid_text(std::string_view text);
 

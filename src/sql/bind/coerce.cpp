@@ -104,7 +104,8 @@ void record_literal(Binder& binder, const ExprPtr& literal, std::string_view fix
 }
 
 ExprPtr read_regclass(Binder& binder, const ExprPtr& literal, std::string_view text) {
-  const catalog::Oid oid = resolve_regclass(text, binder.catalog, binder.search_path);
+  const catalog::Oid oid = resolve_regclass(without_database(text, binder.session.host),
+                                            binder.catalog, binder.search_path);
   if (!is_oid_text(text)) {  // Looking a name up takes the use of its schema, and nothing more.
     const std::size_t need = binder.need(*binder.catalog.find_relation(oid).table, 0);
     binder.statement.needs[need].only_for_columns = true;

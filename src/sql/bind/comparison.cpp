@@ -123,18 +123,19 @@ class RepeatedOperand {
   }
   ExprList share(ExprList right) { return share_all(operands_, std::move(right)); }
 
-  ExprPtr compare_with(std::string_view op, const ExprList& right) {
+  // For one of several tests.
+  const ExprList& next_use() {
     const bool is_first = !std::exchange(compared_, true);
     if (has_volatile_call(fields_)) {
       fields_ = is_first ? fields_ : bind_fields(scope_, syntax_);
     } else if (is_first) {
       fields_ = share(std::move(fields_));
     }
-    return compare_rows(scope_.binder, op, fields_, right);
+    return fields_;
   }
-  bool is_volatile() const { return has_volatile_call(fields_); }
-  // Call if a volatile single_value() has gone into a test of its own.
-  void note_comparison() { compared_ = true; }
+  ExprPtr compare_with(std::string_view op, const ExprList& right) {
+    return compare_rows(scope_.binder, op, next_use(), right);
+  }
   ExprPtr finish(ExprPtr body) const { return operands_.finish(std::move(body)); }
 
  private:
@@ -146,31 +147,41 @@ class RepeatedOperand {
   ExprList fields_;
 };
 
-// One lookup, if the items are the same for every row and have a type in common with the value.
-ExprPtr try_in_list(Binder& binder, const ExprPtr& value, const std::vector<ExprList>& items) {
-  ExprList args{value};
-  for (const ExprList& item : items) {
-    if (reads_columns(*item.front())) {
-      return nullptr;
-    }
-    args.push_back(item.front());
-  }
+// The type that the items of an IN list have in common with its value, if any.
+std::optional<TypeId> type_of_list(const ExprPtr& value, ExprList args) {
+  args.insert(args.begin(), value);
   TypeId common = TypeId::kInvalid;
   try {
     common = common_type(args, "IN").id;
   } catch (const SqlError&) {
-    return nullptr;  // Each item may still have an operator of its own.
+    return std::nullopt;  // Each item may still have an operator of its own.
   }
   if (common == TypeId::kRecord || std::ranges::any_of(args, [&](const ExprPtr& arg) {
         return !types::can_cast(arg->type.id, common, CastContext::kImplicit);
       })) {
-    return nullptr;
+    return std::nullopt;
+  }
+  return common;
+}
+
+// One lookup, if the items are the same for every row.
+ExprPtr is_in_list(Binder& binder, const ExprPtr& value, ExprList items, TypeId common) {
+  for (ExprPtr& item : items) {
+    item = coerce(binder, item, common);
+  }
+  if (std::ranges::any_of(items, [](const ExprPtr& item) { return reads_columns(*item); })) {
+    SharedOperands operands(binder);
+    const ExprPtr shared = share_all(operands, {value}).front();
+    for (ExprPtr& item : items) {
+      item = compare(binder, "=", shared, item);
+    }
+    return operands.finish(any_of(std::move(items)));
   }
   const types::Resolution equals =
       binder.catalog.functions().resolve_operator("=", std::array{value->type.id, common});
-  args.front() = coerce(binder, value, equals.args[0]);
-  for (std::size_t i = 1; i < args.size(); ++i) {
-    args[i] = coerce(binder, coerce(binder, args[i], common), equals.args[1]);
+  ExprList args{coerce_operand(binder, value, equals.args[0], *equals.function)};
+  for (const ExprPtr& item : items) {
+    args.push_back(coerce(binder, item, equals.args[1]));
   }
   return make_expr(bound::InList{equals.function}, TypeId::kBool, std::move(args));
 }
@@ -328,27 +339,29 @@ ExprPtr bind_node(Scope& scope, const ast::IsDistinct& test) {
 ExprPtr bind_node(Scope& scope, const ast::InList& in) {
   RepeatedOperand left(scope, *in.left);
   std::vector<ExprList> items;
-  items.reserve(in.items.size());
+  // As in PostgreSQL, the items that do not read this query's row come first. They take one type,
+  // and share one volatile call.
+  ExprList fixed;
+  std::vector<ExprList> varying;
   for (const ast::ExprPtr& item : in.items) {
+    const std::uint64_t uses_before = scope.column_uses;
     items.push_back(left.bind_right(*item));
-  }
-  if (left.single_value() && items.size() > 1) {
-    if (ExprPtr lookup = try_in_list(scope.binder, left.single_value(), items)) {
-      return negate_if(in.negated, std::move(lookup));
+    if (left.single_value() && scope.column_uses == uses_before) {
+      fixed.push_back(items.back().front());
+    } else {
+      varying.push_back(items.back());
     }
   }
   ExprList tests;
-  // The items that read no column come first, and share one volatile call.
-  if (left.single_value() && left.is_volatile()) {
-    const auto is_fixed = [](const ExprList& item) { return !reads_columns(*item.front()); };
-    std::vector<ExprList> fixed;
-    std::ranges::copy_if(items, std::back_inserter(fixed), is_fixed);
-    if (ExprPtr lookup =
-            fixed.size() > 1 ? try_in_list(scope.binder, left.single_value(), fixed) : nullptr) {
-      tests.push_back(negate_if(in.negated, std::move(lookup)));
-      left.note_comparison();
-      std::erase_if(items, is_fixed);
+  if (const auto common =
+          fixed.size() > 1 ? type_of_list(left.single_value(), fixed) : std::nullopt) {
+    const ExprPtr value = varying.empty() ? left.single_value() : left.next_use().front();
+    tests.push_back(
+        negate_if(in.negated, is_in_list(scope.binder, value, std::move(fixed), *common)));
+    if (varying.empty()) {
+      return tests.front();
     }
+    items = std::move(varying);
   }
   for (const ExprList& item : items) {
     tests.push_back(left.compare_with(in.negated ? "<>" : "=", item));

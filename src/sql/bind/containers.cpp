@@ -6,6 +6,7 @@
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/field_uses.h"
 #include "sql/bind/names.h"
 #include "sql/bind/syntax_functions.h"
 #include "types/array.h"
@@ -280,10 +281,12 @@ ExprPtr select_field(Binder& binder, const ExprPtr& record, std::string_view nam
                    type_name(record->type));
   }
   if (binder.fields_of(record->type) != nullptr) {
-    for (NamedValue& field : record_fields(binder, record)) {
+    for (std::size_t place = 0; NamedValue & field : record_fields(binder, record)) {
       if (field.name == name) {
+        record_field_uses(binder, record->type.id, place, 1);
         return std::move(field.expr);
       }
+      ++place;
     }
   }
   throw SqlError(sqlstate::kUndefinedColumn, "could not identify column \"{}\" in record data type",

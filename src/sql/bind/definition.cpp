@@ -1,6 +1,5 @@
 #include "sql/bind/definition.h"
 
-#include <absl/strings/numbers.h>
 #include "sql/bind/coerce.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
@@ -165,21 +164,6 @@ std::string display_expression(std::string_view sql, const catalog::Catalog& cat
                                catalog::SearchPath search_path) {
   return to_sql_with_relation_names(*parse_expression(sql), relation_namer(catalog, search_path),
                                     enum_names(catalog, search_path));
-}
-
-std::vector<catalog::Oid> relations_named_in(std::string_view sql) {
-  std::vector<catalog::Oid> named;
-  if (sql.find("regclass") != sql.npos) {
-    const auto note = [&](const std::string& literal) -> std::string {
-      if (catalog::Oid oid = 0; absl::SimpleAtoi(literal, &oid)) {
-        named.push_back(oid);
-      }
-      return literal;
-    };
-    const auto none = [](const auto& /*stored*/) { return std::optional<std::string>(); };
-    to_sql_with_relation_names(*parse_expression(sql), note, {none, none, none});
-  }
-  return named;
 }
 
 std::string display_view(std::string_view sql, const catalog::Catalog& catalog,

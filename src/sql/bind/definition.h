@@ -76,7 +76,4 @@ struct Renaming {
 std::string rename_in_view(const catalog::Table& view, const Renaming& renaming,
                            const catalog::Catalog& catalog);
 
-// Those of a stored expression's regclass literals.
-std::vector<catalog::Oid> relations_named_in(std::string_view sql);
-
 }  // namespace baton::sql

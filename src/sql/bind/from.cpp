@@ -6,6 +6,7 @@
 #include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/field_uses.h"
 #include "sql/bind/join.h"
 #include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
@@ -218,12 +219,13 @@ class FromBinder {
     }
     const Override hidden(scope_.first_visible, scope_.entries.size());
     ExprList args{binder_.reference(row)};
-    for (const ast::ExprPtr& each : {syntax.sampled_percent, syntax.seed}) {
-      if (each) {
-        args.push_back(coerce_argument(binder_,
-                                       bind_in_clause(scope_, *each, {.name = "TABLESAMPLE"}),
-                                       TypeId::kFloat8, "TABLESAMPLE"));
-      }
+    // As a subquery, it is drawn once for each sample in each run.
+    static const ast::ExprPtr any_seed = parse_expression("(SELECT pg_catalog.random())");
+    for (const ast::ExprPtr& each :
+         {syntax.sampled_percent, syntax.seed ? syntax.seed : any_seed}) {
+      args.push_back(coerce_argument(binder_,
+                                     bind_in_clause(scope_, *each, {.name = "TABLESAMPLE"}),
+                                     TypeId::kFloat8, "TABLESAMPLE"));
     }
     return make_expr(bound::Call{&syntax_functions().is_sampled}, TypeId::kBool, std::move(args));
   }
@@ -372,6 +374,9 @@ class FromBinder {
           *call,
           alias_names_column ? item.alias.name : binder_.statement.arena.copy(name_of(*call)),
           expand, columns);
+      // Aliases go by position. A lone call's other columns are noted as they are used.
+      const bool is_alone = calls.size() == 1 && !functions.with_ordinality;
+      record_field_uses(binder_, row_type, 0, is_alone ? item.alias.columns.size() : SIZE_MAX);
     }
     ColumnMaker maker(binder_);
     for (std::size_t i = 0; i < columns.size(); ++i) {

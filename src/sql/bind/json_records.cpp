@@ -12,6 +12,10 @@ namespace {
 
 const ast::FunctionCall& only_call(const ast::FromFunctions& functions) {
   const auto* call = functions.calls.front()->as<ast::FunctionCall>();
+  if (call != nullptr && (call->name.name == "unnest" ||
+                          call->name.name.find("_populate_record") != std::string::npos)) {
+    throw unsupported(fmt::format("a column definition list for {}", call->name.name));
+  }
   if (call == nullptr || !makes_json_records(call->name.name)) {
     throw SqlError(sqlstate::kSyntaxError,
                    "a column definition list is only allowed for functions returning \"record\"");

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/system_columns.h"
 #include "sql/bind/containers.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/field_uses.h"
 #include "sql/bind/grouping.h"
 #include "sql/bind/routine_call.h"
 #include "sql/bind/syntax_functions.h"
@@ -202,8 +204,6 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
 
 std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, std::string_view name,
                                         int offset) {
-  static constexpr std::array<std::string_view, 5> kPhysical = {"ctid", "xmin", "xmax", "cmin",
-                                                                "cmax"};
   const catalog::Table* table = found.entry->table;
   if (table == nullptr || table->kind == catalog::TableKind::kView) {
     return std::nullopt;
@@ -219,7 +219,7 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
     return NamedValue{name, make_expr(bound::Call{&syntax_functions().version_of_row}, TypeId::kTid,
                                       {use_column(user, *found.owner, *row, offset).expr})};
   }
-  if (std::ranges::find(kPhysical, name) != kPhysical.end()) {
+  if (name != "tableoid" && catalog::is_system_column(name)) {
     throw unsupported(fmt::format("system column \"{}\"", name));
   }
   if (name != "tableoid") {
@@ -368,8 +368,9 @@ std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr
                       : expand_entries(scope, expr, column->path);
     }
     if (const auto* field = expr.as<ast::FieldSelection>(); field && field->name.empty()) {
-      std::vector<NamedValue> fields =
-          record_fields(scope.binder, bind_expr(scope, *field->argument));
+      const ExprPtr row = bind_expr(scope, *field->argument);
+      record_field_uses(scope.binder, row->type.id);
+      std::vector<NamedValue> fields = record_fields(scope.binder, row);
       const RangeEntry* entry = find_row(scope, *field).entry;
       for (std::size_t i = 0; entry != nullptr && i < fields.size(); ++i) {
         fields[i].name = entry->columns[i].name;
@@ -386,8 +387,14 @@ bool has_column(Scope& scope, std::string_view name) {
 
 void record_use(Scope& scope, const ScopeColumn& column) {
   Recording* recording = scope.binder.recording;
-  if (recording != nullptr && column.origin.number > 0 &&
-      scope.entries[column.source].table != nullptr) {
+  if (recording == nullptr || column.source >= scope.entries.size()) {
+    return;
+  }
+  const RangeEntry& source = scope.entries[column.source];
+  if (source.table == nullptr) {
+    const auto field = std::ranges::find(source.columns, column.id, &ScopeColumn::id);
+    record_field_uses(scope.binder, source.row_type, field - source.columns.begin(), 1);
+  } else if (column.origin.number > 0) {
     recording->uses[column.origin.table].insert(column.origin.number - 1);
   }
 }

@@ -16,6 +16,15 @@ namespace {
 
 // Types that PostgreSQL has, so that the error can say "not supported" instead of "not known".
 constexpr auto kMissingTypes = std::to_array<std::string_view>({"timetz",
+                                                                "anyrange",
+                                                                "anymultirange",
+                                                                "anycompatiblerange",
+                                                                "anycompatiblemultirange",
+                                                                "sql_identifier",
+                                                                "character_data",
+                                                                "cardinal_number",
+                                                                "yes_or_no",
+                                                                "time_stamp",
                                                                 "money",
                                                                 "macaddr",
                                                                 "macaddr8",
@@ -122,6 +131,14 @@ std::string without_database(std::string_view text, std::string_view database) {
   return parts.size() == 3 && parts[0] == database
              ? types::quote_identifier(parts[1]) + "." + types::quote_identifier(parts[2])
              : std::string(text);
+}
+
+std::string without_database(std::string_view text, types::Host* host) {
+  if (host == nullptr || is_oid_text(text) || split_name(text).size() != 3) {
+    return std::string(text);
+  }
+  host->object_oid(types::TypeId::kRegClass, text);  // It refuses another database's name.
+  return without_database(text, split_name(text).front());
 }
 
 bool is_oid_text(std::string_view text) {

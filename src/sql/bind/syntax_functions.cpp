@@ -191,12 +191,11 @@ Value is_sampled(Row row) {
     throw SqlError(sqlstate::kInvalidTablesampleArgument,
                    "sample percentage must be between 0 and 100");
   }
-  if (row.size() > 2 && row[2].is_null()) {
+  if (row[2].is_null()) {
     throw SqlError(sqlstate::kInvalidTablesampleRepeat,
                    "TABLESAMPLE REPEATABLE parameter cannot be null");
   }
-  const std::int64_t seed = row.size() > 2 ? std::bit_cast<std::int64_t>(row[2].as_double())
-                                           : row.call.context.statement_start;
+  const auto seed = std::bit_cast<std::int64_t>(row[2].as_double());
   const std::uint64_t hash =
       types::combine_hashes(types::hash_bytes(row[0].as_bytes()), types::hash_int(seed));
   return Value::of_bool(static_cast<double>(hash >> 32) < percent / 100 * 0x1p32);

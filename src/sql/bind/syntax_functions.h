@@ -25,7 +25,7 @@ struct SyntaxFunctions {
   types::Function require_object;  // (what json_typeof gave): true, unless it is no object.
   types::Function table_of_row;    // (bound::Scan::row)
   types::Function version_of_row;  // The same. It gives the key, and a hash of the rest.
-  types::Function is_sampled;      // (bound::Scan::row, percent[, seed])
+  types::Function is_sampled;      // (bound::Scan::row, percent, seed)
   types::Function group_value;  // An aggregate of a column that is the same throughout its group.
   types::Function checked_group_value;  // The same, but it throws 21000 if the column is not.
 };

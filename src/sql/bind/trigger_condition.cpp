@@ -29,6 +29,8 @@ ConditionDefinition define_trigger_condition(const ast::Expr& expr, const catalo
                                  {named.begin(), named.end()}};
   for (const bound::ColumnId id : free_columns(*value).list()) {
     (raw(id) < table.columns.size() ? definition.reads_old : definition.reads_new) = true;
+    definition.reads_new_generated |= raw(id) >= table.columns.size() &&
+                                      table.columns[raw(id) % table.columns.size()].is_generated();
   }
   return definition;
 }

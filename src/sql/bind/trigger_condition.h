@@ -10,6 +10,7 @@ struct ConditionDefinition {
   std::vector<catalog::ColumnPosition> columns;  // That it names.
   bool reads_old = false;
   bool reads_new = false;
+  bool reads_new_generated = false;
 };
 
 ConditionDefinition define_trigger_condition(const ast::Expr& expr, const catalog::Table& table,

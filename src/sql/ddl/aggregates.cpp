@@ -1,6 +1,7 @@
 #include "sql/ddl/aggregates.h"
 
 #include "sql/bind/routine_names.h"
+#include "types/absent.h"
 #include "types/registry.h"
 
 namespace baton::sql::ddl {
@@ -35,6 +36,14 @@ std::pair<std::string, types::Type> find_step(Edit& edit, catalog::Routine& aggr
         (name.schema.empty() || name.schema == "pg_catalog")) {
       return {name.name, function->result};
     }
+  }
+  if (routines.empty() && (types::is_absent_name(name.name) ||
+                           std::ranges::any_of(newest->functions().overloads(name.name),
+                                               [](const types::Function* each) {
+                                                 return std::ranges::any_of(each->params,
+                                                                            types::is_polymorphic);
+                                               }))) {
+    throw unsupported(fmt::format("an aggregate made of the built-in function {}", name.name));
   }
   throw SqlError(sqlstate::kUndefinedFunction,
                  "function {} does not exist for exactly the aggregate's types",

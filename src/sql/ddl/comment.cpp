@@ -22,6 +22,9 @@ std::string& constraint_comment(Table& table, const std::string& name) {
 
 std::string& comment_of(Locked& target, const ast::Comment& statement) {
   Table& table = target.table;
+  if (statement.part == ast::ObjectPart::kColumn && table.kind == TableKind::kComposite) {
+    throw unsupported("a comment on a field of a composite type");
+  }
   if (statement.part != ast::ObjectPart::kColumn || table.view_sql.empty()) {
     require_kind(target, statement.kind);
   }

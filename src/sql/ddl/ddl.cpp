@@ -122,6 +122,7 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
               is_temporary(statement, context) ? Edit::Of::kTemporary : Edit::Of::kAnything);
     try {
       std::string completed = run(edit, statement);
+      edit.finish();
       edit.confirm_names();
       return completed;
     } catch (const Outdated&) {

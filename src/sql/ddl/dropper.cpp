@@ -37,6 +37,17 @@ bool is_partitioned_by(const Table& table, Oid object) {
           }));
 }
 
+bool needs_extension(const Index& index, std::string_view extension) {
+  return std::ranges::any_of(index.parts, [&](const catalog::IndexPart& part) {
+    const bool is_scalar_in_gist =
+        index.excludes_overlaps &&
+        types::type_info(part.type.id).category != types::Category::kRange;
+    return (extension == "pg_trgm" && part.tokens == types::TokenKind::kTrigrams) ||
+           (extension == "btree_gin" && part.tokens == types::TokenKind::kWhole) ||
+           (extension == "btree_gist" && is_scalar_in_gist);
+  });
+}
+
 }  // namespace
 
 void Dropper::cascade_to(Oid owner, const std::string& dependent, const std::string& subject) {
@@ -83,6 +94,9 @@ void Dropper::drop_schema(const catalog::Schema& schema) {
   for (const Oid member : members) {
     drop_relation(member);
   }
+  for (const catalog::Extension& extension : schema.extensions) {
+    drop_indexes_needing(extension.name);
+  }
   for (const Oid routine : routines) {
     drop_routine(routine);
   }
@@ -127,7 +141,7 @@ void Dropper::drop_routine(Oid oid) {
 void Dropper::drop_users(Oid object, const std::string& subject) {
   const CatalogPtr newest = edit_.catalog();
   const auto uses = [&](const auto& user) {
-    return std::ranges::count(catalog::objects_used_by(user), object) != 0;
+    return std::ranges::count(catalog::needs_of(user), object) != 0;
   };
   for (const Oid oid : newest->users_of(object)) {
     const Table* table = newest->find_table(oid);
@@ -174,7 +188,7 @@ void Dropper::drop_users(Oid object, const std::string& subject) {
   }
   for (const ColumnPosition position : before->live_columns()) {
     const Column column = edit_.catalog()->table(table).columns[position];
-    std::vector<Oid> uses = catalog::objects_in(column.generated_sql);
+    std::vector<Oid> uses = catalog::needs_of(column.generated_sql);
     uses.insert(uses.end(),
                 {types::object_of(column.type.id), types::object_of(column.type.domain)});
     if (!column.dropped && depends(uses, "column " + column.name)) {
@@ -185,16 +199,16 @@ void Dropper::drop_users(Oid object, const std::string& subject) {
     }
   }
   for (const Table left = *edit_.lock(table); const Index& index : left.indexes) {
-    if (depends(catalog::objects_used_by(index), "index " + index.name)) {
+    if (depends(catalog::needs_of(index), "index " + index.name)) {
       remove_index(table, index.oid, subject);
     }
   }
   Table shape = *edit_.lock(table);
   std::erase_if(shape.triggers, [&](const catalog::Trigger& trigger) {
-    return depends(catalog::objects_used_by(trigger), "trigger " + trigger.name);
+    return depends(catalog::needs_of(trigger), "trigger " + trigger.name);
   });
   std::erase_if(shape.checks, [&](const catalog::Check& check) {
-    return depends(catalog::objects_in(check.sql), "constraint " + check.name);
+    return depends(catalog::needs_of(check.sql), "constraint " + check.name);
   });
   for (Column& column : shape.columns) {
     if (depends(catalog::objects_in(column.default_sql),
@@ -342,6 +356,24 @@ void Dropper::drop_index(Oid table, Oid index) {
   }
 }
 
+void Dropper::drop_indexes_needing(const std::string& extension) {
+  const auto needs_it = [&](const Index& index) {
+    return index.inherits == catalog::kNoOid && needs_extension(index, extension);
+  };
+  const auto has_one = [&](const Table& table) {
+    return std::ranges::any_of(table.indexes, needs_it);
+  };
+  for (const Oid oid : edit_.lock_listed(
+           [&](const catalog::Catalog& newest) { return relations_where(newest, has_one); })) {
+    for (const Table table = *edit_.lock(oid); const Index& index : table.indexes) {
+      if (needs_it(index)) {
+        cascade_to(oid, "index " + index.name, "extension " + extension);
+        drop_index(oid, index.oid);
+      }
+    }
+  }
+}
+
 void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   drop_keys_to(*edit_.lock(table), index, subject);
   for (const Oid partition : catalog::partitions_of(*edit_.lock(table))) {
@@ -351,10 +383,7 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
       }
     }
   }
-  const Table old = *edit_.lock(table);
-  Table shape = old;
-  std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
-  if (old.find_index(index)->is_declared_primary()) {
+  if (edit_.lock(table)->find_index(index)->is_declared_primary()) {
     const auto grouping_views = [&](const catalog::Catalog& newest) {
       std::vector<Oid> views = views_using(newest, table);
       std::erase_if(views, [&](Oid view) {
@@ -363,7 +392,14 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
       return views;
     };
     drop_views(grouping_views, subject);
+    drop_policies_reading(
+        table,
+        [&](const Table& test) { return keys_grouped_by(test, *edit_.catalog()).contains(table); },
+        subject);
   }
+  const Table old = *edit_.lock(table);
+  Table shape = old;
+  std::erase_if(shape.indexes, [&](const Index& each) { return each.oid == index; });
   if (old.find_index(index)->is_primary()) {
     refresh_index_parts(edit_, shape);
     rewrite_table(edit_, old, shape);
@@ -373,13 +409,10 @@ void Dropper::remove_index(Oid table, Oid index, const std::string& subject) {
   edit_.save(shape);
 }
 
-void Dropper::drop_policies_reading(Oid table, ColumnPosition column, const std::string& subject) {
+void Dropper::drop_policies_reading(Oid table, absl::FunctionRef<bool(const Table&)> depends,
+                                    const std::string& subject) {
   const auto reads = [&](const catalog::Policy& policy) {
-    const auto is_it = [&](const catalog::Dependency& use) {
-      return use.relation == table && catalog::contains(use.columns, column);
-    };
-    return std::ranges::any_of(policy.of_old_rows.uses, is_it) ||
-           std::ranges::any_of(policy.of_new_rows.uses, is_it);
+    return std::ranges::any_of(tests_as_views(policy), depends);
   };
   const CatalogPtr newest = edit_.catalog();
   for (const Oid oid : newest->users_of(table)) {
@@ -416,7 +449,8 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
   }
   drop_views([&](const catalog::Catalog& newest) { return views_using(newest, table, position); },
              subject);
-  drop_policies_reading(table, position, subject);
+  drop_policies_reading(
+      table, [&](const Table& test) { return view_uses(test, table, position); }, subject);
   for (const ForeignKey& key : before.foreign_keys) {
     if (catalog::contains(key.columns, position)) {
       drop_foreign_key(table, key.oid);

@@ -27,6 +27,8 @@ class Dropper {
   void drop_enum(Oid oid);
   void drop_routine(Oid oid);
   void drop_index(Oid table, Oid index);
+  // Those with an operator class that PostgreSQL has only in this extension.
+  void drop_indexes_needing(const std::string& extension);
   void drop_column(Oid table, ColumnPosition position);
   void drop_foreign_key(Oid table, Oid key);
   void drop_check(Oid table, const std::string& name);
@@ -43,7 +45,9 @@ class Dropper {
   bool drop_uses_in(Oid table, Oid object, const std::string& subject);
   std::string describe(const catalog::Routine& routine) const;
   void drop_views(Edit::Listing views, const std::string& subject);
-  void drop_policies_reading(Oid table, ColumnPosition column, const std::string& subject);
+  // `depends` is asked of each of their tests_as_views().
+  void drop_policies_reading(Oid table, absl::FunctionRef<bool(const Table&)> depends,
+                             const std::string& subject);
   void drop_owned_sequences(Oid table, std::optional<ColumnPosition> column);
   void drop_defaults_using(Oid relation, const std::string& subject);
   // With an index, only those that rely on it.

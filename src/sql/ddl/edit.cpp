@@ -14,6 +14,7 @@
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
 #include "sql/ddl/publications.h"
+#include "sql/ddl/reindex.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/temporary_space.h"
 
@@ -431,6 +432,15 @@ void Edit::save(Table& table) {
   if (table.revision == 0) {
     create_access(*this, table);
   }
+  if (table.kind == TableKind::kView && !table.is_temporary()) {
+    const CatalogPtr before = catalog();
+    const Table* old = before->find_table(table.oid);
+    if (old == nullptr || std::tie(old->name, old->schema, old->view_sql) !=
+                              std::tie(table.name, table.schema, table.view_sql)) {
+      note_new_meaning(table.name);
+      note_new_meaning(old != nullptr ? old->name : table.name);
+    }
+  }
   ++table.revision;
   note_saved(table.oid);
   catalog::write_shape(context_.session, table);
@@ -441,12 +451,38 @@ void Edit::save(Table& table) {
   }
 }
 
+void Edit::finish() {
+  if (!new_meanings_.empty()) {
+    rebuild_indexes_naming(*this, std::exchange(new_meanings_, {}));
+  }
+}
+
 void Edit::save(const catalog::Schema& schema) {
+  const CatalogPtr before = catalog();
+  if (const catalog::Schema* old = before->find_schema(schema.oid);
+      old != nullptr && old->name != schema.name) {
+    for (const catalog::Routine& routine : before->routines()) {
+      if (routine.schema == schema.oid) {
+        note_new_meaning(routine.name);
+      }
+    }
+    for (const Oid member : tables_in(*before, schema.oid)) {
+      note_new_meaning(before->table(member).name);
+    }
+  }
   note_saved(schema.oid);
   catalog::write_shape(context_.session, schema);
 }
 
 void Edit::erase(Oid oid) {
+  if (const CatalogPtr before = catalog(); !catalog::is_temporary(oid)) {
+    if (const catalog::Routine* routine = before->find_routine(oid)) {
+      note_new_meaning(routine->name);
+    } else if (const Table* table = before->find_table(oid);
+               table != nullptr && table->kind == TableKind::kView) {
+      note_new_meaning(table->name);
+    }
+  }
   const CatalogPtr before = catalog();
   catalog::erase_shape(context_.session, oid);
   retire_access(*this, oid, *before);

@@ -13,6 +13,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -125,6 +126,10 @@ class Edit {
   void save(Table& table);
   void save(const catalog::Schema& schema);
   void erase(Oid oid);
+  // Says that bodies which have this name may now find another routine or view by it, or none.
+  void note_new_meaning(const std::string& name) { new_meanings_.insert(name); }
+  // Call as the statement ends. It rebuilds what was computed with the old meanings.
+  void finish();
   void note_saved(Oid oid) const {
     if (context_.saved != nullptr) {
       context_.saved->push_back(oid);
@@ -159,6 +164,7 @@ class Edit {
 
   const Context& context_;
   const Of of_;
+  std::set<std::string> new_meanings_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
   std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;
   mutable absl::flat_hash_set<CatalogPtr> rights_used_;  // What authority() has pointed into.

@@ -42,6 +42,7 @@ void change_extension(Edit& edit, catalog::Schema schema, const std::string& nam
     extension->comment = statement.text;
   } else {
     Dropper dropper(edit, statement.cascade);
+    dropper.drop_indexes_needing(name);
     for (const CatalogPtr newest = edit.catalog();
          const catalog::Routine& routine : newest->routines()) {
       if (routine.extension == extension->oid) {

@@ -101,6 +101,15 @@ std::uint64_t populate(Edit& edit, Table& table) {
     if (!plan->written_tables.empty()) {
       throw unsupported("a materialized view that locks or changes rows");
     }
+    const auto has_type = [](const bound::OutputColumn& given, const Column& column) {
+      return given.type.id == column.type.id;
+    };
+    if (!std::ranges::equal(plan->statement.output, table.columns, has_type)) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "the query of materialized view \"{}\" no longer matches its columns",
+                     table.name)
+          .with_hint("Drop it, and create it again.");
+    }
     context.authorize(*plan);
     if (exec::await_readable(edit.transaction(), *plan, awaited)) {
       continue;

@@ -9,8 +9,8 @@ void reindex(Edit& edit, const ast::Reindex& statement);
 
 // Call once the routine is saved. It also checks the rows under a partition key that reaches it.
 void rebuild_indexes_reaching(Edit& edit, const catalog::Routine& changed);
-// Call once a routine has been dropped or renamed, since its callers may now find an overload.
-void rebuild_indexes_after_loss_of(Edit& edit, const catalog::Routine& gone);
+// For names by which a body may now find another routine or view.
+void rebuild_indexes_naming(Edit& edit, const std::set<std::string>& names);
 
 // Call before computing the entries of an index or a partition key. It keeps all the routines that
 // those may call from changing, and throws 40001 if a fixed snapshot has older ones.

@@ -189,8 +189,12 @@ void require_replaceable(const Routine& old, const Routine& routine) {
        !std::ranges::equal(old.outputs(), routine.outputs(), is_same))) {
     throw refuse("change return type of existing function");
   }
-  const std::vector<const RoutineParameter*> passed = routine.passed_parameters();
+  std::vector<const RoutineParameter*> passed = routine.passed_parameters();
+  std::erase_if(passed, [](const RoutineParameter* each) { return !each->is_input(); });
   for (std::size_t i = 0; const RoutineParameter* was : old.passed_parameters()) {
+    if (!was->is_input()) {
+      continue;
+    }
     const RoutineParameter& now = *passed.at(i++);
     if (!was->name.empty() && was->name != now.name) {
       throw refuse(fmt::format("change name of input parameter \"{}\"", was->name));
@@ -347,7 +351,7 @@ void alter_routine(Edit& edit, const ast::AlterRoutine& statement) {
     rebuild_indexes_reaching(edit, routine);
   }
   if (old->name != routine.name) {
-    rebuild_indexes_after_loss_of(edit, *old);
+    edit.note_new_meaning(old->name);
   }
 }
 
@@ -371,9 +375,6 @@ void drop_routines(Edit& edit, const ast::DropRoutine& statement) {
   }
   for (const Routine& routine : targets) {
     dropper.drop_routine(routine.oid);
-  }
-  for (const Routine& routine : targets) {
-    rebuild_indexes_after_loss_of(edit, routine);
   }
 }
 

@@ -37,6 +37,10 @@ void check_fillfactor(const std::string& value) {
 void set_options(std::vector<std::string>& recorded, const ast::Options& options) {
   reset_options(recorded, options);
   for (const ast::Option& option : options) {
+    if (option.name == "oids" || (option.name.starts_with("toast.") &&
+                                  is_known(option.name.substr(option.name.find('.') + 1)))) {
+      throw unsupported(fmt::format("the parameter \"{}\"", option.name));
+    }
     if (!is_known(option.name)) {
       throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized parameter \"{}\"",
                      option.name);

@@ -11,6 +11,7 @@
 #include "catalog/index_entries.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
+#include "catalog/postponed.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
 #include "catalog/violations.h"
@@ -370,6 +371,12 @@ void forget_old_layouts(Table& table) {
   }
 }
 
+void require_upgraded_columns(const Table& table, catalog::Columns columns) {
+  for (const ColumnPosition column : columns) {
+    catalog::require_upgraded(table, column);
+  }
+}
+
 }  // namespace
 
 SqlError rows_changed(const Table& table) {
@@ -420,7 +427,7 @@ void build_index(Edit& edit, const Table& table, Index& index) {
 }
 
 void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
-  if (index.is_inverted() || index.is_exclusion()) {  // No release with misfits had these.
+  if (index.is_inverted() || index.is_exclusion()) {  // These cannot set a row aside.
     return build_index(edit, view_for_build(edit), table, index);
   }
   const CatalogPtr newest = edit.catalog();
@@ -446,6 +453,9 @@ void build_index_despite_misfits(Edit& edit, const Table& table, Index& index) {
 }
 
 void build_index(Edit& edit, const txn::View& view, const Table& table, Index& index) {
+  if (index.is_exclusion()) {
+    require_upgraded_columns(table, index.uses);
+  }
   hold_routines_of(edit, index);
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
@@ -526,6 +536,7 @@ void validate_not_null(Edit& edit, const Table& table, ColumnPosition column) {
 }
 
 void validate_check(Edit& edit, const Table& table, const catalog::Check& check) {
+  require_upgraded_columns(table, check.uses);
   const CatalogPtr newest = edit.catalog();
   check_rule(
       edit, table, check.uses, check.immutable, [&](RowCursor& rows, const txn::View& /*view*/) {

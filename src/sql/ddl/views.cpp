@@ -54,14 +54,44 @@ bool binds_as(const Table& view, const catalog::Catalog& catalog, const std::str
   try {
     return rename_in_view(view, {}, catalog) == sql;
   } catch (const SqlError& error) {
-    if (error.state != sqlstate::kAmbiguousColumn) {
+    if (error.state != sqlstate::kAmbiguousColumn && error.state != sqlstate::kUndefinedColumn) {
       throw;
     }
     return false;
   }
 }
 
+void require_policies_bind_alike(const catalog::Catalog& before, const catalog::Catalog& after,
+                                 const Table& user) {
+  for (const catalog::Policy& policy : user.row_security.policies) {
+    for (const Table& test : tests_as_views(policy)) {
+      if (!binds_as(test, after, test.view_sql) && binds_as(test, before, test.view_sql)) {
+        throw unsupported(
+            fmt::format("a column name that changes the meaning of policy \"{}\"", policy.name))
+            .with_hint("Drop the policy, and create it again in the same transaction.");
+      }
+    }
+  }
+}
+
 }  // namespace
+
+std::vector<Table> tests_as_views(const catalog::Policy& policy) {
+  std::vector<Table> views;
+  for (const catalog::RowTest* test : {&policy.of_old_rows, &policy.of_new_rows}) {
+    if (!test->query.empty()) {
+      views.emplace_back().view_sql = test->query;
+      views.back().view_uses = test->uses;
+    }
+  }
+  return views;
+}
+
+bool view_uses(const Table& view, Oid relation, std::optional<ColumnPosition> column) {
+  return std::ranges::any_of(view.view_uses, [&](const catalog::Dependency& use) {
+    return use.relation == relation && (!column || catalog::contains(use.columns, *column));
+  });
+}
 
 void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns) {
   const CatalogPtr newest = edit.catalog();
@@ -124,8 +154,14 @@ void save_new_column_names(Edit& edit, Table& relation, const catalog::Catalog& 
     // Only a renaming locks the views. Otherwise another transaction may have replaced this one.
     const bool same_view = view != nullptr && (renaming.column || view->revision == was.revision);
     if (same_view && !binds_as(*view, *after, rename_in_view(was, renaming, before))) {
-      throw unsupported(fmt::format("a column name that clashes with one in view \"{}\"", was.name))
+      throw unsupported(
+          fmt::format("a column name that changes the meaning of view \"{}\"", was.name))
           .with_hint("Drop the view first, and create it again afterwards.");
+    }
+  }
+  for (const CatalogPtr after = edit.catalog(); const Oid oid : after->users_of(relation.oid)) {
+    if (const Table* user = after->find_table(oid)) {
+      require_policies_bind_alike(before, *after, *user);
     }
   }
 }
@@ -134,9 +170,7 @@ std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
                              std::optional<ColumnPosition> column) {
   std::vector<Oid> views;
   for (const Table& table : catalog.dependents_of(relation)) {
-    if (std::ranges::any_of(table.view_uses, [&](const catalog::Dependency& use) {
-          return use.relation == relation && (!column || catalog::contains(use.columns, *column));
-        })) {
+    if (view_uses(table, relation, column)) {
       views.push_back(table.oid);
     }
   }

@@ -157,7 +157,11 @@ void Parser::read_declaration(pl::Block& block) {
   }
   if (in_.is("alias") && in_.is("for", 1)) {
     in_.go_to(in_.place() + 2);
-    add_name(variable.name, find_variable(in_.take_path()).variable);
+    const auto path = in_.take_path();
+    if (path.front() == "$0") {
+      throw unsupported("an alias for $0");
+    }
+    add_name(variable.name, find_variable(path).variable);
     return in_.expect(";");
   }
   if (take_scroll_option() || in_.is("cursor")) {

@@ -10,6 +10,7 @@
 #include "sql/plan/planner.h"
 #include "sql/plan/side_effects.h"
 #include "sql/plan/simplify.h"
+#include "sql/plan/waiting_columns.h"
 #include "txn/stripes.h"
 
 namespace baton::sql::plan {
@@ -60,6 +61,8 @@ PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> pa
   plan->statement.root =
       simplify(plan->statement.root, plan->catalog->functions(), plan->statement.arena, parameters);
   plan_within_stack(*plan, view);
+  plan->waiting_columns =
+      plan->generic ? plan->generic->waiting_columns : find_waiting_columns(*plan);
   plan->reveals = what_count_reveals(*plan);
   allow_for_side_effects(*plan);
   plan->is_large = is_worth_splitting(*plan);

@@ -59,6 +59,13 @@ class Statistics;
 // Whether a run should have a plan for its parameters' values.
 enum class UseOfValues : std::uint8_t { kNone, kMayHelp, kRequired };
 
+// A column that awaits its upgrade (catalog/postponed.h), and that a statement would read.
+struct WaitingColumn {
+  const catalog::Table* table;
+  catalog::ColumnPosition column;
+  bool only_for_policy = false;  // So a superuser does not read it.
+};
+
 struct Plan {
   catalog::CatalogPtr catalog;
   bound::Statement statement;  // Its command, output columns and parameter types.
@@ -68,6 +75,7 @@ struct Plan {
   std::vector<catalog::Oid> written_tables;
   std::vector<catalog::Oid> target_tables;  // Those of them that it names.
   catalog::StatementWrites writes;
+  std::vector<WaitingColumn> waiting_columns;
   // What its row count tells the client.
   txn::Reveals reveals = txn::Reveals::kContents;
 

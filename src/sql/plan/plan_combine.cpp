@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "sql/plan/cost.h"
+#include "sql/plan/movable_conditions.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -57,6 +58,17 @@ NodePtr merge(std::vector<NodePtr> inputs, const std::vector<ColumnId>& columns,
 
 NodePtr Planner::plan_op(const bound::SetOperation& operation, Request request) {
   const bool is_union = operation.kind == bound::SetKind::kUnion;
+  if (!is_union || !operation.all) {
+    const ColumnSet compared(operation.columns);
+    Conditions early = take_movable(request.filters, [&](const ExprPtr& each) {
+      return treats_equals_alike(*each, compared) && (is_union || takes_any_row(each, compared));
+    });
+    if (!request.filters.empty()) {
+      return filter(plan_op(operation, {.needed = compared, .filters = std::move(early)}),
+                    std::move(request.filters), request.needed);
+    }
+    request.filters = std::move(early);
+  }
   std::vector<const bound::Query*> branches{&operation.left, &operation.right};
   if (is_union) {
     branches.clear();

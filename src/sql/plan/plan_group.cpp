@@ -6,6 +6,7 @@
 #include "runtime/heap.h"
 #include "runtime/task.h"
 #include "sql/plan/cost.h"
+#include "sql/plan/movable_conditions.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -236,7 +237,13 @@ bool are_distinct_already(const bound::Rel& rel, ColumnSet columns) {
          });
 }
 
-// Filters on the keys alone select whole groups, so they can run first.
+// Filters that select whole groups can run first.
+Conditions take_filters_within(Conditions& filters, const ColumnSet& keys, const ColumnSet& own) {
+  return take_movable(filters, [&](const ExprPtr& each) {
+    return keys.contains(usage_of(*each).read & own) && treats_equals_alike(*each, keys);
+  });
+}
+
 Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggregate) {
   if (aggregate.keys.empty() || !aggregate.grouping_sets.empty()) {
     return {};
@@ -248,16 +255,14 @@ Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggrega
   for (const bound::GroupingCall& grouping : aggregate.groupings) {
     results.add(grouping.id);
   }
-  Conditions on_keys =
-      take_if(filters, [&](const bound::Usage& usage) { return !usage.read.overlaps(results); });
+  ColumnSet keys;
+  for (const NamedExpr& key : aggregate.keys) {
+    keys.add(key.id);
+  }
+  Conditions on_keys = take_filters_within(filters, keys, keys | results);
   Conditions lowered = take_substituted(on_keys, aggregate.keys);
   filters.insert(filters.end(), on_keys.begin(), on_keys.end());
   return lowered;
-}
-
-Conditions take_filters_within(Conditions& filters, const ColumnSet& keys, const ColumnSet& own) {
-  return take_if(filters,
-                 [&](const bound::Usage& usage) { return keys.contains(usage.read & own); });
 }
 
 // Nothing if a call may read to the end of its partition.

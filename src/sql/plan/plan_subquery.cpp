@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "sql/plan/cost.h"
+#include "sql/plan/movable_conditions.h"
 
 namespace baton::sql::plan {
 namespace {
@@ -88,6 +89,10 @@ std::optional<SubqueryPlan> Planner::hash_exists(const RelPtr& query, const Colu
   Conditions own;
   const RelPtr rows = lift_conditions(query, own);
   if (!rows || !free_columns(*rows).empty()) {
+    return std::nullopt;
+  }
+  const ColumnSet inner = usage_of(*rows).defined;
+  if (!std::ranges::all_of(own, [&](const ExprPtr& each) { return takes_any_row(each, inner); })) {
     return std::nullopt;
   }
   const ExprPtr test = conjunction(

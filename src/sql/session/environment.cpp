@@ -231,11 +231,10 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
     if (need.table->is_temporary()) [[unlikely]] {
       ddl::require_same_meanings(*need.table, *plan.catalog, catalogs.temporary());
     }
-    for (const catalog::ColumnPosition column : need.columns) {
-      if (need.privilege == catalog::kSelect && need.table->columns[column].postponed &&
-          !takes_data_as_stored()) [[unlikely]] {
-        catalog::require_upgraded(*need.table, column);
-      }
+  }
+  for (const plan::WaitingColumn& waiting : plan.waiting_columns) {
+    if (!takes_data_as_stored() && !(waiting.only_for_policy && identity.is_superuser())) {
+      catalog::require_upgraded(*waiting.table, waiting.column);
     }
   }
   for (const catalog::Oid reached : plan.written_tables) {

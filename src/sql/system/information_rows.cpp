@@ -104,7 +104,7 @@ void constraint_column_usage_rows(const VirtualContext& context, RowSink& sink) 
   for (const Constraint& constraint : all_constraints(context.catalog)) {
     const catalog::ForeignKey* key = constraint.foreign_key;
     const Table& table = key != nullptr ? context.catalog.table(key->parent) : *constraint.table;
-    if (!is_owned(context, table)) {
+    if (constraint.type == 'x' || !is_owned(context, table)) {
       continue;
     }
     for (const auto column : key != nullptr ? std::span(key->parent_columns) : constraint.columns) {

@@ -160,7 +160,7 @@ class Dependencies {
           number_of(column));
     }
     if (constraint.check != nullptr) {
-      for (const Oid named : relations_named_in(constraint.check->sql)) {
+      for (const Oid named : catalog::relations_in(constraint.check->sql)) {
         add(kConstraintTable, constraint.oid, 'n', kClassTable, named);
       }
     }

@@ -289,7 +289,14 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
       }
     }
   };
+  const auto add_named = [&](types::Oid kind, types::Oid oid,
+                             const std::vector<types::Oid>& named) {
+    for (const types::Oid relation : named) {
+      add(kind, oid, 'n', kClassTable, relation);
+    }
+  };
   for (const catalog::Routine& routine : catalog.routines()) {
+    add_named(kRoutineTable, routine.oid, catalog::relations_named_by(routine));
     add(kRoutineTable, routine.oid, 'n', kNamespaceTable, routine.schema);
     if (routine.extension != catalog::kNoOid) {
       add(kRoutineTable, routine.oid, 'e', kExtensionTable, routine.extension);
@@ -299,6 +306,7 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
   for (const catalog::TablePtr& table : catalog.tables()) {
     const types::Oid row_type = raw(types::row_type_of(table->oid));
     if (table->kind == catalog::TableKind::kDomain) {
+      add_named(kTypeTable, row_type, catalog::relations_in(table->columns.front().default_sql));
       add(kTypeTable, row_type, 'n', kNamespaceTable, table->schema);
       add_uses(kTypeTable, row_type, catalog::objects_used_by(*table));
       continue;
@@ -306,7 +314,8 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
     if (table->kind == catalog::TableKind::kComposite) {
       add(kClassTable, table->oid, 'i', kTypeTable, row_type);
       add(kTypeTable, row_type, 'n', kNamespaceTable, table->schema);
-    } else if (!catalog.users_of(table->oid).empty()) {
+    } else if (table->kind != catalog::TableKind::kSequence &&
+               !catalog.users_of(table->oid).empty()) {
       add(kTypeTable, row_type, 'i', kClassTable, table->oid);
     }
     add_uses(kRuleTable, table->oid, catalog::objects_in(table->view_sql));
@@ -331,6 +340,7 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
       if (trigger.inherits != catalog::kNoOid) {
         add(kTriggerTable, trigger.oid, 'P', kTriggerTable, trigger.inherits);
       }
+      add_named(kTriggerTable, trigger.oid, catalog::relations_in(trigger.when_sql));
       add_uses(kTriggerTable, trigger.oid, catalog::objects_used_by(trigger));
     }
   }

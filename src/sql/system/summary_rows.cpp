@@ -2,6 +2,7 @@
 // information_schema. They list users' objects only.
 #include <algorithm>
 
+#include "catalog/domains.h"
 #include "sql/system/definitions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
@@ -78,6 +79,8 @@ void set_limits(RowBuilder& rows, types::Type type) {
     scale = Value::of_int(types::numeric_limits_of(type.typmod).scale);
   } else if ((type.id == TypeId::kVarchar || type.id == TypeId::kBpchar) && type.typmod >= 0) {
     length = Value::of_int(type.typmod - 4);
+  } else if ((type.id == TypeId::kBit || type.id == TypeId::kVarbit) && type.typmod >= 0) {
+    length = Value::of_int(type.typmod);
   }
   rows.set({{"character_maximum_length", length},
             {"numeric_precision", precision},
@@ -108,13 +111,21 @@ void set_time_limits(RowBuilder& rows, types::Type type) {
 
 void set_type(RowBuilder& rows, const VirtualContext& context, types::Type type) {
   const types::TypeInfo info = types::type_info(type.id);
-  const types::EnumType* user = context.catalog.find_enum(raw(types::enum_of(type.id)));
-  rows.set(
-      {{"data_type", types::is_array(type.id) ? "ARRAY" : info.sql_name},
-       {"udt_catalog", context.facts.database_name()},
-       {"udt_schema", context.catalog.schema_name(user ? user->schema : catalog::kSystemSchema)},
-       {"udt_name",
-        user ? (types::is_enum(type.id) ? "" : "_") + user->name : std::string(info.name)}});
+  catalog::Oid schema = catalog::kSystemSchema;
+  std::string name(info.name);
+  const auto name_after = [&](const auto* own) {
+    if (own != nullptr) {
+      schema = own->schema;
+      name = (types::is_array(type.id) ? "_" : "") + own->name;
+    }
+  };
+  name_after(context.catalog.find_enum(types::object_of(type.id)));
+  name_after(context.catalog.find_table(types::object_of(type.id)));
+  const std::string_view kind = schema == catalog::kSystemSchema ? info.sql_name : "USER-DEFINED";
+  rows.set({{"data_type", types::is_array(type.id) ? "ARRAY" : kind},
+            {"udt_catalog", context.facts.database_name()},
+            {"udt_schema", context.catalog.schema_name(schema)},
+            {"udt_name", name}});
   set_limits(rows, type);
   set_time_limits(rows, type);
 }
@@ -149,6 +160,8 @@ void pg_tables_rows(const VirtualContext& context, RowSink& sink) {
               {"tablename", table->name},
               {"tableowner", owner_of(context, table->oid)},
               {"hasindexes", !table->indexes.empty()},
+              {"hasrules", !table->rules.empty()},
+              {"rowsecurity", table->row_security.enabled},
               {"hastriggers", has_triggers(*table)}});
   }
 }
@@ -286,6 +299,15 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
         rows.set({{"column_default", definitions(context).expression(column.default_sql)}});
       }
       set_type(rows, context, column.type);
+      if (const auto domains = catalog::domains_of(column.type, context.catalog);
+          !domains.empty()) {
+        const Table& domain = *domains.front();
+        rows.set(
+            {{"domain_catalog", context.facts.database_name()},
+             {"domain_schema", context.catalog.schema_name(domain.schema)},
+             {"domain_name", domain.name},
+             {"is_nullable", column.not_null || domain.columns.front().not_null ? "NO" : "YES"}});
+      }
       rows.finish();
     }
   }
@@ -294,7 +316,7 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
 void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Constraint& constraint : all_constraints(context.catalog)) {
-    if (constraint.table->is_type()) {
+    if (constraint.table->is_type() || constraint.type == 'x') {
       continue;
     }
     if (!is_listed(context, *constraint.table, ~catalog::kSelect)) {
@@ -326,7 +348,8 @@ void table_constraints_rows(const VirtualContext& context, RowSink& sink) {
 void key_column_usage_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Constraint& constraint : all_constraints(context.catalog)) {
-    if (constraint.check != nullptr || !is_listed(context, *constraint.table)) {
+    if (constraint.check != nullptr || constraint.type == 'x' ||
+        !is_listed(context, *constraint.table)) {
       continue;
     }
     for (std::size_t i = 0; i < constraint.columns.size(); ++i) {

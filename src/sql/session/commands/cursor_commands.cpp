@@ -145,7 +145,9 @@ void start(Environment& env, Portal& portal, const ast::CloseCursor& close) {
   if (close.name.empty()) {
     env.portals.close_opened_after(0);
   } else {
-    env.portals.get(close.name, "cursor");
+    if (!env.portals.has_failed(close.name)) {
+      env.portals.get(close.name, "cursor");
+    }
     env.portals.close(close.name);
   }
   portal.start_command(close.name.empty() ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");

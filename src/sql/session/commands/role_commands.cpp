@@ -55,6 +55,7 @@ void change_rights(Environment& env, const ast::AccessControl& statement) {
                  [&](const auto& each) { roles::run(edit, each); },
              },
              statement);
+  edit.finish();
   room.require_if_grown();
 }
 

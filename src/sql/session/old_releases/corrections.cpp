@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include "catalog/misfit_index.h"
+#include "catalog/named_objects.h"
 #include "sql/bind/definition.h"
 #include "types/scan.h"
 
@@ -43,13 +44,16 @@ bool calls(const Expr& expr, std::string_view name, TypeId first_argument) {
   return function != nullptr && function->name == name && expr.args[0]->type.id == first_argument;
 }
 
-bool may_convert_at_msk(const Expr& expr) {
-  if (!calls(expr, "timezone", TypeId::kText)) {
-    return false;
-  }
-  const auto* zone = expr.args[0]->as<bound::Constant>();
+bool may_be_msk(const Expr& name) {
+  const auto* zone = name.as<bound::Constant>();
   return zone == nullptr ||
          (!zone->value.is_null() && types::equals_ignoring_case(zone->value.as_bytes(), "msk"));
+}
+
+bool may_make_instant_at_msk(const Expr& expr) {
+  const types::Function* function = function_of(expr);
+  return function != nullptr && function->name == "make_timestamptz" &&
+         expr.args.back()->type.id == TypeId::kText && may_be_msk(*expr.args.back());
 }
 
 struct Correction {
@@ -64,30 +68,34 @@ constexpr Correction kCorrections[] = {
     {3, calls_a_doubtful_function},
     {3, [](const Expr& e) { return gives(e, TypeId::kLsn); }},
     {3, [](const Expr& e) { return e.as<bound::Constant>() && gives(e, TypeId::kInterval); }},
-    {4, may_convert_at_msk},
+    {4,
+     [](const Expr& e) { return calls(e, "timezone", TypeId::kText) && may_be_msk(*e.args[0]); }},
     {4, [](const Expr& e) { return calls(e, "sqrt", TypeId::kNumeric); }},
+    {5, may_make_instant_at_msk},
 };
 
 static_assert(std::ranges::max(kCorrections, {}, &Correction::format).format <=
               catalog::kShapeFormat);
 
-bool is_corrected_since(std::uint32_t format, const Expr& expr) {
-  return std::ranges::any_of(
-             kCorrections,
-             [&](const Correction& each) { return format < each.format && each.concerns(expr); }) ||
-         std::ranges::any_of(expr.args,
-                             [&](const auto& arg) { return is_corrected_since(format, *arg); });
+bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const Expr& expr) {
+  return std::ranges::any_of(kCorrections,
+                             [&](const Correction& each) {
+                               return format < each.format && each.format <= up_to &&
+                                      each.concerns(expr);
+                             }) ||
+         std::ranges::any_of(
+             expr.args, [&](const auto& arg) { return is_corrected_since(format, up_to, *arg); });
 }
 
 }  // namespace
 
 bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
-                 const catalog::Catalog& catalog) {
-  if (table.format == catalog::kShapeFormat || sql.empty()) {
+                 const catalog::Catalog& catalog, std::uint32_t up_to) {
+  if (table.format >= up_to || sql.empty()) {
     return false;
   }
   try {
-    return is_corrected_since(table.format,
+    return is_corrected_since(table.format, up_to,
                               *bind_stored_expression(sql, table, type, catalog).expr);
   } catch (const SqlError& error) {
     if (!catalog::is_about_data(error)) {
@@ -98,12 +106,20 @@ bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type 
 }
 
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
-                 const catalog::Catalog& catalog) {
-  return is_outdated(table, index.predicate_sql, TypeId::kBool, catalog) ||
+                 const catalog::Catalog& catalog, std::uint32_t up_to) {
+  return is_outdated(table, index.predicate_sql, TypeId::kBool, catalog, up_to) ||
          std::ranges::any_of(index.parts, [&](const catalog::IndexPart& part) {
-           return part.column ? is_corrected_since(table.format, {bound::ColumnRef{}, part.type})
-                              : is_outdated(table, part.expression_sql, part.type, catalog);
+           return part.column
+                      ? is_corrected_since(table.format, up_to, {bound::ColumnRef{}, part.type})
+                      : is_outdated(table, part.expression_sql, part.type, catalog, up_to);
          });
+}
+
+bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
+                                std::uint32_t up_to) {
+  constexpr std::uint32_t kFormatOfFixedSettings = 5;
+  return table.format < kFormatOfFixedSettings && up_to >= kFormatOfFixedSettings &&
+         catalog::calls_routines(index);
 }
 
 }  // namespace baton::sql::ddl

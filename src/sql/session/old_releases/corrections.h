@@ -9,10 +9,13 @@
 
 namespace baton::sql::ddl {
 
-// Each is false for a table whose shape this release has written.
+// Each counts the corrections after the table's own format, up to and including `up_to`.
 bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
-                 const catalog::Catalog& catalog);
+                 const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
-                 const catalog::Catalog& catalog);
+                 const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
+// Users' functions once computed keys under each writer's settings.
+bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
+                                std::uint32_t up_to = catalog::kShapeFormat);
 
 }  // namespace baton::sql::ddl

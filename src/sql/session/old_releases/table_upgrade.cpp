@@ -16,20 +16,25 @@
 #include "sql/exec/row_expression.h"
 #include "sql/session/old_releases/corrections.h"
 #include "sql/session/old_releases/lost_domains.h"
+#include "sql/session/old_releases/lost_uses.h"
 
 namespace baton::sql::ddl {
 namespace {
 
 using catalog::IndexFault;
 
-bool is_outdated(const Table& table, const Column& column, const catalog::Catalog& catalog) {
-  return !column.dropped && ((column.postponed && column.is_generated()) ||
-                             ddl::is_outdated(table, column.generated_sql, column.type, catalog));
+bool is_outdated(const Table& table, const Column& column, const catalog::Catalog& catalog,
+                 std::uint32_t up_to = catalog::kShapeFormat) {
+  return !column.dropped &&
+         ((column.postponed && column.is_generated()) ||
+          ddl::is_outdated(table, column.generated_sql, column.type, catalog, up_to));
 }
 
-bool is_outdated(const Table& table, const catalog::Check& check, const catalog::Catalog& catalog) {
+bool is_outdated(const Table& table, const catalog::Check& check, const catalog::Catalog& catalog,
+                 std::uint32_t up_to = catalog::kShapeFormat) {
   return check.postponed ||
-         (check.validated && ddl::is_outdated(table, check.sql, types::TypeId::kBool, catalog));
+         (check.validated &&
+          ddl::is_outdated(table, check.sql, types::TypeId::kBool, catalog, up_to));
 }
 
 using ddl::is_outdated;
@@ -37,7 +42,7 @@ using ddl::is_outdated;
 // Too little room, a parent whose own upgrade waits, or a page that is damaged or out of reach.
 bool may_pass(const SqlError& error) {
   const std::string_view state = error.state.code;
-  return !error.ends_session &&
+  return !error.ends_session && !error.is_raised &&
          std::ranges::any_of(std::array{"53", "55000", "58", "XX"},
                              [&](const char* kind) { return state.starts_with(kind); });
 }
@@ -60,9 +65,10 @@ class TableUpgrade {
     }
     for (std::size_t i = 0; i < table_.indexes.size(); ++i) {
       Index& index = table_.indexes[i];
-      if (!index.is_primary() &&
-          (index.fault == IndexFault::kPostponed ||
-           (rewritten ? is_computed(index) : is_outdated(old_, old_.indexes[i], *catalog_)))) {
+      if (!index.is_primary() && (index.fault == IndexFault::kPostponed ||
+                                  (rewritten ? is_computed(index)
+                                             : is_outdated(old_, old_.indexes[i], *catalog_) ||
+                                                   has_keys_of_a_session(index)))) {
         rebuild(index);
       }
     }
@@ -75,6 +81,7 @@ class TableUpgrade {
         check.postponed = outcome == Outcome::kPostponed;
       }
     }
+    table_.format = catalog::kShapeFormat;
     edit_.save(table_);
   }
 
@@ -237,8 +244,8 @@ class TableUpgrade {
     std::uint64_t difference = 0;
     std::string buffer;
     for (RowCursor rows(view, table_, index.uses); rows.next();) {
-      const auto entry = entries.entry_of(rows.decode(), rows.entry().key, rows.arena(), buffer);
-      difference += entry ? hash_of(*entry) : 0;
+      entries.for_each_entry(rows.decode(), rows.entry().key, rows.arena(), buffer,
+                             [&](const txn::Entry& entry) { difference += hash_of(entry); });
     }
     constexpr std::size_t kBatch = 256;
     txn::Scan scan(view, index.tree, {}, txn::Direction::kForward);
@@ -248,6 +255,16 @@ class TableUpgrade {
       }
     }
     return difference == 0;
+  }
+
+  // A function may fail here only for want of its application's search path. That costs no index.
+  bool has_keys_of_a_session(const Index& index) {
+    bool is_right = true;
+    if (index.readable && may_have_keys_of_a_session(old_, index)) {
+      attempt(fmt::format("the check of index \"{}\", for which REINDEX will do,", index.name),
+              "has failed", [&] { is_right = has_right_entries(index); });
+    }
+    return !is_right;
   }
 
   void rebuild(Index& index) {
@@ -285,12 +302,18 @@ class TableUpgrade {
 
 }  // namespace
 
-std::vector<Oid> outdated_tables(const catalog::Catalog& catalog) {
+std::vector<Oid> outdated_tables(const catalog::Catalog& catalog, std::uint32_t up_to) {
   std::vector<Oid> tables;
   for (const catalog::TablePtr& table : catalog.tables()) {
-    const auto outdated = [&](const auto& part) { return is_outdated(*table, part, catalog); };
-    if (table->kind == TableKind::kTable && table->format != catalog::kShapeFormat &&
-        (std::ranges::any_of(table->indexes, outdated) ||
+    const auto outdated = [&](const auto& part) {
+      return is_outdated(*table, part, catalog, up_to);
+    };
+    const auto doubtful = [&](const Index& index) {
+      return may_have_keys_of_a_session(*table, index, up_to);
+    };
+    if (table->kind == TableKind::kTable && !table->partitioning && table->format < up_to &&
+        (std::ranges::any_of(table->indexes, doubtful) ||
+         std::ranges::any_of(table->indexes, outdated) ||
          std::ranges::any_of(table->columns, outdated) ||
          std::ranges::any_of(table->checks, outdated))) {
       tables.push_back(table->oid);
@@ -302,8 +325,15 @@ std::vector<Oid> outdated_tables(const catalog::Catalog& catalog) {
 void upgrade_table(Oid table, const Context& context) {
   Edit edit(context);
   if (std::optional<Table> locked = edit.lock(table)) {
+    if (auto mended = with_all_uses(*locked, *edit.catalog())) {
+      locked = std::move(mended);
+    }
     if (differs_in_domains(*locked, *edit.catalog())) {
       take_domains_of_table(edit, *locked);
+    }
+    if (locked->kind != TableKind::kTable || locked->partitioning) {  // It has no rows of its own.
+      locked->format = catalog::kShapeFormat;
+      return edit.save(*locked);
     }
     // Or else a copy that cannot succeed would take their room each time.
     if (std::ranges::any_of(locked->columns, &Column::postponed)) {

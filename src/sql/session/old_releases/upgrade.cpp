@@ -9,6 +9,7 @@
 #include "sql/session/environment.h"
 #include "sql/session/no_client.h"
 #include "sql/session/old_releases/lost_domains.h"
+#include "sql/session/old_releases/lost_uses.h"
 #include "sql/session/old_releases/table_upgrade.h"
 
 namespace baton::sql {
@@ -65,27 +66,35 @@ void upgrade(Engine& engine, const catalog::Catalog& catalog,
   }
 }
 
-// No replica waits for this, since its primary may still run the release that lost them.
-void mend_domains(Engine& engine) {
+// No replica waits for this, since its primary may still run the release that made these mistakes.
+void mend_previous_release(Engine& engine, bool& has_mended) {
+  if (has_mended) {
+    return;
+  }
   const catalog::CatalogPtr catalog = published_catalog(engine);
+  const std::vector<catalog::Oid> outdated = ddl::outdated_tables(*catalog, catalog::kShapeFormat);
   const auto differs = [&](const catalog::Table& table) {
-    return ddl::differs_in_domains(table, *catalog);
+    return std::ranges::binary_search(outdated, table.oid) ||
+           ddl::differs_in_domains(table, *catalog) ||
+           ddl::with_all_uses(table, *catalog).has_value();
   };
   if (const auto tables = ddl::relations_where(*catalog, differs); !tables.empty()) {
     upgrade(engine, *catalog, tables);
   }
+  has_mended = true;
 }
 
 }  // namespace
 
-void finish_upgrade(Engine& engine) {
-  if (engine.store.is_primary()) {
-    mend_domains(engine);
-  }
+void finish_upgrade(Engine& engine, bool& has_mended) {
   for (bool is_first = true;; is_first = false) {
     const catalog::CatalogPtr catalog = published_catalog(engine);
-    const std::vector<catalog::Oid> tables = ddl::outdated_tables(*catalog);
+    const std::vector<catalog::Oid> tables =
+        ddl::outdated_tables(*catalog, catalog::kCommonShapeFormat);
     if (tables.empty()) {
+      if (engine.store.is_primary()) {
+        mend_previous_release(engine, has_mended);
+      }
       return;
     }
     if (is_first) {
@@ -98,18 +107,15 @@ void finish_upgrade(Engine& engine) {
   }
 }
 
-void resume_upgrade(Engine& engine) {
+void resume_upgrade(Engine& engine, bool& has_mended) {
   Duration pause = kFirstPauseBetweenTries;
   std::uint64_t enough_bytes = 0;
-  bool has_led = false;
   for (Deadline next_try = kNever;;
        runtime::sleep_for(kPauseBetweenLooks, runtime::Interruptible::kYes)) {
     if (!engine.store.is_primary()) {
       continue;
     }
-    if (!std::exchange(has_led, true)) {
-      mend_domains(engine);
-    }
+    mend_previous_release(engine, has_mended);
     const catalog::CatalogPtr catalog = published_catalog(engine);
     const std::vector<catalog::Oid> tables =
         ddl::relations_where(*catalog, catalog::has_postponed_parts);

@@ -7,10 +7,12 @@ namespace baton::sql {
 
 // Returns once new snapshots have no outdated table. No session may start before that. A primary
 // does the work, a table to a transaction, and a replica waits for it. Call it from a task.
-void finish_upgrade(Engine& engine);
+// Only what the previous release got wrong is mended once by each node that comes to lead, with no
+// replica waiting.
+void finish_upgrade(Engine& engine, bool& has_mended);
 
 // After that, beside sessions: returns once this node leads and no table has a postponed part. It
 // tries those again when it has more room, and otherwise ever more seldom.
-void resume_upgrade(Engine& engine);
+void resume_upgrade(Engine& engine, bool& has_mended);
 
 }  // namespace baton::sql

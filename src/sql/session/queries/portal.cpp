@@ -117,7 +117,10 @@ exec::Batch Portal::next(std::size_t limit) {
   if (state_ != State::kStarted) {
     return {};
   }
-  absl::Cleanup on_error = [&] { close(); };
+  absl::Cleanup on_error = [&] {
+    close();
+    has_failed_ = true;
+  };
   exec::Batch batch;
   run_as_opener([&] { batch = query_ ? query_->next(limit) : rows_->next(limit); });
   std::move(on_error).Cancel();
@@ -216,6 +219,7 @@ void Portal::close() {
   end_rows();
   planned_.reset();
   stored_ = false;
+  has_failed_ = false;
   scrollable_rows.reset();
   opener_.reset();
   state_ = State::kClosed;
@@ -266,13 +270,24 @@ const Portal* Portals::find(std::string_view name) const {
 
 const PortalPtr& Portals::get(std::string_view name, std::string_view noun) const {
   const PortalPtr* slot = find_open(name);
+  if (slot == nullptr && has_failed(name)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", name);
+  }
   if (slot == nullptr) {
     throw SqlError(sqlstate::kInvalidCursorName, "{} \"{}\" does not exist", noun, name);
   }
   return *slot;
 }
 
+bool Portals::has_failed(std::string_view name) const {
+  const auto found = named_.find(name);
+  return found != named_.end() && found->second->has_failed_;
+}
+
 void Portals::close(std::string_view name) {
+  if (has_failed(name)) {
+    named_.find(name)->second->close();
+  }
   if (const PortalPtr* slot = find_open(name)) {
     if ((*slot)->is_keeping_rows_) {
       throw SqlError(SqlState{"24000"}, "cannot drop active portal \"{}\"", name);
@@ -299,12 +314,18 @@ void Portals::prepare_to_commit() {
   for (const auto& [name, portal] : named_) {
     portal->outlives_transaction ? portal->store_rest(env_) : portal->close();
   }
+  for (const auto& [name, portal] : named_) {  // Its functions may have opened more.
+    if (!portal->outlives_transaction) {
+      portal->close();
+    }
+  }
   forget_closed();
 }
 
 void Portals::forget_closed() {
-  std::erase_if(named_,
-                [](const auto& entry) { return entry.second->state() == Portal::State::kClosed; });
+  std::erase_if(named_, [](const auto& entry) {
+    return entry.second->state() == Portal::State::kClosed && !entry.second->has_failed_;
+  });
 }
 
 void Portals::trim() {

@@ -116,6 +116,7 @@ class Portal final : public exec::RowSource {
   std::vector<bool> allowances_;  // Its policy_allowances(), when last asked.
   std::unique_ptr<exec::RowSource> rows_;
   bool stored_ = false;
+  bool has_failed_ = false;  // An error closed it, so its owner has yet to.
   bool is_keeping_rows_ = false;
   std::unique_ptr<Opener> opener_;  // Once its rows have been put off.
   std::uint64_t position_ = 0;
@@ -137,6 +138,7 @@ class Portals {
   // Throws 34000, calling it `noun`.
   const PortalPtr& get(std::string_view name, std::string_view noun) const;
   const Portal* find(std::string_view name) const;
+  bool has_failed(std::string_view name) const;
   void close(std::string_view name);
   const auto& named() const { return named_; }
 

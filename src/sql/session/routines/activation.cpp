@@ -104,7 +104,10 @@ void Activation::expect(Value record) {
 }
 
 // A commit could not put back a role or a setting.
-void Activation::allow_commits() { env.frame().may_commit = !as_definer_ && !own_settings_; }
+void Activation::allow_commits() {
+  env.frame().may_commit = compiled->routine->language != catalog::Routine::Language::kSql &&
+                           !as_definer_ && !own_settings_;
+}
 
 void Activation::refresh_context() {
   context_ = env.functions;

@@ -21,7 +21,8 @@ void Interpreter::run() try {
   }
   const Routine& routine = *compiled_.routine;
   if (routine.result.id == TypeId::kVoid && !routine.returns_set) {
-    call_.give({Value::of_bytes(""), TypeId::kVoid});
+    const bool is_sql = routine.language == Routine::Language::kSql;
+    call_.give({is_sql ? Value::null() : Value::of_bytes(""), TypeId::kVoid});
   }
   if (compiled_.foresight && compiled_.foresight->is_wanted(env_.engine.store)) {
     fetch_ahead();
@@ -262,7 +263,9 @@ const SqlError& Interpreter::handled(std::string_view command) const {
 }
 
 [[gnu::noinline]] Interpreter::Flow Interpreter::run(const pl::Assert& step) {
-  if (!is_true(step.condition)) {
+  constexpr std::string_view kSetting = "plpgsql.check_asserts";
+  const std::string_view wanted = env_.settings.current()->find(kSetting).value_or("");
+  if ((wanted.empty() || parse_boolean_setting(kSetting, wanted)) && !is_true(step.condition)) {
     const auto message = step.message != pl::kNone ? evaluate_text(step.message) : std::nullopt;
     throw SqlError(kAssertionFailed, "{}", message.value_or("assertion failed"));
   }

@@ -129,6 +129,7 @@ class Interpreter {
   static const ShapePtr& require_rows(const EmbeddedStatement& statement);
   static void run_to_end(EmbeddedStatement& statement);
   void open(const pl::Source& source, Visit visit);
+  void open_record(Value record, Visit visit);
   void open_dynamic(const pl::Source& source, Visit visit);
   Value call_procedure(std::optional<EmbeddedStatement>& statement,
                        std::vector<std::size_t>* output_places = nullptr);

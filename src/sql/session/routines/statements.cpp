@@ -1,6 +1,7 @@
 // How the interpreter runs SQL, as it is written or from EXECUTE's text.
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/parse/parse.h"
 #include "sql/session/routines/calls.h"
 #include "sql/session/routines/interpreter.h"
 
@@ -91,7 +92,11 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
     EmbeddedPlanPtr plan;
     std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan);
     if (statement->called_procedure() != catalog::kNoOid) {
-      call_procedure(statement);
+      std::vector<std::size_t> places;
+      const Value outputs = call_procedure(statement, &places);
+      if (is_last && !places.empty()) {
+        open_record(outputs, visit);
+      }
     } else if (is_last) {
       env_.frame().may_commit = may_commit;
       visit(*statement);
@@ -102,6 +107,28 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
   if (refusal) {
     throw *std::move(refusal);
   }
+}
+
+// As a query whose one row has the record's fields.
+[[gnu::noinline]] void Interpreter::open_record(Value record, Visit visit) {
+  const std::vector<types::Field> fields = types::record_fields(record);
+  pl::Program numbered;
+  std::vector<Variable> values(fields.size());
+  std::string text;
+  for (int i = 0; i < std::ssize(fields); ++i) {
+    values[i].declare(fields[i].type, call_.source());
+    values[i].set(fields[i].value, fields[i].type, call_.context());
+    numbered.names.push_back({fmt::format("${}", i + 1), i, i - 1});
+    text +=
+        fmt::format("{} ${} AS {}", i == 0 ? "SELECT" : ",", i + 1,
+                    types::quote_identifier(fields[i].name.empty() ? "?column?" : fields[i].name));
+  }
+  const pl::Sql sql{text, std::move(parse(text).front()), std::nullopt,
+                    static_cast<pl::NameId>(fields.size()) - 1};
+  const Surroundings around{env_, numbered, values, {}, around_.is_volatile};
+  EmbeddedPlanPtr plan;
+  EmbeddedStatement statement(around, sql, plan);
+  visit(statement);
 }
 
 // Ends the statement first, so that the procedure can commit.
@@ -129,16 +156,19 @@ Value Interpreter::call_procedure(std::optional<EmbeddedStatement>& statement,
   for (std::size_t i = 0; i < places.size(); ++i) {
     const ast::Expr* argument = places[i] < written.size() ? written[places[i]].get() : nullptr;
     const auto* name = argument != nullptr ? argument->as<ast::ColumnRef>() : nullptr;
+    const auto has_fields = [&](pl::VariableId each) {
+      return variables_[each].shape() != nullptr;
+    };
     const auto found =
-        name != nullptr ? program_.find(sql.names, name->path, [](pl::VariableId) { return false; })
-                        : std::nullopt;
+        name != nullptr ? program_.find(sql.names, name->path, has_fields) : std::nullopt;
     if (!found || program_.variables[found->variable].constant) {
       throw SqlError(sqlstate::kSyntaxError,
                      "procedure parameter \"{}\" is an output parameter but corresponding "
                      "argument is not writable",
                      fields[i].name);
     }
-    set(found->variable, {fields[i].value, fields[i].type});
+    set(pl::Target{found->variable, {name->path.begin() + found->parts, name->path.end()}},
+        {fields[i].value, fields[i].type});
   }
   return outputs;
 }

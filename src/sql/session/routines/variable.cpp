@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "catalog/system_columns.h"
 #include "runtime/heap.h"
 #include "sql/bind/routine_names.h"
 #include "sql/session/routines/carry_over.h"
@@ -100,6 +101,9 @@ std::size_t Variable::find_field(std::string_view variable_name, std::string_vie
   }
   const auto found = std::ranges::find(*shape_, name, &types::RowField::name);
   if (found == shape_->end()) {
+    if (catalog::is_system_column(name)) {
+      throw unsupported("reading a system column from a record");
+    }
     throw SqlError(sqlstate::kUndefinedColumn, R"(record "{}" has no field "{}")", variable_name,
                    name);
   }

@@ -31,7 +31,14 @@ class SettingScopes {
   // No text means the value at login.
   void set(std::string_view name, std::optional<std::string_view> text, bool local) {
     const std::string_view value = text.value_or(at_login_->find(name).value_or(""));
+    const bool is_new = !state_.current->find(name);
     change([&](const Settings& settings) { return settings.with(name, value); }, local);
+    if (is_new) {  // As in PostgreSQL, an application's setting outlasts its value, and is then
+                   // empty.
+      after_rollback_ =
+          after_rollback_->find(name) ? after_rollback_ : after_rollback_->with(name, "");
+      state_.after_commit = local ? state_.after_commit->with(name, "") : state_.after_commit;
+    }
   }
   template <typename Change>
   void change(const Change& changed, bool local) {

@@ -1,0 +1,13 @@
+// Stored text that takes apart a value of a relation's row type depends on that relation's columns,
+// just as if it read them from the relation.
+#pragma once
+
+#include "sql/bind/binder.h"
+
+namespace baton::sql::binding {
+
+// Notes the use of `count` fields, from `first` on. Does nothing for any other type.
+void record_field_uses(const Binder& binder, TypeId type, std::size_t first = 0,
+                       std::size_t count = SIZE_MAX);
+
+}  // namespace baton::sql::binding
