@@ -15,6 +15,7 @@ def paged(start_cluster):
     cluster = start_cluster(memory="32MB", options=["--page-servers=2", "--page-copies=2"])
     cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS id")
     etcd = Etcd(cluster)
+    wait_until(lambda: etcd.control(["get"], "placement"), "etcd has a placement")
     wait_until(lambda: [each["held"] for each in etcd.get("placement")["servers"]]
                == [ALL_SHARDS] * 2, "the shards are placed")
     return cluster, etcd
@@ -54,4 +55,6 @@ def test_a_new_record_remembers_a_server_that_is_away(paged):
     says(cluster, 2, "detail", "run baton recover")
     assert recover(cluster, "node0,node1,node2")[0]
     assert cluster.rows("SELECT count(*) FROM t") == [(1000,)]
+    # Nodes look once a second, and keep all log until they have a placement.
+    wait_until(lambda: etcd.control(["get"], "placement"), "etcd has a placement")
     assert [server["held"] for server in etcd.get("placement")["servers"]] == [ALL_SHARDS] * 2
