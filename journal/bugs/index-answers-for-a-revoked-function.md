@@ -9,4 +9,7 @@
 **Fix.** A statement lists its functions, and they are checked with its tables. Those of policies are left to their
 calls, since a plan has every role's policies.
 
+The first fix listed all of a view's functions, and so refused a reader that left out the one column that called a
+closed function. A view now lists only those that are volatile or in an index.
+
 **Test.** `tests/sql/cases/roles/execute.case`.

@@ -11,7 +11,9 @@ partition's owner.
 **Fix.** Those changes now need the rights that PostgreSQL asks for. That was not enough, since a later partition
 inherits what is there. So where a partition's owner has all the rights of an owner above it, the lesser one acts.
 
-**Limit.** If neither owner is a member of the other, the partition's acts. A detached partition is its owner's alone,
-with whatever it has inherited.
+Upkeep runs an inherited expression as the owner of the table that it came from. A role cannot detach another's
+partition that uses its functions or domains.
+
+**Limit.** If neither owner is a member of the other, a foreign key's action runs all of it as the partition's owner.
 
 **Test.** `tests/sql/cases/roles/acting_as_an_owner.case` and `upkeep_by_a_superuser.case`.

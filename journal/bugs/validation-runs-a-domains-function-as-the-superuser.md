@@ -10,4 +10,7 @@ its fields' domains with no such call.
 
 **Fix.** Whatever makes a composite or a domain's value runs as the owner too.
 
+The test found another route: binding a composite's literal ran the checks too, as when a superuser's new partition
+copied a default. In a definition they now wait until the literal is used.
+
 **Test.** `tests/sql/cases/roles/upkeep_by_a_superuser.case`.

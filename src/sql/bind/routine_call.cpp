@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "catalog/named_objects.h"
 #include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/containers.h"
@@ -280,6 +281,21 @@ ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine
   return add_set_call(scope, call, result, columns ? *columns : std::vector<RecordField>());
 }
 
+// A reader needs no right for a view's column that it leaves out. So there a call checks for
+// itself, unless it is volatile and cannot be left out, or an index could answer in its place.
+bool is_checked_at_start(const Binder& binder, const Routine& routine) {
+  const auto calls_it = [&](const catalog::Index& index) {
+    return std::ranges::count(catalog::objects_used_by(index), routine.oid) != 0;
+  };
+  if (binder.inside_view == catalog::kNoOid || routine.is_volatile()) {
+    return true;
+  }
+  return std::ranges::any_of(binder.catalog.users_of(routine.oid), [&](catalog::Oid user) {
+    const catalog::Table* table = binder.catalog.find_table(user);
+    return table != nullptr && std::ranges::any_of(table->indexes, calls_it);
+  });
+}
+
 }  // namespace
 
 ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const ExprList& args) {
@@ -321,7 +337,8 @@ ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const Exp
   }
   const Routine& routine = *chosen->routine;
   binder.need_schema(call.name.schema);
-  if (std::ranges::count(binder.statement.routines, &routine) == 0) {
+  if (std::ranges::count(binder.statement.routines, &routine) == 0 &&
+      is_checked_at_start(binder, routine)) {
     binder.statement.routines.push_back(&routine);
   }
   if (binder.recording != nullptr) {

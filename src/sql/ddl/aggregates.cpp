@@ -55,6 +55,8 @@ std::pair<std::string, types::Type> find_step(Edit& edit, catalog::Routine& aggr
 void define_aggregation(Edit& edit, catalog::Routine& aggregate,
                         const ast::CreateRoutine::Aggregation& written) {
   catalog::Aggregation& parts = aggregate.aggregation.emplace();
+  require_may_name(edit.authority(*edit.catalog()), written.state.name.name.schema,
+                   *edit.catalog());
   parts.state =
       resolve_parameter_type(written.state, *edit.catalog(), edit.context().facts.search_path());
   parts.initial = written.initial;

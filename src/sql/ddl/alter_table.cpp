@@ -298,12 +298,19 @@ std::vector<Column> alter_relation(Edit& edit, const Locked& target,
   return columns;
 }
 
+void require_own_partition(const Edit& edit, const Table& partition) {
+  if (!edit.authority(*edit.catalog()).owns(partition.oid)) {
+    throw catalog::not_the_owner("table", partition.name);
+  }
+}
+
 void alter_partitions(Edit& edit, const Table& before, std::span<const Column> columns,
                       std::span<const alter::Action> actions, FamilyChanges& changes) {
   const CatalogPtr newest = edit.catalog();
   const std::vector<alter::Action> inherited = inherited_actions(*newest, before, columns, actions);
   for (const Oid oid : inherited.empty() ? std::vector<Oid>() : catalog::partitions_of(before)) {
     const Table partition = edit.lock(oid).value();
+    require_own_partition(edit, partition);
     const std::vector<Column> own = alter_relation(edit, {partition}, inherited, changes);
     if (partition.partitioning) {
       alter_partitions(edit, partition, own, inherited, changes);
@@ -316,6 +323,14 @@ void alter_partitioned_table(Edit& edit, const Table& before, std::span<const Co
   Table table = edit.lock(before.oid).value();
   require_keys_within_partitions(table);
   if (!statement.name.only) {
+    const auto is_new = [&](const catalog::Check& check) {
+      return std::ranges::count(before.checks, check.oid, &catalog::Check::oid) == 0;
+    };
+    if (const CatalogPtr newest = edit.catalog(); std::ranges::any_of(table.checks, is_new)) {
+      for (const Table* member : catalog::family_of(*newest, table)) {
+        require_own_partition(edit, *member);
+      }
+    }
     alter_partitions(edit, before, columns, statement.actions, changes);
     follow_key_timings(edit, table.oid);
     return pass_down(edit, table.oid);

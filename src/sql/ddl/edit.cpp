@@ -69,8 +69,9 @@ ast::ObjectKind kind_of(const Locked& locked) {
 }  // namespace
 
 BindContext Edit::binding(const catalog::Catalog& catalog) const {
+  const catalog::Catalog& newest = **rights_used_.insert(context_.session.newest_catalog()).first;
   return {catalog, context_.facts.search_path(), context_.functions, nullptr,
-          context_.is_restoring ? nullptr : &authority(catalog)};
+          context_.is_restoring ? nullptr : &authority(newest)};
 }
 
 const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {

@@ -25,6 +25,11 @@ void create_event_trigger(Edit& edit, const ast::EventTrigger& statement) {
     throw SqlError(sqlstate::kInvalidObjectDefinition, "function {} must return type event_trigger",
                    found->name);
   }
+  for (const std::string& tag : statement.tags) {
+    if (!fires_event_triggers(types::to_upper(tag)) && !edit.context().is_restoring) {
+      throw unsupported("an event trigger for " + tag);
+    }
+  }
   catalog::Routine function = lock_function(edit, *found);
   function.event_triggers.push_back({edit.new_oid(), statement.name, statement.at_start});
   std::ranges::transform(statement.tags, std::back_inserter(function.event_triggers.back().tags),
@@ -33,6 +38,12 @@ void create_event_trigger(Edit& edit, const ast::EventTrigger& statement) {
 }
 
 }  // namespace
+
+bool fires_event_triggers(std::string_view tag) {
+  return !tag.ends_with("EVENT TRIGGER") && !tag.ends_with(" ROLE") &&
+         !tag.ends_with(" DATABASE") && !tag.starts_with("TRUNCATE") && tag != "REINDEX" &&
+         tag != "REASSIGN OWNED";
+}
 
 void change_event_trigger(Edit& edit, const ast::EventTrigger& statement) {
   using Verb = ast::EventTrigger::Verb;

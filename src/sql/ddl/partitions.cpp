@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
 #include "catalog/partition_hash.h"
 #include "catalog/partitions.h"
+#include "catalog/routine_reach.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/inheritance.h"
@@ -285,6 +287,25 @@ void require_attachable(const catalog::Catalog& catalog, const Table& parent,
   require_like_parent(parent, partition);
 }
 
+// Once it is detached, a partition's upkeep has its own owner's rights. Whoever can change a
+// function or domain that it has inherited would get those.
+void refuse_to_leave_code_with_another(const Edit& edit, Table partition) {
+  const CatalogPtr newest = edit.catalog();
+  const catalog::Authority& actor = edit.authority(*newest);
+  partition.triggers.clear();  // The inherited ones do not stay.
+  const auto is_own_code = [&](Oid oid) {
+    const Table* type = newest->find_table(oid);
+    return actor.owns(oid) && (newest->find_routine(oid) != nullptr ||
+                               (type != nullptr && type->kind == TableKind::kDomain));
+  };
+  if (!actor.owns(partition.oid) &&
+      std::ranges::any_of(catalog::objects_reached(*newest, catalog::objects_used_by(partition)),
+                          is_own_code)) {
+    throw catalog::not_the_owner("table", partition.name)
+        .with_detail("It uses a function or domain of the current role's.");
+  }
+}
+
 }  // namespace
 
 void validate_partitions(Edit& edit, const Table& table) {
@@ -436,6 +457,7 @@ void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName&
   for (const CatalogPtr newest = edit.catalog();
        const Table* member : catalog::family_of(*newest, partition)) {
     edit.require_no_deferred_checks(*member, "DETACH PARTITION");
+    refuse_to_leave_code_with_another(edit, *member);
   }
   require_no_children(edit, partition);
   unlist_partition(edit, partition);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "catalog/named_objects.h"
 #include "sql/bind/definition.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bound/routine_call.h"
@@ -68,6 +69,17 @@ bool may_check_domains(const bound::Expr& expr) {
          binding::volatility_of({expr.node, expr.type}) != types::Volatility::kImmutable;
 }
 
+// What a partition has inherited was written by the owner of the highest table that has it.
+catalog::Oid origin_of(std::string_view sql, const catalog::Table& table,
+                       const catalog::Catalog& catalog) {
+  catalog::Oid origin = table.oid;
+  for (const catalog::Table* above = catalog.find_table(table.partition_of); above != nullptr;
+       above = catalog.find_table(above->partition_of)) {
+    origin = std::ranges::count(catalog::stored_texts(*above), sql) != 0 ? above->oid : origin;
+  }
+  return origin;
+}
+
 }  // namespace
 
 std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
@@ -89,8 +101,9 @@ std::unique_ptr<catalog::RowExpression> ShapeCompiler::make(const catalog::Table
   bound::RowExpr bound = bind_stored_expression(sql, table, type, catalog_);
   const bool as_owner = run_as_ != RunAs::kCaller && catalog_.find_table(table.oid) != nullptr &&
                         binding::any_node(*bound.expr, uses_rights);
-  return std::make_unique<CompiledExpression>(std::move(bound), context_, for_index,
-                                              as_owner ? table.oid : catalog::kNoOid);
+  return std::make_unique<CompiledExpression>(
+      std::move(bound), context_, for_index,
+      as_owner ? origin_of(sql, table, catalog_) : catalog::kNoOid);
 }
 
 std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile(const catalog::Table& table,

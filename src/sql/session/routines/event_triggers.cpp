@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sql/bind/routine_names.h"
+#include "sql/ddl/event_triggers.h"
 #include "sql/session/routines/activation.h"
 #include "types/io.h"
 #include "types/row_list.h"
@@ -120,8 +121,7 @@ std::unique_ptr<types::RowSource> list_changed_objects(const types::Call& call) 
 }  // namespace
 
 void fire_event_triggers(Environment& env, const SchemaEvent& event) {
-  if (event.tag.ends_with("EVENT TRIGGER") || event.tag.starts_with("TRUNCATE") ||
-      event.tag == "REINDEX" || env.block.began_on_replica() || env.is_restoring()) {
+  if (!ddl::fires_event_triggers(event.tag) || env.block.began_on_replica() || env.is_restoring()) {
     return;
   }
   const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
