@@ -1,4 +1,4 @@
-"""The upgrade gives partitions the domains that the previous release left out."""
+"""What the previous release's mistakes with domains and composites left in its catalog."""
 
 import psycopg
 import pytest
@@ -31,3 +31,17 @@ def test_partitions_get_the_domains_of_their_table(start_cluster, build):
             with pytest.raises(psycopg.errors.CheckViolation):
                 session.execute(refused)
     assert cluster.rows("TABLE entry") == [(1, -500)]
+
+
+def test_a_view_of_a_split_composite_column_still_works(start_cluster, build):
+    cluster = start_cluster(replicas=0, program="baton-previous")
+    cluster.psql("""
+        CREATE TYPE place AS (city text, zip int);
+        CREATE FUNCTION quote() RETURNS TABLE (dest place, fee int) LANGUAGE sql
+          AS $$SELECT ROW('Oslo', 150)::place, 7$$;
+        CREATE VIEW quoted AS SELECT * FROM quote() WHERE zip > 0""")
+    cluster.stop()
+    cluster.program = build / "baton"
+    cluster.start()
+    cluster.psql("CREATE VIEW restored AS " + cluster.psql("SELECT pg_get_viewdef('quoted')"))
+    assert cluster.rows("TABLE quoted UNION ALL TABLE restored") == [("Oslo", 150, 7)] * 2

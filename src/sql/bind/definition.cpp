@@ -183,7 +183,8 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
   }
   // A star can cover columns that cannot be named one by one, such as two of the same name.
   try {
-    bind_query(*parse_query(view.sql), {context.catalog, {}, context.session});
+    Recording again;
+    record_view(*parse_query(view.sql), {context.catalog, {}, context.session}, again);
   } catch (const SqlError& error) {
     throw unsupported("a view whose query cannot be written without *").with_detail(error.message);
   }

@@ -202,6 +202,24 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   return {found.entry->name, null_if_unmatched(user, found, std::move(row), offset)};
 }
 
+// Release 0.4.0 split a function's composite columns, so its views and dumps name their fields.
+std::optional<NamedValue> split_field(Scope& user, const FoundEntry& found, std::string_view name,
+                                      int offset) {
+  Binder& binder = user.binder;
+  if (found.entry->kind != RangeEntry::Kind::kFunction ||
+      (binder.inside_view == catalog::kNoOid && !records_view(user))) {
+    return std::nullopt;
+  }
+  for (ScopeColumn& column : found.entry->columns) {
+    const std::vector<RecordField>* fields = binder.fields_of(binder.statement.type_of(column.id));
+    if (fields != nullptr && std::ranges::count(*fields, name, &RecordField::name) != 0) {
+      return {
+          {name, select_field(binder, use_column(user, *found.owner, column, offset).expr, name)}};
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, std::string_view name,
                                         int offset) {
   const catalog::Table* table = found.entry->table;
@@ -342,6 +360,9 @@ NamedValue bind_column(Scope& scope, const ast::Expr& reference) {
     return use_named_column(scope, *found.owner, *match, reference);
   }
   if (auto value = system_column(scope, found, path.back(), reference.offset)) {
+    return *value;
+  }
+  if (auto value = split_field(scope, found, path.back(), reference.offset)) {
     return *value;
   }
   throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", found.entry->name,

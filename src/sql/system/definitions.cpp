@@ -202,7 +202,7 @@ std::string Definitions::view(const catalog::Table& view) const {
   const std::string text = display_view(view.view_sql, catalog_, path_);
   const types::Context session;
   const std::vector<bound::OutputColumn> output =
-      bind_query(*parse_query(view.view_sql), {catalog_, path_, session}).output;
+      bind_materialized_view(view, {catalog_, path_, session}).output;
   if (std::ranges::equal(output, view.columns, {}, &bound::OutputColumn::name,
                          &catalog::Column::name)) {
     return fmt::format(" {};", text);

@@ -30,8 +30,8 @@ class BodyVariables final : public Variables {
     const auto [id, parts] = *find(path);
     Variable& variable = around_.variables[id];
     variable.follow(around_.env.frame().catalog(around_.env.catalogs), around_.env.functions);
-    EmbeddedPlan::Use used{id, std::nullopt, variable.type(), variable.shape()};
-    Use result{parts, variable.type(), variable.shape().get()};
+    EmbeddedPlan::Use used{id, std::nullopt, variable.present_type(), variable.shape()};
+    Use result{parts, variable.present_type(), variable.shape().get()};
     if (parts < path.size()) {
       used.field = variable.find_field(path[parts - 1], path[parts]);
       result = {parts + 1, (*variable.shape())[*used.field].type};

@@ -33,7 +33,7 @@ struct EmbeddedPlan {
   struct Use {
     bool operator==(const Use&) const = default;
     bool still_holds(const Variable& now) const {
-      return now.type() == type &&
+      return now.present_type() == type &&
              (now.shape() == shape || (now.shape() && shape && *now.shape() == *shape));
     }
     Value value_in(const Variable& now, Arena& arena) const {
@@ -107,7 +107,7 @@ inline bool holds_plainly(const Surroundings& around, const EmbeddedPlan* plan,
   bool holds = true;
   for (const EmbeddedPlan::Use& use : plan->uses) {
     const Variable& variable = around.variables[use.variable];
-    holds &= variable.type() == use.type && variable.shape() == use.shape &&
+    holds &= variable.present_type() == use.type && variable.shape() == use.shape &&
              variable.goes_by(plan->catalog);
   }
   return holds;

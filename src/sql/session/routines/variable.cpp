@@ -40,13 +40,17 @@ void Variable::declare(Type type, const catalog::CatalogPtr& catalog) {
 void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context context) {
   Arena scratch;
   context.arena = &scratch;
-  const Value value = carry_over(get(scratch), type_.id, *catalog_, *catalog, context);
+  const TypeId held =
+      relation_of_type(held_row_type_, *catalog) != nullptr ? held_row_type_ : type_.id;
+  const Value value = carry_over(get(scratch), held, *catalog_, *catalog, context);
   const ShapePtr shape = shape_;
   declare(type_, catalog);
   if (type_.id == TypeId::kRecord) {
     declare_fields(shape);
   }
-  if (std::vector<Value> values; has_fields() && !value.is_null()) {
+  if (held != type_.id) {
+    convert_and_set(value, held, context);
+  } else if (std::vector<Value> values; has_fields() && !value.is_null()) {
     const ShapePtr found = split_record(value, shape_, values, true);
     set_fields(found, values, false, context);
   } else {
@@ -63,6 +67,7 @@ void Variable::take_anew(const catalog::CatalogPtr& catalog,
   declare(type_, catalog);
   if (has_fields()) {
     shape_ = fresh.shape_;
+    held_row_type_ = fresh.held_row_type_;
     fields_.swap(fresh.fields_);
     is_null_row_ = fresh.is_null_row_;
   } else {
@@ -115,7 +120,7 @@ void Variable::convert_and_set(Value value, Type from, types::Context& context) 
     whole_.set(types::convert_loosely(value, from, type_, context));
   } else if (value.is_null()) {
     types::convert_loosely(value, from, type_, context);  // Its domain may refuse NULL.
-    declare_fields(type_.id == TypeId::kRecord ? nullptr : shape_);
+    declare({type_, type_.id == TypeId::kRecord ? nullptr : shape_, catalog_});
   } else if (type_.id == TypeId::kRecord && !types::is_record(from.id)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "cannot assign non-composite value to a record variable");
@@ -123,10 +128,15 @@ void Variable::convert_and_set(Value value, Type from, types::Context& context) 
     if (!types::is_record(from.id)) {
       value = types::convert_loosely(value, std::exchange(from, type_), type_, context);
     }
+    const bool takes_type =
+        type_.id == TypeId::kRecord && relation_of_type(from.id, *catalog_) != nullptr;
+    const ShapePtr likely =
+        takes_type && from.id != held_row_type_ ? variable_type(from.id, *catalog_).shape : shape_;
     std::vector<Value> values;
-    const ShapePtr shape =
-        split_record(value, shape_, values, types::is_row_type(from.id) && from.id == type_.id);
+    const ShapePtr shape = split_record(
+        value, likely, values, takes_type || (types::is_row_type(from.id) && from.id == type_.id));
     set_fields(shape, values, from.domain != type_.domain, context);
+    held_row_type_ = takes_type && shape == likely ? from.id : TypeId::kInvalid;
   }
 }
 
@@ -162,6 +172,7 @@ void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, 
   Cell::make_room(growth);
   if (type_.id == TypeId::kRecord) {
     take_shape(shape);
+    held_row_type_ = TypeId::kInvalid;
   }
   absl::InlinedVector<Value, 16> converted(fields_.size());  // A failure leaves the row as it was.
   for (std::size_t i = 0; i < converted.size(); ++i) {

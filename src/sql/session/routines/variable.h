@@ -69,6 +69,7 @@ class Variable {
   // Leaves it NULL.
   void declare(const VariableType& declared) {
     type_ = declared.type;
+    held_row_type_ = TypeId::kInvalid;
     catalog_ = declared.catalog;
     whole_.borrow(Value::null());
     if (has_fields()) {
@@ -84,6 +85,8 @@ class Variable {
   }
 
   const Type& type() const { return type_; }
+  // A record's is the row type of its value, if that has one.
+  Type present_type() const { return held_row_type_ != TypeId::kInvalid ? held_row_type_ : type_; }
   bool has_fields() const { return types::is_record(type_.id); }
   const ShapePtr& shape() const { return shape_; }  // Null for a record that has had no row.
   bool is_null() const { return has_fields() ? is_null_row_ : whole_.get().is_null(); }
@@ -137,6 +140,7 @@ class Variable {
   void take_anew(const catalog::CatalogPtr& catalog, absl::FunctionRef<void(Variable&)> assign);
 
   Type type_;
+  TypeId held_row_type_ = TypeId::kInvalid;
   const catalog::Catalog* catalog_ = nullptr;
   catalog::CatalogPtr kept_catalog_;
   Cell whole_;
