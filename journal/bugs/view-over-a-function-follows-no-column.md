@@ -8,4 +8,6 @@
 
 **Fix.** The same. A rename of such a field gets 0A000, where PostgreSQL follows it.
 
+The first fix also noted the fields of views' row types. That made a view which reads rows of its own type depend on itself, so those are left out.
+
 **Test.** `tests/sql/cases/schema/what_texts_depend_on.case`.

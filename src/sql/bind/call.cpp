@@ -239,7 +239,14 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
                                   (is_window_function(name) || names_aggregate(scope.binder, name));
     if (call.is_procedure || !may_be_aggregate) {
       written = bind_written_arguments(scope, call);
-      if (ExprPtr result = bind_routine_call(scope, call, *written)) {
+      ExprList passed = *written;
+      // JDBC sends a parameter of type void for each output of a function.
+      if (!call.is_procedure && std::ranges::all_of(call.argument_names, &std::string::empty)) {
+        std::erase_if(passed, [](const ExprPtr& each) {
+          return each->type.id == TypeId::kVoid && each->as<bound::Parameter>() != nullptr;
+        });
+      }
+      if (ExprPtr result = bind_routine_call(scope, call, passed)) {
         return result;
       }
     }

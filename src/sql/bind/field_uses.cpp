@@ -7,7 +7,9 @@ void record_field_uses(const Binder& binder, TypeId type, std::size_t first, std
     return;
   }
   const catalog::Table* relation = binder.catalog.find_table(types::object_of(type));
-  if (relation == nullptr || relation->is_type()) {  // A type that is in use cannot change at all.
+  // A type that is in use cannot change at all. A view's columns keep their types, and it may read
+  // rows of its own type.
+  if (relation == nullptr || relation->is_type() || !relation->view_sql.empty()) {
     return;
   }
   const std::vector<catalog::ColumnPosition> live = relation->live_columns();

@@ -60,7 +60,7 @@ auto closeness(const Overload& overload, const ExprList& args) {
 std::optional<Overload> overload_for(const Binder& binder, const Routine& routine,
                                      const ast::FunctionCall& call, const ExprList& args) {
   const std::vector<const RoutineParameter*> passed = routine.passed_parameters();
-  const std::size_t count = call.arguments.size();
+  const std::size_t count = args.size();
   const std::size_t positional = count - call.argument_names.size();
   Overload overload{.routine = &routine, .signature = {.result = TypeId::kVoid}};
   overload.gathers = !passed.empty() && passed.back()->mode == RoutineParameter::Mode::kVariadic &&
