@@ -14,7 +14,11 @@ bool read_alike(std::string_view left, std::string_view right, TypeId type, Cont
   if (info == nullptr) {
     return false;
   }
-  type = info->category == Category::kNumeric ? TypeId::kNumeric : type;
+  if (info->category == Category::kNumeric) {
+    type = TypeId::kNumeric;
+  } else if (is_array(type) && type_info(info->element).category == Category::kNumeric) {
+    type = array_of(TypeId::kNumeric);
+  }
   const Ordering* ordering = find_ordering(type);
   return ordering != nullptr &&
          ordering->compare(from_text(left, type, context), from_text(right, type, context)) == 0;

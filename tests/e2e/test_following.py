@@ -141,6 +141,8 @@ def test_the_comparison_goes_by_the_publishers_values(standalone, publisher):
                "dated": ("timestamp", "date", "2027-01-08 17:30"),
                "padded": ("text", "int", "007"),
                "wider": ("int", "numeric(9,2)", "5"),
+               "listed": ("int[]", "numeric(5,2)[]", "{5}"),
+               "fixed": ("text", "char(5)", "ab"),
                "timed": ("date", "timestamp", "2027-01-08"),
                "derived": ("int, g int GENERATED ALWAYS AS (v * 2) STORED",
                            "int, g int GENERATED ALWAYS AS (v * 3) STORED", "1"),

@@ -11,6 +11,7 @@
 #include "stream/remote_slot.h"
 #include "txn/scan.h"
 #include "types/likeness.h"
+#include "types/ordering.h"
 #include "types/row_list.h"
 
 namespace baton::sql::subscriptions {
@@ -228,7 +229,10 @@ class SubscriptionComparison {
     }
     const types::Type type = each.table->columns[each.positions[column]].type;
     const types::Value value = types::from_text(text.as_bytes(), type, context);
-    if (!types::read_alike(text.as_bytes(), types::to_text(value, type.id, context),
+    const bool is_only_padded =
+        type.id == types::TypeId::kBpchar && types::without_padding(value) == text.as_bytes();
+    if (!is_only_padded &&
+        !types::read_alike(text.as_bytes(), types::to_text(value, type.id, context),
                            types::TypeId{each.their_types[column]}, context)) {
       each.has_misfits = true;
     }
