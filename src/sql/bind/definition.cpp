@@ -206,14 +206,7 @@ std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view,
 
 std::set<catalog::Oid> relations_read_by(const catalog::Table& view,
                                          const catalog::Catalog& catalog) {
-  std::set<catalog::Oid> read;
-  for (const catalog::Dependency& use : view.view_uses) {
-    if (use.columns.empty()) {  // Only the text can tell count(*) from a mere name.
-      return record_stored_view(view, catalog).in_from;
-    }
-    read.insert(use.relation);
-  }
-  return read;
+  return record_stored_view(view, catalog).in_from;
 }
 
 std::string rename_in_view(const catalog::Table& view, const Renaming& renaming,
