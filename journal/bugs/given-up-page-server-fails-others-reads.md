@@ -9,6 +9,7 @@ had every shard.
 borrowers would never reach.
 
 **Fix.** It is marked as soon as it learns of the loss. Before that it has not caught up, and such a lender is now asked
-only if no other is left.
+last, and as a hedge only once one that has caught up has had a second. The first try never hedged to it, which stalled
+reads when no server had caught up and one was silent. An existing test of the fetcher caught that.
 
 **Test.** `test_a_page_server_with_given_up_commits_lends_nothing` in `tests/cluster/test_recover_hears_all.py`.

@@ -16,6 +16,7 @@ constexpr int kQueueThatDoubles = 32;
 constexpr int kHedgeFactor = 4;
 constexpr Duration kSoonestHedge = 3ms;
 constexpr Duration kLatestHedge = 100ms;
+constexpr Duration kLongestWaitForProven = 1s;  // Before a hedge to one that has not caught up.
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kLongestAbsence = 5s;
 constexpr Duration kLongestLoan = 60s;  // While a copy is there, but behind.
@@ -180,6 +181,9 @@ void Fetcher::flush() {
 }
 
 Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
+  const bool awaits_proven =
+      now < job.began + kLongestWaitForProven &&
+      std::ranges::any_of(job.asked, [](const Peer* peer) { return peer->report->caught_up; });
   Peer* best = nullptr;
   std::tuple<bool, bool, Duration> best_cost;
   for (const auto& peer : peers_) {
@@ -190,7 +194,7 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
     }
     // One that has yet to hear from a primary may be of another history, and then fails the read.
     const bool is_unproven = !peer->report->caught_up;
-    if (is_unproven && !job.asked.empty()) {
+    if (is_unproven && awaits_proven) {
       continue;
     }
     const auto queued = static_cast<int>(peer->unanswered.size());
