@@ -31,17 +31,19 @@ def change_setting(node, name, value):
 
 
 @known_issue("A pool's prepared statements take a node far past its memory bound")
+@pytest.mark.long
 def test_prepared_statements_are_counted(start_cluster, open_sessions):
     node = start_cluster(replicas=0, memory="64MB")
     node.psql(f"CREATE TABLE t (id int PRIMARY KEY {''.join(f', c{n} int' for n in range(20))})")
+    change_setting(node, "workers", 8)
     with contextlib.suppress(OutOfMemory):
-        for session in open_sessions(node, 100):
-            session.prepare_threshold, session.prepared_max = 0, 256
-            for n in range(250):
+        for session in open_sessions(node, 60):
+            session.prepare_threshold, session.prepared_max = 0, 500
+            for n in range(500):
                 session.execute(f"""
                     SELECT a.c1, sum(c.c2) AS total_{n} FROM t a JOIN t b ON b.id = a.c3
                     JOIN t c ON c.id = b.c4 WHERE a.id = %s GROUP BY 1 ORDER BY 2 LIMIT 9""", [1])
-    assert_within_bound(node, 64, 100)
+    assert_within_bound(node, 64, 60)
 
 
 @known_issue("Savepoints and their settings take a node past its memory bound")
