@@ -226,4 +226,9 @@ std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter,
   return *number;
 }
 
+std::string stored_counter(const txn::Transaction& transaction, CounterId id) {
+  std::string stored;
+  return transaction.read_counter(key_of(id), stored) ? stored : "";
+}
+
 }  // namespace baton::catalog

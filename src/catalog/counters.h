@@ -75,6 +75,9 @@ class Counters {
 // The counter's row goes once this commits and no snapshot can reach it.
 void drop_counter(txn::Transaction& transaction, CounterId id);
 
+// Its row as this node's pages have it now, or nothing.
+std::string stored_counter(const txn::Transaction& transaction, CounterId id);
+
 // The next of 1, 2, 3... It takes `count` of them in a row.
 std::uint64_t next_row_number(txn::Transaction& transaction, Counter& counter,
                               std::uint64_t count = 1);

@@ -27,10 +27,13 @@ struct CheckStep {
 // A step looks its table up again, so one that has been dropped meanwhile is skipped.
 std::vector<CheckStep> steps_for_tables(Connection& node) {
   std::vector<CheckStep> steps;
-  for (const Row& table : node.query("SELECT oid, oid::regclass FROM pg_class WHERE relkind IN "
-                                     "('r', 'm') AND oid >= 16384")) {
+  for (const Row& table :
+       node.query("SELECT oid, oid::pg_catalog.regclass FROM pg_catalog.pg_class WHERE relkind IN "
+                  "('r', 'm') AND oid >= 16384")) {
     steps.push_back({"table " + table[1],
-                     "SELECT unnest(baton_check(oid)) FROM pg_class WHERE oid = " + table[0]});
+                     "SELECT pg_catalog.unnest(pg_catalog.baton_check(oid)) FROM "
+                     "pg_catalog.pg_class WHERE oid = " +
+                         table[0]});
   }
   return steps;
 }
@@ -39,14 +42,16 @@ std::vector<CheckStep> steps_for_tables(Connection& node) {
 std::vector<CheckStep> steps_for_disk(std::size_t jobs) {
   std::vector<CheckStep> steps(jobs);
   for (std::size_t part = 0; part < jobs; ++part) {
-    steps[part] = {"disk",
-                   fmt::format("SELECT unnest(baton_check_pages({}, {}, true))", part, jobs)};
+    steps[part] = {
+        "disk", fmt::format("SELECT pg_catalog.unnest(pg_catalog.baton_check_pages({}, {}, true))",
+                            part, jobs)};
   }
   return steps;
 }
 
 void show_progress(const CheckOptions& options, const Address& address) try {
   Connection watcher(options.conninfo, address, kConnectLimit);
+  watcher.query(kOnlyBuiltIns);
   for (const Row& row : watcher.query(R"(
       SELECT concat_ws(' of ', phase, relid), floor(100 * sum(done) / sum(total)),
              make_interval(secs => max(seconds_left))
@@ -64,6 +69,8 @@ bool check_node(const CheckOptions& options, const CheckedNode& node) {
   const auto session = [&](std::size_t worker) -> Connection& {
     if (!sessions[worker]) {
       sessions[worker] = node.connect(options.conninfo);
+      // An index's function may need the usual path, so the steps name each schema instead.
+      sessions[worker]->query("RESET search_path");
     }
     return *sessions[worker];
   };
@@ -73,7 +80,8 @@ bool check_node(const CheckOptions& options, const CheckedNode& node) {
     ++findings;
   };
   try {
-    const std::vector<CheckStep> catalog = {{"catalog", "SELECT unnest(baton_check())"}};
+    const std::vector<CheckStep> catalog = {
+        {"catalog", "SELECT pg_catalog.unnest(pg_catalog.baton_check())"}};
     const std::vector<CheckStep> tables = steps_for_tables(session(0));
     const auto take_step = [&](std::size_t worker, const CheckStep& step) {
       try {
@@ -113,10 +121,10 @@ bool check_node(const CheckOptions& options, const CheckedNode& node) {
 
 void check(const CheckOptions& options) {
   Connection first(options.conninfo);
+  first.query(kOnlyBuiltIns);
   std::vector<CheckedNode> nodes;
-  for (const Row& node :
-       first.query("SELECT host, port, role FROM baton_nodes WHERE role <> 'pages'")) {
-    nodes.push_back({.address = {node[0], node[1]}, .votes = node[2] != "replica"});
+  for (const Row& node : first.query("SELECT host, port FROM baton_nodes WHERE role <> 'pages'")) {
+    nodes.push_back({.address = {node[0], node[1]}});
   }
   if (!options.discover || nodes.size() < 2) {
     nodes = {{.address = first.address()}};

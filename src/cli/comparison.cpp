@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
+#include <set>
+#include <utility>
 
 #include "base/parallel.h"
 
@@ -26,7 +29,7 @@ class Comparison {
     for (Party& party : parties_) {
       ask(party, [&](Party& asked) {
         for (const Row& table : asked.session->query(
-                 "SELECT oid, oid::regclass FROM pg_class "
+                 "SELECT oid, regexp_replace(oid::regclass::text, '^public[.]', '') FROM pg_class "
                  "WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND oid >= 16384")) {
           tables.emplace(table[0], table[1]);
         }
@@ -35,11 +38,23 @@ class Comparison {
     for (const auto& [oid, name] : tables) {
       compare("table " + name, "SELECT baton_digest(oid) FROM pg_class WHERE oid = " + oid);
     }
+    compare_sequences();
   }
 
   void judge() {
-    const auto can_testify = [](const Party& party) {
-      return party.session && party.node->votes && party.node->is_sound;
+    // The voters may have changed meanwhile. If two of them went, the cluster would stay shut.
+    std::set<std::string> voteless;
+    for (Party& party : parties_) {
+      ask(party, [&](Party& asked) {
+        for (const Row& node :
+             asked.session->query("SELECT host, port FROM baton_nodes WHERE role = 'replica'")) {
+          voteless.insert(Address{node[0], node[1]}.text());
+        }
+      });
+    }
+    const auto can_testify = [&](const Party& party) {
+      return party.session && !voteless.contains(party.node->address.text()) &&
+             party.node->is_sound;
     };
     const auto model = std::ranges::find_if(parties_, [&](const Party& one) {
       return can_testify(one) && std::ranges::any_of(parties_, [&](const Party& other) {
@@ -61,7 +76,9 @@ class Comparison {
     CheckedNode* node;
     std::optional<Connection> session;  // Until it fails.
     std::string answer;
-    std::map<std::string, std::string> disputed;  // Its answers by query, where any differed.
+    std::map<std::string, std::string>
+        sequences;  // Digests by name, of those that stay as they are.
+    std::map<std::string, std::string> disputed;  // Its answers by subject, where any differed.
   };
 
   static bool differ(const Party& party, const Party& from_complete) {
@@ -101,6 +118,67 @@ class Comparison {
       party.answer = digest_by(*party.session, sql);
     });
     ask_each([](Party& party) { party.session->query("ROLLBACK"); });
+    weigh_answers(subject);
+  }
+
+  // No snapshot covers a sequence. So the replicas are asked between two readings of the primary,
+  // and one counts only if it stays the same throughout. One that is in use is written anew anyway.
+  void compare_sequences() {
+    constexpr int kRounds = 8;
+    for (int round = 0; round < kRounds; ++round) {
+      if (!level_replicas()) {
+        return;
+      }
+      ask_each([&](Party& party) {
+        const auto before = std::exchange(party.sequences, {});
+        for (const Row& row :
+             party.session->query("SELECT oid::regclass, baton_digest(oid) FROM pg_class "
+                                  "WHERE relkind = 'S' AND relpersistence <> 't'")) {
+          if (round == 0 || (before.contains(row[0]) && before.at(row[0]) == row[1])) {
+            party.sequences[row[0]] = row[1];
+          }
+        }
+      });
+    }
+    const auto any = std::ranges::find_if(
+        parties_, [](const Party& party) { return party.session.has_value(); });
+    if (any == parties_.end()) {
+      return;
+    }
+    for (const std::string& name : std::views::keys(any->sequences)) {
+      bool has_stayed = true;
+      for (Party& party : parties_) {
+        const bool has_it = party.sequences.contains(name);
+        has_stayed &= has_it || !party.session;
+        party.answer = has_it ? party.sequences.at(name) : "";
+      }
+      if (has_stayed) {
+        weigh_answers("sequence " + name);
+      }
+    }
+  }
+
+  // Returns false if no primary takes part.
+  bool level_replicas() {
+    ask_each([](Party& party) {
+      party.answer = party.session->query_row(
+          "SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_lsn() END")[0];
+    });
+    const auto primary = std::ranges::find_if(
+        parties_, [](const Party& party) { return party.session && !party.answer.empty(); });
+    if (primary == parties_.end()) {
+      return false;
+    }
+    ask_each([&](Party& party) {
+      if (party.answer.empty()) {
+        party.session->query(
+            fmt::format("WAIT FOR LSN {} WITH (TIMEOUT '60s')", quote_literal(primary->answer)));
+      }
+    });
+    return true;
+  }
+
+  void weigh_answers(const std::string& subject) {
     std::map<std::string, std::string> camps;
     for (const Party& party : parties_) {
       if (party.session) {
@@ -116,7 +194,7 @@ class Comparison {
     }
     for (Party& party : parties_) {
       if (party.session) {
-        party.disputed[sql] = party.answer;
+        party.disputed[subject] = party.answer;
       }
     }
   }
@@ -157,6 +235,7 @@ class Comparison {
 Connection CheckedNode::connect(const std::string& conninfo) const {
   Connection session(conninfo, address, std::chrono::seconds(10));
   session.set_patience(std::chrono::days(7));
+  session.query(kOnlyBuiltIns);
   return session;
 }
 

@@ -12,12 +12,14 @@
 
 namespace baton::cli {
 
+// So that no user's function is taken for a built-in one, and run as the superuser.
+inline constexpr const char* kOnlyBuiltIns = "SET search_path = ''";
+
 struct CheckedNode {
-  // For steps that say nothing until they have finished.
+  // For steps that say nothing until they have finished. It has run kOnlyBuiltIns.
   Connection connect(const std::string& conninfo) const;
 
   Address address;
-  bool votes = false;
   bool is_sound = false;
 };
 

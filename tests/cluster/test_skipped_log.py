@@ -3,13 +3,14 @@
 import ctypes
 import shutil
 import struct
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from etcd_faults import says
-from harness import RANDOM_TEXT, wait_until
+from harness import RANDOM_TEXT, paused, wait_until
 from lost_disks import make_durable_everywhere, start
 from payers import Payers
 
@@ -110,6 +111,7 @@ def test_a_disowned_folder_neither_answers_nor_votes(node2_has_skipped):
 def test_sound_nodes_never_differ_under_writes_and_schema_changes(start_cluster, baton):
     cluster, done = start_cluster(replicas=3, memory="32MB"), threading.Event()
     cluster.load_night(20_000)
+    cluster.psql("CREATE SEQUENCE busy")
 
     def churn():
         while not done.is_set():
@@ -117,6 +119,7 @@ def test_sound_nodes_never_differ_under_writes_and_schema_changes(start_cluster,
                 CREATE UNLOGGED TABLE notes (id serial PRIMARY KEY, body text);
                 INSERT INTO notes (body) SELECT string_agg({RANDOM_TEXT}, '')
                   FROM generate_series(1, 200) n GROUP BY n % 10;
+                SELECT setval('busy', nextval('busy') + 1000);
                 BEGIN; DELETE FROM notes; ROLLBACK;
                 UPDATE notes SET body = body || id; ANALYZE notes;
                 ALTER TABLE notes ALTER id TYPE bigint; TRUNCATE notes; DROP TABLE notes""", 0)
@@ -129,3 +132,34 @@ def test_sound_nodes_never_differ_under_writes_and_schema_changes(start_cluster,
             done.set()
         churning.result()
     assert [each.stdout + each.stderr for each in checks if each.returncode != 0] == []
+
+
+def test_a_node_whose_sequence_alone_is_behind_is_outvoted(cluster, baton):
+    cluster.psql("CREATE SEQUENCE invoices; SELECT nextval('invoices')")
+    skip(cluster, 2, "SELECT max(nextval('invoices')) FROM generate_series(1, 100000)")
+    found = baton("check", env=cluster.environment())
+    assert "sequence public.invoices: the nodes differ" in found.stdout
+    wait_until(lambda: cluster.status()[2]["serving"] and cluster.switch_over(2), "node2 leads")
+    assert cluster.rows("SELECT nextval('invoices') > 100001", 2) == [(True,)]
+
+
+def test_a_check_leaves_two_voters_their_data(start_cluster):
+    cluster = start_cluster(replicas=3)
+    cluster.psql("".join(f"CREATE TABLE t{n} AS SELECT 0 AS n;" for n in range(100)))
+    skip(cluster, 2, "UPDATE t2 SET n = 1")
+    skip(cluster, 3, "UPDATE t3 SET n = 1")
+    wait_until(lambda: cluster.switch_over(2), "node2 is the primary")
+    cluster.wait_until_all_serve()
+
+    watcher = cluster.connect(2)
+    check = subprocess.Popen([cluster.program, "check"], env=cluster.environment(2))
+    cluster.restarted.append(check)
+    wait_until(lambda: watcher.execute(
+        "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT baton_digest%'").fetchone(),
+        "the nodes are being compared")
+    # A real check takes hours. Meanwhile a sound voter stalls for 10 s.
+    with paused(check.pid), paused(cluster.status()[1]["pid"]):
+        wait_until(lambda: 3 in cluster.with_role("sync"), "node3 has its vote")
+    assert check.wait() == 1
+    assert not any("rows differ" in log.read_text() for log in cluster.folder.glob("node*.log"))
+    cluster.wait_until_all_serve()

@@ -106,7 +106,7 @@ std::optional<Tip> Following::find_given_up(const KnownPast& own, const log::His
   }
   const KnownPast held = own.on_disk();
   const bool is_given_up =
-      held.was_given_up_by(primarys) || folder_.disowned() ||
+      held.was_given_up_by(primarys) || (own.is_shut() && folder_.disowned()) ||
       (differs && !primarys.losses.empty() && primarys.losses.back().epoch > held.tip().epoch);
   return is_given_up ? std::optional(held.tip()) : std::nullopt;
 }

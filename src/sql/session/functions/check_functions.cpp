@@ -1,5 +1,8 @@
 #include "sql/session/functions/check_functions.h"
 
+#include <xxhash.h>
+
+#include "catalog/counters.h"
 #include "sql/check/page_check.h"
 #include "sql/check/table_check.h"
 #include "sql/exec/row_expression.h"
@@ -70,9 +73,21 @@ Value check_pages(const Call& call, std::int32_t part, std::int32_t parts, bool 
   });
 }
 
+// No snapshot covers it. What a primary says is saved by then, so that replicas can wait for it.
+std::int64_t digest_sequence(Environment& env, const catalog::Sequence& sequence) {
+  const std::string stored = catalog::stored_counter(env.transaction, sequence.counter);
+  if (txn::Store& store = env.engine.store; store.is_primary()) {
+    store.wait_published(store.log().appended(), kNever);
+  }
+  return static_cast<std::int64_t>(XXH3_64bits(stored.data(), stored.size()));
+}
+
 std::int64_t digest_relation(const Call& call, types::Oid oid) {
   const txn::View& view = begin_check(env_of(call));
   const catalog::Table* table = env_of(call).statement_catalog().find_table(oid);
+  if (table != nullptr && table->kind == catalog::TableKind::kSequence) {
+    return digest_sequence(env_of(call), table->sequence);
+  }
   if (table == nullptr || table->tree == TreeId{}) {
     throw SqlError(sqlstate::kWrongObjectType, "the relation with OID {} stores no rows", oid);
   }
