@@ -127,6 +127,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [temporary-tables](temporary-tables.md) | Each session has copy-on-write trees of its own, with no log |
 | [incremental-catalog](incremental-catalog.md) | Catalogs share what they have in common, and notes say what changed |
 | [rehearsed-dumps](rehearsed-dumps.md) | A dump of PostgreSQL runs its definitions on an empty node, to name what a restore would refuse |
+| [restore-stages](restore-stages.md) | A restore makes every object first, closed to others, and runs users' functions and gives grants last |
 | [restoring](restoring.md) | A dump stops unless all that it leaves out is named, and a restore records each step so that it can carry on |
 | [point-in-time](point-in-time.md) | A slot keeps the log for the archive |
 | [subscriptions](subscriptions.md) | A subscription is a session in the primary, which applies many transactions as one |

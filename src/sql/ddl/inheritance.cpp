@@ -48,7 +48,7 @@ void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& t
     if (syntax.indexes.empty()) {
       add_constraint(edit, table, syntax.table.constraints.front());
     } else {
-      Index index = *plan_index(edit, table, syntax.indexes.front());
+      Index index = plan_index(edit, table, syntax.indexes.front()).value();
       build_index(edit, table, index);
       table.indexes.push_back(std::move(index));
     }
