@@ -57,14 +57,17 @@ bool UnfinishedIndex::is_stale(const txn::Entry& entry) {
   if (!newest.read(table_.tree, row_key, stored)) {
     return true;
   }
-  Arena arena;
-  std::vector<types::Value> row(table_.columns.size());
-  RowReader(table_, index.uses).read_row({row_key, stored}, newest, arena, row);
-  std::string buffer;
-  bool is_right = false;
-  entries_.for_each_entry(row, row_key, arena, buffer,
-                          [&](const txn::Entry& right) { is_right |= right.key == entry.key; });
-  return !is_right;
+  if (!judged_ || judged_->key != row_key || judged_->stored != stored) {
+    Arena arena;
+    std::vector<types::Value> row(table_.columns.size());
+    RowReader(table_, index.uses).read_row({row_key, stored}, newest, arena, row);
+    std::string buffer;
+    absl::flat_hash_set<std::string> keys;
+    entries_.for_each_entry(row, row_key, arena, buffer,
+                            [&](const txn::Entry& right) { keys.insert(std::string(right.key)); });
+    judged_ = JudgedRow{std::string(row_key), std::move(stored), std::move(keys)};
+  }
+  return !judged_->entry_keys.contains(std::string(entry.key));
 }
 
 void UnfinishedIndex::erase(std::string_view key) {

@@ -5,6 +5,9 @@
 // about to make it right again has yet to put it, and will wait for that lock.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
 #include <string>
 
 #include "catalog/index_entries.h"
@@ -33,6 +36,13 @@ class UnfinishedIndex {
   const TreeId tree_;
   const txn::View view_;
   std::string found_;
+  // The last row that an entry was judged by. It may have thousands more.
+  struct JudgedRow {
+    std::string key;
+    std::string stored;
+    absl::flat_hash_set<std::string> entry_keys;
+  };
+  std::optional<JudgedRow> judged_;
 };
 
 }  // namespace baton::catalog

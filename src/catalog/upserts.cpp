@@ -29,10 +29,16 @@ bool insert_in_turn(const WriteContext& context, const Table& table, const Index
     return *inserted;
   }
   if (arbiter.is_primary() || !indexed_row.empty()) {
-    std::string unused;
-    transaction.lock(context.view, table.tree, arbiter.is_primary() ? entry.key : indexed_row,
-                     lock_to_assign(table, assigned), txn::WaitPolicy::kWait, txn::Basis::kNewest,
-                     unused);
+    const txn::Savepoint unlocked = transaction.savepoint();
+    std::string found;
+    const txn::Outcome outcome = transaction.lock(
+        context.view, table.tree, arbiter.is_primary() ? entry.key : indexed_row,
+        lock_to_assign(table, assigned), txn::WaitPolicy::kWait, txn::Basis::kNewest, found);
+    // The writer may have left its row without this key.
+    if (outcome == txn::Outcome::kDone && !arbiter.is_primary() &&
+        !(transaction.newest_view().read(arbiter.tree, entry.key, found) && found == indexed_row)) {
+      transaction.rollback_to(unlocked);
+    }
   }
   return insert();
 }

@@ -8,6 +8,7 @@
 #include "base/cpu.h"
 #include "base/ids.h"
 #include "runtime/heap.h"
+#include "runtime/interrupts.h"
 #include "runtime/task.h"
 
 namespace baton::pgwire {
@@ -154,7 +155,9 @@ void Conversation::serve() {
     } else {
       // The rest of a failed COPY, or a lone Flush, leaves the session with nothing under way.
       const bool is_idle = channel_.is_flushed() && !skipping_to_sync_;
+      session_.resume_idle_timeout();
       as_idle_time([&] { while_listening(is_idle ? session_.notifications() : nullptr, read); });
+      session_.stop_idle_timeout();
     }
     if (message->type == 'X') {
       return;
@@ -329,6 +332,9 @@ void Conversation::look_ahead() {
       step();
     } catch (const SqlError& error) {  // The message that causes it will report it in its turn.
       spdlog::trace("looking ahead stopped: {}", error.message);
+      if (runtime::is_interrupt(error)) {
+        runtime::Task::current().interrupt(error);  // For the first statement.
+      }
     }
   };
   ignoring_errors([this] {

@@ -67,7 +67,11 @@ bool AdmissionQueue::try_pass(Fiber& fiber, Deadline now) {
 void AdmissionQueue::wait(Fiber& fiber, Deadline now) {
   Waiter waiter{.fiber = fiber,
                 .kind = fiber.kind(),
-                .rank = std::max(fiber.admitted_at, now - kLongestHeadStart)};
+                .rank = std::max(fiber.admitted_at, now - kLongestHeadStart),
+                .arrived = now};
+  if (waiter.rank != fiber.admitted_at) {
+    quiet_ones_of(waiter.kind).push_back(waiter);
+  }
   line_of(waiter.kind).insert(waiter);
   by_arrival_.push_back(waiter);
   const absl::Cleanup leaves = [&] { remove(waiter); };
@@ -82,7 +86,20 @@ void AdmissionQueue::remove(Waiter& waiter) {
   if (std::exchange(waiter.is_waiting, false)) {
     line_of(waiter.kind).erase(Line::s_iterator_to(waiter));
     by_arrival_.erase(by_arrival_.iterator_to(waiter));
+    if (static_cast<QuietHook&>(waiter).is_linked()) {
+      quiet_ones_of(waiter.kind).erase(QuietOnes::s_iterator_to(waiter));
+    }
   }
+}
+
+// A head start passes nobody who has waited for longer than it is. In so slow a line, the last of
+// the new and quiet sessions to come gets a share of the turns.
+AdmissionQueue::Waiter& AdmissionQueue::choose(Work kind, Deadline now) {
+  constexpr std::uint64_t kOneTurnIn = 3;  // Odd, since the two lines may alternate.
+  Waiter& first = *line_of(kind).begin();
+  QuietOnes& quiet = quiet_ones_of(kind);
+  const bool is_late = first.arrived < now - kLongestHeadStart;
+  return is_late && !quiet.empty() && late_turns_++ % kOneTurnIn == 0 ? quiet.back() : first;
 }
 
 void AdmissionQueue::admit(Waiter& waiter, Deadline now) {
@@ -100,9 +117,8 @@ void AdmissionQueue::let_in(Deadline now) {
   trials_ = 0;
   const bool is_overdue = ++steps_ % kMostStepsUnserved == 0;
   for (const Work kind : {Work::kFresh, Work::kMiddle}) {
-    if (Line& line = line_of(kind);
-        !line.empty() && (is_overdue || ready_.count(kind) < kMostReady)) {
-      admit(*line.begin(), now);
+    if (!line_of(kind).empty() && (is_overdue || ready_.count(kind) < kMostReady)) {
+      admit(choose(kind, now), now);
     }
   }
 }

@@ -60,17 +60,22 @@ class AdmissionQueue {
   void let_in(Deadline now);
 
  private:
-  struct Waiter : boost::intrusive::list_base_hook<>, boost::intrusive::set_base_hook<> {
+  using QuietHook = boost::intrusive::list_base_hook<boost::intrusive::tag<struct QuietTag>>;
+  struct Waiter : boost::intrusive::list_base_hook<>, boost::intrusive::set_base_hook<>, QuietHook {
     Fiber& fiber;
     Work kind;
     Deadline rank;
+    Deadline arrived;
     bool is_waiting = true;
 
     bool operator<(const Waiter& other) const { return rank < other.rank; }
   };
   using Line = boost::intrusive::multiset<Waiter>;
+  using QuietOnes = boost::intrusive::list<Waiter, boost::intrusive::base_hook<QuietHook>>;
 
   Line& line_of(Work kind) { return lines_[kind == Work::kFresh ? 0 : 1]; }
+  QuietOnes& quiet_ones_of(Work kind) { return quiet_ones_[kind == Work::kFresh ? 0 : 1]; }
+  Waiter& choose(Work kind, Deadline now);
   bool is_used_up() const;
   void remove(Waiter& waiter);
   void admit(Waiter& waiter, Deadline now);
@@ -79,6 +84,8 @@ class AdmissionQueue {
   const RunQueue& ready_;
   std::array<Line, 2> lines_;  // A cheap request does not wait behind a costly session's.
   boost::intrusive::list<Waiter> by_arrival_;
+  std::array<QuietOnes, 2> quiet_ones_;  // Each line's new and quiet sessions, by arrival.
+  std::uint64_t late_turns_ = 0;
   int reading_ = 0;
   std::int64_t held_bytes_ = 0;
   std::uint64_t steps_ = 0;

@@ -70,6 +70,7 @@ class Fiber final : public Task,
   Duration keeps_place_until{};   // A value of `worked`.
   bool waited_for_batch = false;  // In its present request.
   bool is_unhurried = false;
+  int uncancellable = 0;  // Counts its Uncancellables.
   bool holds_locks = false;
   Deadline timer = kNever;
   Deadline admitted_at{};      // Its last request.

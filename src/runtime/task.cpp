@@ -13,6 +13,7 @@
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
 #include "runtime/heap.h"
+#include "runtime/interrupts.h"
 #include "runtime/lock_holders.h"
 #include "runtime/worker.h"
 
@@ -93,7 +94,8 @@ bool Task::defers_interrupts() const {
 }
 
 void Task::throw_if_interrupted() {
-  const bool defers = defers_interrupts();
+  const Fiber* fiber = Fiber::running();
+  const bool defers = defers_interrupts() || (fiber != nullptr && fiber->uncancellable > 0);
   if (interrupted_.load(std::memory_order_acquire)) {
     std::unique_lock lock(interrupt_lock_);
     if (defers && !interrupt_->ends_session) {
@@ -197,6 +199,18 @@ Unhurried::Unhurried(bool applies) {
 Unhurried::~Unhurried() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->is_unhurried = false;
+  }
+}
+
+Uncancellable::Uncancellable() {
+  if (Fiber* fiber = Fiber::running()) {
+    ++fiber->uncancellable;
+  }
+}
+
+Uncancellable::~Uncancellable() {
+  if (Fiber* fiber = Fiber::running()) {
+    --fiber->uncancellable;
   }
 }
 

@@ -27,6 +27,32 @@ constexpr std::uint32_t kGrantsBetweenNotices = 8;
 
 enum class Blockers : bool { kHolders, kHoldersAndQueue };
 
+// Whether a waiter in the mode `ahead` itself waits for all that one behind it would.
+bool stands_for_farther(LockMode ahead, LockMode behind) {
+  return barred_by(ahead).includes(barred_by(behind));
+}
+
+// What Lock::for_each_blocker finds in the queue, for all its waiters in one pass from the head.
+class WaitersAhead {
+ public:
+  auto of(LockMode mode) const { return by_mode_[raw(mode)] | std::views::reverse; }
+
+  void add(const Locker& waiter) {
+    for (std::size_t each = 0; each < by_mode_.size(); ++each) {
+      const auto mode = static_cast<LockMode>(each);
+      if (!waiter.standing_aside && conflict(waiter.awaited_mode, mode)) {
+        if (stands_for_farther(waiter.awaited_mode, mode)) {
+          by_mode_[each].clear();
+        }
+        by_mode_[each].push_back(&waiter);
+      }
+    }
+  }
+
+ private:
+  std::array<std::vector<const Locker*>, kBarredModes.size()> by_mode_;
+};
+
 }  // namespace
 
 // Guarded by its shard's lock.
@@ -130,6 +156,23 @@ struct Lock {
     }
   }
 
+  // Needs every shard's lock. Whether its holders' waits lead back to it, as they do if one of its
+  // waiters is in a cycle. This walks no queue.
+  bool leads_to_itself() const {
+    absl::flat_hash_set<const Lock*> reached;
+    for (std::vector<const Lock*> pending{this}; !pending.empty();) {
+      const Lock& lock = *pending.back();
+      pending.pop_back();
+      for (const Holder& holder : lock.holders) {
+        if (const Lock* next = holder.locker->awaited;
+            next != nullptr && reached.insert(next).second) {
+          pending.push_back(next);
+        }
+      }
+    }
+    return reached.contains(this);
+  }
+
   // Calls `visit` with those that `waiter` waits for. Nearer waiters stand for farther ones.
   template <typename Visit>
   void for_each_blocker(const Locker& waiter, Blockers which, const Visit& visit) const {
@@ -146,7 +189,7 @@ struct Lock {
       --ahead;
       if (!ahead->standing_aside && conflict(ahead->awaited_mode, mode)) {
         visit(*ahead);
-        if (barred_by(ahead->awaited_mode).includes(barred_by(mode))) {
+        if (stands_for_farther(ahead->awaited_mode, mode)) {
           return;
         }
       }
@@ -429,10 +472,11 @@ bool LockTable::is_in_the_way(const Locker& holder) {
 bool LockTable::waits_only_for_runners(const Locker& locker, const Grant& grant) {
   const Lock& lock = *grant.lock;
   const std::scoped_lock guard(lock.shard.lock);
-  return lock.is_held_against(locker, grant.mode) &&
-         std::ranges::none_of(lock.holders, [&](const Lock::Holder& holder) {
-           return holder.locker != &locker && holder.locker->awaited != nullptr;
-         });
+  // One that waits only for its place may be behind one that waits for what it holds already.
+  const bool waits_for_place = !lock.is_held_against(locker, grant.mode);
+  return std::ranges::none_of(lock.holders, [&](const Lock::Holder& holder) {
+    return holder.locker == &locker ? waits_for_place : holder.locker->awaited != nullptr;
+  });
 }
 
 // Withdraws the request if it returns true, before anyone else in the cycle can check.
@@ -453,6 +497,9 @@ bool LockTable::is_deadlocked(Locker& locker) {
     return false;
   }
   Lock& lock = *locker.awaited;
+  if (!lock.leads_to_itself()) {
+    return false;
+  }
   const Blockers which = lock.is_held_against(locker, locker.awaited_mode)
                              ? Blockers::kHolders
                              : Blockers::kHoldersAndQueue;
@@ -487,6 +534,7 @@ std::vector<LockWait> LockTable::list_waits() {
   for (Shard& shard : shards_) {
     const std::scoped_lock guard(shard.lock);
     for (const auto& [name, lock] : shard.locks) {
+      WaitersAhead ahead;
       for (const Locker& waiter : lock->waiters) {
         LockWait wait{&waiter, lock->tree, lock->key, waiter.awaited_mode};
         for (const Lock::Holder& holder : lock->holders) {
@@ -494,11 +542,18 @@ std::vector<LockWait> LockTable::list_waits() {
             wait.holders.emplace_back(holder.locker, holder.mode);
           }
         }
-        lock->for_each_blocker(waiter, Blockers::kHoldersAndQueue, [&](const Locker& other) {
-          if (std::ranges::count(wait.blockers, &other) == 0) {  // It may have several holds.
+        absl::flat_hash_set<const Locker*> listed;  // One may have several holds.
+        listed.reserve(wait.holders.size());
+        const auto list = [&](const Locker& other) {
+          if (listed.insert(&other).second) {
             wait.blockers.push_back(&other);
           }
-        });
+        };
+        lock->for_each_blocker(waiter, Blockers::kHolders, list);
+        for (const Locker* other : ahead.of(wait.mode)) {
+          list(*other);
+        }
+        ahead.add(waiter);
         waits.push_back(std::move(wait));
       }
     }

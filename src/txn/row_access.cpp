@@ -170,20 +170,36 @@ Outcome RowAccess::acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis ba
     }
     schedule_point("row.before_wait");
     core_.locks.wait(locker, grant,
-                     {patience && !had_turn_ ? patience->timeout() : transaction_.lock_deadline()});
+                     {patience ? patience->timeout() : transaction_.lock_deadline()});
     transaction_.hold_row_lock(grant);
     had_turn_ = true;
   }
 }
 
+void await_release(LockTable& locks, Locker& locker, const LockName& name, Deadline deadline) {
+  Grant grant;
+  if (locks.request(locker, {name, LockMode::kShare}, grant) == LockTable::Result::kQueued) {
+    schedule_point("row.before_wait");
+    locks.wait(locker, grant, {deadline});
+  }
+  runtime::WakeBatch wakes;
+  locks.release(locker, grant, wakes);
+}
+
 // This is no wait for the row's lock, so those who hold or want only that are not in the way.
 void RowAccess::outwait_writers(std::size_t value_bytes) {
+  TxnId awaited{};
+  Deadline deadline = kNever;
   while (has_open_writer()) {
     const LockName stamp{row_.tree, row_.key, entry_->stamp().writer};
     const bool is_open = core_.participants.enter_row_lock(stamp.writer, stamp, LockMode::kUpdate);
     entry_.reset();
     if (is_open) {
-      transaction_.await_writer(stamp);
+      // Each of a writer's rollbacks to a savepoint wakes us, and gives us no more time.
+      if (std::exchange(awaited, stamp.writer) != stamp.writer) {
+        deadline = transaction_.lock_deadline();
+      }
+      await_release(core_.locks, transaction_.self_.locker, stamp, deadline);
     }
     latch(value_bytes);
   }

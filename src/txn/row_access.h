@@ -86,4 +86,7 @@ class RowAccess {
   std::optional<tree::LatchedEntry> entry_;
 };
 
+// Waits until a writer's lock is free, and keeps nothing of it.
+void await_release(LockTable& locks, Locker& locker, const LockName& name, Deadline deadline);
+
 }  // namespace baton::txn

@@ -5,10 +5,12 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "runtime/interrupts.h"
 #include "runtime/lock_holders.h"
 #include "txn/core.h"
 #include "txn/orphans.h"
 #include "txn/private_trees.h"
+#include "txn/row_access.h"
 #include "txn/token.h"
 #include "txn/write_room.h"
 
@@ -357,14 +359,7 @@ bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy pol
 }
 
 void Transaction::await_writer(const LockName& name) {
-  Grant grant;
-  if (core_.locks.request(self_.locker, {name, LockMode::kShare}, grant) ==
-      LockTable::Result::kQueued) {
-    schedule_point("row.before_wait");
-    core_.locks.wait(self_.locker, grant, {lock_deadline()});
-  }
-  runtime::WakeBatch wakes;
-  core_.locks.release(self_.locker, grant, wakes);
+  await_release(core_.locks, self_.locker, name, lock_deadline());
 }
 
 void Transaction::await_oldest_writer(TxnId last) {
@@ -424,6 +419,7 @@ bool Transaction::undo_after(const UndoList::Mark& kept, Undo undo) {
 }
 
 void Transaction::rollback_to(const Savepoint& savepoint) {
+  const runtime::Uncancellable whole;  // An undo that stops half way dooms the transaction.
   if (private_) {
     private_->rollback_to(savepoint.private_state);
   }

@@ -138,5 +138,42 @@ TEST_F(Admission, ANewSessionPassesACrowdOfBusyOnes) {
   EXPECT_LT(served_before_newcomer, kCrowd / 10);
 }
 
+TEST_F(Admission, ANewSessionPassesACrowdThatHasWaitedLong) {
+  constexpr std::uint64_t kCrowd = 2000;
+  Watermark reading;
+  Watermark queued;
+  std::uint64_t served = 0;
+  std::uint64_t served_meanwhile = kCrowd;
+  {
+    Scheduler scheduler(1);
+    for (int read = 0; read < AdmissionQueue::kMostReading; ++read) {
+      scheduler.spawn([&] {
+        begin_request();
+        reading.advance(reading.value() + 1);
+        const Waiting waiting(kReading);
+        pass(queued, kCrowd + 1);
+      });
+    }
+    for (std::uint64_t session = 0; session < kCrowd; ++session) {
+      scheduler.spawn([&] {
+        pass(reading, AdmissionQueue::kMostReading);
+        queued.advance(queued.value() + 1);
+        Fiber& fiber = *Fiber::running();
+        fiber.worker().admission_queue().wait(fiber, Clock::now() - std::chrono::seconds(30));
+        ++served;
+      });
+    }
+    scheduler.spawn([&] {
+      pass(queued, kCrowd);
+      queued.advance(kCrowd + 1);
+      const std::uint64_t before = served;
+      await_admission();
+      served_meanwhile = served - before;
+    });
+  }
+  EXPECT_EQ(served, kCrowd);
+  EXPECT_LT(served_meanwhile, kCrowd / 10);
+}
+
 }  // namespace
 }  // namespace baton::runtime

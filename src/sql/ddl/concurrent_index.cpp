@@ -18,6 +18,7 @@ namespace {
 
 // Writers may wait for a whole batch, so it is kept to about a millisecond.
 constexpr std::size_t kBatchRows = 256;
+constexpr std::size_t kBatchEntries = 2 * kBatchRows;
 constexpr Duration kWithdrawalPause = std::chrono::milliseconds(100);
 
 SqlError dropped_meanwhile() {
@@ -116,7 +117,8 @@ void make_repairs(Edit& edit, const catalog::Catalog& catalog, catalog::Relation
   std::string stored;
   std::string buffer;
   Arena arena;
-  for (auto policy = txn::WaitPolicy::kWait; !batch.empty();
+  std::size_t entries_done = 0;
+  for (auto policy = txn::WaitPolicy::kWait; !batch.empty() && entries_done < kBatchEntries;
        policy = txn::WaitPolicy::kSkipLocked) {
     const Repair& repair = batch.front();
     const txn::Outcome outcome =
@@ -125,6 +127,7 @@ void make_repairs(Edit& edit, const catalog::Catalog& catalog, catalog::Relation
     if (outcome == txn::Outcome::kBusy) {
       return;
     }
+    entries_done += repair.built_keys.size();
     for (const std::string& key : repair.built_keys) {
       unfinished.remove_if_stale(key);
     }
@@ -132,6 +135,7 @@ void make_repairs(Edit& edit, const catalog::Catalog& catalog, catalog::Relation
       arena.reset();
       reader.read_row({repair.row_key, stored}, transaction, arena, row);
       entries.for_each_entry(row, repair.row_key, arena, buffer, [&](const txn::Entry& entry) {
+        ++entries_done;
         if (!unfinished.put(entry)) {
           throw catalog::Violations(catalog, table, edit.context().functions)
               .existing_duplicate(*index.index, entries.parts_of(row, arena));

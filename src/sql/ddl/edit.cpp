@@ -30,6 +30,27 @@ constexpr Duration kWaitWhileHolding = std::chrono::milliseconds(20);
 
 SqlError gave_way() { return {sqlstate::kLockNotAvailable, "gave way to a writer"}; }
 
+// Waits long for a table only while it holds none of the others.
+void lock_giving_way(txn::Transaction& transaction, std::span<Oid> tables,
+                     absl::FunctionRef<void(Oid)> lock) {
+  const txn::Savepoint start = transaction.savepoint();
+  for (auto next = tables.begin(); next != tables.end();) {
+    runtime::Timeout patience(gave_way);
+    patience.start(next == tables.begin() ? std::nullopt : std::optional(kWaitWhileHolding));
+    try {
+      lock(*next);
+      ++next;
+    } catch (const SqlError& error) {
+      if (error.message != gave_way().message) {
+        throw;
+      }
+      transaction.rollback_to(start);
+      std::rotate(tables.begin(), next, next + 1);
+      next = tables.begin();
+    }
+  }
+}
+
 std::string_view clip(std::string_view name, std::size_t bytes) {
   while (bytes < name.size() && (name[bytes] & 0xC0) == 0x80) {
     --bytes;
@@ -186,10 +207,8 @@ void Edit::lock_lineage(Oid table) {
     if (lineage == locked) {
       return;
     }
-    for (const Oid each : lineage) {
-      lock_to_alter(each);
-    }
-    locked = std::move(lineage);
+    locked = lineage;
+    lock_giving_way(transaction(), lineage, [this](Oid each) { lock_to_alter(each); });
   }
 }
 
@@ -229,22 +248,7 @@ std::vector<Oid> Edit::lock_listed(Listing list) {
 void Edit::lock_together(std::vector<Oid>& tables) {
   std::ranges::sort(tables);
   tables.erase(std::unique(tables.begin(), tables.end()), tables.end());
-  const txn::Savepoint start = transaction().savepoint();
-  for (auto next = tables.begin(); next != tables.end();) {
-    runtime::Timeout patience(gave_way);
-    patience.start(next == tables.begin() ? std::nullopt : std::optional(kWaitWhileHolding));
-    try {
-      lock_to_alter(*next);
-      ++next;
-    } catch (const SqlError& error) {
-      if (error.message != gave_way().message) {
-        throw;
-      }
-      transaction().rollback_to(start);
-      std::rotate(tables.begin(), next, next + 1);
-      next = tables.begin();
-    }
-  }
+  lock_giving_way(transaction(), tables, [this](Oid each) { lock_to_alter(each); });
 }
 
 void Edit::require_no_deferred_checks(const Table& table, std::string_view command) const {

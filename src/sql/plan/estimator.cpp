@@ -8,6 +8,7 @@
 #include "catalog/keys.h"
 #include "catalog/misfit_index.h"
 #include "catalog/partitions.h"
+#include "runtime/interrupts.h"
 #include "runtime/task.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/simplify.h"
@@ -254,7 +255,10 @@ std::optional<types::Value> Estimator::preview(const Expr& expr) {
     types::Context context{.arena = &previews_, .transaction_start = now, .statement_start = now};
     try {
       value = types::call_function(*call->function, context, args, arg_types, expr.type);
-    } catch (const SqlError&) {
+    } catch (const SqlError& error) {
+      if (runtime::is_interrupt(error)) {
+        throw;
+      }
       return std::nullopt;  // The statement will meet the error itself, if it gets that far.
     }
   }

@@ -111,7 +111,7 @@ Session::Session(Engine& engine, Client& client, const Login& login)
     : env_(engine, client, login),
       idle_timeout_(idle_timed_out),
       idle_in_transaction_timeout_(idle_in_transaction_timed_out) {
-  env_.transaction.set_before_turn([this] { fetch_foreseen(); });
+  env_.transaction.set_before_turn([this] { foresight_.fetch(env_.engine.store); });
 }
 
 // A portal that reads a slot hands its claim to the session as it ends.
@@ -267,6 +267,34 @@ void Session::count(Portal& portal, const Prepared& statement, StatementLog::Ent
   if (statement.is_query() && portal.rows_handled() == 0) {
     env_.replies.find_nothing();
   }
+}
+
+void Session::fetch_foreseen() {
+  if (!foresight_.is_empty()) {
+    env_.statement_timeout.start(env_.settings.values().statement_timeout);
+    foresight_.fetch(env_.engine.store);
+  }
+}
+
+void Session::start_idle_timeout() {
+  env_.statement_timeout.stop();  // It runs if a message that began no step waited for its turn.
+  const SettingValues& settings = env_.settings.values();
+  if (status() == TransactionStatus::kIdle) {
+    idle_timeout_.start(settings.idle_session_timeout);
+  } else {
+    idle_in_transaction_timeout_.start(settings.idle_in_transaction_timeout);
+  }
+}
+
+void Session::resume_idle_timeout() {
+  if (!env_.activity.report().is_active()) {
+    start_idle_timeout();
+  }
+}
+
+void Session::stop_idle_timeout() {
+  idle_timeout_.stop();
+  idle_in_transaction_timeout_.stop();
 }
 
 void Session::note_idle(Duration waited) {
@@ -553,13 +581,8 @@ void Session::report_settings(absl::FunctionRef<void(std::string_view, std::stri
 
 void Session::begin_idle() {
   runtime::Task::current().resume_interrupts();
-  const SettingValues& settings = env_.settings.values();
+  start_idle_timeout();
   const TransactionStatus now = status();
-  if (now == TransactionStatus::kIdle) {
-    idle_timeout_.start(settings.idle_session_timeout);
-  } else {
-    idle_in_transaction_timeout_.start(settings.idle_in_transaction_timeout);
-  }
   env_.portals.trim();
   foresight_.forget();
   if (text_ && text_->size() > kLongestIdleText) [[unlikely]] {
@@ -583,8 +606,7 @@ void Session::begin_idle() {
 void Session::end_idle() {
   recent_.prefetch_and_forget();
   env_.portals.prefetch();
-  idle_timeout_.stop();
-  idle_in_transaction_timeout_.stop();
+  stop_idle_timeout();
   env_.replies.begin_exchange();
   env_.replies.set_time_limit(env_.settings.values().statement_timeout);
   runtime::Task::current().discard_interrupt();

@@ -61,7 +61,8 @@ class Session {
   }
   void foresee(const PlannedQueryPtr& planned, std::span<const Parameter> parameters);
   void foresee(std::string_view script);
-  void fetch_foreseen() { foresight_.fetch(env_.engine.store); }
+  // Its time counts towards the first statement's timeout.
+  void fetch_foreseen();
 
   // Commits an implicit transaction.
   void sync();
@@ -111,8 +112,12 @@ class Session {
   // Then, before the request's first step: waits while the node is overloaded. If that is cut
   // short, it returns false and the first statement fails.
   bool await_turn();
+  // Call around any other wait for a message. The session is still idle if no step has begun.
+  void resume_idle_timeout();
+  void stop_idle_timeout();
 
  private:
+  void start_idle_timeout();
   // A following step shares its start time with the one before, if their text is the same.
   enum class Step : bool { kNew, kFollowing };
 

@@ -65,6 +65,7 @@ bool terminate_and_wait(const Call& call, std::int32_t pid, std::int64_t millise
 
 Value blocking_pids(const Call& call, std::int32_t pid) {
   Environment& env = env_of(call);
+  runtime::yield_point();  // Each call lists every lock.
   std::vector<Value> pids;
   for (const LockRow& row : env.engine.activities.list_locks(env.transaction)) {
     if (row.pid == pid) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "catalog/keys.h"
+#include "runtime/interrupts.h"
 
 namespace baton::sql {
 namespace {
@@ -51,7 +52,7 @@ void Foresight::add(PlannedQuery& planned, ReadParameter read) {
 void Foresight::fetch(txn::Store& store) const try {
   store.fetch_leaves(keys_);
 } catch (const SqlError& error) {
-  if (error.ends_session || error.state == sqlstate::kQueryCanceled) {
+  if (runtime::is_interrupt(error)) {
     throw;
   }
 }

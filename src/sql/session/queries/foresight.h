@@ -26,6 +26,7 @@ class Foresight {
   void fetch(txn::Store& store) const;
   // Call when the request has ended.
   void forget() { keys_.clear(); }
+  bool is_empty() const { return keys_.empty(); }
 
  private:
   std::vector<txn::KeyInTree> keys_;

@@ -5,6 +5,7 @@
 #include "catalog/misfit_index.h"
 #include "runtime/heap.h"
 #include "runtime/heap_sizes.h"
+#include "runtime/interrupts.h"
 #include "sql/bind/bind.h"
 #include "sql/plan/any_values.h"
 #include "sql/session/environment.h"
@@ -46,7 +47,7 @@ bool may_write(Environment& env, const plan::Plan& plan) try {
   env.authorize(plan);
   return !env.block.is_read_only();
 } catch (const SqlError& error) {
-  if (error.ends_session) {
+  if (runtime::is_interrupt(error)) {
     throw;
   }
   return false;
