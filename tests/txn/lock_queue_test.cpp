@@ -220,6 +220,39 @@ TEST_F(SlowWritersTest, ItDoesNotStandAsideForAHolderThatIsNotInItsWay) {
   EXPECT_EQ(lock_among_writers(300ms), "none");
 }
 
+// In this thread's own time, so that load changes nothing.
+TEST(LongQueue, ADeadlockCheckDoesNotWalkIt) {
+  const auto least_cost = [](const auto& work) {
+    const auto used = [] {
+      timespec time{};
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+      return time.tv_sec * 1s + time.tv_nsec * 1ns;
+    };
+    Duration least = Duration::max();
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      const auto before = used();
+      work();
+      least = std::min<Duration>(least, used() - before);
+    }
+    return least;
+  };
+  std::vector<Locker> lockers(1'000'000);
+  LockTable locks;
+  const LockName row{TreeId{9}, "row"};
+  Grant grant;
+  for (Locker& each : lockers) {
+    locks.request(each, {row, &each == &lockers[1] ? LockMode::kUpdate : LockMode::kKeyShare},
+                  grant);
+  }
+  Locker last;
+  const Duration walk = least_cost([&] { EXPECT_FALSE(locks.is_in_the_way(last)); });
+  const Duration wait = least_cost([&] {
+    ASSERT_EQ(locks.request(last, {row, LockMode::kKeyShare}, grant), Result::kQueued);
+    EXPECT_EQ(state_of([&] { locks.wait(last, grant, {after(500ms)}); }), "55P03");
+  });
+  EXPECT_LT(wait.count(), walk.count() / 4);
+}
+
 // Requests are made and withdrawn by hand, so that no test here depends on who wakes when.
 class LockQueueTest : public testing::Test {
  protected:
