@@ -37,8 +37,10 @@ fs::path own_target(const fs::path& entry) {
   return target.filename().string().starts_with(mark_of(entry.parent_path())) ? target : "";
 }
 
-void remove_with_own_files(const fs::path& entry) {
-  const fs::path target = own_target(entry);
+// The files stay if `heir` leads to them too.
+void remove_with_own_files(const fs::path& entry, const fs::path& heir = {}) {
+  std::error_code none;
+  const fs::path target = fs::equivalent(entry, heir, none) ? "" : own_target(entry);
   system_disk().remove(entry);
   system_disk().sync_folder(entry.parent_path());
   if (!target.empty()) {
@@ -79,7 +81,7 @@ void find_lodged_folder(const fs::path& folder, const fs::path& home) try {
 void lodge_folder(const fs::path& folder, const fs::path& home) try {
   const fs::path spare = fs::path(folder) += ".old";
   if (fs::exists(fs::symlink_status(spare))) {  // From a move that was cut short.
-    remove_with_own_files(spare);
+    remove_with_own_files(spare, folder);
   }
   if (std::error_code none;
       home.empty()
@@ -93,12 +95,15 @@ void lodge_folder(const fs::path& folder, const fs::path& home) try {
       throw SqlError(sqlstate::kInvalidParameterValue, "cannot move \"{}\" into itself, at \"{}\"",
                      folder.string(), home.string());
     }
-    // The volumes of two containers may have one mark.
-    target = fs::canonical(home) / (mark_of(folder.parent_path()) + random_hex(8));
+    // The volumes of two containers may have one mark. A folder that is missing keeps its name,
+    // since its device may only be unmounted.
+    const fs::path missing = fs::exists(folder) ? "" : own_target(folder).filename();
+    target = fs::canonical(home) /
+             (missing.empty() ? mark_of(folder.parent_path()) + random_hex(8) : missing.string());
     fs::create_directory_symlink(target, spare);
   }
   move_files(folder, target, spare);
-  remove_with_own_files(spare);
+  remove_with_own_files(spare, folder);
 } catch (const fs::filesystem_error& error) {
   throw SqlError(sqlstate::kIoError, "could not move \"{}\": {}", folder.string(), error.what());
 }

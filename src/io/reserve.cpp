@@ -62,6 +62,11 @@ void fill_reserve(const std::filesystem::path& dir) {
   }
 }
 
+std::uint64_t reserve_for_journals(const std::filesystem::path& dir) {
+  constexpr std::uint64_t kForOthers = 2 * kHalfBytes - kHalfBytes / 4;
+  return std::max(reserved_on(dir), kForOthers) - kForOthers;
+}
+
 bool draw_on_reserve(const std::filesystem::path& device, std::uint64_t lacking) {
   const std::uint64_t bytes = reserved_on(device);
   return bytes >= kHalfBytes + std::max(lacking, kDrawBytes) &&

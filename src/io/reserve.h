@@ -11,8 +11,6 @@
 namespace baton::io {
 
 inline constexpr const char* kReserveFile = "reserve";
-// What a checkpoint's journals may count on. Its maps and small files need the rest.
-inline constexpr std::uint64_t kReserveForJournals = 256 << 10;
 
 // At a start, which writes a few small files. On a full disk, they get all that was kept.
 void keep_or_spend_reserve(const std::filesystem::path& dir);
@@ -20,6 +18,8 @@ void keep_or_spend_reserve(const std::filesystem::path& dir);
 void regain_reserve(const std::filesystem::path& dir);
 // While the node runs: takes the second half.
 void fill_reserve(const std::filesystem::path& dir);
+// How much of that journals may yet use. A checkpoint's maps and small files need the rest.
+std::uint64_t reserve_for_journals(const std::filesystem::path& dir);
 // Gives up a few blocks of that, or returns false if none is left, or less than the write is known
 // to lack. Whatever filled the disk may take all that a write leaves over. One thread at a time.
 bool draw_on_reserve(const std::filesystem::path& device, std::uint64_t lacking);

@@ -473,7 +473,7 @@ bool LocalStore::commit(const Checkpoint& checkpoint, const std::function<bool()
   // that frees blocks.
   std::vector journaling(changed.size(), Slice::Journaling::kRenew);
   if (!disk_.allows(io::DiskUse::kSlack)) {
-    std::uint64_t spare = io::kReserveForJournals;
+    std::uint64_t spare = io::reserve_for_journals(dir_.parent_path());
     for (std::size_t index = 0; index < changed.size(); ++index) {
       journaling[index] = changed[index]->fit_journal(spare);
     }

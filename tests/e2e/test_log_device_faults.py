@@ -14,6 +14,9 @@ from small_disks import (MOUNT, RUN_THRICE, answers_within, filled, move_to_smal
 from test_log_device import restart, set_log_dir
 
 ON_A_SMALL_LOG_DEVICE = RUN_THRICE.replace(MOUNT, MOUNT.replace('"$1"', '"$1.device"'))
+PEEK = """SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
+    's', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
+    WHERE get_byte(data, 0) = ascii('I')"""
 
 
 @pytest.fixture
@@ -77,6 +80,30 @@ def test_a_standalone_node_mends_it_from_the_mirror(standalone, tmp_path, fate):
     standalone.psql("INSERT INTO t VALUES (3)")
     restart(standalone, 0, home)
     assert standalone.rows("SELECT sum(n) FROM t") == [(6,)]
+
+
+def test_a_slot_has_its_changes_once_the_device_is_back(standalone, tmp_path):
+    home, folder = tmp_path / "mount", standalone.folder / "node0"
+    home.mkdir()
+    restart(standalone, 0, home)
+    standalone.psql("""CREATE TABLE t (v text); CREATE PUBLICATION p FOR TABLE t;
+        SELECT pg_create_logical_replication_slot('s', 'pgoutput');
+        INSERT INTO t SELECT (SELECT string_agg(md5(n || '-' || j), '')
+                              FROM generate_series(1, 30) j) FROM generate_series(1, 40000) n""")
+    wait_until(lambda: not standalone.psql("CHECKPOINT")
+               and not (folder / "mirror" / ("0" * 16)).exists(), "the mirror has moved on")
+    standalone.kill(0)
+    home.rename(tmp_path / "device")
+    home.mkdir()
+    node = standalone.start_node(0)
+    wait_until(lambda: node.poll() is not None or standalone.with_role("primary"), "it has tried")
+    node.terminate()
+    node.wait()
+    home.rename(tmp_path / "hidden")
+    (tmp_path / "device").rename(home)
+    standalone.start_node(0)
+    standalone.wait_until_all_serve()
+    assert standalone.rows(PEEK) == [(40000,)]
 
 
 def test_a_voter_catches_up_when_it_has_gone_back_past_a_change_of_primary(cluster, tmp_path):
