@@ -2,12 +2,14 @@
 
 import psycopg
 import pytest
+import test_restored_types
 import test_unfinished_restores
 from expected import bug, known_issue
 from test_dump_misfits import copy_of
 from test_restore_order import function
 
 half_restore = test_unfinished_restores.half_restore
+restored = test_restored_types.restored
 
 
 @known_issue("A restore stops if a partition has rows that no longer fit one of its table's "
@@ -44,3 +46,31 @@ def test_no_role_writes_before_the_rules_stand(half_restore):
         CREATE ROLE etl IN ROLE pg_write_all_data; CREATE TABLE t (n int CHECK (n > 0))""")
     with bug(pytest.fail.Exception), pytest.raises(psycopg.Error), target.connect() as session:
         session.execute("SET ROLE etl; INSERT INTO t VALUES (0)")
+
+
+@known_issue("A restored view calls a later overload, if its own takes any type or a VARIADIC list")
+@pytest.mark.parametrize("parameter", ["anyelement", "VARIADIC int[]"])
+def test_a_view_keeps_its_overload(restored, parameter):
+    target = restored(test_restored_types.overloaded_later(parameter))
+    with bug():
+        assert target.rows("TABLE v") == [("first",)]
+
+
+@known_issue("A restore is refused if a later overload has made a view's call ambiguous")
+def test_a_call_that_uses_a_default_is_restored(standalone, start_cluster, baton, tmp_path):
+    standalone.psql(function("f(a int, b int DEFAULT 1) RETURNS int", "SELECT 1")
+                    + "CREATE VIEW v AS SELECT f(1);" + function("f(int) RETURNS int", "SELECT 2"))
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    done = baton("restore", "-f", tmp_path / "dump", env=start_cluster(replicas=0).environment())
+    with bug():
+        assert done.returncode == 0, done.stderr
+
+
+@known_issue("A table chosen with -t comes without the sequence in its domain's default")
+def test_a_chosen_table_brings_its_domains_sequence(standalone, start_cluster, baton, tmp_path):
+    standalone.psql("""CREATE SEQUENCE s; CREATE DOMAIN d AS int DEFAULT nextval('s');
+        CREATE TABLE t (n d)""")
+    standalone.run(standalone.program, "dump", "-t", "t", "-f", tmp_path / "dump")
+    done = baton("restore", "-f", tmp_path / "dump", env=start_cluster(replicas=0).environment())
+    with bug():
+        assert done.returncode == 0, done.stderr

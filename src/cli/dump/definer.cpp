@@ -60,6 +60,18 @@ Steps indexes_and_attachments(const RestorePlan& plan) {
   return steps;
 }
 
+// A query that has a row if the database has what a step's `unless_type` names.
+std::string search_for(const std::string& name) {
+  if (!name.ends_with("()")) {
+    return "SELECT WHERE pg_catalog.to_regtype(" + quote_literal(name) + ") IS NOT NULL";
+  }
+  const Object routine = qualified_names(name).at(0);
+  return fmt::format(
+      "SELECT FROM pg_catalog.pg_proc JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace "
+      "WHERE nspname = {} AND proname = {}",
+      quote_literal(routine.schema), quote_literal(routine.name));
+}
+
 }  // namespace
 
 std::string Definer::done_note(const Step& step) { return note_on("done", step); }
@@ -211,14 +223,10 @@ void Definer::set_up_role(const std::string& sql) {
 }
 
 void Definer::skip_existing_types() {
-  for (const Steps* steps :
-       {&plan_.objects, &plan_.checks, &plan_.defaults_and_policies, &plan_.privileges}) {
+  for (const Steps* steps : {&plan_.objects, &plan_.closings, &plan_.checks,
+                             &plan_.defaults_and_policies, &plan_.privileges, &plan_.last}) {
     for (const Step& step : *steps) {
-      if (!step.unless_type.empty() &&
-          !connection_
-               .query("SELECT WHERE pg_catalog.to_regtype(" + quote_literal(step.unless_type) +
-                      ") IS NOT NULL")
-               .empty()) {
+      if (!step.unless_type.empty() && !connection_.query(search_for(step.unless_type)).empty()) {
         notes_.insert(done_note(step));
       }
     }

@@ -20,6 +20,7 @@
 #include "cli/dump/sql_text.h"
 #include "cli/dump/transaction_ids.h"
 #include "cli/old_releases/misfits.h"
+#include "cli/old_releases/old_meanings.h"
 #include "cli/old_releases/old_restores.h"
 #include "cli/old_releases/wide_rows.h"
 
@@ -292,6 +293,7 @@ void restore(const RestoreOptions& options) {
   options.selection.apply(manifest);
   const std::string identity = manifest.checksum();  // Before any step is rewritten.
   if (manifest.may_have_misfits() && !options.check_only) {
+    keep_old_meanings(manifest.definitions);
     postpone_rules(manifest.definitions);
     make_room_for_wide_rows(options.folder, manifest);
   }

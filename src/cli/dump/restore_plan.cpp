@@ -24,6 +24,12 @@ std::string constraint_added_by(const Step& step, std::string_view kind) {
   return sql[1].is_word("table") && sql[8].is_keyword(kind) ? sql[7].text : "";
 }
 
+// Another step for the same object, which is skipped if that one is.
+Step beside(Step step, std::string sql) {
+  step.sql = std::move(sql);
+  return step;
+}
+
 class RestorePlanner {
  public:
   explicit RestorePlanner(RestorePlan& plan) : plan_(plan) {}
@@ -217,9 +223,9 @@ class RestorePlanner {
       }
       if (const RoutineText routine(step); !routine.has_option("immutable")) {
         const std::string alter = "ALTER FUNCTION " + routine.signature;
-        loans.emplace_back(alter + " IMMUTABLE", step.needs);
-        plan_.last.emplace_back(alter + (routine.has_option("stable") ? " STABLE" : " VOLATILE"),
-                                step.needs);
+        loans.push_back(beside(step, alter + " IMMUTABLE"));
+        plan_.last.push_back(
+            beside(step, alter + (routine.has_option("stable") ? " STABLE" : " VOLATILE")));
       }
     }
     plan_.objects.insert(plan_.objects.end(), loans.begin(), loans.end());
@@ -250,8 +256,8 @@ class RestorePlanner {
     for (const Step& step : plan_.privileges) {
       if (step.sql.starts_with("REVOKE ALL ON ROUTINE ")) {
         const SqlText sql(step.sql);
-        plan_.closings.emplace_back(
-            sql.text({0, sql.find({0, sql.size()}, "from")}) + " FROM PUBLIC", step.needs);
+        plan_.closings.push_back(
+            beside(step, sql.text({0, sql.find({0, sql.size()}, "from")}) + " FROM PUBLIC"));
       }
     }
     Steps openings;
@@ -260,10 +266,10 @@ class RestorePlanner {
         continue;
       }
       if (const RoutineText routine(step); routine.has_option("definer")) {
-        plan_.closings.emplace_back(
-            fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", routine.signature), step.needs);
-        openings.emplace_back(fmt::format("GRANT ALL ON ROUTINE {} TO PUBLIC", routine.signature),
-                              step.needs);
+        plan_.closings.push_back(beside(
+            step, fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", routine.signature)));
+        openings.push_back(
+            beside(step, fmt::format("GRANT ALL ON ROUTINE {} TO PUBLIC", routine.signature)));
       }
     }
     plan_.privileges.insert(plan_.privileges.begin(), openings.begin(), openings.end());

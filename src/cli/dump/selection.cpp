@@ -42,6 +42,32 @@ Object type_defined_by(const Step& step, std::set<Object>& domains) {
   return starts("CREATE ") || domains.contains(name) ? name : Object();
 }
 
+// The routine that a step makes, or gives an owner, a grant or a comment. Or nothing.
+Object routine_defined_by(const Step& step) {
+  const SqlText sql(step.sql);
+  for (std::size_t at = 0; at < sql.size() && !sql[at].is_symbol('.'); ++at) {
+    if (sql[at].is_keyword("routine") && sql[at + 2].is_symbol('.')) {
+      return {sql[at + 1].text, sql[at + 3].text};
+    }
+  }
+  return makes_routine(step) ? name_made_by(step) : Object();
+}
+
+bool makes_trigger(const Step& step) {
+  return step.sql.starts_with("CREATE TRIGGER ") ||
+         step.sql.starts_with("CREATE CONSTRAINT TRIGGER ");
+}
+
+// Without one of these, its table would allow more than it did.
+void refuse_to_lose_guard(const Step& step) {
+  const SqlText sql(step.sql);
+  if (makes_trigger(step) || (sql[1].is_keyword("policy") && sql[8].is_word("restrictive"))) {
+    throw std::runtime_error(
+        "this guards a chosen table, but needs one that is not chosen. Choose both or neither: " +
+        step.sql);
+  }
+}
+
 std::string quoted_name(const Object& object) {
   return quote_identifier(object.schema) + "." + quote_identifier(object.name);
 }
@@ -201,6 +227,7 @@ void Selection::drop_stranded_routines(Definitions& all, std::set<Object> gone) 
                      if (!goes(step)) {
                        return false;
                      }
+                     refuse_to_lose_guard(step);
                      fmt::print(stderr, "left out with what it needs: {}\n",
                                 step.sql.substr(0, step.sql.find('\n')));
                      unmade.insert(name_made_by(step));
@@ -217,10 +244,12 @@ void Selection::drop_stranded_routines(Definitions& all, std::set<Object> gone) 
   }
 }
 
-// What is chosen needs the types that it names, but leaves one that exists as it is.
+// What is chosen needs the types that it names, and its triggers and types need their routines.
+// One that exists is left as it is.
 void Selection::keep_chosen_and_their_types(Definitions& all) const {
   std::set<Object> domains;
   std::multimap<Object, Step*> unchosen_types;
+  std::multimap<Object, Step*> unchosen_routines;
   std::set<const Step*> kept;
   for (Steps* steps : lists_of(all)) {
     for (Step& step : *steps) {
@@ -228,16 +257,24 @@ void Selection::keep_chosen_and_their_types(Definitions& all) const {
         kept.insert(&step);
       } else if (const Object type = type_defined_by(step, domains); type != Object()) {
         unchosen_types.emplace(type, &step);
+      } else if (const Object routine = routine_defined_by(step); routine != Object()) {
+        unchosen_routines.emplace(routine, &step);
       }
     }
   }
-  for (std::vector users(kept.begin(), kept.end()); !users.empty() && !unchosen_types.empty();) {
+  for (std::vector users(kept.begin(), kept.end()); !users.empty();) {
     const std::set<Object> used = names_used_by(*users.back());
+    const bool brings_routines = makes_trigger(*users.back()) || !users.back()->unless_type.empty();
     users.pop_back();
     for (const Object& name : used) {
       while (const auto type = unchosen_types.extract(name)) {
         type.mapped()->unless_type = quoted_name(name);
         kept.insert(users.emplace_back(type.mapped()));
+      }
+      while (brings_routines && unchosen_routines.contains(name)) {
+        Step* routine = unchosen_routines.extract(name).mapped();
+        routine->unless_type = quoted_name(name) + "()";
+        kept.insert(users.emplace_back(routine));
       }
     }
   }

@@ -58,9 +58,18 @@ void postpone_in(Step& step, Definitions& definitions) {
   step.sql = table.with(kept);
 }
 
+// An outer join can put a NULL into a column of any domain.
+void postpone_not_null(Step& domain, Definitions& definitions) {
+  const SqlText sql(domain.sql);
+  definitions.after_indexes.emplace_back(domain).sql =
+      fmt::format("ALTER {} SET NOT NULL", sql.text({1, 5}));
+  domain.sql = sql.text({0, sql.size() - 2});
+}
+
+// Release 0.4.0 compared records of unlike fields, which now gets 42804.
 bool is_about_values(const ClientError& error) {
   return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23") ||
-         error.sqlstate.starts_with("54");
+         error.sqlstate.starts_with("54") || error.sqlstate == "42804";
 }
 
 // A user's function can raise anything.
@@ -89,9 +98,13 @@ std::optional<ClientError> try_on_rows(Connection& connection,
 }  // namespace
 
 void postpone_rules(Definitions& definitions) {
-  for (Step& step : definitions.before_rows) {
-    if (step.sql.starts_with("CREATE TABLE ")) {
-      postpone_in(step, definitions);
+  for (Steps* steps : {&definitions.before_rows, &definitions.views}) {
+    for (Step& step : *steps) {
+      if (step.sql.starts_with("CREATE TABLE ")) {
+        postpone_in(step, definitions);
+      } else if (step.sql.starts_with("CREATE DOMAIN ") && step.sql.ends_with(" NOT NULL")) {
+        postpone_not_null(step, definitions);
+      }
     }
   }
 }
@@ -132,6 +145,10 @@ std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const 
       connection.query(step.sql + " NOT VALID");
     }
     outcome = "a constraint is left NOT VALID";
+  } else if (sql[1].is_keyword("domain")) {
+    connection.query(sql.text({0, 5}) +
+                     " ADD CONSTRAINT value_is_required CHECK (num_nulls(VALUE) = 0) NOT VALID");
+    outcome = "a domain's NOT NULL becomes a check that is NOT VALID";
   } else if (step.sql.ends_with(" SET NOT NULL")) {
     outcome = "a generated column is left without NOT NULL";
   } else if (target_ == Server::kBaton) {

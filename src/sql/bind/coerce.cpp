@@ -440,7 +440,16 @@ void match_records(Binder& binder, ExprPtr& left, ExprPtr& right) {
   if (types::is_record(left->type.id) && types::is_record(right->type.id)) {
     right = settle_fields(binder, right, left->type, true);
     left = settle_fields(binder, left, right->type, true);
-    require_comparable(binder, left->type, right->type);
+    try {
+      require_comparable(binder, left->type, right->type);
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kDatatypeMismatch) {
+        throw;
+      }
+      // As in PostgreSQL, only a value fails, so a definition that has this can still be dumped.
+      ExprPtr& side = is_row_constructor(left) ? right : left;
+      side = checked_by("baton_unlike_record", binder, side, side->type);
+    }
   }
 }
 

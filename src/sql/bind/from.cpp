@@ -258,11 +258,9 @@ class FromBinder {
       const ast::Query& syntax = *binder_.view_queries.emplace_back(parse_query(view.view_sql));
       return separate_columns(binder_, bind_query(binder_, nullptr, syntax, {.lock = lock}));
     });
-    // Others may alter the tables of a temporary view. Release 0.4.0 took a star in VALUES for a
-    // row.
+    // Others may alter the tables of a temporary view.
     const auto has_type = [&](const NamedValue& read, const catalog::Column& column) {
-      return (!view.is_temporary() && !types::is_row_type(column.type.id)) ||
-             read.expr->type.id == column.type.id;
+      return !view.is_temporary() || read.expr->type.id == column.type.id;
     };
     if (!std::ranges::equal(query.columns, view.columns, has_type)) {
       throw SqlError(sqlstate::kInvalidObjectDefinition,

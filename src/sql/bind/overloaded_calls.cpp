@@ -60,8 +60,9 @@ std::optional<std::string> deciding_type(const ast::FunctionCall& call, std::siz
       cast != nullptr && resolve_type(cast->type, catalog, {}).declared().id == type) {
     return std::nullopt;
   }
-  // No index can have a cast to a domain or composite, even of a value that has the type.
-  if (types::holds_rows(type) && call.arguments[argument]->as<ast::Literal>() == nullptr) {
+  // No index can have a cast to a composite, even of a value that has the type.
+  if (types::holds_rows(type) && types::holds_rows((*parameter)->type.id) &&
+      call.arguments[argument]->as<ast::Literal>() == nullptr) {
     return std::nullopt;
   }
   // Without a length, the usual names of these two mean a length of one.
@@ -96,6 +97,14 @@ std::string name_overloaded_calls(std::string_view sql, const catalog::Table& ta
       };
       if (type_of(value) == type_of(*parse_expression("NULL::" + *type))) {
         type.reset();
+      }
+    }
+    if (type) {  // The text is read again as if stored, where a user's type goes by its OID.
+      const ast::ExprPtr cast = parse_expression("NULL::" + *type);
+      const types::TypeId id =
+          resolve_type(cast->as<ast::Cast>()->type, catalog, search_path).declared().id;
+      if (types::object_of(id) != catalog::kNoOid) {
+        type = types::format_type(id);
       }
     }
     return type;

@@ -11,6 +11,7 @@
 #include "sql/parse/split_limits.h"
 #include "sql/parse/tokens.h"
 #include "sql/parse/wait_for.h"
+#include "sql/parse/whole_rows.h"
 // Last, for its macros.
 #include "sql/parse/convert.h"
 
@@ -193,7 +194,7 @@ Script parse_script(std::string_view text, absl::FunctionRef<void(std::size_t)> 
 }
 
 ast::QueryPtr parse_query(std::string_view text) {
-  std::string terminated(text);
+  std::string terminated = keep_whole_rows(text);
   check_size(terminated);
   const auto [statements, refusal] = parse_mending(terminated, {.is_catalog = true});
   if (refusal) {

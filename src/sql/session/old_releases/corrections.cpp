@@ -6,6 +6,7 @@
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
 #include "sql/bind/definition.h"
+#include "sql/bound/routine_call.h"
 #include "types/scan.h"
 
 namespace baton::sql::ddl {
@@ -56,6 +57,13 @@ bool may_make_instant_at_msk(const Expr& expr) {
          expr.args.back()->type.id == TypeId::kText && may_be_msk(*expr.args.back());
 }
 
+bool may_compare_records(const Expr& expr) {
+  const auto has_records = [](const auto& arg) {
+    return types::is_record(arg->type.id) || types::is_record(types::element_of(arg->type.id));
+  };
+  return !bound::called_routine(expr) && std::ranges::count_if(expr.args, has_records) > 1;
+}
+
 struct Correction {
   // The first catalog::kShapeFormat under which all that is stored has it. A release that writes a
   // shape and leaves its indexes as they were does not count, so those of 0.2.0 have 3.
@@ -72,6 +80,7 @@ constexpr Correction kCorrections[] = {
      [](const Expr& e) { return calls(e, "timezone", TypeId::kText) && may_be_msk(*e.args[0]); }},
     {4, [](const Expr& e) { return calls(e, "sqrt", TypeId::kNumeric); }},
     {5, may_make_instant_at_msk},
+    {5, may_compare_records},
 };
 
 static_assert(std::ranges::max(kCorrections, {}, &Correction::format).format <=

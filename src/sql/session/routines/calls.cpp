@@ -145,6 +145,11 @@ void add_functions(types::Registry& registry) {
                   return row[0];
                 })
       .stable();
+  registry.function("baton_unlike_record", {TypeId::kAnyElement}, TypeId::kAnyElement,
+                    [](types::Row /*row*/) -> Value {
+                      throw SqlError(sqlstate::kDatatypeMismatch,
+                                     "cannot compare records of dissimilar column types");
+                    });
   registry
       .function("pg_trigger_depth", {}, TypeId::kInt4,
                 [](const types::Call& call) { return env_of(call).triggers.depth(); })

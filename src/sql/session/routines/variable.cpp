@@ -181,7 +181,7 @@ void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, 
       converted[i] = shape == shape_
                          ? values[i]
                          : types::convert_loosely(values[i], (*shape)[i].type, type, context);
-    } else if (type_.id != TypeId::kRecord) {
+    } else if (type_.id != TypeId::kRecord && !values.empty()) {  // No row at all is no error.
       types::fit_domain(Value::null(), type, context);
     }
   }
