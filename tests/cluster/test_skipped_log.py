@@ -148,8 +148,6 @@ def test_a_check_leaves_two_voters_their_data(start_cluster):
     cluster.psql("".join(f"CREATE TABLE t{n} AS SELECT 0 AS n;" for n in range(100)))
     skip(cluster, 2, "UPDATE t2 SET n = 1")
     skip(cluster, 3, "UPDATE t3 SET n = 1")
-    wait_until(lambda: cluster.switch_over(2), "node2 is the primary")
-    cluster.wait_until_all_serve()
 
     watcher = cluster.connect(2)
     check = subprocess.Popen([cluster.program, "check"], env=cluster.environment(2))
