@@ -6,6 +6,7 @@
 
 **Cause.** Calls were found only by the words in a body.
 
-**Fix.** An immutable function that comes to an `EXECUTE` counts as calling everything. Its index is rebuilt at each change of a function or view.
+**Fix.** In a body with `EXECUTE`, the start of a name at the end of a string counts as the name. A name that comes wholly from elsewhere is still missed.
+The first try counted such a body as calling everything, which [harmed other indexes](unrelated-names-rebuild-an-index.md).
 
 **Test.** `tests/sql/cases/schema/names_in_indexed_bodies.case`.

@@ -6,6 +6,6 @@
 
 **Cause.** Hashing ran the subquery's conditions over all its rows.
 
-**Fix.** It is hashed only if no row can make them fail.
+**Fix.** It is hashed only if no row can make them fail. Otherwise [it is grouped](exists-with-a-cast-is-quadratic.md).
 
 **Test.** `tests/sql/cases/query/conditions_that_stay.case`.

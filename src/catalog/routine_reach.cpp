@@ -14,21 +14,42 @@
 namespace baton::catalog {
 namespace {
 
+bool is_boundary(std::string_view text, std::size_t at) {
+  return at >= text.size() || (!absl::ascii_isalnum(text[at]) && text[at] != '_');
+}
+
 bool has_word(std::string_view text, std::string_view word) {
-  const auto is_boundary = [&](std::size_t at) {
-    return at >= text.size() || (!absl::ascii_isalnum(text[at]) && text[at] != '_');
-  };
   for (std::size_t at = text.find(word); at != std::string_view::npos;
        at = text.find(word, at + 1)) {
-    if (is_boundary(at - 1) && is_boundary(at + word.size())) {
+    if (is_boundary(text, at - 1) && is_boundary(text, at + word.size())) {
       return true;
     }
   }
   return false;
 }
 
-bool makes_statements(const Routine& routine, std::string_view lower_body) {
-  return routine.language == Routine::Language::kPlpgsql && has_word(lower_body, "execute");
+// For EXECUTE, the start of a name will do, as in 'rule_' || n or format('rule_%s', n).
+bool may_name(std::string_view body, std::string_view name) {
+  if (has_word(body, name)) {
+    return true;
+  }
+  constexpr std::size_t kShortestStem = 3;
+  const std::string_view stem = name.substr(0, kShortestStem);
+  for (std::size_t at = body.find(stem, 1); at != std::string_view::npos;
+       at = body.find(stem, at + 1)) {
+    const std::string_view rest = body.substr(at);
+    const auto end = std::ranges::mismatch(rest, name).in1;
+    if (is_boundary(body, at - 1) && end != rest.end() && (*end == '\'' || *end == '%')) {
+      return has_word(body, "execute");
+    }
+  }
+  return false;
+}
+
+// Only a name that comes after FROM or TABLE can be a view's, unless it is kept for EXECUTE.
+bool may_name_view(std::string_view body, std::string_view name) {
+  const std::size_t start = std::min({body.find("from"), body.find("table"), body.size()});
+  return may_name(body, name) && (may_name(body.substr(start), name) || has_word(body, "execute"));
 }
 
 const Table* find_view(const Catalog& catalog, Oid oid) {
@@ -36,13 +57,10 @@ const Table* find_view(const Catalog& catalog, Oid oid) {
   return table != nullptr && table->kind == TableKind::kView ? table : nullptr;
 }
 
-struct NamedReach {
-  std::vector<const Routine*> routines;
-  bool makes_statements = false;
-};
+}  // namespace
 
-NamedReach reach_by_names(const Catalog& catalog, std::vector<Oid> objects) {
-  NamedReach reach;
+std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects) {
+  std::vector<const Routine*> reached;
   std::set<Oid> seen;
   for (std::size_t next = 0; next < objects.size(); ++next, runtime::yield_point()) {
     if (!seen.insert(objects[next]).second) {
@@ -57,24 +75,22 @@ NamedReach reach_by_names(const Catalog& catalog, std::vector<Oid> objects) {
       continue;
     }
     const std::string body = absl::AsciiStrToLower(caller->body);
-    reach.routines.push_back(caller);
-    reach.makes_statements |= makes_statements(*caller, body);
+    reached.push_back(caller);
     std::ranges::copy(objects_used_by(*caller), std::back_inserter(objects));
     for (const Routine& other : catalog.routines()) {
-      if (has_word(body, absl::AsciiStrToLower(other.name))) {
+      if (may_name(body, absl::AsciiStrToLower(other.name))) {
         objects.push_back(other.oid);
       }
     }
     for (const TablePtr& table : catalog.tables()) {
-      if (table->kind == TableKind::kView && has_word(body, absl::AsciiStrToLower(table->name))) {
+      if (table->kind == TableKind::kView &&
+          may_name_view(body, absl::AsciiStrToLower(table->name))) {
         objects.push_back(table->oid);
       }
     }
   }
-  return reach;
+  return reached;
 }
-
-}  // namespace
 
 std::vector<const Routine*> callers_of(const Catalog& catalog, std::vector<Oid> changed) {
   std::vector<std::pair<const Routine*, std::string>> others;
@@ -97,53 +113,24 @@ std::vector<const Routine*> callers_of(const Catalog& catalog, std::vector<Oid> 
       changed.push_back(oid);
     }
   };
-  const bool is_lasting = !std::ranges::all_of(changed, [](Oid oid) { return is_temporary(oid); });
-  const auto follow_names = [&] {
-    for (; !changed.empty(); runtime::yield_point()) {
-      const Oid oid = changed.back();
-      changed.pop_back();
-      const Routine* routine = catalog.find_routine(oid);
-      const std::string name =
-          absl::AsciiStrToLower(routine != nullptr ? routine->name : catalog.table(oid).name);
-      take([&](const Routine& other, const std::string& body) {
-        return has_word(body, name) || std::ranges::count(objects_used_by(other), oid) != 0;
-      });
-      for (const Oid user : catalog.users_of(oid)) {
-        take_view(user);
-      }
-      for (const Table& reader : catalog.dependents_of(oid)) {
-        take_view(reader.oid);
-      }
+  for (; !changed.empty(); runtime::yield_point()) {
+    const Oid oid = changed.back();
+    changed.pop_back();
+    const Routine* routine = catalog.find_routine(oid);
+    const std::string name =
+        absl::AsciiStrToLower(routine != nullptr ? routine->name : catalog.table(oid).name);
+    take([&](const Routine& other, const std::string& body) {
+      return (routine != nullptr ? may_name(body, name) : may_name_view(body, name)) ||
+             std::ranges::count(objects_used_by(other), oid) != 0;
+    });
+    for (const Oid user : catalog.users_of(oid)) {
+      take_view(user);
     }
-  };
-  follow_names();
-  if (const std::size_t by_name = found.size(); is_lasting) {
-    take(makes_statements);
-    follow_names();
-    found.erase(std::remove_if(found.begin() + by_name, found.end(),
-                               [](const Routine* each) { return each->volatility != 'i'; }),
-                found.end());
+    for (const Table& reader : catalog.dependents_of(oid)) {
+      take_view(reader.oid);
+    }
   }
   return found;
-}
-
-std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects) {
-  NamedReach reach = reach_by_names(catalog, std::move(objects));
-  std::vector<Oid> immutable;
-  for (const Routine* routine : reach.routines) {
-    if (reach.makes_statements && routine->volatility == 'i') {
-      immutable.push_back(routine->oid);
-    }
-  }
-  if (reach_by_names(catalog, std::move(immutable)).makes_statements) {
-    std::erase_if(reach.routines, [](const Routine* each) { return !is_temporary(each->oid); });
-    for (const Routine& routine : catalog.routines()) {
-      if (!is_temporary(routine.oid)) {
-        reach.routines.push_back(&routine);
-      }
-    }
-  }
-  return std::move(reach.routines);
 }
 
 std::vector<Oid> relations_reached(const Catalog& catalog, const Routine& routine) {

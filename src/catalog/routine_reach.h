@@ -1,5 +1,5 @@
 // Which routines may call which. Bodies are text, so one may call any whose name it has as a word.
-// That goes for views too. An immutable routine that comes to an EXECUTE may call any at all.
+// That goes for views too. A name that is put together for EXECUTE is known by its start.
 #pragma once
 
 #include <vector>

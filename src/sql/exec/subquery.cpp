@@ -300,12 +300,14 @@ class GroupedValue final : public Evaluator {
         state_(scope.state),
         run_(run),
         single_(expr, plan, run, scope),
-        operands_(plan.grouped->operands, scope) {
+        operands_(plan.grouped->operands, scope),
+        is_exists_(expr.as<bound::Subquery>()->kind == SubqueryKind::kExists) {
     State& owner = state_.team != nullptr ? state_.team->owner : state_;
     std::shared_ptr<GroupedAnswers>& answers = owner.grouped_answers[plan.grouped->query];
     if (!answers) {
-      answers = std::make_shared<GroupedAnswers>(*plan.grouped, expr.as<bound::Subquery>()->result,
-                                                 owner);
+      const ColumnId kept =
+          is_exists_ ? plan.grouped->keys.front() : expr.as<bound::Subquery>()->result;
+      answers = std::make_shared<GroupedAnswers>(*plan.grouped, kept, owner);
     }
     answers_ = answers.get();
   }
@@ -320,6 +322,10 @@ class GroupedValue final : public Evaluator {
     }
     Value* out = results(rows.count);
     for (std::size_t i = 0; i < rows.count; ++i) {
+      if (is_exists_) {
+        out[i] = Value::of_bool(found[i] != nullptr);
+        continue;
+      }
       if (found[i] == nullptr && !over_no_rows_) {
         const RowIndex row = rows[i];
         over_no_rows_ = single_.evaluate({rows.columns, {&row, 1}}, arena)[0].copy_to(bytes_);
@@ -346,6 +352,7 @@ class GroupedValue final : public Evaluator {
   SubqueryRun& run_;
   SubqueryValue single_;
   KeyColumns operands_;
+  bool is_exists_;
   GroupedAnswers* answers_;
   std::size_t uncounted_runs_ = 0;
   Buffer<const Value*> found_;

@@ -259,7 +259,11 @@ Conditions take_key_filters(Conditions& filters, const bound::Aggregate& aggrega
   for (const NamedExpr& key : aggregate.keys) {
     keys.add(key.id);
   }
-  Conditions on_keys = take_filters_within(filters, keys, keys | results);
+  // As in PostgreSQL, one on the keys alone always comes first, and so guards the aggregates.
+  Conditions on_keys = take_movable(filters, [&](const ExprPtr& each) {
+    const ColumnSet read = free_columns(*each);
+    return keys.contains(read) || (!read.overlaps(results) && treats_equals_alike(*each, keys));
+  });
   Conditions lowered = take_substituted(on_keys, aggregate.keys);
   filters.insert(filters.end(), on_keys.begin(), on_keys.end());
   return lowered;

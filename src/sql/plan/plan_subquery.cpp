@@ -66,6 +66,22 @@ RelPtr group_by_outer_values(const RelPtr& query, const ColumnSet& outer,
   return is_usable ? make_rel(std::move(result)) : nullptr;
 }
 
+// An EXISTS asks whether its outer values have a group.
+RelPtr group_subquery(const bound::Subquery& subquery, const ColumnSet& outer,
+                      bound::Statement& statement, SubqueryPlan::Grouped& grouped) {
+  RelPtr query = subquery.query;
+  if (subquery.kind == bound::SubqueryKind::kExists) {
+    Conditions own;
+    const RelPtr rows = lift_conditions(query, own);
+    if (!rows || own.empty()) {
+      return nullptr;
+    }
+    const RelPtr filtered = make_rel(bound::Filter{rows, conjunction(std::move(own))});
+    query = make_rel(bound::Aggregate{filtered, {}, {}});
+  }
+  return group_by_outer_values(query, outer, statement, grouped);
+}
+
 }  // namespace
 
 // `share` is how much of the node's work will be done, which is less than all of it under a LIMIT.
@@ -145,15 +161,15 @@ double Planner::subquery_cost(const Expr& expr, double rows) {
 // Null if one run cannot give the answers for all outer rows.
 NodePtr Planner::plan_all_groups(const bound::Subquery& subquery, SubqueryPlan::Grouped& grouped) {
   const bound::Usage usage = usage_of(*subquery.query);
-  const RelPtr query = usage.has_subquery ? nullptr
-                                          : group_by_outer_values(subquery.query, usage.free(),
-                                                                  statement(), grouped);
-  if (!query || !free_columns(*query).empty() ||
-      !usage_of(*query).defined.contains(subquery.result)) {
+  const RelPtr query =
+      usage.has_subquery ? nullptr : group_subquery(subquery, usage.free(), statement(), grouped);
+  ColumnSet needed(grouped.keys);
+  if (subquery.kind != bound::SubqueryKind::kExists) {
+    needed.add(subquery.result);
+  }
+  if (!query || !free_columns(*query).empty() || !usage_of(*query).defined.contains(needed)) {
     return nullptr;
   }
-  ColumnSet needed(grouped.keys);
-  needed.add(subquery.result);
   grouped.query = query.get();
   return plan_tree(plan_.rewritten.emplace_back(query), needed, kAllRows);
 }
@@ -200,6 +216,8 @@ void Planner::plan_subquery(const Expr& expr, double uses) {
     std::optional<SubqueryPlan> hashed = hash_exists(subquery.query, usage.free());
     if (hashed && hashed->root->estimate.total < each * std::max(uses, kLeastUses)) {
       planned = std::move(*hashed);
+    } else if (!hashed) {  // Grouping can go back to single runs if a condition fails.
+      planned.grouped = plan_grouped(subquery, planned, uses);
     }
   } else if (subquery.kind == kScalar && planned.repeatable && !planned.outer_references.empty()) {
     planned.grouped = plan_grouped(subquery, planned, uses);

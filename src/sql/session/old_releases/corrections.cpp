@@ -64,6 +64,27 @@ bool may_compare_records(const Expr& expr) {
   return !bound::called_routine(expr) && std::ranges::count_if(expr.args, has_records) > 1;
 }
 
+// Whether comparing by the items' common type may differ from comparing with each by its own.
+bool is_list_whose_type_matters(const Expr& expr) {
+  const auto is_exact = [](const auto& arg) {
+    const TypeId type = arg->type.id;
+    const bool was_padded = arg->args.size() == 1 && arg->args[0]->type.id == TypeId::kBpchar;
+    return types::is_integer(type) || types::is_enum(type) ||
+           (type == TypeId::kText && !was_padded);
+  };
+  return expr.as<bound::InList>() != nullptr && !std::ranges::all_of(expr.args, is_exact);
+}
+
+// As `a IN (b, 1, 2)` and `a NOT IN (b, 1, 2)` are bound.
+bool may_list_columns_and_constants(const Expr& expr) {
+  return std::ranges::any_of(expr.args, [&](const bound::ExprPtr& arg) {
+    return expr.as<bound::Or>() != nullptr
+               ? is_list_whose_type_matters(*arg)
+               : expr.as<bound::And>() != nullptr && arg->as<bound::Not>() != nullptr &&
+                     is_list_whose_type_matters(*arg->args[0]);
+  });
+}
+
 struct Correction {
   // The first catalog::kShapeFormat under which all that is stored has it. A release that writes a
   // shape and leaves its indexes as they were does not count, so those of 0.2.0 have 3.
@@ -81,6 +102,7 @@ constexpr Correction kCorrections[] = {
     {4, [](const Expr& e) { return calls(e, "sqrt", TypeId::kNumeric); }},
     {5, may_make_instant_at_msk},
     {5, may_compare_records},
+    {5, may_list_columns_and_constants},
 };
 
 static_assert(std::ranges::max(kCorrections, {}, &Correction::format).format <=

@@ -65,11 +65,15 @@ class TableUpgrade {
     }
     for (std::size_t i = 0; i < table_.indexes.size(); ++i) {
       Index& index = table_.indexes[i];
-      if (!index.is_primary() && (index.fault == IndexFault::kPostponed ||
-                                  (rewritten ? is_computed(index)
-                                             : is_outdated(old_, old_.indexes[i], *catalog_) ||
-                                                   has_keys_of_a_session(index)))) {
+      if (index.is_primary()) {
+        continue;
+      }
+      const bool follows_copy = rewritten && !(regenerated && outlasts_regeneration(index));
+      if (index.fault == IndexFault::kPostponed ||
+          (follows_copy ? is_computed(index) : is_outdated(old_, old_.indexes[i], *catalog_))) {
         rebuild(index);
+      } else if (index.readable && may_have_keys_of_a_session(old_, index)) {
+        warn_of_other_entries(index);
       }
     }
     for (catalog::Check& check : table_.checks) {
@@ -257,14 +261,24 @@ class TableUpgrade {
     return difference == 0;
   }
 
-  // A function may fail here only for want of its application's search path. That costs no index.
-  bool has_keys_of_a_session(const Index& index) {
-    bool is_right = true;
-    if (index.readable && may_have_keys_of_a_session(old_, index)) {
-      attempt(fmt::format("the check of index \"{}\", for which REINDEX will do,", index.name),
-              "has failed", [&] { is_right = has_right_entries(index); });
-    }
-    return !is_right;
+  // Whether new values of generated columns change neither its keys nor those of the rows.
+  bool outlasts_regeneration(const Index& index) const {
+    const auto is_generated = [&](ColumnPosition at) { return old_.columns[at].is_generated(); };
+    const Index* key = old_.primary_key();
+    return is_computed(index) && key != nullptr && !is_outdated(old_, *key, *catalog_) &&
+           !catalog::is_postponed(old_, *key) && std::ranges::none_of(key->uses, is_generated) &&
+           std::ranges::none_of(index.uses, is_generated);
+  }
+
+  // The index may be right under its application's search path, time zone and other settings.
+  // Those are not known here, so a rebuild could ruin it.
+  void warn_of_other_entries(const Index& index) {
+    attempt(fmt::format("index \"{}\"", index.name), "may need REINDEX", [&] {
+      if (!has_right_entries(index)) {
+        throw SqlError(sqlstate::kDataException,
+                       "its functions give other keys under the server's settings");
+      }
+    });
   }
 
   void rebuild(Index& index) {

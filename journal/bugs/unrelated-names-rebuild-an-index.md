@@ -1,0 +1,11 @@
+# Unrelated names rebuilt an index
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With the word execute in an indexed body, every `CREATE FUNCTION` rebuilt the index, or failed. So did a view with a parameter's name, and its maker's search path gave other keys.
+
+**Cause.** Rebuilding too much was thought to cost only time. But a rebuild runs under the session's settings.
+
+**Fix.** `EXECUTE` reaches only names whose start is in the body, and a view's name must come after `FROM` or `TABLE`. A function with a parameter's name still causes a rebuild.
+
+**Test.** `tests/sql/cases/schema/unrelated_names.case`.
