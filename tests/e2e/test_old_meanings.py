@@ -91,3 +91,22 @@ def test_a_comparison_of_unlike_records_stops_no_dump(carried_over):
         assert node.rows("SELECT * FROM t, u") == [("(1,EUR)", 1, "(1,EUR)")]
         with pytest.raises(psycopg.errors.DatatypeMismatch):
             node.rows("TABLE v")
+
+
+def test_a_view_that_groups_unlike_records_stops_no_dump(carried_over):
+    sql = """CREATE VIEW united AS SELECT x::text FROM (SELECT ROW(1) UNION SELECT ROW(true)) s(x);
+        CREATE VIEW grouped AS SELECT count(*) FROM (VALUES (ROW(1)), (ROW(1.5))) v(x) GROUP BY x;
+        CREATE VIEW above AS TABLE grouped"""
+    for node in carried_over(sql):
+        for view in "united", "above":
+            with pytest.raises(psycopg.errors.DatatypeMismatch):
+                node.rows(f"TABLE {view}")
+
+
+def test_a_recursive_view_may_start_with_a_domain(carried_over):
+    sql = """CREATE DOMAIN id AS int NOT NULL; CREATE TABLE t (id id, parent int);
+        INSERT INTO t VALUES (1, NULL), (2, 1);
+        CREATE VIEW v AS WITH RECURSIVE r(id, child) AS (SELECT id, id FROM t WHERE id = 2
+          UNION ALL SELECT t.parent, r.id FROM t JOIN r ON t.id = r.id) TABLE r"""
+    for node in carried_over(sql):
+        assert node.rows("TABLE v") == [(2, 2), (1, 2), (None, 1)]

@@ -77,3 +77,25 @@ def test_going_back_with_newer_definitions(start_cluster, build, sql, query):
     change_program(cluster, build / "baton-previous")
     with bug(psycopg.ProgrammingError):
         cluster.rows(query)
+
+
+@known_issue("A row variable cannot be read after an exception block has undone a change to its "
+             "table's columns")
+def test_a_row_variable_outlives_an_undone_change(standalone):
+    standalone.psql("CREATE TABLE t AS SELECT 1 AS a, 2 AS b, 3 AS c")
+    with standalone.connect() as session, bug(psycopg.errors.SerializationFailure):
+        session.execute("""DO $$DECLARE r t; BEGIN SELECT * INTO r FROM t;
+            BEGIN ALTER TABLE t DROP b; PERFORM r.c; RAISE 'undo';
+            EXCEPTION WHEN raise_exception THEN END;
+            ASSERT r::text = '(1,2,3)'; END$$""")
+
+
+@known_issue("A polymorphic SQL function checks a literal against another argument's domain, even "
+             "if it does not use the literal")
+def test_an_unused_literal_is_not_checked(standalone):
+    standalone.psql("""CREATE DOMAIN filled AS text CHECK (VALUE <> '');
+        CREATE TABLE t AS SELECT 'a'::filled AS a;
+        CREATE FUNCTION nvl(anyelement, anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql
+          AS 'SELECT coalesce($1, $2)'""")
+    with bug(psycopg.errors.CheckViolation):
+        standalone.rows("SELECT nvl(a, '') FROM t")

@@ -119,6 +119,7 @@ class Binder {
   Variables* variables;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
+  bool will_run = true;                        // False while a view is only defined or described.
   std::vector<ast::QueryPtr> view_queries;     // Kept for the names in them.
   std::set<ColumnId> validated_columns;        // Those of permanent tables that may hold a domain.
   // The text that stands in a ROW(...) for each untyped literal or parameter, until a cast of the

@@ -125,9 +125,10 @@ void check_within_group(const ast::FunctionCall& call, const types::Function& fu
   }
 }
 
-void check_distinct(const bound::AggregateCall& call, const ExprList& written_args) {
+void check_distinct(const Scope& scope, const bound::AggregateCall& call,
+                    const ExprList& written_args) {
   for (const ExprPtr& arg : call.args) {
-    require_equality(arg->type);
+    require_equality(scope.binder, arg->type);
   }
   for (const bound::OrderedExpr& key : call.order) {
     const auto is_key = [&](const ExprPtr& arg) { return equal(arg, key.expr); };
@@ -162,6 +163,7 @@ ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPt
   }
   ++scope.set_calls;
   Binder& binder = scope.binder;
+  const bool is_row = binder.fields_of(call->type) != nullptr && bound::called_routine(*call) != 0;
   auto set = std::ranges::find_if(
       scope.sets, [&](const PendingSet& other) { return equal(other.call.call, call); });
   if (set == scope.sets.end()) {
@@ -169,12 +171,11 @@ ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPt
     for (const RecordField& column : added.columns) {
       added.call.columns.push_back(binder.new_column(column.type, column.name));
     }
-    if (added.columns.empty()) {
+    if (added.columns.empty() && !is_row) {
       added.call.columns.push_back(binder.new_column(call->type));
     }
     set = scope.sets.insert(set, std::move(added));
   }
-  const bool is_row = binder.fields_of(call->type) != nullptr && bound::called_routine(*call) != 0;
   if (set->call.columns.size() == 1 && !is_row) {
     return binder.reference(set->call.columns.front());
   }
@@ -221,7 +222,7 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
     result.order.back().expr = result.args.back();
   }
   if (call.distinct) {
-    check_distinct(result, written_args);
+    check_distinct(scope, result, written_args);
   }
   result.filter = bind_condition(scope, call.filter, {.name = "FILTER"}, "FILTER");
   return {std::move(result), type};

@@ -448,7 +448,9 @@ void match_records(Binder& binder, ExprPtr& left, ExprPtr& right) {
       }
       // As in PostgreSQL, only a value fails, so a definition that has this can still be dumped.
       ExprPtr& side = is_row_constructor(left) ? right : left;
-      side = checked_by("baton_unlike_record", binder, side, side->type);
+      const Type other = (&side == &left ? right : left)->type;
+      side = checked_by("baton_unlike_record", binder, side,
+                        side->type.id == other.id ? other : side->type);
     }
   }
 }
@@ -499,8 +501,10 @@ Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view con
   return type;
 }
 
-void require_ordering(Type type) {
-  require_one_shape(type);
+void require_ordering(const Binder& binder, Type type) {
+  if (binder.will_run) {
+    require_one_shape(type);
+  }
   if (types::find_ordering(type.id) == nullptr) {
     throw SqlError(sqlstate::kUndefinedFunction,
                    "could not identify an ordering operator for type {}", type_name(type))
@@ -508,8 +512,10 @@ void require_ordering(Type type) {
   }
 }
 
-void require_equality(Type type) {
-  require_one_shape(type);
+void require_equality(const Binder& binder, Type type) {
+  if (binder.will_run) {
+    require_one_shape(type);
+  }
   if (types::find_ordering(type.id) == nullptr) {
     throw SqlError(sqlstate::kUndefinedFunction,
                    "could not identify an equality operator for type {}", type_name(type));

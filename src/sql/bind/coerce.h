@@ -38,8 +38,8 @@ Type common_type(const ExprList& exprs, std::string_view construct);
 Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view construct);
 
 // Throw 42883 for a type, such as json, that cannot be sorted or grouped.
-void require_ordering(Type type);
-void require_equality(Type type);
+void require_ordering(const Binder& binder, Type type);
+void require_equality(const Binder& binder, Type type);
 
 // Also records an enum for stored text.
 Type bind_type(Binder& binder, const ast::TypeName& name);

@@ -87,6 +87,7 @@ std::vector<bound::OutputColumn> record_view(const ast::Query& query, const Bind
   recording.for_view = true;
   Binder binder(context);
   binder.recording = &recording;
+  binder.will_run = false;
   return bind_statement(binder, query).output;
 }
 
@@ -195,6 +196,15 @@ bound::Statement bind_materialized_view(const catalog::Table& view, const BindCo
   Binder binder({context.catalog, {}, context.session});
   binder.inside_view = view.oid;
   return bind_statement(binder, *parse_query(view.view_sql));
+}
+
+std::vector<bound::OutputColumn> describe_view(const catalog::Table& view,
+                                               const catalog::Catalog& catalog) {
+  const types::Context any_session;
+  Binder binder({catalog, {}, any_session});
+  binder.inside_view = view.oid;
+  binder.will_run = false;
+  return bind_statement(binder, *parse_query(view.view_sql)).output;
 }
 
 std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view,

@@ -56,6 +56,9 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context);
 
 // The query that fills a materialized view. It reads with the rights of the view's owner.
 bound::Statement bind_materialized_view(const catalog::Table& view, const BindContext& context);
+// The columns of its query, whose names need not be the view's.
+std::vector<bound::OutputColumn> describe_view(const catalog::Table& view,
+                                               const catalog::Catalog& catalog);
 
 // The tables whose primary key the view needs, because it groups by that and shows other columns.
 std::set<catalog::Oid> keys_grouped_by(const catalog::Table& view, const catalog::Catalog& catalog);

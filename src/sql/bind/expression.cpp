@@ -101,7 +101,7 @@ ExprPtr bind_node(Scope& scope, const ast::IsTest& test) {
 ExprPtr bind_extreme(Scope& scope, ExprList args, const types::Function& function,
                      std::string_view construct) {
   const Type type = coerce_to_common_type(scope.binder, args, construct);
-  require_ordering(type);
+  require_ordering(scope.binder, type);
   return make_expr(bound::Call{&function}, type, std::move(args));
 }
 
@@ -305,7 +305,7 @@ std::vector<bound::OrderedExpr> bind_order(Scope& scope, const std::vector<ast::
   std::vector<bound::OrderedExpr> order;
   for (const ast::SortKey& key : keys) {
     ExprPtr value = settle_type(scope.binder, bind_expr(scope, *key.expr));
-    located(key.expr->offset, [&] { require_ordering(value->type); });
+    located(key.expr->offset, [&] { require_ordering(scope.binder, value->type); });
     order.push_back({std::move(value), key.descending, key.nulls_first});
   }
   return order;

@@ -301,6 +301,10 @@ class FromBinder {
       throw SqlError(sqlstate::kSyntaxError,
                      "a column definition list is required for functions returning \"record\"");
     }
+    if (!sets.empty() && sets.front().call.columns.empty()) {  // Rows of a type with no fields.
+      expand.calls.push_back(sets.front().call);
+      return value->type.id;
+    }
     std::vector<RecordField> fields = !sets.empty()      ? sets.front().columns
                                       : shape != nullptr ? *shape
                                                          : std::vector<RecordField>();

@@ -98,7 +98,7 @@ class SetExpander {
       ++index;
     }
     scope_.key_sources.push_back(source);
-    located(item.offset, [&] { require_equality(key->type); });
+    located(item.offset, [&] { require_equality(scope_.binder, key->type); });
     const auto* column = key->as<bound::ColumnRef>();
     const std::string name = column ? scope_.binder.statement.columns[raw(column->id)].name : "";
     scope_.aggregate.keys.push_back({scope_.binder.new_column(key->type, name), key});

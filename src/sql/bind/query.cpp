@@ -148,7 +148,7 @@ std::vector<NamedValue> match_columns(Binder& binder, const ast::SetOperation& o
     }
     const Type type = coerce_to_common_type(binder, pair, name);
     if (compares) {
-      require_equality(type);
+      require_equality(binder, type);
     }
     left.columns[i].expr = pair[0];
     right.columns[i].expr = pair[1];
@@ -172,6 +172,17 @@ void check_recursive_types(const CommonTable& table, const std::vector<NamedValu
           .with_hint("Cast the output of the non-recursive term to the correct type.");
     }
   }
+}
+
+// Whether the step's columns differ from the start's, and only in lacking a domain.
+bool loses_domains(const CommonTable& table, const std::vector<NamedValue>& columns) {
+  const auto type_of = [](const NamedValue& column) { return column.expr->type; };
+  const auto is_or_has_base = [](Type start, Type all) {
+    return start == all || start.base() == all;
+  };
+  return table.self_references > 0 &&
+         !std::ranges::equal(table.columns, columns, {}, type_of, type_of) &&
+         std::ranges::equal(table.columns, columns, is_or_has_base, type_of, type_of);
 }
 
 // Lets the right side of a UNION read the table that the UNION defines.
@@ -212,6 +223,14 @@ BoundQuery bind_set_operation(Scope& scope, const ast::Query& query, CommonTable
   }
   BoundQuery right = bind_query(binder, &scope, *operation.right);
   std::vector<NamedValue> columns = match_columns(binder, operation, left, right);
+  // PostgreSQL refuses this, but views of release 0.4.0 have it. The step must not take its own
+  // unchecked values for a domain's.
+  while (recursive != nullptr && loses_domains(*recursive, columns)) {
+    recursive->self_references = 0;
+    begin_step(binder, *recursive, {left.rel, columns});
+    right = bind_query(binder, &scope, *operation.right);
+    columns = match_columns(binder, operation, left, right);
+  }
 
   if (recursive != nullptr && recursive->self_references > 0) {
     if (!query.order_by.empty() || query.limit || query.offset) {

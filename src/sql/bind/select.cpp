@@ -35,11 +35,13 @@ struct Ordering {
   std::optional<std::vector<std::size_t>> distinct;
 };
 
-Ordering bind_order_by(TargetList& targets, const std::vector<ast::SortKey>& keys) {
+Ordering bind_order_by(const Scope& scope, TargetList& targets,
+                       const std::vector<ast::SortKey>& keys) {
   Ordering ordering;
   for (const ast::SortKey& key : keys) {
     const std::size_t index = targets.find_or_add(*key.expr, "ORDER BY");
-    located(key.expr->offset, [&] { require_ordering(targets.values()[index].expr->type); });
+    located(key.expr->offset,
+            [&] { require_ordering(scope.binder, targets.values()[index].expr->type); });
     if (!ordering.sorts_by(index)) {
       ordering.sort.push_back({index, key.descending, key.nulls_first});
     }
@@ -161,7 +163,7 @@ BoundQuery finish(Scope& scope, const ast::Query& query, RelPtr rel, TargetList&
   if (ordering.distinct) {
     bound::Distinct distinct{.input = std::move(rel)};
     for (const std::size_t index : *ordering.distinct) {
-      require_equality(values[index].expr->type);
+      require_equality(scope.binder, values[index].expr->type);
       distinct.keys.push_back(id_of(index));
     }
     rel = make_rel(std::move(distinct));
@@ -242,7 +244,7 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
   declare_windows(scope, select.windows);
   targets.bind_all();
   const ExprPtr having = bind_condition(scope, select.having, kHaving, "HAVING");
-  Ordering ordering = bind_order_by(targets, query.order_by);
+  Ordering ordering = bind_order_by(scope, targets, query.order_by);
   if (select.distinct) {
     ordering.distinct = select.distinct_on.empty()
                             ? bind_distinct(scope.binder, targets)
@@ -273,7 +275,7 @@ BoundQuery sort_and_limit(Scope& scope, const ast::Query& query, BoundQuery inpu
   scope.add_entry(std::move(entry));
   scope.clause = {.name = "ORDER BY of a set operation or VALUES"};
   TargetList targets(scope, std::move(input.columns));
-  const Ordering ordering = bind_order_by(targets, query.order_by);
+  const Ordering ordering = bind_order_by(scope, targets, query.order_by);
   if (query.as<ast::SetOperation>() && targets.values().size() > targets.result_width()) {
     throw SqlError(sqlstate::kFeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
         .with_detail("Only result column names can be used, not expressions or functions.");

@@ -218,7 +218,7 @@ PendingWindow& find_or_add_window(Scope& scope, const ast::Window& syntax) {
   PendingWindow window;
   for (const ast::ExprPtr& key : syntax.partition_by) {
     window.partition.push_back(settle_type(scope.binder, bind_expr(scope, *key)));
-    require_equality(window.partition.back()->type);
+    require_equality(scope.binder, window.partition.back()->type);
   }
   window.order = bind_order(scope, syntax.order_by);
   const auto found = std::ranges::find_if(scope.windows, [&](const PendingWindow& other) {

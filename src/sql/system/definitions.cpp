@@ -200,9 +200,7 @@ std::string Definitions::foreign_key(const catalog::ForeignKey& key) const {
 // The text has to give the view's column names, which need not be its query's.
 std::string Definitions::view(const catalog::Table& view) const {
   const std::string text = display_view(view.view_sql, catalog_, path_);
-  const types::Context session;
-  const std::vector<bound::OutputColumn> output =
-      bind_materialized_view(view, {catalog_, path_, session}).output;
+  const std::vector<bound::OutputColumn> output = describe_view(view, catalog_);
   if (std::ranges::equal(output, view.columns, {}, &bound::OutputColumn::name,
                          &catalog::Column::name)) {
     return fmt::format(" {};", text);
