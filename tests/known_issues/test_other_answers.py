@@ -92,3 +92,13 @@ def test_a_valid_statement_works_or_is_not_supported(standalone, sql):
     standalone.psql("CREATE TABLE item (n serial, name text); CREATE VIEW items AS TABLE item")
     with bug():
         assert outcome(standalone, sql) in ("done", NOT_SUPPORTED)
+
+
+@known_issue("An EXISTS that has a subquery, or arithmetic on the outer value, can fail for a row "
+             "that was not asked about")
+def test_an_exists_with_a_subquery_skips_other_rows(standalone):
+    standalone.psql("""CREATE TABLE a AS SELECT generate_series(1, 1000) AS id;
+        CREATE TABLE b AS SELECT id AS a, '1' AS amount FROM a UNION ALL SELECT 0, 'none'""")
+    with bug():
+        assert outcome(standalone, """SELECT count(*) FROM a WHERE id = 1 OR EXISTS (
+            SELECT FROM b WHERE b.a = a.id AND amount::int > (SELECT 0 FROM a LIMIT 1))""") == 1000

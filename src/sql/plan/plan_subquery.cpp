@@ -67,10 +67,13 @@ RelPtr group_by_outer_values(const RelPtr& query, const ColumnSet& outer,
 }
 
 // An EXISTS asks whether its outer values have a group.
-RelPtr group_subquery(const bound::Subquery& subquery, const ColumnSet& outer,
-                      bound::Statement& statement, SubqueryPlan::Grouped& grouped) {
-  RelPtr query = subquery.query;
-  if (subquery.kind == bound::SubqueryKind::kExists) {
+RelPtr group_subquery(bound::SubqueryKind kind, RelPtr query, bound::Statement& statement,
+                      SubqueryPlan::Grouped& grouped) {
+  const bound::Usage usage = usage_of(*query);
+  if (usage.has_subquery) {
+    return nullptr;
+  }
+  if (kind == bound::SubqueryKind::kExists) {
     Conditions own;
     const RelPtr rows = lift_conditions(query, own);
     if (!rows || own.empty()) {
@@ -79,7 +82,7 @@ RelPtr group_subquery(const bound::Subquery& subquery, const ColumnSet& outer,
     const RelPtr filtered = make_rel(bound::Filter{rows, conjunction(std::move(own))});
     query = make_rel(bound::Aggregate{filtered, {}, {}});
   }
-  return group_by_outer_values(query, outer, statement, grouped);
+  return group_by_outer_values(query, usage.free(), statement, grouped);
 }
 
 }  // namespace
@@ -108,7 +111,11 @@ std::optional<SubqueryPlan> Planner::hash_exists(const RelPtr& query, const Colu
     return std::nullopt;
   }
   const ColumnSet inner = usage_of(*rows).defined;
-  if (!std::ranges::all_of(own, [&](const ExprPtr& each) { return takes_any_row(each, inner); })) {
+  const auto may_fail = [&](const ExprPtr& each) { return !takes_any_row(each, inner); };
+  // Where grouping is no way out, it is hashed all the same, as in PostgreSQL.
+  if (SubqueryPlan::Grouped unused;
+      std::ranges::any_of(own, may_fail) &&
+      group_subquery(bound::SubqueryKind::kExists, query, statement(), unused)) {
     return std::nullopt;
   }
   const ExprPtr test = conjunction(
@@ -160,9 +167,7 @@ double Planner::subquery_cost(const Expr& expr, double rows) {
 
 // Null if one run cannot give the answers for all outer rows.
 NodePtr Planner::plan_all_groups(const bound::Subquery& subquery, SubqueryPlan::Grouped& grouped) {
-  const bound::Usage usage = usage_of(*subquery.query);
-  const RelPtr query =
-      usage.has_subquery ? nullptr : group_subquery(subquery, usage.free(), statement(), grouped);
+  const RelPtr query = group_subquery(subquery.kind, subquery.query, statement(), grouped);
   ColumnSet needed(grouped.keys);
   if (subquery.kind != bound::SubqueryKind::kExists) {
     needed.add(subquery.result);

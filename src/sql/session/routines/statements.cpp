@@ -11,6 +11,15 @@ namespace {
 constexpr SqlState kNoRowsFound{"P0002"};
 constexpr SqlState kTooManyRowsFound{"P0003"};
 
+// Only then does a SQL function of void not give NULL.
+bool ends_in_void(const catalog::Routine& routine, const pl::Program& program, const pl::Run& step,
+                  EmbeddedStatement& statement) {
+  return routine.language == catalog::Routine::Language::kSql && !routine.returns_set &&
+         routine.result.id == TypeId::kVoid &&
+         &program.sql[step.source.sql] == &program.sql.back() && statement.shape() &&
+         statement.shape()->size() == 1 && statement.shape()->front().type.id == TypeId::kVoid;
+}
+
 }  // namespace
 
 // A body is like a pipeline, whose keys are the arguments.
@@ -214,6 +223,9 @@ void Interpreter::take_into(const pl::Run& step, EmbeddedStatement& statement) {
     row_count_ = statement.rows_handled();
     if (statement.is_query() && !step.source.is_dynamic && program_.found != pl::kNone) {
       set_found(row_count_ != 0);
+    }
+    if (row_count_ != 0 && ends_in_void(*compiled_.routine, program_, step, statement)) {
+      call_.give({Value::of_bytes(""), TypeId::kVoid});
     }
   });
   return Flow::kNext;
