@@ -8,10 +8,13 @@ import psutil
 import psycopg
 import pytest
 from harness import RANDOM_TEXT, wait_until
-from waiting import HangingDisk, has_answer, outcome, send, until_waiting
+from waiting import HangingDisk, has_answer, outcome, send, slow_writers, until_waiting
 
 ACCOUNTS = f"""CREATE TABLE account (id int PRIMARY KEY, balance int, note text);
                INSERT INTO account SELECT g, 0, {RANDOM_TEXT} FROM generate_series(1, %d) g"""
+PARTITIONS = """CREATE TABLE t (n int) PARTITION BY LIST (n);
+                CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1);
+                CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2)"""
 
 
 @pytest.mark.parametrize("timeout", [0, 300])
@@ -121,9 +124,7 @@ def test_a_concurrent_gin_build_reads_an_edited_row_a_few_times(standalone):
 
 
 def test_a_change_that_waits_for_a_partition_lets_other_writers_pass(standalone):
-    standalone.psql("""CREATE TABLE t (n int) PARTITION BY LIST (n);
-                       CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1);
-                       CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2)""")
+    standalone.psql(PARTITIONS)
     with crowd_of(standalone, 3) as (slow, changer, writer):
         slow.execute("BEGIN; INSERT INTO t1 VALUES (1)")
         send(changer, "CREATE INDEX CONCURRENTLY ON t1 (n)")
@@ -132,6 +133,35 @@ def test_a_change_that_waits_for_a_partition_lets_other_writers_pass(standalone)
         assert outcome(writer) is None
         slow.execute("COMMIT")
         assert outcome(changer) is None
+
+
+@pytest.mark.parametrize("change, write", [
+    ("CREATE INDEX ON t1 (n)", "INSERT INTO t VALUES (2)"),
+    # These writers would deadlock with a change that held t1 and waited long for t.
+    ("TRUNCATE t1", "INSERT INTO t VALUES (2); SELECT pg_sleep(0.05); INSERT INTO t VALUES (1)")])
+def test_a_change_of_a_partition_gets_its_turn_among_slow_writers(standalone, change, write):
+    standalone.psql(PARTITIONS)
+    with (crowd_of(standalone, 1) as (changer,),
+          slow_writers(standalone, "INSERT INTO t1 VALUES (1)", write)):
+        send(changer, change)
+        assert outcome(changer) is None
+
+
+def test_giving_way_does_not_restart_a_lock_timeout(standalone):
+    standalone.psql("CREATE TABLE a (n int); CREATE TABLE b (n int)")
+    with crowd_of(standalone, 3) as (changer, *writers):
+        for writer, table in zip(writers, "ab", strict=True):
+            writer.execute(f"BEGIN; INSERT INTO {table} VALUES (1)")
+
+        def has_ended_after_a_round():
+            for writer, table in zip(writers, "ab", strict=True):
+                writer.execute(f"COMMIT; BEGIN; INSERT INTO {table} VALUES (1)")
+            return has_answer(changer)
+
+        changer.execute("SET lock_timeout = '1s'")
+        send(changer, "CREATE PUBLICATION both_tables FOR TABLE a, b")
+        wait_until(has_ended_after_a_round, "it has timed out")
+        assert outcome(changer) == "55P03"
 
 
 def test_an_upsert_keeps_no_lock_on_a_row_that_it_did_not_meet(standalone):

@@ -2,6 +2,8 @@
 
 import contextlib
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -28,6 +30,28 @@ def outcome(session):
 def until_waiting(watcher, event="Lock", sessions=1):
     count = "SELECT count(*) FROM pg_stat_activity WHERE %s IN (wait_event_type, wait_event)"
     wait_until(lambda: watcher.execute(count, [event]).fetchone()[0] >= sessions, "they wait")
+
+
+@contextlib.contextmanager
+def slow_writers(node, *writes):
+    """Meanwhile eight sessions repeat each write, in transactions that overlap."""
+    done, under_way = threading.Event(), set()
+
+    def repeat(write):
+        with node.connect() as session:
+            while not done.is_set():
+                session.execute(f"{write}; SELECT pg_sleep(0.1 + random() / 10)")
+                under_way.add(session.info.backend_pid)
+
+    with ThreadPoolExecutor(8 * len(writes)) as pool:
+        writers = [pool.submit(repeat, write) for write in 8 * writes]
+        try:
+            wait_until(lambda: len(under_way) == len(writers), "all write")
+            yield
+        finally:
+            done.set()
+            for writer in writers:
+                writer.result()
 
 
 class HangingDisk:

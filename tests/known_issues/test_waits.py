@@ -3,8 +3,8 @@
 import time
 
 from expected import bug, known_issue
-from psycopg.errors import LockNotAvailable
-from waiting import HangingDisk, has_answer, outcome, send, until_waiting
+from psycopg.errors import LockNotAvailable, QueryCanceled
+from waiting import HangingDisk, has_answer, outcome, send, slow_writers, until_waiting
 
 
 def write_promptly(session, sql):
@@ -41,6 +41,17 @@ def test_a_new_foreign_key_that_waits_lets_writers_pass(standalone):
         send(changer, "ALTER TABLE note ADD FOREIGN KEY (account) REFERENCES account NOT VALID")
         until_waiting(writer)
         write_promptly(writer, "INSERT INTO note VALUES (NULL)")
+
+
+@known_issue("A publication of several tables waits for as long as two of them have slow writers")
+def test_a_publication_gets_its_turn_among_slow_writers(standalone):
+    standalone.psql("CREATE TABLE a (n int); CREATE TABLE b (n int)")
+    # They hold their tables between requests too, so a pause of the disk or client leaves no gap.
+    writes = [f"ROLLBACK; BEGIN; INSERT INTO {table} VALUES (1)" for table in "ab"]
+    with standalone.connect() as changer, slow_writers(standalone, *writes):
+        changer.execute("SET statement_timeout = '8s'")
+        with bug(QueryCanceled):
+            changer.execute("CREATE PUBLICATION both_tables FOR TABLE a, b")
 
 
 @known_issue("`ATTACH PARTITION` below the top level stops the table's writers while it checks")

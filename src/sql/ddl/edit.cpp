@@ -17,6 +17,7 @@
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/temporary_space.h"
+#include "txn/lock_table.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -30,26 +31,62 @@ constexpr Duration kWaitWhileHolding = std::chrono::milliseconds(20);
 
 SqlError gave_way() { return {sqlstate::kLockNotAvailable, "gave way to a writer"}; }
 
-// Waits long for a table only while it holds none of the others.
-void lock_giving_way(txn::Transaction& transaction, std::span<Oid> tables,
-                     absl::FunctionRef<void(Oid)> lock) {
-  const txn::Savepoint start = transaction.savepoint();
-  for (auto next = tables.begin(); next != tables.end();) {
-    runtime::Timeout patience(gave_way);
-    patience.start(next == tables.begin() ? std::nullopt : std::optional(kWaitWhileHolding));
-    try {
-      lock(*next);
-      ++next;
-    } catch (const SqlError& error) {
-      if (error.message != gave_way().message) {
-        throw;
-      }
-      transaction.rollback_to(start);
-      std::rotate(tables.begin(), next, next + 1);
-      next = tables.begin();
+// Locks several tables, and gives them back rather than wait long for the next. One lock_timeout
+// covers all of its tries.
+class CourteousLocker {
+ public:
+  CourteousLocker(txn::Transaction& transaction, absl::FunctionRef<void(Oid)> lock)
+      : transaction_(transaction), lock_(lock), start_(transaction.savepoint()) {
+    if (const Deadline deadline = transaction.lock_deadline(); deadline != kNever) {
+      lock_timeout_.start(deadline - Clock::now());
     }
   }
-}
+
+  // Does not end while slow writers keep coming to two of them.
+  void lock_in_any_order(std::span<Oid> tables) {
+    while (const std::optional<std::ptrdiff_t> busy = lock_or_give_way(tables)) {
+      std::rotate(tables.begin(), tables.begin() + *busy, tables.begin() + *busy + 1);
+    }
+  }
+
+  // For tables that a writer's statement takes in this same order. If slow writers keep coming, it
+  // stops giving way.
+  void lock_in_order(std::span<const Oid> tables) {
+    for (std::size_t tries = 0; tries < tables.size(); ++tries) {
+      const std::optional<std::ptrdiff_t> busy = lock_or_give_way(tables);
+      if (!busy) {
+        return;
+      }
+      lock_(tables.begin()[*busy]);  // Outwaits its open writers.
+      transaction_.rollback_to(start_);
+    }
+    std::ranges::for_each(tables, lock_);
+  }
+
+ private:
+  // Returns the place of the table that was busy, if any. Then it holds none.
+  std::optional<std::ptrdiff_t> lock_or_give_way(std::span<const Oid> tables) {
+    for (auto next = tables.begin(); next != tables.end(); ++next) {
+      runtime::Timeout patience(gave_way);
+      patience.start(next == tables.begin() ? std::nullopt : std::optional(kWaitWhileHolding));
+      try {
+        lock_(*next);
+      } catch (const SqlError& error) {
+        if (error.message != gave_way().message) {
+          throw;
+        }
+        transaction_.rollback_to(start_);
+        return next - tables.begin();
+      }
+    }
+    return std::nullopt;
+  }
+
+  txn::Transaction& transaction_;
+  const absl::FunctionRef<void(Oid)> lock_;
+  const txn::Savepoint start_;
+  runtime::Timeout lock_timeout_{txn::lock_timed_out};
+};
 
 std::string_view clip(std::string_view name, std::size_t bytes) {
   while (bytes < name.size() && (name[bytes] & 0xC0) == 0x80) {
@@ -208,7 +245,8 @@ void Edit::lock_lineage(Oid table) {
       return;
     }
     locked = lineage;
-    lock_giving_way(transaction(), lineage, [this](Oid each) { lock_to_alter(each); });
+    const auto lock_one = [this](Oid each) { lock_to_alter(each); };
+    CourteousLocker(transaction(), lock_one).lock_in_order(lineage);
   }
 }
 
@@ -248,7 +286,8 @@ std::vector<Oid> Edit::lock_listed(Listing list) {
 void Edit::lock_together(std::vector<Oid>& tables) {
   std::ranges::sort(tables);
   tables.erase(std::unique(tables.begin(), tables.end()), tables.end());
-  lock_giving_way(transaction(), tables, [this](Oid each) { lock_to_alter(each); });
+  const auto lock_one = [this](Oid each) { lock_to_alter(each); };
+  CourteousLocker(transaction(), lock_one).lock_in_any_order(tables);
 }
 
 void Edit::require_no_deferred_checks(const Table& table, std::string_view command) const {
