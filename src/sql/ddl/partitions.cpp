@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "catalog/lent_rights.h"
 #include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
 #include "catalog/partition_hash.h"
 #include "catalog/partitions.h"
-#include "catalog/routine_reach.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/inheritance.h"
@@ -178,8 +178,10 @@ bool rows_belong(Edit& edit, const txn::View& view, const Table& parent, Oid mem
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   for (const Table* holder : catalog::family_of(*newest, newest->table(member))) {
-    catalog::PartitionFinder finder(parent, *holder, &compiler);
-    catalog::PartitionCheck above(*newest, parent, *holder, compiler);
+    Table attached = *holder;  // So that the keys run as they will once it has inherited them.
+    attached.partition_of = parent.oid;
+    catalog::PartitionFinder finder(parent, attached, &compiler);
+    catalog::PartitionCheck above(*newest, parent, attached, compiler);
     std::vector<ColumnPosition> read(finder.columns().begin(), finder.columns().end());
     catalog::merge_columns(read, above.columns());
     for (RowCursor rows(view, *holder, read); rows.next();) {
@@ -291,18 +293,12 @@ void require_attachable(const catalog::Catalog& catalog, const Table& parent,
 // function or domain that it has inherited would get those.
 void refuse_to_leave_code_with_another(const Edit& edit, Table partition) {
   const CatalogPtr newest = edit.catalog();
-  const catalog::Authority& actor = edit.authority(*newest);
   partition.triggers.clear();  // The inherited ones do not stay.
-  const auto is_own_code = [&](Oid oid) {
-    const Table* type = newest->find_table(oid);
-    return actor.owns(oid) && (newest->find_routine(oid) != nullptr ||
-                               (type != nullptr && type->kind == TableKind::kDomain));
-  };
-  if (!actor.owns(partition.oid) &&
-      std::ranges::any_of(catalog::objects_reached(*newest, catalog::objects_used_by(partition)),
-                          is_own_code)) {
+  if (!edit.authority(*newest).owns(partition.oid) &&
+      catalog::lends_rights_of(newest->rights().access(partition.oid).owner, *newest,
+                               catalog::objects_used_by(partition))) {
     throw catalog::not_the_owner("table", partition.name)
-        .with_detail("It uses a function or domain of the current role's.");
+        .with_detail("It uses a function or domain that a role other than its owner can change.");
   }
 }
 

@@ -1,8 +1,11 @@
 #include "sql/exec/row_expression.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "catalog/lent_rights.h"
 #include "catalog/named_objects.h"
+#include "catalog/virtual_table.h"
 #include "sql/bind/definition.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bound/routine_call.h"
@@ -69,15 +72,54 @@ bool may_check_domains(const bound::Expr& expr) {
          binding::volatility_of({expr.node, expr.type}) != types::Volatility::kImmutable;
 }
 
-// What a partition has inherited was written by the owner of the highest table that has it.
-catalog::Oid origin_of(std::string_view sql, const catalog::Table& table,
-                       const catalog::Catalog& catalog) {
+// Whether the table makes its partitions compute this for the rows that they hold.
+bool imposes(const catalog::Table& table, std::string_view sql, bool for_index) {
+  if (!for_index) {
+    return std::ranges::count(table.checks, sql, &catalog::Check::sql) != 0 ||
+           std::ranges::count(table.columns, sql, &catalog::Column::generated_sql) != 0;
+  }
+  const auto has_it = [&](const catalog::Index& index) {
+    return index.predicate_sql == sql ||
+           std::ranges::count(index.parts, sql, &catalog::IndexPart::expression_sql) != 0;
+  };
+  return std::ranges::any_of(table.indexes, has_it) ||
+         (table.partitioning && has_it(table.partitioning->key));
+}
+
+// The table whose owner upkeep runs an expression as, or else the role.
+//
+// What a partition has inherited runs as the owner of the table that imposes it. That is only to
+// keep the partition's rights from that role, so it never adds to what the partition's owner can
+// do. Nor does any role get a superuser's rights by setting off upkeep, as with a new function
+// body.
+catalog::Oid actor_for(std::string_view sql, bool for_index, const catalog::Table& table,
+                       const catalog::Catalog& catalog, const types::Context& context) {
+  const catalog::Rights& rights = catalog.rights();
+  const auto authority = [&](catalog::Oid role) -> const catalog::Authority& {
+    const catalog::Authority* found = rights.find(role);
+    return found != nullptr ? *found : rights.everyone();
+  };
+  const auto owner = [&](catalog::Oid object) { return rights.access(object).owner; };
+  const auto* session = dynamic_cast<const catalog::SessionFacts*>(context.host);
+  const catalog::Oid role = session != nullptr ? session->current_role() : owner(table.oid);
+  const catalog::Authority& caller = authority(role);
+
   catalog::Oid origin = table.oid;
+  bool only_superusers = authority(owner(origin)).is_superuser();
   for (const catalog::Table* above = catalog.find_table(table.partition_of); above != nullptr;
        above = catalog.find_table(above->partition_of)) {
-    origin = std::ranges::count(catalog::stored_texts(*above), sql) != 0 ? above->oid : origin;
+    const catalog::Authority& author = authority(owner(above->oid));
+    const bool adds_rights =
+        author.is_member_of(owner(origin)) || (caller.owns(origin) && !caller.owns(above->oid));
+    if (!adds_rights && imposes(*above, sql, for_index)) {
+      origin = above->oid;
+    }
+    only_superusers = only_superusers && author.is_superuser();
   }
-  return origin;
+  return only_superusers && !caller.owns(origin) &&
+                 catalog::lends_rights_of(owner(origin), catalog, catalog::objects_in(sql))
+             ? role
+             : origin;
 }
 
 }  // namespace
@@ -103,7 +145,7 @@ std::unique_ptr<catalog::RowExpression> ShapeCompiler::make(const catalog::Table
                         binding::any_node(*bound.expr, uses_rights);
   return std::make_unique<CompiledExpression>(
       std::move(bound), context_, for_index,
-      as_owner ? origin_of(sql, table, catalog_) : catalog::kNoOid);
+      as_owner ? actor_for(sql, for_index, table, catalog_, context_) : catalog::kNoOid);
 }
 
 std::unique_ptr<catalog::RowExpression> ShapeCompiler::compile(const catalog::Table& table,
