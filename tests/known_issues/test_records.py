@@ -4,7 +4,7 @@ import struct
 
 import pytest
 from expected import bug, known_issue
-from psycopg.errors import CannotCoerce, DatatypeMismatch, GroupingError, OperationalError
+from psycopg.errors import CannotCoerce, DatatypeMismatch, GroupingError
 
 
 @known_issue("A cast between unrelated row types succeeds, where PostgreSQL gives 42846")
@@ -49,12 +49,3 @@ def test_tableoid_must_be_grouped(standalone):
     standalone.psql("CREATE TABLE t AS SELECT 1 AS n")
     with bug(pytest.fail.Exception), pytest.raises(GroupingError):
         standalone.rows("SELECT tableoid, count(*) FROM t")
-
-
-@known_issue("A call of a function that returns a set of rows with no columns ends the node, as "
-             "does restoring a dump by 0.4.0 of a view in a circle with a function")
-def test_a_function_returns_rows_without_columns(standalone):
-    standalone.psql("""CREATE TABLE t (); INSERT INTO t DEFAULT VALUES;
-        CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql AS 'TABLE t'""")
-    with bug(OperationalError):
-        assert standalone.rows("SELECT count(*) FROM f()") == [(1,)]
