@@ -110,3 +110,12 @@ def test_a_recursive_view_may_start_with_a_domain(carried_over):
           UNION ALL SELECT t.parent, r.id FROM t JOIN r ON t.id = r.id) TABLE r"""
     for node in carried_over(sql):
         assert node.rows("TABLE v") == [(2, 2), (1, 2), (None, 1)]
+
+
+def test_a_polymorphic_index_takes_its_domains_scale(carried_over):
+    node = next(carried_over("""CREATE DOMAIN cash AS numeric(8, 2);
+        CREATE FUNCTION third(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql
+          AS 'SELECT $1 / 3';
+        CREATE TABLE t (id int, x cash); CREATE INDEX ON t (third(x));
+        INSERT INTO t SELECT i, i FROM generate_series(1, 3000) i"""))
+    assert node.rows("SELECT id FROM t WHERE third(x) = third(1::cash)") == [(1,)]

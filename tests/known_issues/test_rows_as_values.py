@@ -1,6 +1,7 @@
 """Composite values."""
 
 import asyncio
+import time
 
 import asyncpg
 import psycopg
@@ -41,18 +42,22 @@ def change_program(cluster, program):
     cluster.start()
 
 
-@known_issue("After the upgrade, an index on a polymorphic function of a domain with a "
+@known_issue("After going back to 0.4.0, an index on a polymorphic function of a domain with a "
              "length or scale is stale until REINDEX")
-def test_an_upgrade_with_a_polymorphic_index(start_cluster, build):
+def test_going_back_with_a_polymorphic_index(start_cluster, build):
     lookup = "SELECT id FROM t WHERE third(x) = third(1::cash)"
-    cluster = start_cluster(replicas=0, program="baton-previous")
+    cluster = start_cluster(program="baton-previous")
     cluster.psql("""CREATE DOMAIN cash AS numeric(8, 2);
         CREATE FUNCTION third(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql
           AS 'SELECT $1 / 3';
         CREATE TABLE t (id int, x cash); CREATE INDEX ON t (third(x));
         INSERT INTO t SELECT i, i FROM generate_series(1, 3000) i""")
-    assert cluster.rows(lookup) == [(1,)]
-    change_program(cluster, build / "baton")
+    for program in "baton", "baton-previous":
+        deadline = time.monotonic() + 120
+        while cluster.rows(lookup) != [(1,)]:  # A new primary rebuilds it in the background.
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        change_program(cluster, build / program)
     found = cluster.rows(lookup)
     cluster.psql("REINDEX TABLE t")
     assert cluster.rows(lookup) == [(1,)]

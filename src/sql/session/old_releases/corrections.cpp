@@ -85,6 +85,16 @@ bool may_list_columns_and_constants(const Expr& expr) {
   });
 }
 
+// A polymorphic result now takes the length or scale of its argument's domain.
+bool may_take_a_domains_modifier(const Expr& expr) {
+  return bound::called_routine(expr) && expr.type.has_domain() && expr.type.typmod < 0 &&
+         std::ranges::any_of(
+             expr.args,
+             [&](const auto& arg) {
+               return arg->type.domain == expr.type.domain && arg->type.typmod >= 0;
+             });
+}
+
 struct Correction {
   // The first catalog::kShapeFormat under which all that is stored has it. A release that writes a
   // shape and leaves its indexes as they were does not count, so those of 0.2.0 have 3.
@@ -102,6 +112,7 @@ constexpr Correction kCorrections[] = {
     {4, [](const Expr& e) { return calls(e, "sqrt", TypeId::kNumeric); }},
     {5, may_make_instant_at_msk},
     {5, may_compare_records},
+    {5, may_take_a_domains_modifier},
     {5, may_list_columns_and_constants},
 };
 
