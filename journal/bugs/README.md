@@ -6,86 +6,215 @@ The testers were models. Those that are still open are in [the README](../../REA
 An earlier attempt at some of these never reached the main branch, and its commits are lost. So the fixes here were written afresh.
 
 - [`(SELECT ... LIMIT n) OFFSET m` was a syntax error](split-limit-and-offset.md)
+- [A %ROWTYPE variable shifted after a migration](rowtype-variable-shifts-after-a-migration.md)
+- [A backup of release 0.3.0 could not be restored for page servers](old-backup-not-restored-for-page-servers.md)
 - [A backup that was taken after a shard copy could not be restored](backup-after-a-shard-copy.md)
+- [A binary subscription refused domains](binary-refuses-domains.md)
 - [A bulk insert streamed in an order that broke a unique key](bulk-insert-stream-order.md)
 - [A busy primary's hung disk took 20 s to fail over](hung-primary-was-replaced-late.md)
+- [A CALL after a SELECT was refused](call-after-a-select-is-refused.md)
 - [A cancel turned a saved commit's reply into an error](cancel-after-commit.md)
+- [A cancelled commit notified twice](cancelled-save-notifies-twice.md)
 - [A cancelled lock call held its lock on a healthy cluster](cancelled-advisory-lock-is-held.md)
 - [A cancelled setval took effect](cancelled-setval-takes-effect.md)
 - [A cancelled slot function on a replica left the slot in use](cancelled-release-keeps-slot-busy.md)
 - [A cancelled slot function took effect](cancelled-slot-function-takes-effect.md)
+- [A cascade ignored a DO INSTEAD NOTHING rule](cascade-ignores-a-do-nothing-rule.md)
+- [A cascade left the children that a trigger had touched](cascade-leaves-orphans-after-a-trigger.md)
+- [A cascade looked like a direct change](cascade-looks-like-a-direct-change.md)
 - [A cascade that waited missed renumbered children](cascade-misses-children.md)
 - [A cast of an indexed array of dates reported damage](cast-of-an-indexed-array.md)
+- [A change of a partition starved](change-of-a-partition-starves.md)
+- [A check that raised stopped a restore](check-that-raises-stops-the-restore.md)
+- [A check's sequence could be dropped](check-does-not-depend-on-its-sequence.md)
+- [A chosen partition could not be restored](chosen-partition-cannot-be-restored.md)
+- [A chosen table lacked its types](chosen-table-lacks-its-types.md)
+- [A closed schema's aggregate could be called](closed-schemas-aggregate-can-be-called.md)
+- [A closed schema's types could be used](no-usage-check-on-a-types-schema.md)
 - [A cluster that could not fail over was called protected](cluster-was-wrongly-called-protected.md)
+- [A column in an IN list changed how the rest compared](in-list-compares-by-other-types.md)
+- [A column that awaited its upgrade could be read](waiting-column-shows-its-old-value.md)
 - [A comment hid a statement from the log](comment-hides-a-statement.md)
+- [A comment hid the rest of a DO block from the log](comment-hides-the-rest-of-a-do-block.md)
+- [A COMMIT inside a loop over a DELETE committed all of it](commit-inside-a-loop-over-a-delete.md)
 - [A commit inside a statement swallowed its cancel or timeout](commit-swallows-cancel.md)
+- [A composite differed from an equal ROW](composite-differs-from-an-equal-row.md)
+- [A composite with an enum could not be published](way-back-cannot-be-published.md)
 - [A concurrent build published an index that no longer fitted its table](concurrent-index-no-longer-fits.md)
 - [A concurrent build that timed out left an invalid index](timed-out-concurrent-index-stays.md)
+- [A concurrent GIN build stalled writers](concurrent-gin-build-stalls-writers.md)
 - [A consumer could get changes from after its privilege was revoked](stream-outlived-its-privilege.md)
+- [A copy deadlocked with itself](exclusion-constraint-deadlocks-the-copy.md)
+- [A copy that started again emptied a consumer's table](restarted-copy-empties-a-consumer.md)
+- [A copy that started again reached consumers twice](restarted-copy-is-streamed-twice.md)
+- [A copy waited for a frozen publisher for ever](first-copy-waits-for-a-frozen-publisher.md)
+- [A crash during `recover` made kept commits look given up](restart-during-recover-refuses-kept-positions.md)
+- [A cursor called its functions for rows that were never fetched](cursor-pays-rows-that-are-never-fetched.md)
+- [A cursor outlived the revocation of a policy's role](cursor-outlives-a-revoked-policy-role.md)
 - [A cursor repeated sequence values after ALTER SEQUENCE](cursor-repeats-sequence-values.md)
+- [A cursor took the policies of a later role](cursor-takes-the-policies-of-a-later-role.md)
 - [A damaged identity file kept a node shut](damaged-identity-kept-node-shut.md)
+- [A damaged manifest stopped pruning, with no alarm](damaged-manifest-stops-pruning-unnoticed.md)
 - [A damaged page of old versions kept every login out](stranded-schema-change-kept-logins-out.md)
 - [A deep jsonb could end the node](deep-jsonb-ended-the-node.md)
+- [A default partition refused a range that had been freed](default-partition-refuses-a-freed-range.md)
 - [A deferred check failed over an older orphan](deferred-check-older-orphan.md)
+- [A definer ran the caller's domain check](definer-runs-the-callers-domain-check.md)
 - [A deposed primary answered statements that take no snapshot](deposed-primary-answered-without-a-snapshot.md)
+- [A disowned node set its half copy aside too](disowned-copy-starts-over.md)
+- [A distant replica sent copies to the main site](distant-replica-sends-copies.md)
+- [A DO block took newer types than its snapshot](do-block-takes-newer-types-than-its-snapshot.md)
+- [A domain over a composite was not checked](domain-over-a-composite-is-not-checked.md)
+- [A domain's check stopped a restore](domain-check-stops-the-restore.md)
+- [A domain's newer rule changed an old snapshot](newer-domain-rule-changes-an-old-snapshot.md)
 - [A drop of under an eighth of the data left a full disk full](small-drop-gives-no-room.md)
+- [A drop passed a partition's deferred checks](drop-passes-a-partitions-deferred-checks.md)
+- [A drop that a pipeline rolled back had dropped the slot](rolled-back-drop-subscription-drops-the-slot.md)
 - [A DROP took objects that a commit had moved away](drop-takes-objects-moved-away.md)
+- [A dropped definer failed a report](dropped-definer-function-fails-a-report.md)
+- [A dropped public schema returned after a restore](dropped-public-schema-returns.md)
+- [A dropped table forgot its new policy](dropped-table-forgets-its-new-policy.md)
 - [A dump could not be restored once a grantor had lost its schema](passed-on-grant-spoiled-restores.md)
 - [A dump did not restore if a definition named an index](dump-that-named-an-index.md)
 - [A dump did not restore if a row failed a corrected function](old-dump-failed-corrected-rules.md)
+- [A dump dropped the grants on an extension's functions](dump-drops-an-extensions-grants.md)
+- [A dump listed two policies as one](dump-lists-two-policies-as-one.md)
+- [A dump misread PostgreSQL 18's columns](dump-misreads-postgres-18s-columns.md)
 - [A dump of a very wide table did not restore](wide-dump-did-not-restore.md)
+- [A dump of PostgreSQL dropped a type's collation](dump-of-postgres-drops-a-types-collation.md)
 - [A dump of PostgreSQL lost a column, or read another table](dump-of-postgres-followed-new-names.md)
+- [A dump of PostgreSQL missed a changed type](dump-of-postgres-misses-a-changed-type.md)
+- [A dump of PostgreSQL passed what its restore refused](dump-of-postgres-passes-what-restore-refuses.md)
 - [A dump of very many tables did not restore](many-tables-did-not-restore.md)
 - [A dump silently dropped some things](dump-silently-dropped-settings.md)
+- [A dump taken beside a restore could not be restored](dump-beside-a-restore-cannot-be-restored.md)
 - [A dump that was restored again after a recovery gave lost transactions' IDs again](dump-restored-again-repeated-ids.md)
+- [A dump without rows filled materialized views](schema-only-fills-materialized-views.md)
+- [A failed commit stored the position without the changes](failed-save-stores-the-position.md)
+- [A failed cursor could not be closed](failed-cursor-cannot-be-closed.md)
 - [A failed spill gave a wrong row](failed-spill-gave-a-wrong-row.md)
+- [A failure that a function handled still consumed a slot](handled-failure-consumes-changes.md)
+- [A filter brought back rows that EXCEPT had removed](filter-goes-below-except.md)
 - [A finished portal repeated its row count](finished-portal-repeats-count.md)
 - [A flipped bit in the last write dropped acknowledged commits](flipped-bit-in-last-write.md)
+- [A folder that was set aside moved the slot of a stopped subscription](given-up-folder-consumes-the-publishers-slot.md)
+- [A folder that was set aside ran the cluster's subscription](given-up-folder-takes-the-subscription.md)
+- [A folder that was slow to list stopped the archive for good](week-of-log-on-a-mount-stops-the-archive.md)
 - [A foreign key's action mishandled identity columns](key-action-on-identity.md)
 - [A foreign key's action ran with the rights of whoever changed the parent](key-action-rights.md)
 - [A forgotten snapshot filled smaller voters](snapshot-fills-smaller-voters.md)
 - [A full page server erased the last good copy of a page](full-server-erased-the-last-good-page.md)
+- [A full primary passed its health check](full-primary-passes-its-health-check.md)
+- [A function in FROM split a composite column](function-in-from-splits-a-composite-column.md)
+- [A function of a row type was restored too late](function-of-a-row-type-is-restored-too-late.md)
+- [A function of rows with no columns ended the node](restoring-a-view-in-a-circle-kills-the-node.md)
+- [A function of void always gave NULL](void-function-gives-null.md)
+- [A function that lost IMMUTABLE stopped a restore](function-that-lost-immutable-stops-the-restore.md)
+- [A function's column list was not enforced](column-list-of-a-function-is-not-enforced.md)
+- [A function's cursor outlived a REVOKE](functions-cursor-outlives-a-revoke.md)
+- [A function's row lost its type](row-of-a-function-loses-its-type.md)
+- [A GIN index hid the row to update](gin-index-hides-the-row.md)
+- [A GIN index made the upgrade end the node](gin-index-makes-a-waiting-upgrade-kill-the-node-for-good.md)
 - [A grant on a column did not cover it as the merged column of a join](merged-join-column-needed-no-column.md)
+- [A grouped subquery raised for other rows](grouped-subquery-raises-for-other-rows.md)
 - [A grouped subquery was refused when it was used again](grouped-subquery-used-again.md)
+- [A handled error reached the client when its block could not be undone](handled-error-escapes-when-undo-fails.md)
+- [A handled timeout dropped rows of a result](handled-timeout-drops-rows-of-a-result.md)
+- [A hashed EXISTS failed on other rows](hashed-exists-fails-on-other-rows.md)
 - [A held reply to anything but a query still ignored cancels and timeouts](held-reply-to-set-ignores-cancel.md)
 - [A held reply's timeout counted the client's pause, and missed a Flush](held-reply-timed-out-wrongly.md)
 - [A host name's first address, if silent, hid its others](silent-address-hid-the-next.md)
 - [A hung backup volume took former primaries out of the cluster](hung-archive-stopped-commits.md)
+- [A join split a window's partition](join-condition-splits-a-windows-partition.md)
 - [A jump of the primary's clock cancelled reports on replicas](clock-jump-ends-leases.md)
 - [A jump of the wall clock timed statements out](wall-clock-timed-statements-out.md)
 - [A key's order was taken to cover a value computed from a set](order-over-a-set-returning-call.md)
+- [A large date failed in a list of timestamps](large-date-in-a-list-of-timestamps-fails.md)
 - [A large delete or load under a foreign key got 54000](many-waiting-keys.md)
 - [A large locker was handed rows that another had locked](large-locker-passes-a-lock.md)
+- [A large table could not take a domain](large-table-cannot-take-a-domain-with-a-function.md)
+- [A large transition table gave other rows' bytes](large-transition-table-gives-other-rows-bytes.md)
 - [A late proposal opened the cluster after `baton recover` had failed](late-proposal-undid-a-failed-recover.md)
+- [A late removal took a part from a dump](late-removal-takes-a-part-from-a-dump.md)
 - [A later error in a pipeline undid DISCARD ALL](discard-all-undone.md)
 - [A LIMIT over a false condition ended the node](limit-over-a-closed-gate.md)
+- [A listener went deaf after a failed COPY](listener-goes-deaf-after-a-failed-copy.md)
+- [A listener's saved commit was answered with FATAL](listeners-saved-commit-gets-an-error.md)
+- [A literal time in a body stayed frozen](time-literal-in-a-body-stays-frozen.md)
 - [A lock call that timed out held its lock](failed-advisory-lock-is-held.md)
 - [A lone Describe, and a SET of the timeout, waited without limit](lone-describe-ignores-timeout.md)
 - [A long date pattern kept its worker](long-date-pattern-holds-worker.md)
 - [A long parse could not be stopped](long-parse-ignores-cancel.md)
+- [A loop in a procedure ran its whole query first](loop-in-a-procedure-runs-its-whole-query.md)
+- [A lost connection in a copy disabled the subscription](lost-connection-in-a-first-copy-disables-the-subscription.md)
+- [A lost voter's place went to the primary's own zone](vote-goes-to-the-primarys-zone.md)
+- [A manifest that the store applied late ruined the backup that had replaced it](late-manifest-ruins-the-backup.md)
+- [A member of a table's owner could become a superuser](member-detaches-and-becomes-a-superuser.md)
+- [A migration in a function turned a column to NULLs](migration-in-a-function-nulls-a-column.md)
+- [A name with two addresses was served on one](name-with-two-addresses-is-served-on-one.md)
+- [A new archive did not join a backup that was being finished](backup-cut-off-from-a-new-archive.md)
 - [A new cluster's replica opened before there was a catalog](replica-opened-before-the-catalog.md)
 - [A new enum label failed older writers with 22P02](new-label-fails-older-writer.md)
+- [A new index failed a partition's writers](new-index-fails-a-partitions-writers.md)
+- [A new record forgot a page server that was away](new-record-forgets-an-absent-server.md)
+- [A new record hid a loss](new-record-hides-a-loss.md)
 - [A new replica answered from a half-replayed copy, and cancelled its first reports](new-replica-opens-too-soon.md)
 - [A new secret revived a retired password, and an edit could not be undone](new-secret-revived-a-password.md)
+- [A new table stored a type's old fields](new-table-stores-a-types-old-fields.md)
 - [A newer CHECK or NOT NULL changed what an older snapshot read](newer-rule-changes-old-snapshot.md)
+- [A newer publication skipped the backlog](newer-publication-skips-the-backlog.md)
+- [A node did not start while its log's device was full](full-log-device-keeps-a-node-shut.md)
 - [A node that was asked for a damaged record did not notice its own damage](lender-ignores-its-damaged-log.md)
 - [A node that was down for a recovery erased the last copy of some commits](returning-node-erases-given-up-commits.md)
 - [A node that was put back to an image spoiled its archive](archive-joined-two-histories.md)
 - [A node took another replica for the primary](call-reached-another-node.md)
 - [A node with a smaller disk never got room back](smaller-node-never-got-room-back.md)
+- [A NULL in a NOT NULL domain stopped the restore](null-in-a-required-domain-stops-the-restore.md)
 - [A page server at a lost one's address was counted twice](page-server-counted-twice.md)
 - [A page server could vote, and a replica below one never could](page-servers-and-voters.md)
+- [A page server ignored `archive_dir`](page-server-ignores-archive-dir.md)
 - [A page server that was stuck or kept crashing never had its shards rebuilt](stuck-page-server-not-rebuilt.md)
+- [A page server with given-up commits made other nodes' reads fail](given-up-page-server-fails-others-reads.md)
 - [A page that could not be read for a while was given up if it missed much](long-missed-changes-destroyed-a-page.md)
+- [A parameter of a domain was taken for a record](parameter-of-a-domain-is-taken-for-a-record.md)
 - [A partial rollback let another writer past a row's lock](partial-rollback-opens-a-row.md)
+- [A partition showed another table's bound](partition-shows-another-tables-bound.md)
+- [A partition's changes came under its root's old name](renamed-table-is-streamed-under-its-old-name.md)
+- [A partition's check with the name of its table's key stopped a restore](partitions-check-named-like-a-key-stops-the-restore.md)
+- [A partition's old rows got an added column's later default](added-column-gets-the-later-default.md)
+- [A partition's owner could become a superuser](partitions-owner-becomes-a-superuser.md)
+- [A partition's row was not its table's](partitions-row-is-not-its-tables.md)
+- [A passing error inside a bulk delete was not tried again](passing-errors-inside-a-200-are-not-retried.md)
 - [A paused reader was ended for memory that could not have helped](paused-reader-ended-in-vain.md)
+- [A plain index took over a partition's exclusion constraint](index-takes-over-an-exclusion-constraint.md)
+- [A plain name in a function's body stopped a restore](unqualified-name-in-a-body-stops-the-restore.md)
+- [A policy that read its table through a view recursed](policy-recursion-that-postgresql-does-not-have.md)
+- [A poller's last commit did not free its slot](advance-refuses-the-last-commits-position-after-recover.md)
+- [A polymorphic result escaped its domain](polymorphic-result-escapes-its-domain.md)
 - [A portal outlived the savepoint that it started in](portal-outlives-savepoint.md)
+- [A PostgreSQL subscriber kept copied rows that were given up](postgres-subscriber-keeps-lost-rows.md)
 - [A primary key that a restore had left with NULLs took more, and grouped wrongly](restored-key-took-more-nulls.md)
 - [A primary whose clocks had all stopped answered stale](stopped-clock-kept-a-lease.md)
+- [A primary whose data device hung was never replaced](hung-data-device-keeps-the-primary.md)
+- [A procedure that had committed got an error](procedure-that-committed-gets-an-error.md)
+- [A procedure's commit changed its timeout](procedures-commit-changes-its-timeout.md)
+- [A proxy variable sent a backup for loopback to another machine](proxy-variable-sends-a-local-backup-in-the-clear.md)
+- [A query over 1,500 levels of partitions ended the node](nested-partitions-kill-the-node.md)
 - [A read error that passed destroyed the last copy of a page](passing-read-error-destroys-page.md)
+- [A refresh dropped the waiting changes of a table that had left](refresh-drops-waiting-changes.md)
+- [A refresh stored part of an address](refresh-stores-garbage-after-a-type-change.md)
 - [A refused restore rewound the live database's sequences](refused-restore-rewound-sequences.md)
+- [A regclass could not start with the database](regclass-refuses-the-databases-name.md)
+- [A regclass in a domain stopped a restore](regclass-in-a-domain-stops-the-restore.md)
+- [A renamed label changed a stored ROW](renamed-label-changes-a-stored-row.md)
+- [A repeated unlock removed the next holder's lock](repeated-unlock-removes-the-next-lock.md)
 - [A replaced machine took its name back](replaced-machine-took-its-name-back.md)
 - [A replaced machine with a host name ended its successor](replaced-machine-kept-its-host-name.md)
+- [A replaced primary key let NULLs into a partition](new-primary-key-lets-nulls-in.md)
+- [A replaced trigger stayed off in partitions](replaced-trigger-stays-off-in-partitions.md)
+- [A replica answered with commits that it knew were given up](stranded-replica-answers-with-lost-commits.md)
+- [A replica in a third zone never got its zone's vote](replica-in-a-third-zone-never-votes.md)
+- [A replica over 300 ms away never joined](distant-replica-never-reaches-etcd.md)
 - [A replica that got no log passed `/health/replica`](stale-replica-passed-its-health-check.md)
 - [A replica that replaced its data gave its readers no conflict error](replaced-data-ends-readers-without-a-conflict.md)
 - [A replica that was away over a switchover had to replace its data](switchover-dropped-an-absent-replicas-log.md)
@@ -95,201 +224,418 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A reply that waited for another session's commit ignored cancels and timeouts](held-reply-ignores-cancel.md)
 - [A reply that was withdrawn had still moved its slot](withdrawn-reply-still-consumes.md)
 - [A reported setting showed a value that was not saved](setting-shows-unsaved-value.md)
+- [A restart after SET PUBLICATION stopped a subscription](postgres-restart-after-set-publication-stops-for-good.md)
+- [A restart forgot the pages that a slice had lost](restart-forgets-lost-pages.md)
+- [A restore lent the superuser to any caller](restore-lends-the-superuser-to-any-caller.md)
+- [A restore lost a domain's inherited default](restore-loses-a-domains-inherited-default.md)
 - [A restore opened a new public schema to everyone, and refused definitions that name relations](restore-opened-public-and-missed-names.md)
+- [A restore opened every tenant's rows while it ran](restore-grants-before-row-security.md)
 - [A restore outgrew the memory, and the node could not be dumped](restore-outgrew-the-memory.md)
+- [A restore ran a check before its owner had its rights](restore-withholds-an-owners-rights.md)
+- [A restore ran a partition key as the superuser](restore-runs-a-partition-key-as-the-superuser.md)
+- [A restore ran a partition's functions as the superuser](restore-runs-a-partitions-functions-as-superuser.md)
+- [A restore ran a role's definer function as the superuser](restore-runs-a-definer-function-as-the-superuser.md)
+- [A restore refreshed materialized views out of order](restore-refreshes-views-out-of-order.md)
+- [A restore refreshed views in UTC](restore-refreshes-in-utc.md)
 - [A restore to a later point ran into an earlier one's sequence values](later-restore-repeated-sequence-values.md)
 - [A restore took a quiet spell for a jump of the clock](quiet-spell-taken-for-clock-jump.md)
+- [A restore withheld a schema from its owner](restore-withholds-a-schemas-grants.md)
 - [A restored cluster took another's positions for its own](restores-shared-an-epoch.md)
+- [A restored etcd hid newer page servers](restored-etcd-hides-newer-page-servers.md)
+- [A restored etcd made page servers erase their shards](restored-etcd-makes-servers-drop-their-shards.md)
+- [A restored view still called another overload](restored-view-still-calls-another-overload.md)
+- [A rewrite refused a write to another table](rewrite-refuses-a-write-to-another-table.md)
 - [A rollback on a full disk never ended](rollback-on-a-full-disk.md)
 - [A rollback that needed a damaged page never ended](damaged-page-stopped-a-rollback.md)
 - [A rollback to a savepoint let a schema change past an open writer](savepoint-drops-table-lock.md)
+- [A row that was kept across a migration ended the node](row-kept-across-a-migration-kills-the-node.md)
 - [A row's queue stopped for good, with no holder](free-row-never-granted.md)
+- [A schema change broke a policy](schema-change-breaks-a-policy.md)
 - [A schema change failed over a row that had been deleted](build-failed-on-a-deleted-row.md)
+- [A schema change just after the disk filled stopped every login](schema-change-without-room-stops-logins.md)
 - [A schema change starved behind slow writers](schema-change-starves.md)
 - [A schema change waited for the whole of a `pg_dump`](migration-waited-for-a-dump.md)
+- [A schema change's error showed a hidden row](schema-changes-error-shows-a-hidden-row.md)
 - [A second loss gave the same sequence values as the first](second-loss-repeated-sequence-values.md)
 - [A second start on a disk with no room waited for room](second-start-without-a-reserve.md)
+- [A session kept a domain's old check](session-keeps-an-old-domain-check.md)
+- [A session with no search path shared another's declarations](empty-search-path-shares-declarations.md)
+- [A setting changed a function's index key](setting-changes-a-functions-index-key.md)
 - [A shard that was copied before the first table had no catalog](shard-copy-without-catalog.md)
 - [A short burst of resets stopped commits for 20 s](lost-answer-stalled-a-follower.md)
 - [A short or missing log file was taken for the log's end](missing-log-taken-for-its-end.md)
 - [A shrinking file called sound pages damaged](shrinking-called-a-sound-page-damaged.md)
 - [A shrinking file made a passing read fault permanent](shrinking-copied-a-wrong-read.md)
+- [A silent machine failed a dump at its end](silent-machine-fails-the-dump-at-its-end.md)
 - [A slot function in a correlated subquery dropped changes for good](volatile-function-rescanned.md)
 - [A slot function that failed still consumed](failed-slot-function-consumes.md)
+- [A slow disk kept the operator waiting](slow-disk-keeps-the-operator-waiting.md)
+- [A slow link stopped a replica for good](slow-link-stops-a-replica-for-good.md)
+- [A slow link stopped the archive for good](slow-upload-stops-the-archive-for-good.md)
+- [A slow log device kept the primary while its data was read](slow-log-device-keeps-the-primary.md)
+- [A slow or lost answer to an upload's end failed the dump](lost-answer-to-an-uploads-end-fails-the-dump.md)
 - [A slow parse could not be stopped](slow-scan-of-operators.md)
+- [A slow transaction started over for ever](slow-transaction-starts-over-for-ever.md)
+- [A small table's truncations restarted a large one's copy](truncated-table-restarts-the-copy.md)
+- [A snapshot taken in a body was the caller's](snapshot-taken-in-a-body-is-the-callers.md)
 - [A sound dump's definitions could not be restored](dumped-definitions-could-not-be-restored.md)
+- [A stable function read past ACCESS EXCLUSIVE](stable-function-reads-past-an-exclusive-lock.md)
+- [A stale replica hid a gap from a restored subscriber](restored-subscriber-skips-changes-through-a-stale-replica.md)
 - [A stale role setting locked its user out](stale-role-setting.md)
+- [A stalled slot filled the log's device](slot-fills-the-log-device.md)
+- [A standalone node that lost its log's device did not use its mirror](lost-log-device-ignores-the-mirror.md)
+- [A standby's promotion was taken for a loss](promotion-is-taken-for-a-loss.md)
+- [A star in VALUES stayed one value](star-in-values-stays-one-value.md)
 - [A start could wait for ever for a file of pages](start-waited-for-a-lock-without-limit.md)
+- [A statement missed its own settings](statement-misses-its-own-settings.md)
+- [A statement that deleted and inserted a partitioned table's rows lost 64](rows-moved-by-one-statement-vanish.md)
+- [A statement trigger in a cascade ended the node](statement-trigger-in-a-cascade-kills-the-node.md)
+- [A statement wrote to a partition that its own function had truncated](statement-writes-to-a-partitions-old-shape.md)
+- [A stopped command stopped the schedule, with no alarm](stopped-command-stops-backups-unnoticed.md)
+- [A stopped `recover` spoilt a later failover](stopped-recover-spoils-a-later-failover.md)
+- [A stored composite literal followed its reader](stored-composite-literal-follows-the-reader.md)
+- [A stream followed both of two publications that had swapped names](swapped-publication-purges-an-archive.md)
 - [A subquery tested only the first branch of a set operation](subquery-test-over-a-union.md)
+- [A subscriber kept values that ALTER TABLE had changed](rewritten-rows-never-reach-the-subscriber.md)
+- [A subscriber stayed on a replica that was cut off](subscriber-stays-on-a-cut-off-replica.md)
+- [A subscription jammed on its own confirmation](subscription-jams-on-its-own-feedback-after-recover.md)
+- [A subscription never got past its first host](subscription-never-gets-past-a-cut-off-first-host.md)
+- [A subscription stayed on a standby that could not serve it](subscription-stays-on-a-listed-standby.md)
+- [A subscription stored NULL for a domain's default](domain-default-becomes-null.md)
 - [A switchover cancelled a report on a replica that had just come back](switchover-cancels-a-returned-replicas-report.md)
+- [A switchover to a distant voter was undone](switchover-to-a-distant-voter-is-undone.md)
+- [A table that joined again was not copied](table-that-rejoins-is-not-copied.md)
 - [A table with large pg_lsn keys lost its replica identity in the upgrade](upgrade-lost-replica-identity.md)
+- [A table's owner could act as a partition's owner](tables-owner-acts-as-a-partitions-owner.md)
+- [A table's size in a body ended the node](table-size-in-a-body-kills-the-node.md)
+- [A temporary partition's stale index was used](stale-index-of-a-temporary-partition.md)
 - [A temporary slot confirmed a lasting one of the same name](temporary-slot-eats-lasting-slot.md)
+- [A temporary table without its domain ended the node](temporary-table-without-its-domain-kills-the-node.md)
+- [A test of partial rollbacks ran out of time under ThreadSanitizer](partial-rollbacks-undo-the-same-changes-again.md)
 - [A test went on before the node that it paused had stopped](pause-that-had-not-begun.md)
+- [A timeout in a rollback doomed the transaction](timeout-in-a-rollback-dooms-the-transaction.md)
 - [A transaction's changes shared one position](changes-share-a-position.md)
+- [A trigger took a value that its domain forbade](trigger-takes-a-value-that-its-domain-forbids.md)
+- [A trigger's statement checked its caller's deferrable key](trigger-checks-a-deferrable-key-too-early.md)
+- [A validation ran a domain's function as the superuser](validation-runs-a-domains-function-as-the-superuser.md)
+- [A variable checked its domain only once](variable-checks-its-domain-only-once.md)
+- [A view over a function came to read another column](view-over-a-function-follows-no-column.md)
 - [A view's hidden rows showed through errors](hidden-rows-through-errors.md)
 - [A volatile call before IN was made for each item](volatile-in-list.md)
+- [A volatile function behind a stable one damaged an index](volatile-call-behind-a-stable-one-damages-an-index.md)
+- [A voter that was deposed during its replay skipped the rest of its log](deposed-during-replay-skips-commits.md)
 - [A voter that was replaced while away got no log while etcd was down](replaced-voter-gets-no-log.md)
+- [A voter whose data device hung counted as protection](voter-with-a-hung-data-device-is-called-protected.md)
+- [A voter whose folder did not open erased the only copy](damaged-voter-is-erased-with-the-only-copy.md)
+- [A voter whose log's device had gone back never caught up](old-log-device-strands-the-node.md)
+- [A waiting change stopped all writers](waiting-change-stops-all-writers.md)
 - [A waiting UPDATE or DELETE lost rows whose keys were renumbered](renumbered-rows.md)
 - [A waiting UPDATE or MERGE beside a data-changing WITH ended the node](recheck-beside-with.md)
 - [A write to a published table with large enums ended the primary](large-enum-ends-primary.md)
 - [A writer that waited behind a schema change used the old types](waiting-writer-uses-old-types.md)
-- [After `baton recover` from an old primary, lost payments were called committed](lost-payment-called-committed.md)
-- [After `baton recover` with a remade record, archiving never began again](archive-never-resumed-after-recover.md)
-- [After `baton recover`, `pg_xact_status` called lost payments committed](ids-were-given-again-after-a-loss.md)
-- [After `baton recover`, `WAIT FOR LSN` succeeded for a lost commit](wait-for-a-lost-commit-succeeded.md)
-- [After `baton recover`, sequences gave values again](sequences-repeated-after-a-loss.md)
+- [A zone's loss moved the primary beside a voter](lost-zone-moves-the-primary-beside-a-voter.md)
+- [Advancing the slots after a recovery stopped the archive, with no alarm](advanced-slot-stops-the-archive-unnoticed.md)
 - [After a dump and a restore, an outbox skipped rows](restored-dump-gave-old-ids-again.md)
 - [After a failed undo a session could never roll back](rollback-refused-for-good.md)
 - [After a gap in the archive, nothing later can be restored until the next backup](archive-gap-waits-for-a-backup.md)
+- [After a handled timeout, replies showed an unsaved commit](handled-timeout-shows-an-unsaved-commit.md)
 - [After a lock wait, LATERAL with UNION ALL kept the old row](lateral-union-recheck.md)
+- [After `baton recover` from an old primary, lost payments were called committed](lost-payment-called-committed.md)
+- [After `baton recover` with a remade record, archiving never began again](archive-never-resumed-after-recover.md)
+- [After `baton recover`, `pg_xact_status` called lost payments committed](ids-were-given-again-after-a-loss.md)
+- [After `baton recover`, sequences gave values again](sequences-repeated-after-a-loss.md)
+- [After `baton recover`, `WAIT FOR LSN` succeeded for a lost commit](wait-for-a-lost-commit-succeeded.md)
 - [After five restores, `CREATE TYPE` failed for good](restores-used-up-type-oids.md)
+- [AFTER triggers waited for all foreign keys](after-triggers-wait-for-all-foreign-keys.md)
+- [All samples of a statement were one](samples-of-one-statement-are-the-same.md)
+- [An absent page server lost its log at once](absent-server-loses-its-log-at-once.md)
+- [An aggregate checked the wrong role](aggregate-checks-the-wrong-role.md)
 - [An archiver that could not work kept the work, and a paused one broke the archive](failing-archiver-kept-the-work.md)
+- [An assignment to a part skipped its domain](assignment-to-a-part-skips-the-domain.md)
 - [An empty `--time`, `--position` or `--snapshot` was ignored](empty-option-was-ignored.md)
 - [An enum parameter was read with newer labels than the snapshot's](enum-parameter-ignores-snapshot.md)
+- [An error that was raised as a cancel showed an unsaved commit](error-raised-as-a-cancel-shows-an-unsaved-commit.md)
+- [An error that was set aside kept a function's settings](set-aside-error-keeps-a-functions-settings.md)
+- [An etcd of two members was called protected](etcd-of-two-members-is-called-protected.md)
 - [An etcd or two disks that went back opened the cluster without saved commits](old-record-elected-an-old-log.md)
+- [An event trigger after a concurrent build ended the node](event-trigger-and-concurrent-index-kill-the-node.md)
+- [An event trigger stopped temporary tables on replicas](event-trigger-stops-temporary-tables-on-replicas.md)
+- [An excluded table spoiled a dump](excluded-table-spoils-the-dump.md)
+- [An excluded table took another's restrictive policy along](excluded-table-drops-a-restrictive-policy.md)
+- [An EXISTS with a cast was quadratic](exists-with-a-cast-is-quadratic.md)
+- [An expression in a body saw an old schema](expression-in-a-body-sees-an-old-schema.md)
+- [An extension could be dropped under its indexes](dropped-extension-leaves-its-indexes.md)
 - [An idle cursor kept a lost slot's log](idle-cursor-keeps-log.md)
 - [An importer saw other columns than its exporter](export-after-newer-shape.md)
+- [An index answered for a revoked function](index-answers-for-a-revoked-function.md)
 - [An index on a float's text made a row undeletable](float-text-index.md)
 - [An index that a foreign key used could be made deferrable](referenced-index-became-deferrable.md)
 - [An index that the upgrade made invalid let duplicates in, and dumps left it out](invalid-index-let-duplicates-in.md)
+- [An index went stale behind a view](replacing-a-function-behind-a-view-leaves-an-index.md)
+- [An index went stale behind EXECUTE](function-behind-execute-leaves-a-stale-index.md)
+- [An index went stale when an overload went away](dropped-function-leaves-a-stale-index.md)
+- [An infinite interval became finite](infinite-interval-becomes-finite.md)
 - [An insert waited for sessions that only locked the row](insert-waits-for-lockers.md)
+- [An old dump of partitions with a domain was refused](old-dump-with-a-partitions-domain-cannot-be-restored.md)
+- [An old snapshot kept a definer's rights](old-snapshot-keeps-a-definers-rights.md)
 - [An old snapshot read a view's old definition with its new grants and owner](old-view-with-new-rights.md)
+- [An old snapshot read what was masked before the grant](old-snapshot-reads-what-was-masked-before-the-grant.md)
+- [An old view stopped every dump](old-view-stops-every-dump-after-the-upgrade.md)
+- [An older dump dropped policies and triggers](older-dump-drops-policies-and-triggers.md)
+- [An older transaction skipped a domain's rule](older-transaction-skips-a-domains-rule.md)
+- [An older writer ran a replaced trigger](old-snapshot-writes-under-a-replaced-trigger.md)
 - [An older writer's rows went to the table that used to have the name](write-lands-in-renamed-schema.md)
+- [An overload on a domain replaced another function](overload-on-a-domain-replaces-another-function.md)
+- [An owner's code ran with the caller's schema](owners-rights-with-the-callers-schema.md)
+- [An ungrouped tableoid ended the node](ungrouped-tableoid-kills-the-node.md)
+- [An unreadable head stopped archiving and every restore](unreadable-head-stops-the-archive.md)
 - [An update and then a delete of a new parent left orphans](update-hides-key-share-locks.md)
+- [An upgrade stranded an unfinished restore](upgrade-strands-an-unfinished-restore.md)
 - [An upgrade that ran out of room kept every login out](upgrade-without-room-locked-everyone-out.md)
 - [An upsert beside a data-changing WITH corrupted its row](upsert-beside-with.md)
+- [An upsert locked a row that it never met](upsert-locks-a-row-it-never-meets.md)
 - [An upsert that might assign a key locked the row too weakly](upsert-locked-a-key-weakly.md)
 - [Any certificate of the authority could rewrite the cluster's record](any-certificate-rewrites-etcd.md)
 - [Any role became a superuser when a dump was restored](role-setting-became-sql-on-restore.md)
-- [MSK, vectors in arrays, and a variance's last decimal](three-corners-of-types.md)
+- [Any role could switch event triggers off](any-role-can-switch-event-triggers-off.md)
 - [array_fill took NULL for a length](array-fill.md)
 - [Asking for a table's size under an ended snapshot ended the node](size-under-ended-snapshot.md)
+- [ATTACH ignored its own snapshot](attach-ignores-its-own-snapshot.md)
 - [`backup restore` aborted on a full disk](backup-restore-aborted-on-a-full-disk.md)
 - [`backup take` copied a replica that was cut off](backup-of-a-cut-off-replica.md)
+- [Backups in a second folder could be neither verified nor pruned](second-folder-cannot-be-verified.md)
+- [`baton check` disowned two voters at once](check-disowns-two-voters.md)
 - [`baton check` hung on a full disk](check-hung-on-a-full-disk.md)
+- [`baton check` passed a node whose sequence was behind](check-passes-a-sequence-that-is-behind.md)
+- [`baton check` ran a user's function as the superuser](check-runs-a-users-function-as-superuser.md)
 - [`baton init` and `baton up` overwrote the only key or password](init-and-up-overwrote-only-copies.md)
+- [`baton init` gave an added node a path on the operator's machine](init-names-the-operators-files.md)
 - [`baton recover` failed, and still took effect](recover-called-an-old-address.md)
 - [`baton recover` failed, and the cluster opened all the same](recover-failed-and-the-cluster-opened.md)
 - [`baton recover` gave up commits that a running node had](recover-ignored-running-replicas.md)
 - [`baton recover` used a lost epoch's number again](recover-reused-an-epoch.md)
 - [Baton's own data filled a disk for good](own-data-fills-the-disk.md)
+- [baton_split showed keys past privileges](split-shows-keys-past-privileges.md)
 - [BEGIN and SAVEPOINT waited, and a timeout then failed them](begin-and-savepoint-time-out.md)
 - [BEGIN was dropped with a later statement that Baton refuses](begin-dropped-with-refused-statement.md)
 - [Callers that proved nothing delayed a failover](strangers-delay-a-failover.md)
 - [Cascades ran depth first](cascades-depth-first.md)
+- [Changes reached a table that was never copied](changes-reach-a-table-that-was-never-copied.md)
 - [Changing a foreign key deadlocked with plain updates of its parent](child-change-deadlock.md)
+- [Choosing dropped partitions and their rules unnamed](choosing-drops-partitions-rules-unnamed.md)
+- [Code, new maps and background buffers were outside `memory`](uncounted-memory.md)
+- [Columns from JSON and parameters skipped their domains](json-columns-and-parameters-skip-their-domain.md)
 - [Consumers took and kept memory outside the limit](consumers-keep-memory.md)
+- [Conversions forgot the modifier](conversions-forget-the-modifier.md)
 - [COPY in some encodings changed characters](copy-encodings-changed-characters.md)
 - [COPY's key range gave away a key that was not granted](copy-range-revealed-a-key.md)
 - [Copying a table back from a restored backup spoiled the live cluster's transaction IDs](copied-rows-spoiled-transaction-ids.md)
+- [CREATE OR REPLACE ignored a domain](replacing-ignores-a-domain.md)
+- [CREATE TABLE AS checked an outer join's domain](create-as-checks-an-outer-joins-domain.md)
 - [CREATE TABLE AS stored values in the wrong columns](create-table-as-mixes-shapes.md)
+- [Cursors outlived their transaction](small-differences-in-checks.md)
+- [Damage in the backlog stopped the archive and the backups, with no alarm](damaged-backlog-stops-the-archive-unnoticed.md)
 - [Damaged log cost a standalone node its last commits, or kept it shut](damaged-log-on-a-standalone-node.md)
+- [Deadlock checks stalled the node](deadlock-checks-stall-the-node.md)
 - [Debian's hosts file kept a node unreachable](own-name-on-loopback.md)
+- [DEFAULT NULL gave the domain's default](default-null-gives-the-domains-default.md)
+- [Definitions in a circle could not be restored](definitions-in-a-circle-cannot-be-restored.md)
+- [DELETE needed EXECUTE for an index](delete-needs-execute-for-an-index.md)
+- [DETACH blamed older orphans](detach-blames-older-orphans.md)
+- [DO NOTHING ignored a partition's exclusion constraint](do-nothing-ignores-a-partitions-exclusion.md)
+- [DROP OWNED forgot policies](drop-owned-forgets-policies.md)
 - [`DROP TYPE ... CASCADE` let an orphan past a deferred foreign key](drop-type-let-orphans-commit.md)
+- [Dropping a damaged table did not always let backups go on](drop-does-not-free-backups-of-damage.md)
+- [Dropping a long chain of objects ended the node](long-chain-of-objects-kills-the-node.md)
+- [Dropping a subscription emptied its publisher's table](drop-subscription-empties-the-publisher.md)
+- [Dropping a temporary view lifted row security](dropped-temporary-view-lifts-row-security.md)
 - [Dump and restore changed stored generated values](dump-changed-generated-values.md)
 - [Dumps and ALTER TABLE went wrong while an upgrade waited](postponed-upgrade-leaked-old-values.md)
 - [Dumps with values that 0.2.0 had let past their limits did not restore](old-values-past-their-limits.md)
 - [Duplicates under a deferred unique key came out of order](deferred-duplicates-order.md)
+- [Event triggers missed grants](event-trigger-misses-grants.md)
+- [Event triggers missed SELECT INTO and subscriptions](event-trigger-guard-misses-select-into.md)
 - [Every node ended when etcd started empty and was then restored](empty-then-restored-etcd-ended-nodes.md)
+- [EXECUTE dropped a procedure's outputs](execute-of-call-drops-its-outputs.md)
 - [Execute on a SCROLL cursor gave no rows](execute-of-scroll-cursor.md)
 - [FILTER did not guard an argument that is a subquery](filter-and-subquery-argument.md)
 - [FOR KEY SHARE did not protect a unique column](key-share-unique-column.md)
 - [FOR KEY SHARE gave the old row after a wait, or called a sound value damaged](key-share-old-row.md)
+- [FOR UPDATE locked a partition's old rows](for-update-locks-a-partitions-old-rows.md)
 - [Free rows looked locked beside a large locker](free-rows-look-locked.md)
 - [Full page servers refused no write, and then stopped reads](full-page-servers.md)
 - [Functions that yielded took a node past its memory limit](functions-yielded-past-the-memory-limit.md)
 - [gcd and lcm of numeric were refused](numeric-gcd.md)
+- [has_function_privilege refused a signature](has-function-privilege-refuses-a-signature.md)
+- [HAVING did not guard an aggregate](having-does-not-guard-an-aggregate.md)
 - [Idle sessions keep old catalogs, past `memory` (open)](idle-sessions-keep-old-catalogs.md)
 - [Idle sessions kept the stack of their deepest statement](idle-sessions-keep-deep-stacks.md)
+- [Idle timeouts stayed off after a failed COPY](idle-timeouts-stay-off-after-a-failed-copy.md)
+- [In a bucket, a lost manifest gave a shorter history](lost-manifest-in-a-bucket-shortens-history.md)
 - [In a cluster with no commit, voters ended if they started before the page servers](empty-cluster-needs-page-servers.md)
+- [Incremental backups built on a missing file](backups-build-on-a-missing-file.md)
 - [Indexes kept the results of functions that had been corrected](outdated-indexes-after-an-upgrade.md)
 - [IS NULL ignored the fields of some rows](null-test-of-a-row.md)
+- [JDBC could not call a function](jdbc-cannot-call-a-function.md)
+- [LIKE copied newer columns than the snapshot's](like-copies-newer-columns-than-the-snapshots.md)
+- [Listening again in one transaction lost notifications](listening-again-loses-notifications.md)
 - [LOCK on a view locked tables that it only names](view-lock-takes-named-tables.md)
 - [LOCK TABLE gave other modes than those asked for](lock-table-modes.md)
+- [LOCK TABLE missed a new partition](lock-table-misses-a-new-partition.md)
 - [`LOCK TABLE` on a view left its tables unlocked](lock-of-a-view-locked-nothing.md)
 - [Making a slot waited outside the lock table](slot-creation-outside-lock-table.md)
 - [Making or dropping a slot failed and took effect](failed-slot-command-takes-effect.md)
 - [Many small batches under a foreign key got 53200](small-batches-exhaust-locks.md)
 - [Memory that statements had freed took a node past its limit](allocator-keeps-freed-memory.md)
-- [Code, new maps and background buffers were outside `memory`](uncounted-memory.md)
+- [Missing features were blamed on the user](missing-features-are-blamed-on-the-user.md)
+- [MSK, vectors in arrays, and a variance's last decimal](three-corners-of-types.md)
+- [Nested composites ignored the timeout](nested-composites-ignore-the-timeout.md)
+- [No metric showed that the log's device was full](full-log-device-raises-no-alert.md)
 - [No PostgreSQL could subscribe to a table with a generated key](generated-key-cannot-be-subscribed.md)
 - [No room was kept for a rollback after a crash](inherited-rollback-had-no-room.md)
+- [No row into a row variable failed](no-row-into-a-row-variable-fails.md)
 - [Nothing showed that shards had too few copies](too-few-copies-not-shown.md)
 - [Old dumps with a generated key did not restore](old-dump-with-generated-key.md)
+- [On a full disk, a slice's journal kept a drop from freeing room](journal-keeps-a-drop-from-freeing-room.md)
 - [ON CONFLICT DO NOTHING was refused too early beside a deferrable key](conflict-beside-deferrable-key.md)
+- [ON DELETE SET DEFAULT ignored a domain's default](set-default-ignores-a-domains-default.md)
 - [One commit under a fast clock ruined restores by time](fast-clock-ruined-restore-by-time.md)
 - [One damaged file blocked restores that did not need it](one-damaged-file-blocked-every-restore.md)
 - [One damaged page kept a standalone node from opening](damaged-page-keeps-node-shut.md)
 - [One damaged page kept its whole shard from being copied](damaged-page-kept-its-shard-from-being-copied.md)
+- [One damaged page of old versions stopped a worker's writes](damaged-version-page-stops-all-writes.md)
 - [One damaged page stopped all cleanup, or the rebuilding of every shard](damaged-page-stops-background-work.md)
 - [One damaged page stopped every dump, `baton check` and its own table's drop](estimates-failed-on-a-damaged-page.md)
 - [One flipped bit in a small file or a page map kept all data out of reach, and no check saw it](damaged-small-file-keeps-data-shut.md)
+- [One function's error ended the check](one-functions-error-ends-the-check.md)
 - [One large write drained the reserve, and still waited](large-write-drained-the-reserve.md)
+- [One silent request failed the whole backup](silent-request-fails-the-backup.md)
 - [One slow answer from etcd ended an operator's command](commands-give-up-on-a-slow-etcd.md)
 - [One unreadable block and a DROP TABLE ended a node at every start](unreadable-block-stops-shrinking-node.md)
 - [One view stopped every dump](one-view-stopped-every-dump.md)
 - [One voter's restart during an outage shut the cluster, and cost every slot](restarted-voter-shuts-the-cluster.md)
+- [Page servers never enrolled in a remade record](page-servers-never-enrol-in-a-remade-record.md)
+- [Partitions lost their domains](partitions-lose-their-domains.md)
+- [Partitions that refer to their own table stalled a DELETE](self-referring-partitions-stall-a-delete.md)
 - [Payments to a busy account starved under a foreign key](payers-starve.md)
+- [`pg_blocking_pids` froze a worker](blocking-pids-freezes-a-worker.md)
 - [`pg_blocking_pids` named one session twice](blocker-listed-twice.md)
+- [pg_dump put a domain before its sequence](pg-dump-puts-a-domain-before-its-sequence.md)
+- [Planning sorted values that had no order](planning-sorts-values-that-have-no-order.md)
+- [PostgreSQL got its own changes back despite origin = none](origin-none-is-lost-on-postgresql.md)
 - [Prepared literals and a data-changing WITH ran at other times than in PostgreSQL](literals-and-order-of-with.md)
 - [Queries that began together were refused, though each fitted](queries-that-began-together-were-refused.md)
 - [Queries that escaped the memory limit, or failed to spill](query-memory.md)
 - [RANGE frames were wrong for infinite offsets over infinite keys](infinite-range-offsets.md)
+- [Reading ahead swallowed a cancel](look-ahead-swallows-a-cancel.md)
 - [Reads starved while sessions took turns at LOCK TABLE](reads-starve-behind-lock-table.md)
 - [`recover` dropped commits that a replica had, if that had crashed too](recover-drops-a-crashed-replicas-commits.md)
+- [`recover` ended the replica that had the commits](recover-ends-the-replica-that-has-the-commits.md)
+- [`recover` refused log that it could take](recover-refuses-log-that-it-could-take.md)
+- [`recover` took a slow node for down](recover-takes-a-slow-node-for-down.md)
 - [Regular expressions knew only the classes of ASCII](regular-expression-classes.md)
 - [Regular expressions misread characters given by number](regex-character-codes.md)
-- [Regular expressions took a newline for `[^x]`, and a final sigma for a sigma](regex-lines-and-cases.md)
+- [Regular expressions took a newline for [^x], and a final sigma for a sigma](regex-lines-and-cases.md)
+- [REINDEX skipped the partitions](reindex-skips-the-partitions.md)
 - [Reinstalled machines founded an empty cluster beside the real one](empty-cluster-founded-beside-the-real-one.md)
 - [Renaming a publication made its streams skip commits](renamed-publication-skips-commits.md)
 - [Renaming a publication skipped a backlog that 0.2.0 wrote](rename-skips-old-backlog.md)
 - [`repeat` built a large result without a pause](repeat-held-its-worker.md)
+- [Replacing a procedure got XX000](replacing-a-procedure-gets-an-internal-error.md)
 - [Restore and COPY dropped a leading U+FEFF from a value](leading-byte-order-mark-was-dropped.md)
+- [Restored definitions called another overload](restored-definitions-call-another-overload.md)
 - [Restores that finished together started their sequences together](simultaneous-restores-missed-each-other.md)
 - [Restoring a dump of PostgreSQL needed the owner of public](restore-needed-owner-of-public.md)
 - [Restoring etcd under a running cluster made two primaries](restored-etcd-made-two-primaries.md)
+- [RETURNING ran after later rows had changed](returning-runs-after-later-rows-changed.md)
+- [Rows got XX001 for minutes after their page was repaired](rows-stay-refused-after-their-page-is-repaired.md)
+- [Savepoints restarted a waiter's `lock_timeout`](savepoints-restart-a-waiters-lock-timeout.md)
 - [Schema changes that waited acted on the table that used to have the name](ddl-acts-on-a-name-that-has-moved.md)
 - [`SET (a, b) = ROW(t.*)` was a syntax error](set-from-row-star.md)
+- [SET (slot_name) did not go on after the publisher's recovery](naming-a-slot-does-not-go-on-after-publishers-recover.md)
 - [SET DEFAULT refused a parent that the statement had put back](set-default-refused-a-returned-parent.md)
+- [SET DEFAULT took the partition's default](set-default-action-takes-the-partitions-default.md)
+- [SET in a body showed an unsaved value](set-shows-an-unsaved-value.md)
 - [Setting transaction_timeout inside a transaction did nothing to it](transaction-timeout-set-inside.md)
 - [Settings escaped the memory limit](settings-escape-memory-limit.md)
+- [Shards that a page server had let go came back after a crash](released-shards-come-back-after-a-crash.md)
+- [Shards that moved failed the running backup](moved-shards-fail-the-backup.md)
 - [Shared plans used up the memory for statements](shared-plans-fill-memory.md)
+- [Shrinking a file on a full disk made it longer, and stopped checkpoints](shrinking-takes-the-checkpoints-last-room.md)
 - [SIGHUP accepted a key that everyone could read](reload-takes-a-readable-key.md)
 - [SKIP LOCKED took memory for every row that it passed](skip-locked-takes-memory.md)
+- [Small differences in bodies](small-differences-in-bodies.md)
+- [Small differences in results](small-differences-in-results.md)
 - [Some statements ignored cancel and held up their worker](calls-that-hold-their-worker.md)
 - [Some stored values could not be dumped or restored](stored-values-could-not-be-dumped.md)
+- [Status let the operator discard the last good copy of a page](removed-server-had-the-last-good-page.md)
+- [Step 1 passed tables that cannot be followed](step-one-misses-tables.md)
+- [Stored text could call a closed schema's function](stored-text-calls-a-closed-schemas-function.md)
 - [System views answered with nothing, zero or a wrong value](system-views-answer-with-nothing.md)
+- [tableoid in an outer join ended the node](tableoid-in-an-outer-join-kills-the-node.md)
+- [`take` left the key out if the node's folder was spelt otherwise](own-folder-spelt-otherwise-is-not-encrypted.md)
+- [`take` wrote under an empty mount point](backup-goes-under-an-empty-mount-point.md)
+- [Taking one job locked the whole queue](taking-one-job-locks-the-whole-queue.md)
+- [The archive continued a backup of another history](archive-continues-a-backup-of-another-history.md)
+- [The binary form hid a field's domain](binary-form-hides-a-fields-domain.md)
 - [The brake on passwords delayed honest clients, and could be outrun](password-brake-delays-neighbours.md)
+- [The catalog hid row security and domains](catalog-hides-row-security-and-domains.md)
+- [The check skipped materialized views](check-skips-materialized-views.md)
+- [The comparison called padded and widened values unequal](comparison-refuses-padded-and-widened-values.md)
+- [The comparison left out generated columns](comparison-passes-changed-generated-values.md)
+- [The comparison rounded as the subscriber had](comparison-passes-rounded-values.md)
 - [The definitions of tables escaped the memory limit](tables-escape-memory-limit.md)
 - [The first superuser's password could differ from node to node](superuser-password-differs-by-node.md)
 - [The history checker excused every 40001 on a node that replaced its data](checker-excused-any-replaced-data.md)
+- [The last replica could not be backed up](distant-replica-cannot-be-backed-up.md)
 - [The metrics stayed 0 while a node could not archive](metrics-missed-a-failing-archiver.md)
+- [The move left a sequence behind](move-leaves-a-sequence-behind.md)
 - [The old process of a replaced voter still counted](a-voter-was-only-a-name.md)
+- [The planner trusted a primary key that was not valid](planner-trusts-an-invalid-primary-key.md)
 - [The reserve went to whatever had filled the disk](reserve-was-given-up-at-once.md)
+- [The schedule's prune passed the bound on memory](week-of-log-outgrows-the-memory.md)
 - [The search for a stranded transaction's rows stopped at a damaged leaf](late-rollback-stopped-at-a-damaged-leaf.md)
+- [The slower the disk, the later the handover](slower-disk-hands-over-later.md)
+- [The stop for lost commits lifted itself](stop-for-a-lost-commit-lifts-itself.md)
 - [The stream printed a regclass value with the consumer's newest catalog](stream-gives-newer-object-name.md)
 - [The stream sent an enum's old label, or one that it could not decode](stream-enum-labels.md)
 - [The upgrade copied a table in which no value changed](upgrade-copies-unchanged-table.md)
+- [The upgrade missed make_timestamptz](upgrade-misses-make-timestamptz.md)
+- [The upgrade missed mixed IN lists](upgrade-misses-mixed-in-lists.md)
+- [The upgrade missed stored comparisons of rows](upgrade-leaves-an-index-on-rows-stale.md)
 - [The upgrade orphaned rows under a NOT VALID key, and missed a corrected function](upgrade-missed-keys-and-functions.md)
+- [The upgrade ruined a sound index](upgrade-ruins-a-sound-index.md)
+- [The user setting made two roles of one name](user-setting-duplicates-a-role.md)
+- [The way back hid outbox rows](way-back-hides-outbox-rows.md)
+- [The wrong listener was disconnected](wrong-listener-is-disconnected.md)
 - [ThreadSanitizer ended a node that archived its log](archiver-thread-exit-race.md)
+- [Three more routes round the stops of a stream](small-stream-finds.md)
 - [Through pgbouncer, a saved commit was answered with an error](pooler-answers-a-saved-commit-with-an-error.md)
 - [Time zones that clients made up were kept for good](made-up-time-zones-are-kept.md)
 - [`to_char` printed an offset for a zone that has a name](fixed-zone-loses-its-name.md)
 - [Transaction IDs leapt by billions when etcd's record was made again](ids-leapt-with-a-new-record.md)
 - [Trial restores used up the margin between two restores' sequences](trials-used-up-the-sequence-margin.md)
+- [Triggers saw many transactions as one](batched-transactions-fold-notifications.md)
+- [TRUNCATE got into a split copy](truncate-gets-into-a-first-copy.md)
 - [Two consumers shared a slot after a switchover or a cut](two-consumers-share-a-slot.md)
 - [Two dumps spoiled one folder](two-dumps-spoiled-one-folder.md)
 - [Two functions gave positions without the jump](positions-without-the-jump.md)
 - [Two histories with one epoch's number were taken for one](reused-epoch-joins-two-histories.md)
+- [Two kinds of test could fail with nothing wrong](tests-that-depended-on-time.md)
 - [Two ordinary queries never ended](queries-that-never-end.md)
 - [Two voters with the same damaged record shut the cluster](two-damaged-voters-shut-the-cluster.md)
 - [Under REPEATABLE READ a cascade or a deferred check hid a row of the snapshot](cascade-hides-snapshot-row.md)
 - [Under REPEATABLE READ a child was stored against another parent](child-of-another-parent.md)
 - [Under REPEATABLE READ a transaction missed a row that it had inserted](own-row-vanishes.md)
+- [Unrelated names rebuilt an index](unrelated-names-rebuild-an-index.md)
+- [USING could not read a partition's dropped column](using-cannot-read-a-partitions-dropped-column.md)
+- [Valid statements got false errors](valid-statements-get-false-errors.md)
+- [`verify` beside a prune reported damage](verify-beside-a-prune-reports-damage.md)
 - [Volatile calls that PostgreSQL repeats were made once](repeated-volatile-calls.md)
 - [Voters that were put back with their memory went on as if nothing had happened](voters-put-back-with-their-memory.md)
 - [Waiters for a row were served out of order](waiters-out-of-order.md)
 - [While etcd was down, a voter stayed uncounted and a damaged primary kept stalling](voter-uncounted-while-etcd-was-down.md)
+- [With a parameter, a volatile function ran for a batch before any row was written](parameters-batch-a-volatile-function.md)
 - [With `hostaddr`, `baton check` checked one machine under every name](hostaddr-stood-for-every-node.md)
 - [With many memberships, each schema change stopped every session](memberships-freeze-each-schema-change.md)
 - [With no room at all, a drop freed nothing and a start could hang](no-room-at-all.md)
