@@ -38,6 +38,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A comment hid the rest of a DO block from the log](comment-hides-the-rest-of-a-do-block.md)
 - [A COMMIT inside a loop over a DELETE committed all of it](commit-inside-a-loop-over-a-delete.md)
 - [A commit inside a statement swallowed its cancel or timeout](commit-swallows-cancel.md)
+- [A commit read a child table once for each parent](deferred-trigger-makes-a-commit-quadratic.md)
 - [A composite differed from an equal ROW](composite-differs-from-an-equal-row.md)
 - [A composite with an enum could not be published](way-back-cannot-be-published.md)
 - [A concurrent build published an index that no longer fitted its table](concurrent-index-no-longer-fits.md)
@@ -106,6 +107,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A full page server erased the last good copy of a page](full-server-erased-the-last-good-page.md)
 - [A full primary passed its health check](full-primary-passes-its-health-check.md)
 - [A function in FROM split a composite column](function-in-from-splits-a-composite-column.md)
+- [A function in USING read old rows by the new type](using-function-reads-other-tables-pages.md)
 - [A function of a row type was restored too late](function-of-a-row-type-is-restored-too-late.md)
 - [A function of rows with no columns ended the node](restoring-a-view-in-a-circle-kills-the-node.md)
 - [A function of void always gave NULL](void-function-gives-null.md)
@@ -289,6 +291,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A start could wait for ever for a file of pages](start-waited-for-a-lock-without-limit.md)
 - [A statement missed its own settings](statement-misses-its-own-settings.md)
 - [A statement that deleted and inserted a partitioned table's rows lost 64](rows-moved-by-one-statement-vanish.md)
+- [A statement trigger could not empty a partition](trigger-cannot-empty-another-partition.md)
 - [A statement trigger in a cascade ended the node](statement-trigger-in-a-cascade-kills-the-node.md)
 - [A statement wrote to a partition that its own function had truncated](statement-writes-to-a-partitions-old-shape.md)
 - [A stopped command stopped the schedule, with no alarm](stopped-command-stops-backups-unnoticed.md)
@@ -622,6 +625,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Two functions gave positions without the jump](positions-without-the-jump.md)
 - [Two histories with one epoch's number were taken for one](reused-epoch-joins-two-histories.md)
 - [Two kinds of test could fail with nothing wrong](tests-that-depended-on-time.md)
+- [Two loaders of partitions deadlocked](like-then-attach-deadlocks.md)
 - [Two ordinary queries never ended](queries-that-never-end.md)
 - [Two voters with the same damaged record shut the cluster](two-damaged-voters-shut-the-cluster.md)
 - [Under REPEATABLE READ a cascade or a deferred check hid a row of the snapshot](cascade-hides-snapshot-row.md)

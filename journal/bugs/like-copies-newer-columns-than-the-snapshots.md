@@ -7,10 +7,8 @@ credits. A temporary view read an enum's newer labels, or got 40001 after any ch
 
 **Cause.** Every definition read the newest catalog, and `LIKE` did not compare it with the snapshot's.
 
-**Fix.** `LIKE` relies on its source as a view does, so a lasting table gets 40001. That would cancel a report, so a temporary
+**Fix.** `LIKE` compares its source with the snapshot's, so a lasting table gets 40001. That would cancel a report, so a temporary
 object is defined wholly by the snapshot's catalog, with the newest rights. A role that the snapshot lacks could own nothing
 there, and still gets 40001.
 
 **Test.** `tests/sql/cases/routines/older_snapshots.case`.
-
-**Cost.** A lasting `CREATE TABLE ... LIKE` holds its source as a writer does, until its transaction ends.

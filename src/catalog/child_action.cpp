@@ -89,7 +89,7 @@ void ChildAction::note(const WriteContext& context, std::uint64_t turn,
 }
 
 TableWriter* ChildAction::act_through(const WriteContext& context, std::uint64_t last_turn) {
-  act(context, noted_, last_turn);
+  act(context, noted_, last_turn, forecast_);
   noted_.clear_if_empty();
   if (noted_.empty()) {
     forecast_ = nullptr;
@@ -97,12 +97,14 @@ TableWriter* ChildAction::act_through(const WriteContext& context, std::uint64_t
   return std::exchange(changed_child_, false) ? writer_.get() : nullptr;
 }
 
-void ChildAction::verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn) {
-  act(context, queued, last_turn);
+void ChildAction::verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn,
+                         std::shared_ptr<ChildForecast>& forecast) {
+  act(context, queued, last_turn, forecast);
 }
 
 // All rounds search one view, so a child that has been given another noted key stays there.
-void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn) {
+void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn,
+                      std::shared_ptr<ChildForecast>& forecast) {
   if (!noted.has_due(last_turn)) {
     return;
   }
@@ -116,7 +118,7 @@ void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_
     if (round.changes.empty()) {
       continue;
     }
-    if (const std::vector<std::string>* rows = foreseen_children(round)) {
+    if (const std::vector<std::string>* rows = foreseen_children(round, noted, forecast)) {
       std::ranges::for_each(*rows, [&](const std::string& row) { act_on(round, row); });
       continue;
     }
@@ -147,29 +149,30 @@ void ChildAction::unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn)
   }
 }
 
-const std::vector<std::string>* ChildAction::foreseen_children(const Round& round) {
+const std::vector<std::string>* ChildAction::foreseen_children(
+    const Round& round, KeyQueue& noted, std::shared_ptr<ChildForecast>& forecast) {
   if (round.changes.size() != 1) {
     return nullptr;
   }
   const ChildFinder::Key key = round.changes.front().before;
-  if (!forecast_ || !forecast_->covers(key)) {
-    if (noted_.empty() || round.children.has_index(compiler_)) {
+  if (!forecast || !forecast->covers(key)) {
+    if (noted.empty() || round.children.has_index(compiler_)) {
       return nullptr;
     }
     // It is for the keys after this one.
-    const KeyQueue::Place place = noted_.place();
-    forecast_ = std::make_unique<ChildForecast>(round.context.session.deferred(), child_, key_,
-                                                round.searched, [&](Arena& arena) {
-                                                  if (noted_.empty()) {
-                                                    return ChildFinder::Key();
-                                                  }
-                                                  ByteReader in(noted_.take().substr(1));
-                                                  return unpack_key(in, key.size(), arena);
-                                                });
-    noted_.go_back(place);
+    const KeyQueue::Place place = noted.place();
+    forecast = std::make_shared<ChildForecast>(round.context.session.deferred(), child_, key_,
+                                               round.searched, [&](Arena& arena) {
+                                                 if (noted.empty()) {
+                                                   return ChildFinder::Key();
+                                                 }
+                                                 ByteReader in(noted.take().substr(1));
+                                                 return unpack_key(in, key.size(), arena);
+                                               });
+    noted.go_back(place);
     return nullptr;
   }
-  return forecast_->children_of(key, round.searched);
+  return forecast->children_of(key, round.searched);
 }
 
 void ChildAction::act_on(Round& round, std::string row_key) {

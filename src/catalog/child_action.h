@@ -44,8 +44,9 @@ class ChildAction {
   // writer, whose own checks and actions are then due.
   TableWriter* act_through(const WriteContext& context, std::uint64_t last_turn);
   std::uint64_t next_turn() { return noted_.next_turn(); }
-  // Runs checks that note() deferred.
-  void verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn);
+  // Runs checks that note() deferred. The caller keeps `forecast` from one turn to the next.
+  void verify(const WriteContext& context, KeyQueue& queued, std::uint64_t last_turn,
+              std::shared_ptr<ChildForecast>& forecast);
 
  private:
   struct Change {
@@ -64,10 +65,12 @@ class ChildAction {
     std::vector<Change> changes;
   };
 
-  void act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn);
+  void act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn,
+           std::shared_ptr<ChildForecast>& forecast);
   void unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn);
   // Null if the round has to search for them.
-  const std::vector<std::string>* foreseen_children(const Round& round);
+  const std::vector<std::string>* foreseen_children(const Round& round, KeyQueue& noted,
+                                                    std::shared_ptr<ChildForecast>& forecast);
   void act_on(Round& round, std::string row_key);
   TableWriter& writer();
   void apply(const Round& round, const txn::Entry& child, const Change& change);
@@ -89,7 +92,7 @@ class ChildAction {
   std::vector<types::Value> values_;
   std::string packed_;
   KeyQueue noted_;  // For each change: whether it is a deletion, then packed values.
-  std::unique_ptr<ChildForecast> forecast_;  // Only while keys are noted.
+  std::shared_ptr<ChildForecast> forecast_;  // Only while keys are noted.
   bool changed_child_ = false;
 };
 

@@ -36,6 +36,10 @@ void DeferredChecks::run(Which which, std::uint64_t last_turn, Session& session,
     if (!queue.keys.has_due(last_turn)) {
       continue;
     }
+    if (queue.forecast_catalog != catalog) {
+      queue.forecast = nullptr;
+      queue.forecast_catalog = catalog;
+    }
     Arena arena;
     // A transaction that goes on must not take a key that its snapshot shows on another row.
     txn::Transaction& transaction = session.transaction();
@@ -45,6 +49,7 @@ void DeferredChecks::run(Which which, std::uint64_t last_turn, Session& session,
     if (run(which, last_turn, queue, *catalog, {session, view, arena, printing}, compiler) &&
         queue.keys.empty()) {
       queue.keys.go_back({queue.marked, queue.marked});
+      queue.forecast = nullptr;
     }
   }
 }
@@ -72,7 +77,8 @@ bool DeferredChecks::run(Which which, std::uint64_t last_turn, Queue& queue, con
   } else if (subject.kind == Kind::kHasParent) {
     ParentCheck(catalog, *table, *key).verify(context, queue.keys, last_turn);
   } else {
-    ChildAction(catalog, *table, *key, compiler).verify(context, queue.keys, last_turn);
+    ChildAction(catalog, *table, *key, compiler)
+        .verify(context, queue.keys, last_turn, queue.forecast);
   }
   return true;
 }
@@ -91,6 +97,7 @@ void DeferredChecks::rollback_to(const Mark& mark) {
   for (std::size_t i = 0; i < queues_.size(); ++i) {
     queues_[i].marked = mark.queues[i].end;
     queues_[i].keys.go_back(mark.queues[i]);
+    queues_[i].forecast = nullptr;  // Children that it did not find may be back.
   }
 }
 

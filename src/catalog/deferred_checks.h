@@ -8,6 +8,7 @@
 
 #include <cstddef>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -79,7 +80,9 @@ class DeferredChecks {
   struct Queue {
     Subject subject;
     KeyQueue keys;
-    std::uint64_t marked = 0;  // A savepoint may need this much again.
+    std::uint64_t marked = 0;                         // A savepoint may need this much again.
+    std::shared_ptr<const Catalog> forecast_catalog;  // Whose shapes the forecast points into.
+    std::shared_ptr<ChildForecast> forecast;
   };
 
   bool is_deferred(Oid constraint, Timing timing) const;

@@ -116,7 +116,7 @@ ExpandedTable expand_likes(Edit& edit, const ast::CreateTable& statement) {
     const CatalogPtr newest = edit.catalog();
     const Table& source = edit.resolve_table(*newest, like->table);
     edit.authority(*newest).require(source, catalog::kSelect);
-    edit.rely_on(source.oid, *newest);
+    edit.require_same_in_snapshot(source);
     expand(*newest, source, *like, expanded);
   }
   return expanded;

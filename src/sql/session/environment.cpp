@@ -222,6 +222,12 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   identity.require(plan.statement, *plan.catalog, role);
   frame_->reader = role.role().oid;
   for (const catalog::Need& need : plan.statement.needs) {
+    if (frame_->changes_types && frame_->outer_change() != StatementFrame::SchemaChange::kNone &&
+        std::ranges::count(*frame_->altered_tables, need.table->oid) != 0) [[unlikely]] {
+      throw SqlError(sqlstate::kObjectInUse,
+                     "cannot use \"{}\" from a function that a change of a column's type calls",
+                     need.table->name);
+    }
     // It comes first in any search path, and its triggers or query would run with the owner's
     // rights.
     if (is_in_upkeep_ && need.table->is_temporary() &&

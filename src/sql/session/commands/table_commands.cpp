@@ -114,15 +114,23 @@ void lock_table(Environment& env, const ast::QualifiedName& name, const ast::Loc
   }
 }
 
-// By a statement that this one runs inside. A write through a table is one to all its partitions.
+// By a statement that this one runs inside. A write through a table is one to all its partitions,
+// until it is done with its rows.
 bool is_being_written(Environment& env, const catalog::Table& table) {
   if (env.frame().depth() == 0) {
     return false;
   }
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   return std::ranges::any_of(catalog::lineage_of(*newest, table), [&](const catalog::Table* each) {
-    return env.frame().is_being_written(each->oid);
+    return env.frame().is_being_written(each->oid, each->oid == table.oid);
   });
+}
+
+bool changes_column_types(const ast::Ddl& ddl) {
+  const auto* alter = std::get_if<ast::AlterTable>(&ddl);
+  return alter != nullptr && std::ranges::any_of(alter->actions, [](const auto& action) {
+           return std::holds_alternative<ast::alter::SetType>(action);
+         });
 }
 
 void check_vacuum_option(const ast::Option& option, std::string_view command) {
@@ -196,6 +204,7 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   const auto leave = [&] {
     env.frame().schema_change = SchemaChange::kNone;
     env.frame().altered_tables = nullptr;
+    env.frame().changes_types = false;
     env.frame().defines_by_snapshot = false;
     env.use_newest_catalog();
   };
@@ -211,6 +220,7 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   context.saved = &event.saved;
   std::vector<catalog::Oid> altered;
   env.frame().altered_tables = context.altered = &altered;
+  env.frame().changes_types = changes_column_types(ddl);
   env.frame().defines_by_snapshot = context.defines_by_snapshot =
       is_temporary && can_define_by_snapshot(env);
   const auto finish = [&] {

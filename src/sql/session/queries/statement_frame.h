@@ -58,6 +58,7 @@ class [[nodiscard]] StatementFrame {
       depth_ = outer_->depth_ + 1;
       outer_change_ = std::max(outer_->outer_change_, outer_->schema_change);
       altered_tables = outer_->altered_tables;
+      changes_types = outer_->changes_types;
       defines_by_snapshot = outer_->defines_by_snapshot;
       is_in_definer = outer_->is_in_definer;
     }
@@ -109,9 +110,9 @@ class [[nodiscard]] StatementFrame {
 
   // Of the statements that this frame's run inside.
   SchemaChange outer_change() const { return outer_change_; }
-  bool is_being_written(catalog::Oid table) const {
+  bool is_being_written(catalog::Oid table, bool counts_finished) const {
     for (const StatementFrame* frame = outer_; frame != nullptr; frame = frame->outer_) {
-      if (frame->written_tables_ != nullptr &&
+      if (frame->written_tables_ != nullptr && (counts_finished || !frame->has_finished_rows) &&
           std::ranges::count(*frame->written_tables_, table) != 0) {
         return true;
       }
@@ -122,8 +123,10 @@ class [[nodiscard]] StatementFrame {
   SchemaChange schema_change = SchemaChange::kNone;
   // Of that change, or of the one that this frame runs inside. See ddl::Context.
   const std::vector<catalog::Oid>* altered_tables = nullptr;
+  bool changes_types = false;  // Then the shapes of those tables may not fit their rows yet.
   bool defines_by_snapshot = false;
-  bool is_in_definer = false;  // It is a SECURITY DEFINER routine's, or lies inside one.
+  bool has_finished_rows = false;  // Only its AFTER STATEMENT triggers are left.
+  bool is_in_definer = false;      // It is a SECURITY DEFINER routine's, or lies inside one.
   // The role that the running plan was authorized for, whose policies it keeps to its end.
   catalog::Oid reader = catalog::kNoOid;
   bool may_commit = false;         // It is a procedure's, and no view or handler is open around it.

@@ -312,6 +312,9 @@ void Triggers::end_statement() {
                                         }),
                    &change);
   }
+  StatementFrame& frame = env_.frame();
+  frame.has_finished_rows = true;
+  const absl::Cleanup leave = [&] { frame.has_finished_rows = false; };
   for (const Change* change : ordered) {
     const catalog::CatalogPtr catalog = env_.frame().catalog(env_.catalogs);
     env_.use_catalog(catalog);
