@@ -84,6 +84,7 @@ std::size_t Replay::apply_some(std::span<const log::Record> records) {
   };
   pages::Room& room = core_.forest.pool.room();
   core_.forest.pool.await_room_to_defer();
+  schedule_point("replay.before_batch");
   lookahead_.start(records);
   const std::scoped_lock lock(mutex_);
   std::size_t applied = 0;

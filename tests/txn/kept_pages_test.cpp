@@ -112,7 +112,8 @@ TEST_P(KeptPagesTest, OneThatIsDeposedDuringItsReplaySkipsNoLog) {
   Lsn saved{};
   {
     bool has_stalled = false;
-    const ScheduleHook stalls("replay.before_record", [&] {
+    // Not inside a batch: closing waits for the checkpointer first, which waits for the batch.
+    const ScheduleHook stalls("replay.before_batch", [&] {
       if (!std::exchange(has_stalled, true)) {
         EXPECT_THROW(runtime::Watermark().wait(1, kNever, runtime::Interruptible::kYes), SqlError);
       }
