@@ -7,7 +7,7 @@ import subprocess
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from .cluster import Cluster, Node
 from .processes import RunError, free_ports, run
@@ -25,10 +25,11 @@ class BatonUp:
         self.port = port or free_ports(replicas + 8)  # With room for some to join.
         self.process: subprocess.Popen[str] | None = None
 
-    def start(self) -> None:
+    def start(self, errors: IO[str] | None = None) -> None:
         self.process = subprocess.Popen(
             [self.program, "up", "--dir", self.folder, "--replicas", str(self.replicas),
-             "--port", str(self.port), *self.options], stdout=subprocess.PIPE, text=True)
+             "--port", str(self.port), *self.options],
+            stdout=subprocess.PIPE, stderr=errors, text=True)
         output = self.process.stdout
         assert output is not None
         if not select.select([output], [], [], START_SECONDS)[0] or output.readline() != "ready\n":

@@ -15,13 +15,16 @@ from driver import data
 from driver.answers import check_every_node
 from driver.baton import BatonUp
 from driver.cluster import Cluster, Node
-from driver.processes import run
+from driver.processes import RunError, run
 
 PATIENCE_SECONDS = 120
 # SQL for a kilobyte that does not compress, as bytes and as text.
 RANDOM_BYTES = " || ".join(["sha512(uuid_send(gen_random_uuid()))"] * 16)
 RANDOM_TEXT = f"left(encode({RANDOM_BYTES}, 'base64'), 1000)"
-BUG_REPORT = re.compile(r"^.*(Sanitizer|runtime error:|baton: fatal:|terminate called).*$", re.M)
+BUG_REPORT = re.compile(r"^.*(Sanitizer|runtime error:|baton: fatal:|terminate called"
+                        r"|a statement failed unexpectedly).*$", re.M)
+# These end a node with no word in its log.
+CRASHES = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE}
 
 
 def wait_until(condition, what):
@@ -58,6 +61,16 @@ class LocalCluster(BatonUp):
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
         self.restarted = []  # Nodes that we started ourselves, which `baton up` does not stop.
+        self.statuses = []  # Of those among them that stop() has waited for.
+        self.up_log = self.folder.with_name(f"{self.folder.name}-up.txt")
+        self.up_log.touch()
+
+    def start(self):
+        with self.up_log.open("a") as errors:
+            try:
+                super().start(errors)
+            except RunError as error:
+                raise RunError(f"{error}\n{self.up_log.read_text()}") from None
 
     def stop(self):
         for process in self.restarted:
@@ -67,7 +80,7 @@ class LocalCluster(BatonUp):
         while self.restarted:
             process = self.restarted.pop()
             try:
-                process.wait(PATIENCE_SECONDS)
+                self.statuses.append(process.wait(PATIENCE_SECONDS))
             finally:
                 process.kill()
         return status
@@ -167,6 +180,11 @@ class LocalCluster(BatonUp):
         assert check_every_node(self.cluster()).problems == []
 
     def bug_reports(self):
-        """The lines in the nodes' logs that only a bug can cause."""
-        return [f"{log}: {match[0]}" for log in sorted(self.folder.glob("node*.log"))
-                for match in BUG_REPORT.finditer(log.read_text(errors="replace"))]
+        """The lines in the nodes' logs, and the nodes' ends, that only a bug can cause."""
+        lines = [f"{log}: {match[0]}" for log in sorted(self.folder.glob("node*.log"))
+                 for match in BUG_REPORT.finditer(log.read_text(errors="replace"))]
+        statuses = [*self.statuses, *(process.poll() for process in self.restarted)]
+        signals = {-status for status in statuses if status}
+        signals.update(map(int, re.findall(r"ended by signal (\d+)", self.up_log.read_text())))
+        return lines + [f"a node of {self.folder} got {crash.name}" for crash in CRASHES
+                        if crash in signals]

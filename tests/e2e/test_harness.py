@@ -1,22 +1,27 @@
-"""The harness's own faults take effect before the test goes on."""
+"""The fixtures must fail a test whose node crashes, even if the test does not notice."""
 
 import os
-import subprocess
+import signal
 
-import psutil
-from harness import paused
+import pytest
+from harness import LocalCluster, is_running, wait_until
 
 
-def test_a_pause_holds_even_if_the_thread_that_takes_the_signal_waits_for_a_core(standalone):
-    node = psutil.Process(standalone.status()[0]["pid"])
-    core = {min(os.sched_getaffinity(0))}
-    with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as rival:
-        try:
-            for main_thread in (rival.pid, node.pid):
-                os.sched_setaffinity(main_thread, core)
-            os.setpriority(os.PRIO_PROCESS, node.pid, 19)
-            for _ in range(20):
-                with paused(node.pid):
-                    assert node.status() == psutil.STATUS_STOPPED
-        finally:
-            rival.kill()
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_silent_crash_is_reported(build, tmp_path, restarted):
+    cluster = LocalCluster(build / "baton", tmp_path / "cluster", 0, ["--memory=128MB"])
+    cluster.start()
+    try:
+        if restarted:
+            cluster.kill(0)
+            cluster.start_node(0)
+            cluster.wait_until_all_serve()
+        assert cluster.bug_reports() == []
+        pid = cluster.pid_of("node0")
+        assert pid
+        os.kill(pid, signal.SIGSEGV)
+        wait_until(lambda: not is_running(pid), "the node is gone")
+        wait_until(cluster.bug_reports, "the crash is reported")
+    finally:
+        cluster.stop()
+    assert cluster.bug_reports() == [f"a node of {cluster.folder} got SIGSEGV"]
