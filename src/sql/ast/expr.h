@@ -25,7 +25,8 @@ struct QualifiedName {
   std::string schema;  // Empty if none was written.
   std::string name;
   int offset = -1;
-  bool only = false;  // ONLY: the table without its partitions.
+  bool only = false;     // ONLY: the table without its partitions.
+  std::string overload;  // Of a call, from its mark (parse/overload_marks.h).
 };
 
 // SQL's spellings arrive under their catalog names: `bigint` is pg_catalog.int8, `char(3)` is

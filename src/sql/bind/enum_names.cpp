@@ -151,6 +151,9 @@ EnumNames enum_names(const Catalog& catalog, catalog::SearchPath search_path) {
           },
           [&catalog, search_path](const ast::FunctionCall& call, std::size_t argument) {
             return deciding_type(call, argument, catalog, search_path);
+          },
+          [&catalog, search_path](const std::string& name) {
+            return deciding_key(name, catalog, search_path);
           }};
 }
 

@@ -98,7 +98,7 @@ std::vector<std::string> split_name(std::string_view text) {
 }  // namespace
 
 types::Type resolve_type(const ast::TypeName& name) {
-  const auto& [schema, base, offset, only] = name.name;
+  const auto& [schema, base, offset, only, overload] = name.name;
   const types::TypeInfo* info =
       schema.empty() || schema == "pg_catalog" ? types::find_type(base) : nullptr;
   if (info == nullptr && std::ranges::count(kMissingTypes, base) == 0) {

@@ -28,7 +28,29 @@ const catalog::Routine* overloaded_routine(const std::string& stored,
              : nullptr;
 }
 
+// Arguments of exactly another routine's types may suit it too, or no cast says its own.
+bool is_elastic(const catalog::Routine* routine) {
+  return routine->aggregation ||
+         std::ranges::any_of(routine->passed_parameters(),
+                             [](const catalog::RoutineParameter* each) {
+                               const types::TypeId type = each->type.id;
+                               return !each->default_sql.empty() ||
+                                      each->mode == catalog::RoutineParameter::Mode::kVariadic ||
+                                      types::is_polymorphic(type) ||
+                                      type == types::TypeId::kRecord || types::holds_rows(type);
+                             });
+}
+
 }  // namespace
+
+std::string deciding_key(const std::string& stored, const catalog::Catalog& catalog,
+                         catalog::SearchPath search_path) {
+  const catalog::Routine* routine = overloaded_routine(stored, catalog);
+  return routine != nullptr && std::ranges::all_of(search_path, &std::string::empty) &&
+                 std::ranges::any_of(catalog.routines_named(routine->name), is_elastic)
+             ? overload_key_of(*routine, catalog)
+             : "";
+}
 
 std::optional<std::string> deciding_type(const ast::FunctionCall& call, std::size_t argument,
                                          const catalog::Catalog& catalog,
@@ -109,8 +131,11 @@ std::string name_overloaded_calls(std::string_view sql, const catalog::Table& ta
     }
     return type;
   };
+  const auto key = [&](const std::string& stored) {
+    return deciding_key(stored, catalog, search_path);
+  };
   return to_sql_with_relation_names(*parse_expression(sql), std::identity(),
-                                    {as_stored, as_stored, name, needed_type});
+                                    {as_stored, as_stored, name, needed_type, key});
 }
 
 }  // namespace baton::sql

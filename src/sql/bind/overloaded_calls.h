@@ -1,5 +1,6 @@
 // Stored text knows its routines, but whoever reads their names chooses among today's overloads.
-// So a call of an overloaded routine is shown with the casts that choose it.
+// So a call of an overloaded routine is shown with the casts that choose it, and in a dump with a
+// mark where those may not do.
 #pragma once
 
 #include <optional>
@@ -14,6 +15,11 @@ namespace baton::sql {
 std::optional<std::string> deciding_type(const ast::FunctionCall& call, std::size_t argument,
                                          const catalog::Catalog& catalog,
                                          catalog::SearchPath search_path);
+
+// The key of that mark, for a call's stored name. Only an empty search path, as dumps have, gets
+// one.
+std::string deciding_key(const std::string& stored, const catalog::Catalog& catalog,
+                         catalog::SearchPath search_path);
 
 // An index's expression with those calls as they are shown, and the rest as it is stored. It gets
 // no needless cast, since ON CONFLICT finds an index by its text.

@@ -7,6 +7,7 @@
 #include "catalog/partitions.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
+#include "sql/parse/overload_marks.h"
 #include "types/io.h"
 
 namespace baton::sql {
@@ -59,7 +60,19 @@ std::vector<const catalog::Routine*> find_routines(const ast::QualifiedName& nam
              (!name.schema.empty() || schema->oid != catalog::kTemporarySchema);
     });
   }
+  if (!name.overload.empty()) {
+    for (const catalog::Routine* routine : found) {
+      if (overload_key_of(*routine, catalog) == name.overload) {
+        return {routine};
+      }
+    }
+  }
   return found;
+}
+
+std::string overload_key_of(const catalog::Routine& routine, const catalog::Catalog& catalog) {
+  const std::string list = type_list(routine.input_types(), ",", catalog, {});
+  return overload_key(list.substr(1, list.size() - 2));
 }
 
 const catalog::Routine* find_routine(const ast::RoutineName& name, const catalog::Catalog& catalog,

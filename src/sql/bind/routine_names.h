@@ -26,6 +26,8 @@ bool is_visible(const catalog::Routine& routine, const catalog::Catalog& catalog
 // With its schema unless the path finds it. The second adds its input types.
 std::string routine_name(const catalog::Routine& routine, const catalog::Catalog& catalog,
                          catalog::SearchPath search_path);
+// What tells it from the others of its name in any database (parse/overload_marks.h).
+std::string overload_key_of(const catalog::Routine& routine, const catalog::Catalog& catalog);
 std::string routine_signature(const catalog::Routine& routine, const catalog::Catalog& catalog,
                               catalog::SearchPath search_path);
 

@@ -40,6 +40,8 @@ class Depth {
 
 // The one database that a name may start with, in the text that this thread is converting.
 inline thread_local std::string_view own_database;
+// What the locations in the tree refer to.
+inline thread_local std::string_view parsed_text;
 // Whether the text is the catalog's, which alone may name a routine or a type by its OID.
 inline thread_local bool reads_catalog = false;
 // Throws 0A000 for any other.

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "runtime/stoppable.h"
+#include "sql/parse/overload_marks.h"
 // Last, for its macros.
 #include "sql/parse/convert.h"
 
@@ -132,6 +133,7 @@ ast::ExprPtr convert_call(const FuncCall& call, Depth depth) {
                            .star = call.agg_star,
                            .distinct = call.agg_distinct,
                            .within_group = call.agg_within_group};
+  result.name.overload = key_of_mark_ending(parsed_text.substr(0, std::max(call.location, 0)));
   result.arguments = map(call.args, [&](const Node& argument) {
     if (argument.type == T_NamedArgExpr) {
       result.argument_names.emplace_back(as<NamedArgExpr>(&argument).name);

@@ -73,6 +73,7 @@ Script parse_with_grammar(const std::string& text, const AddedNames& aliases, Or
   bool is_known = true;
   {
     const raw_tree::MemoryScope memory;
+    raw_tree::parsed_text = text;
     raw_tree::own_database = origin.database;
     raw_tree::reads_catalog = origin.is_catalog;
     const AddingNames adding(aliases);

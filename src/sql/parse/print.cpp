@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "sql/parse/overload_marks.h"
 #include "types/io.h"
 #include "types/type.h"
 
@@ -152,8 +153,9 @@ class Printer {
   }
   void add(const ast::FunctionCall& call) {
     if (const auto name = enums_ != nullptr ? enums_->function(call.name.name) : std::nullopt) {
-      put(*name);
+      put(overload_mark(enums_->overload(call.name.name)), *name);
     } else if (!put_substitute(&call.arguments)) {
+      put_if(enums_ != nullptr, overload_mark(call.name.overload));
       put(call.name);
     }
     put("(", call.star ? "*" : "", call.distinct ? "DISTINCT " : "");

@@ -34,6 +34,8 @@ struct EnumNames {
   std::function<std::optional<std::string>(const std::string&)> function;
   // The type that an argument must be cast to, for the call's name to find the same function.
   std::function<std::optional<std::string>(const ast::FunctionCall&, std::size_t)> argument_type;
+  // The key of the mark that a stored function's calls need (overload_marks.h), or nothing.
+  Rename overload;
 };
 
 // These print each literal that is cast to regclass as `relation_name` gives it.
