@@ -7,6 +7,7 @@
 #include <set>
 
 #include "catalog/extensions.h"
+#include "cli/dump/session.h"
 #include "cli/dump/step_names.h"
 
 namespace baton::cli {
@@ -124,14 +125,25 @@ class RoutineReader {
   }
 
   void read_extensions() {
-    for (const Row& row :
-         connection_.query("SELECT nspname, extname FROM pg_catalog.pg_extension e JOIN "
-                           "pg_catalog.pg_namespace n ON n.oid = extnamespace ORDER BY e.oid")) {
+    const char* usual_comment =
+        server_of(connection_) == Server::kBaton
+            ? "''"
+            : "(SELECT comment FROM pg_catalog.pg_available_extensions WHERE name = extname)";
+    for (const Row& row : connection_.query(
+             fmt::format("SELECT nspname, extname, nullif(pg_catalog.obj_description(e.oid, "
+                         "'pg_extension'), {}) "
+                         "FROM pg_catalog.pg_extension e JOIN pg_catalog.pg_namespace n ON n.oid = "
+                         "extnamespace ORDER BY e.oid",
+                         usual_comment))) {
       if (is_carried_extension(row[1])) {
         add({row[0]},
             fmt::format("CREATE EXTENSION IF NOT EXISTS {} SCHEMA {}", quote_identifier(row[1]),
                         quote_identifier(row[0])),
             "");
+        if (!row[2].empty()) {
+          definitions_.after_views.push_back(
+              {comment_on("EXTENSION " + quote_identifier(row[1]), row[2]), {{row[0]}}});
+        }
       }
     }
   }
