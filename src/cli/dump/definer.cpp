@@ -32,7 +32,7 @@ Steps joined(std::initializer_list<Steps> lists) {
   return all;
 }
 
-// Partitions come first, each after its indexes, since another index's function may read them.
+// Each partition comes after its indexes and its table's.
 Steps indexes_and_attachments(const RestorePlan& plan) {
   std::multimap<Object, const Steps*> left;
   for (const Steps& list : plan.indexes) {
@@ -53,7 +53,6 @@ Steps indexes_and_attachments(const RestorePlan& plan) {
     }
     steps.push_back(attachment);
   }
-  add(plan.refreshes_for_indexes);
   for (const auto& [table, list] : left) {
     add(*list);
   }
@@ -63,7 +62,10 @@ Steps indexes_and_attachments(const RestorePlan& plan) {
 // A query that has a row if the database has what a step's `unless_type` names.
 std::string search_for(const std::string& name) {
   if (!name.ends_with("()")) {
-    return "SELECT WHERE pg_catalog.to_regtype(" + quote_literal(name) + ") IS NOT NULL";
+    return fmt::format(
+        "SELECT WHERE pg_catalog.to_regtype({0}) IS NOT NULL OR "
+        "pg_catalog.to_regclass({0})::oid IN (SELECT seqrelid FROM pg_catalog.pg_sequence)",
+        quote_literal(name));
   }
   const Object routine = qualified_names(name).at(0);
   return fmt::format(
@@ -223,8 +225,9 @@ void Definer::set_up_role(const std::string& sql) {
 }
 
 void Definer::skip_existing_types() {
-  for (const Steps* steps : {&plan_.objects, &plan_.closings, &plan_.checks,
-                             &plan_.defaults_and_policies, &plan_.privileges, &plan_.last}) {
+  for (const Steps* steps :
+       {&plan_.objects, &plan_.closings, &plan_.closings_by_superuser, &plan_.sequence_states,
+        &plan_.checks, &plan_.defaults_and_policies, &plan_.privileges, &plan_.last}) {
     for (const Step& step : *steps) {
       if (!step.unless_type.empty() && !connection_.query(search_for(step.unless_type)).empty()) {
         notes_.insert(done_note(step));
@@ -239,6 +242,7 @@ void Definer::create_objects() {
   // Only a superuser could still load the rows of others' tables.
   if (connection_.query_row("SHOW is_superuser")[0] == "on") {
     std::ranges::copy_if(plan_.privileges, std::back_inserter(owners), gives_owner);
+    owners = joined({owners, plan_.closings_by_superuser});
     notes_.insert(kOwnersGiven);
   }
   for (const Steps& steps : {plan_.objects, joined({plan_.closings, owners})}) {
@@ -295,7 +299,8 @@ Definer::Notes Definer::start() {
     require_no_failure();
   }
   connection_.query("SAVEPOINT trial");
-  finish({[] {}, [&](const Step& step) { connection_.query(step.sql); }, [](const Step&) {}});
+  const auto run = [&](const Step& step) { connection_.query(step.sql); };
+  finish({[] {}, run, run, [](const Step&) {}});
   connection_.query("ROLLBACK TO trial; RELEASE trial");
   report(try_all(plan_.sequence_states));
   require_no_failure();
@@ -323,8 +328,13 @@ void Definer::refresh(const Steps& steps, const RowWork& work) {
 void Definer::finish(const RowWork& work) {
   const Steps keys = indexes_and_attachments(plan_);
   std::set<std::string> rules;
-  for (const Step& step : joined({keys, plan_.checks, plan_.foreign_keys})) {
+  for (const Step& step :
+       joined({keys, plan_.computed_indexes, plan_.checks, plan_.foreign_keys})) {
     rules.insert(step.sql);
+  }
+  std::set<std::string> strict;  // Their keys may read a partition that is not attached yet.
+  for (const Step& step : plan_.attachments) {
+    strict.insert(step.sql);
   }
   std::map<std::string, Object> waiting;  // The tables of the rules that have been refused so far.
   const auto attempt = [&](const Step& step) -> std::optional<ClientError> {
@@ -338,21 +348,29 @@ void Definer::finish(const RowWork& work) {
     if (!rules.contains(step.sql)) {
       return attempt_step(step);
     }
-    // An attachment would make an index of its own in place of one that is missing.
+    // An attachment, or a table's index, would make an index of its own in place of a missing one.
     if (std::ranges::any_of(
             waiting,
             [&](const auto& rule) { return std::ranges::count(step.needs, rule.second) > 0; }) &&
-        std::ranges::count(plan_.attachments, step) > 0) {
+        step.needs.size() > 1 && std::ranges::count(plan_.foreign_keys, step) == 0) {
       return ClientError("42P17", "an index of the table is refused");
     }
-    auto error = unless_made_before(step, attempt_work([&] { work.add_rule(step); }));
+    const auto add = strict.contains(step.sql) ? work.add_rule_if_all_fit : work.add_rule;
+    auto error = unless_made_before(step, attempt_work([&] { add(step); }));
     waiting.erase(step.sql);
     if (error && step.needs.size() == 1) {
       waiting.emplace(step.sql, step.needs[0]);
     }
     return error;
   };
-  report(run_in_rounds(joined({steps_put_off(), plan_.defaults_and_policies, keys}), attempt));
+  Steps left;
+  for (const RefusedStep& refused :
+       run_in_rounds(joined({steps_put_off(), plan_.defaults_and_policies, keys}), attempt)) {
+    left.push_back(refused.is_bare ? replacing(refused.step) : refused.step);
+  }
+  strict.clear();
+  report(
+      run_in_rounds(joined({left, plan_.refreshes_for_indexes, plan_.computed_indexes}), attempt));
   work.load_the_rest();
   refresh(plan_.refreshes, work);
   report(run_in_rounds(joined({plan_.checks, plan_.foreign_keys, plan_.last, exact_grants(),

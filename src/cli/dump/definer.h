@@ -25,6 +25,7 @@ class Definer {
   struct RowWork {
     absl::FunctionRef<void()> load_the_rest;
     absl::FunctionRef<void(const Step&)> add_rule;
+    absl::FunctionRef<void(const Step&)> add_rule_if_all_fit;
     absl::FunctionRef<void(const Step&)> refresh;
   };
 

@@ -135,7 +135,8 @@ class Loader {
     }
     connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
     Definer definer(connection(0), plan_);
-    record_.begin(connection(0), record_.is_resumed() ? definer.take_over() : definer.start());
+    record_.begin(connection(0),
+                  [&] { return record_.is_resumed() ? definer.take_over() : definer.start(); });
     connection(0).query("COMMIT");
   }
 
@@ -178,11 +179,11 @@ class Loader {
         fmt::print(stderr, "{}\n", *warning);
       }
     };
-    const auto refresh = [&](const Step& step) {
+    const auto run = [&](const Step& step) {
       use_owners_path(session, qualified_names(step.sql).at(0));
       session.query(step.sql);
     };
-    Definer(session, plan_, notes).finish({load_the_rest, add_rule, refresh});
+    Definer(session, plan_, notes).finish({load_the_rest, add_rule, run, run});
   }
 
   // Work that lacks an object or a right is left for the last transaction.

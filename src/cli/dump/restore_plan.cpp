@@ -47,7 +47,9 @@ class RestorePlanner {
     hold_back_what_runs_functions();
     lend_immutability();
     advance_indexes();
+    postpone_computed_indexes();
     close_routines();
+    withhold_initial_rights();
     plan_.refreshes = refreshes_needed_by(plan_.refreshes, plan_.refreshes, plan_.objects);
   }
 
@@ -77,7 +79,10 @@ class RestorePlanner {
       plan_.checks.push_back(step);
     } else if (sets_row_security("ENABLE")) {  // pg_read_all_data needs no grant.
       plan_.closings.push_back(step);
-    } else if (step.sql.starts_with("CREATE POLICY ") || sets_row_security("FORCE")) {
+    } else if (step.sql.starts_with("CREATE POLICY ")) {
+      plan_.defaults_and_policies.push_back(step);
+    } else if (sets_row_security("FORCE")) {
+      plan_.closings_by_superuser.push_back(step);
       plan_.defaults_and_policies.push_back(step);
     } else {
       plan_.last.push_back(step);
@@ -245,10 +250,71 @@ class RestorePlanner {
     for (Steps& indexes : plan_.indexes) {
       Steps others;
       for (const Step& step : indexes) {
+        if (needed.contains(&step) && !step.needs.empty()) {
+          with_advanced_indexes_.insert(step.needs[0]);
+        }
         (needed.contains(&step) ? plan_.objects : others).push_back(step);
       }
       indexes = std::move(others);
     }
+  }
+
+  // A function may read any partitioned table, so its indexes follow all attachments. A table's own
+  // then adopts those of its partitions. But one that is there already needs them as they attach.
+  void postpone_computed_indexes() {
+    std::map<Object, std::vector<Object>> partitions;
+    std::set<Object> adopting;
+    for (const auto& [partition, parent] : parents_) {
+      partitions[parent].push_back(partition);
+      if (with_advanced_indexes_.contains(parent)) {
+        adopting.insert(root_of(parent));
+      }
+    }
+    std::multimap<int, Step> by_height;
+    for (Steps& indexes : plan_.indexes) {
+      std::erase_if(indexes, [&](Step step) {
+        Object table = step.needs.empty() ? Object() : step.needs[0];
+        if (!calls_routines(step.sql) || adopting.contains(root_of(table))) {
+          return false;
+        }
+        const SqlText sql(step.sql);
+        if (const std::size_t on = sql.find({0, sql.size()}, "on");
+            sql[on + 1].is_keyword("only")) {
+          step.sql = sql.text({0, on + 1}) + " " + sql.text({on + 2, sql.size()});
+        }
+        std::ranges::copy(partitions[table], std::back_inserter(step.needs));
+        int height = 0;
+        for (; parents_.contains(table); --height) {
+          table = parents_.at(table);
+        }
+        by_height.emplace(height, std::move(step));
+        return true;
+      });
+    }
+    for (auto& [height, step] : by_height) {
+      plan_.computed_indexes.push_back(std::move(step));
+    }
+  }
+
+  // An object starts with all rights for its owner, and the target's database and public schema
+  // are open. Each of the dump's REVOKEs is followed by the grants that give some of that back.
+  void withhold_initial_rights() {
+    Steps& closings = plan_.closings_by_superuser;
+    std::string to_owner;
+    for (const Step& step : plan_.privileges) {
+      if (step.sql.starts_with("REVOKE ALL ON ")) {
+        const SqlText sql(step.sql);
+        to_owner = fmt::format(" {} TO {}", sql.text({2, sql.find({0, sql.size()}, "from")}),
+                               sql.text({sql.size() - 1, sql.size()}));
+        closings.push_back(step);
+      } else if (!to_owner.empty() && step.sql.starts_with("GRANT ") &&
+                 (step.sql.ends_with(to_owner) ||
+                  step.sql.starts_with(R"(GRANT USAGE ON SCHEMA "public" )"))) {
+        closings.back().sql += "; " + step.sql;
+      }
+    }
+    std::ranges::copy_if(plan_.database_privileges, std::back_inserter(closings),
+                         [](const Step& step) { return !step.sql.starts_with("GRANT CREATE "); });
   }
 
   // Anyone may call a new routine. One with its owner's rights would reach the unguarded tables.
@@ -278,6 +344,7 @@ class RestorePlanner {
   RestorePlan& plan_;
   std::map<Object, Object> parents_;
   Steps with_computed_keys_;  // The indexes and partitioned tables whose keys call a routine.
+  std::set<Object> with_advanced_indexes_;
   std::set<Object> must_be_immutable_;
 };
 

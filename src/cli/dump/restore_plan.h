@@ -18,8 +18,9 @@ struct RestorePlan {
 
   // The first transaction.
   std::vector<RoleDefinition> roles;
-  Steps objects;   // In no particular order.
-  Steps closings;  // For what others could use without a grant.
+  Steps objects;                // In no particular order.
+  Steps closings;               // For what others could use without a grant.
+  Steps closings_by_superuser;  // These would shut any other restorer out.
   Steps sequence_states;
 
   // After the rows, in this order.
@@ -35,6 +36,7 @@ struct RestorePlan {
   Steps database_privileges;
   Steps defaults_and_policies;
   Steps refreshes_for_indexes;  // Of the materialized views that an index's function may read.
+  Steps computed_indexes;       // Those that call a routine. A partition's come before its table's.
   Steps refreshes;
   Steps last;  // Triggers, rules, comments and publications.
 };

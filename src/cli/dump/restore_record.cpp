@@ -42,10 +42,15 @@ std::set<std::string> RestoreRecord::read(Connection& connection) {
   return done;
 }
 
-void RestoreRecord::begin(Connection& connection, const std::set<std::string>& notes) const {
+// The server knows the restore's relations by this order (sql/session/unfinished_restore.h).
+void RestoreRecord::begin(Connection& connection,
+                          absl::FunctionRef<std::set<std::string>()> define) const {
   if (!is_resumed()) {
-    connection.query(
-        "CREATE SCHEMA baton_restore; CREATE TABLE baton_restore.done (step text PRIMARY KEY)");
+    connection.query("CREATE SCHEMA baton_restore");
+  }
+  const std::set<std::string> notes = define();
+  if (!is_resumed()) {
+    connection.query("CREATE TABLE baton_restore.done (step text PRIMARY KEY)");
   }
   add(connection, identity_);
   for (const std::string& note : notes) {

@@ -26,8 +26,8 @@ class RestoreRecord {
   bool is_resumed() const { return !done_.empty(); }
   bool was_done(const std::string& step) const { return done_.contains(step); }
 
-  // These run in the caller's transaction.
-  void begin(Connection& connection, const std::set<std::string>& notes) const;
+  // These run in the caller's transaction. `define` makes the objects, and gives the first notes.
+  void begin(Connection& connection, absl::FunctionRef<std::set<std::string>()> define) const;
   static std::set<std::string> read(Connection& connection);
   static void drop(Connection& connection);
 

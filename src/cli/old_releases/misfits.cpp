@@ -127,12 +127,13 @@ void MisfitKeeper::load(Connection& connection, const Part& part, Progress& prog
 std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const Step& step) const {
   const SqlText sql(step.sql);
   const auto run = [&] { connection.query(step.sql); };
-  if (!is_allowed_ || (sql[0].is_word("alter") && sql[5].is_keyword("attach"))) {
+  if (!is_allowed_) {
     run();
     return std::nullopt;
   }
   const bool validates = sql[0].is_word("alter") && sql[5].is_keyword("validate");
-  const bool may_call = validates || !routines_called_in(step.sql).empty();
+  const bool attaches = sql[0].is_word("alter") && sql[5].is_keyword("attach");
+  const bool may_call = validates || attaches || !routines_called_in(step.sql).empty();
   const std::optional<ClientError> error =
       try_on_rows(connection, may_call ? may_be_a_functions : is_about_values, run);
   if (!error) {
@@ -155,7 +156,8 @@ std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const 
     connection.query(kAsStored);
     run();
     connection.query("SET LOCAL baton.as_stored = off");
-    outcome = error->sqlstate == "23502" ? "a primary key is left with NULLs"
+    outcome = attaches ? "a partition keeps rows that do not fit its bounds or an index"
+              : error->sqlstate == "23502" ? "a primary key is left with NULLs"
               : has(sql, whole, "primary") && error->sqlstate.starts_with("54")
                   ? "a primary key becomes an index of its own"
                   : "an index is left not valid";

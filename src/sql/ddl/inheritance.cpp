@@ -36,7 +36,8 @@ bool is_copy_of(const Table& table, const Index& index, const Table& parent, con
 void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& table) {
   const auto find_copy = [&] {
     return std::ranges::find_if(table.indexes, [&](const Index& index) {
-      return index.inherits == catalog::kNoOid && index.readable &&
+      return index.inherits == catalog::kNoOid &&
+             (edit.context().as_stored ? index.has_every_key() : index.readable) &&
              is_copy_of(table, index, parent, model);
     });
   };

@@ -197,6 +197,9 @@ bool rows_belong(Edit& edit, const txn::View& view, const Table& parent, Oid mem
 // Its own queries will rely on the bounds, so they must hold in a fixed snapshot too.
 bool rows_belong(Edit& edit, const Table& parent, Oid member) {
   hold_routines_of(edit, parent.partitioning->key);
+  if (edit.context().as_stored && edit.context().is_restoring) {  // They stay where they were.
+    return true;
+  }
   txn::Transaction& transaction = edit.transaction();
   if (!rows_belong(edit, transaction.newest_view(), parent, member)) {
     return false;

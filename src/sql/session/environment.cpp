@@ -8,6 +8,7 @@
 #include "log/frame.h"
 #include "sql/ddl/temporary_meanings.h"
 #include "sql/exec/key_overflow.h"
+#include "sql/session/unfinished_restore.h"
 
 namespace baton::sql {
 namespace {
@@ -220,6 +221,7 @@ bool Environment::takes_data_as_stored() const {
 void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   const catalog::Authority& role = identity.authority_of(actor);
   identity.require(plan.statement, *plan.catalog, role);
+  refuse_writes_to_half_restored(plan.statement.needs, *plan.catalog, role);
   frame_->reader = role.role().oid;
   for (const catalog::Need& need : plan.statement.needs) {
     if (frame_->changes_types && frame_->outer_change() != StatementFrame::SchemaChange::kNone &&
