@@ -11,6 +11,7 @@
 #include "cli/dump/privileges.h"
 #include "cli/dump/routines.h"
 #include "cli/dump/session.h"
+#include "cli/dump/step_names.h"
 
 namespace baton::cli {
 namespace {
@@ -169,6 +170,25 @@ class SchemaReader {
     return tables;
   }
 
+  // The selection takes them out again, unless it keeps such a domain.
+  std::set<Object> read_sequences_of_domains() {
+    std::set<Object> named;
+    for (const Row& row : connection_.query("SELECT pg_catalog.pg_get_expr(typdefaultbin, 0) FROM "
+                                            "pg_catalog.pg_type WHERE typtype = 'd'")) {
+      named.merge(objects_in_literals(row[0]));
+    }
+    std::erase_if(named, [&](const Object& each) { return selection_.excludes(each); });
+    return named;
+  }
+
+  bool may_read(const std::string& oid) {
+    return connection_.query_row(
+               fmt::format("SELECT pg_catalog.has_table_privilege(oid, 'SELECT') AND "
+                           "pg_catalog.has_schema_privilege(relnamespace, 'USAGE') FROM "
+                           "pg_catalog.pg_class WHERE oid = {}",
+                           oid))[0] == "t";
+  }
+
   void read_enums(const std::map<Oid, std::string>& namespaces) {
     std::map<Oid, std::vector<std::string>> labels;
     for (const Row& row : connection_.query(
@@ -260,14 +280,18 @@ class SchemaReader {
     }
     selection_.require_matches(known);
     const std::map<std::string, std::string> sequence_tables = read_sequence_tables();
+    const std::set<Object> of_domains = read_sequences_of_domains();
     for (const Row& row : relations) {
       const auto table = sequence_tables.find(row[0]);
       const bool has_table = table != sequence_tables.end() && !skipped_.contains(table->second);
       const Object& owner = objects_.at(has_table ? table->second : row[0]);
-      if (!skipped_.contains(row[0]) && selection_.has(owner)) {
+      if (!skipped_.contains(row[0]) &&
+          (selection_.has(owner) ||
+           (row[3] == "S" && of_domains.contains(objects_.at(row[0])) && may_read(row[0])))) {
         schema_.owners[row[0]] = owner;
         add_relation(to_oid(row[0]), objects_.at(row[0]), row[3]);
-      } else if (!skipped_.contains(row[0])) {
+      }
+      if (!skipped_.contains(row[0]) && !selection_.has(owner)) {
         schema_.unchosen.insert(objects_.at(row[0]));
       }
     }

@@ -45,8 +45,8 @@ struct Step {
 
   std::string sql;
   std::vector<Object> needs;  // What it belongs to, then what it refers to. None for the database.
-  std::string unless_type;    // It is skipped if the database has this type, or "routine"().
-  std::string columns;        // Of a view, as a list of NULLs to select.
+  std::string unless_type;  // It is skipped if the database has this type, sequence or "routine"().
+  std::string columns;      // Of a view, as a list of NULLs to select.
 };
 using Steps = std::vector<Step>;
 

@@ -28,6 +28,24 @@ bool names_table(const std::string& pattern, const Object& object) {
   return !object.name.empty() && fits(pattern, is_qualified ? object.text() : object.name);
 }
 
+bool is_named_by(const Selection::Patterns& schemas, const Selection::Patterns& tables,
+                 const Object& object) {
+  return std::ranges::any_of(schemas,
+                             [&](const auto& each) { return names_schema(each, object); }) ||
+         std::ranges::any_of(tables, [&](const auto& each) { return names_table(each, object); });
+}
+
+// The sequence that a step makes, sets, or gives an owner, a grant or a comment. Or nothing.
+Object sequence_defined_by(const Step& step, std::set<Object>& sequences) {
+  const bool sets_value = step.sql.starts_with("SELECT pg_catalog.setval(");
+  const std::vector<Object> names =
+      qualified_names(sets_value ? SqlText(step.sql)[5].text : step.sql);
+  if (step.sql.starts_with("CREATE SEQUENCE ")) {
+    sequences.insert(names.at(0));
+  }
+  return names.size() == 1 && sequences.contains(names[0]) ? names[0] : Object();
+}
+
 // The type that a step helps to make, or nothing. A domain's checks run as its owner.
 Object type_defined_by(const Step& step, std::set<Object>& domains) {
   const auto starts = [&](const char* words) { return step.sql.starts_with(words); };
@@ -122,11 +140,11 @@ bool Selection::has(const Object& object) const {
   if (object.schema == "baton_restore") {  // The record of an unfinished restore.
     return false;
   }
-  const auto any = [&](const Patterns& patterns, const auto& names) {
-    return std::ranges::any_of(patterns, [&](const auto& each) { return names(each, object); });
-  };
-  return !any(excluded_schemas, names_schema) && !any(excluded_tables, names_table) &&
-         (!is_narrow() || any(schemas, names_schema) || any(tables, names_table));
+  return !excludes(object) && (!is_narrow() || is_named_by(schemas, tables, object));
+}
+
+bool Selection::excludes(const Object& object) const {
+  return is_named_by(excluded_schemas, excluded_tables, object);
 }
 
 void Selection::require_matches(const std::vector<Object>& objects) const {
@@ -245,11 +263,13 @@ void Selection::drop_stranded_routines(Definitions& all, std::set<Object> gone) 
 }
 
 // What is chosen needs the types that it names, and its triggers and types need their routines.
-// One that exists is left as it is.
+// A domain needs its default's sequence. One that exists is left as it is.
 void Selection::keep_chosen_and_their_types(Definitions& all) const {
   std::set<Object> domains;
   std::multimap<Object, Step*> unchosen_types;
   std::multimap<Object, Step*> unchosen_routines;
+  std::set<Object> sequences;
+  std::multimap<Object, Step*> unchosen_sequences;
   std::set<const Step*> kept;
   for (Steps* steps : lists_of(all)) {
     for (Step& step : *steps) {
@@ -259,22 +279,30 @@ void Selection::keep_chosen_and_their_types(Definitions& all) const {
         unchosen_types.emplace(type, &step);
       } else if (const Object routine = routine_defined_by(step); routine != Object()) {
         unchosen_routines.emplace(routine, &step);
+      } else if (const Object sequence = sequence_defined_by(step, sequences);
+                 sequence != Object() && !excludes(sequence)) {
+        unchosen_sequences.emplace(sequence, &step);
       }
     }
   }
   for (std::vector users(kept.begin(), kept.end()); !users.empty();) {
     const std::set<Object> used = names_used_by(*users.back());
     const bool brings_routines = makes_trigger(*users.back()) || !users.back()->unless_type.empty();
+    const bool brings_sequences = users.back()->sql.starts_with("CREATE DOMAIN ");
     users.pop_back();
     for (const Object& name : used) {
-      while (const auto type = unchosen_types.extract(name)) {
-        type.mapped()->unless_type = quoted_name(name);
-        kept.insert(users.emplace_back(type.mapped()));
+      const auto bring = [&](std::multimap<Object, Step*>& unchosen, const char* suffix) {
+        while (const auto step = unchosen.extract(name)) {
+          step.mapped()->unless_type = quoted_name(name) + suffix;
+          kept.insert(users.emplace_back(step.mapped()));
+        }
+      };
+      bring(unchosen_types, "");
+      if (brings_routines) {
+        bring(unchosen_routines, "()");
       }
-      while (brings_routines && unchosen_routines.contains(name)) {
-        Step* routine = unchosen_routines.extract(name).mapped();
-        routine->unless_type = quoted_name(name) + "()";
-        kept.insert(users.emplace_back(routine));
+      if (brings_sequences) {
+        bring(unchosen_sequences, "");
       }
     }
   }

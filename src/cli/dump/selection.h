@@ -23,6 +23,7 @@ struct Selection {
   Patterns excluded_schemas;
 
   bool has(const Object& object) const;
+  bool excludes(const Object& object) const;
   // Throws if a pattern matches none of the objects, since it is then probably misspelt.
   void require_matches(const std::vector<Object>& objects) const;
   // Takes out what is not chosen, and says what else that costs. `unchosen` are the relations that
