@@ -66,6 +66,9 @@ class ChangeStream final : private ChangeSink {
     const Lsn confirmed = std::max(claim_.consumed(), position);
     claim_.hand_over(confirmed, reader_.restart_for(confirmed), last_given);
   }
+  SlotUser::Given given_through(Lsn commit) {
+    return {claim_.slot().id, commit, reader_.restart_for(commit)};
+  }
   // Call before a pause of any length, in which the slot might be lost.
   void let_log_go() { reader_.let_log_go(); }
 

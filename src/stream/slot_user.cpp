@@ -144,6 +144,18 @@ void SlotUser::rollback_to(const Mark& mark) {
   }
 }
 
+void SlotUser::give_back(const Mark& mark, const Given& kept) {
+  const auto held = held_.find(kept.slot);
+  if (held == held_.end()) {
+    return;
+  }
+  const txn::Slot earlier = mark.contains(kept.slot) ? mark.at(kept.slot).slot : txn::Slot{};
+  txn::Slot& slot = held->second.slot;
+  slot.confirmed = std::min(slot.confirmed, std::max(earlier.confirmed, kept.commit));
+  slot.restart = std::min(slot.restart, std::max(earlier.restart, kept.restart));
+  slot.delivered = std::min(slot.delivered, std::max(earlier.delivered, kept.commit));
+}
+
 void SlotUser::release_held(bool with_progress) {
   for (auto& [id, release] : std::exchange(held_, {})) {
     has_news_ = has_news_ || with_progress;

@@ -66,6 +66,16 @@ class SlotUser {
       release_held(committed);
     }
   }
+  // How far a reader that has yet to hand over has come.
+  struct Given {
+    Lsn slot{};    // Its ID.
+    Lsn commit{};  // The last one that it has returned whole.
+    Lsn restart{};
+  };
+  void note_given(const Given& given) { given_ = given; }
+  Given take_given() { return std::exchange(given_, {}); }  // All zero if there is no news.
+  // Undoes the slot's progress since the mark, as far as that goes beyond `kept`.
+  void give_back(const Mark& mark, const Given& kept);
   std::uint64_t reads() const { return reads_; }  // That have been handed over, ever.
   // Whether a slot has been made, moved or dropped since the last call. No error could undo that.
   bool take_news() { return std::exchange(has_news_, false); }
@@ -83,6 +93,7 @@ class SlotUser {
   bool has_news_ = false;
   int unfinished_ = 0;
   std::uint64_t reads_ = 0;
+  Given given_;
   std::map<Lsn, txn::SlotRequest> held_;  // By ID: the releases of claims that were handed over.
 };
 

@@ -86,6 +86,7 @@ struct Plan {
   std::vector<TableSize> assumed_sizes;
   bool has_calls_in_order = false;  // So even a stable call may change from row to row.
   bool is_volatile = false;         // It matters when, and how far, it runs.
+  bool consumes_changes = false;    // Of a slot, which loses those that a run has asked for.
   bool is_large = false;            // It may be worth running in parallel.
 
   UseOfValues use_of_values = UseOfValues::kNone;

@@ -34,6 +34,7 @@ struct Contents {
   void add(const Expr& expr) {
     if (const auto* call = expr.as<bound::Call>()) {
       has_volatile_call |= call->function->volatility == types::Volatility::kVolatile;
+      consumes_changes |= call->function->name == "pg_logical_slot_get_binary_changes";
       for (const catalog::Oid oid : {bound::called_routine(expr), types::object_of(expr.type.id),
                                      types::object_of(expr.type.domain)}) {
         if (oid != catalog::kNoOid && std::ranges::count(objects, oid) == 0) {
@@ -50,6 +51,7 @@ struct Contents {
   std::size_t changes = 0;
   std::vector<catalog::Oid> objects;  // Users' functions, and the types of the values it makes.
   bool has_volatile_call = false;
+  bool consumes_changes = false;
 };
 
 // What has effects besides the volatile calls.
@@ -181,8 +183,10 @@ void allow_for_side_effects(Plan& plan) {
                                       &catalog::Routine::is_volatile),
       .changes = contents.changes > 1 && plan.writes.writers_interact()};
   const bool interact = Effects(*plan.root, plan, suspects).interact();
+  plan.consumes_changes = contents.consumes_changes;
   plan.has_calls_in_order = statement.calls_volatile_routine || suspects.routines ||
-                            suspects.changes || writes_among_calls || interact;
+                            suspects.changes || writes_among_calls || interact ||
+                            plan.consumes_changes;
   plan.is_volatile =
       plan.has_calls_in_order || contents.has_volatile_call || !plan.written_tables.empty();
   if (plan.has_calls_in_order && (interact || !only_feeds_a_total(plan, suspects))) {

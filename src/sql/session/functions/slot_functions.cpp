@@ -78,7 +78,8 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
   }
 
   explicit ChangeRows(Row row)
-      : changes_(env_of(row.call).slots, request_of(row), row.call.context, *this),
+      : user_(env_of(row.call).slots),
+        changes_(user_, request_of(row), row.call.context, *this),
         limit_(std::min(changes_.log().saved(),
                         row[1].is_null()
                             ? Lsn{UINT64_MAX}
@@ -99,6 +100,7 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
       runtime::yield_point();
     }
     changes_.let_log_go();  // A cursor's next fetch may never come.
+    const Lsn commit_before = last_commit_;
     std::size_t rows = 0;
     for (; rows < capacity && !messages_.empty(); ++rows, messages_.pop_front()) {
       const Message& message = messages_.front();
@@ -108,6 +110,9 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
       if (message.bytes.starts_with('C') || message.transaction == TxnId{}) {
         given_ = last_commit_ = changes_.log().numbering().position_of(message.position);
       }
+    }
+    if (kConsumes && last_commit_ != commit_before) {
+      user_.note_given(changes_.given_through(last_commit_));
     }
     if (messages_.empty()) {
       given_ = changes_.position();
@@ -146,6 +151,7 @@ class ChangeRows final : public types::RowSource, private stream::MessageSink {
   std::size_t queued_bytes() const override { return queued_bytes_; }
   bool wants_more() const override { return count_ < most_messages_; }
 
+  stream::SlotUser& user_;
   stream::ChangeStream changes_;
   const Lsn limit_;
   const std::int64_t most_messages_;

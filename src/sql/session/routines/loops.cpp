@@ -3,25 +3,9 @@
 #include <algorithm>
 
 #include "sql/session/routines/interpreter.h"
+#include "sql/session/routines/loop_rows.h"
 
 namespace baton::sql::routines {
-namespace {
-
-// For a loop that goes on after its transaction.
-std::unique_ptr<StoredRows> store_rest(Environment& env, EmbeddedStatement& statement) {
-  if (!statement.only_reads()) {
-    throw SqlError(
-        sqlstate::kObjectNotInPrerequisiteState,
-        "cannot perform transaction commands inside a cursor loop that is not read-only");
-  }
-  auto rows = std::make_unique<StoredRows>(env.engine.workspace, statement.shape()->size(),
-                                           StoredRows::Spill::kIfNeeded);
-  rows->add_all(statement);
-  statement.end();
-  return rows;
-}
-
-}  // namespace
 
 Interpreter::Flow Interpreter::run(const pl::Exit& step) {
   if (step.condition != pl::kNone && !is_true(step.condition)) {
@@ -84,39 +68,17 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
   bool found = false;
   open(loop.source, [&](EmbeddedStatement& statement) {
     const ShapePtr shape = require_rows(statement);
-    std::unique_ptr<StoredRows> rest;
-    // What the query takes from a slot is consumed only once the loop is done with it.
-    std::optional<stream::SlotUser::Unfinished> unfinished;
-    const auto read = [&](const auto& from_query) {
-      const std::uint64_t before = env_.slots.reads();
-      auto rows = from_query();
-      if (env_.slots.reads() != before && !unfinished) {
-        unfinished.emplace(env_.slots);
-      }
-      return rows;
-    };
-    const auto hold = [&] {
-      if (!rest) {
-        rest = read([&] { return store_rest(env_, statement); });
-      }
-    };
+    LoopRows rows(env_, statement, loop.is_over_cursor);
+    const auto hold = [&] { rows.store_rest(); };
     env_.portals.loops.emplace_back(hold);
     const absl::Cleanup leave = [&] { env_.portals.loops.pop_back(); };
-    // As in PostgreSQL, it reads ahead unless the transaction may end, or the query is a cursor's.
-    constexpr std::size_t kFirstRows = 10;
-    constexpr std::size_t kLaterRows = 50;
-    const bool reads_ahead = !env_.frame().may_commit && !loop.is_over_cursor;
-    const auto next_rows = [&] {
-      const std::size_t wanted = !reads_ahead ? 1 : found ? kLaterRows : kFirstRows;
-      return rest ? rest->next(wanted) : read([&] { return statement.next(wanted); });
-    };
-    while (const exec::Batch batch = next_rows()) {
+    while (const exec::Batch batch = rows.next()) {
       found = true;
       for (std::size_t row = 0; row < batch.rows; ++row) {
         take_from(statement);
         set(loop.targets, shape, row_of(batch, row, shape->size()));
         if (!go_round()) {
-          return;
+          return rows.stop_early();
         }
       }
     }
