@@ -294,6 +294,7 @@ void Conversation::end_answer(sql::Notifications* notifications) {
       channel_.write('S').string(name).string(value).finish();
     });
     channel_.write('Z').byte(raw(session_.status())).finish();
+    session_.end_answer();
   };
   try {
     if (notifications != nullptr) [[unlikely]] {

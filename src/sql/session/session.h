@@ -84,8 +84,9 @@ class Session {
 
   // Whether a cancel must be ignored while replies are sent between two steps.
   bool ignores_cancels() const { return env_.replies.gate().ignores_cancels(); }
-  // Whether something cannot be taken back, and the reply that tells of it has not gone.
+  // Whether something cannot be taken back, and the answer that tells of it is not complete.
   bool has_untold_effect() const { return env_.replies.gate().has_untold_effect(); }
+  void end_answer() { env_.replies.end_answer(); }
 
   // As in HeldReplies. The second is for a wait between steps.
   void await_saved() { env_.replies.await(); }

@@ -53,6 +53,7 @@ class HeldReplies {
   // These are ReplyGate's events.
   void begin_exchange();
   void begin_step();
+  void end_answer() { gate_.end_answer(); }
   void use_data() {
     gate_.use_data();
     note_request();

@@ -40,7 +40,9 @@ class ReplyGate {
     only_steered_ = true;
     found_nothing_ = has_unreleased_commit_ = just_committed_ = false;
   }
-  void begin_step() { step_took_lock_ = just_committed_ = false; }
+  void begin_step() { step_took_lock_ = just_committed_ = step_had_effect_ = false; }
+  // ReadyForQuery is written, so no error that follows can be taken for the last step's outcome.
+  void end_answer() { step_had_effect_ = false; }
   // A step does more than begin a transaction, end one that has no changes, or mark a savepoint.
   void use_data() { only_steered_ = false; }
   // A commit that is saved after this is as good as a voter's confirmation.
@@ -53,13 +55,14 @@ class ReplyGate {
   // An advisory lock of the session, which a withdrawal gives back.
   void take_lock() { step_took_lock_ = has_locks_ = true; }
   void make_irreversible_effect() {
-    is_irreversible_ = true;
+    is_irreversible_ = step_had_effect_ = true;
     has_locks_ = false;
   }
   void commit(bool wrote) {
     just_committed_ = true;
     committed_since_request_ |= wrote;
     has_unreleased_commit_ |= wrote;
+    step_had_effect_ |= wrote;
   }
   // The replies will tell of something that outlasts a failure, such as a prepared statement.
   void finalize() { held_ = held_ == Held::kWithdrawn ? held_ : Held::kFinal; }
@@ -98,7 +101,7 @@ class ReplyGate {
                                                                         : to_send(needs_are_met);
   }
   // If the session ends now, it must say that the outcome is unknown, and give no other error.
-  bool has_untold_effect() const { return is_irreversible_; }
+  bool has_untold_effect() const { return is_irreversible_ || step_had_effect_; }
   // An error here would be taken for the outcome of what cannot be undone.
   bool ignores_cancels() const { return just_committed_ || is_irreversible_; }
 
@@ -126,6 +129,7 @@ class ReplyGate {
   bool is_irreversible_ = false;
   bool has_locks_ = false;
   bool step_took_lock_ = false;
+  bool step_had_effect_ = false;
 };
 
 }  // namespace baton::sql
