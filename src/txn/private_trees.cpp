@@ -30,6 +30,11 @@ void PrivateTrees::rollback_to(const PrivateStatePtr& mark) {
 }
 
 void PrivateTrees::commit() {
+  if (std::exchange(keeps_erased_keys_, false)) {
+    for (auto& [id, tree] : const_cast<PrivateState&>(*newest_).trees) {
+      tree.erased = {};
+    }
+  }
   if (has_changes()) {
     transaction_ += PrivateStamp{1} << 32;
     committed_ = newest_;
@@ -84,11 +89,10 @@ bool PrivateTrees::has_changed(const View& view, TreeId tree, std::string_view k
   return lock(view, tree, key, Basis::kView, nullptr) == Outcome::kSelfModified;
 }
 
-// An erased entry leaves no stamp, so it is put down to the last statement that erased any.
 bool PrivateTrees::has_later_change(const View& view, TreeId tree, std::string_view key) const {
   const PrivateState::Tree& now = newest(tree);
   const std::optional<PrivateStamp> stamp = now.entries.find(key);
-  return stamp.value_or(now.last_erase) > stamp_of(view) &&
+  return stamp.value_or(now.erased.find(key).value_or(now.last_erase)) > stamp_of(view) &&
          (stamp || seen_by(view, tree).find(key));
 }
 
@@ -126,7 +130,21 @@ Outcome PrivateTrees::erase(const View& view, TreeId tree, std::string_view key,
   if (outcome == Outcome::kDone) {
     PrivateState::Tree& changed = own_tree(tree);
     changed.entries.erase(pages_, key);
-    changed.last_erase = std::max(changed.last_erase, stamp_of(view));
+    if (changed.erased.find(key)) {
+      changed.erased.erase(pages_, key);
+    }
+    const PrivateStamp stamp = stamp_of(view);
+    if (stamp > changed.last_erase && changed.last_eraser.expired()) {
+      if (!view.sign_of_life_) {
+        view.sign_of_life_ = std::make_shared<char>();
+      }
+      changed.last_erase = stamp;
+      changed.last_eraser = view.sign_of_life_;
+    } else if (stamp != changed.last_erase) {
+      keeps_erased_keys_ = true;
+      const Entry entry{key, {}};
+      changed.erased.insert_run(pages_, {&entry, 1}, stamp);
+    }
   }
   return outcome;
 }

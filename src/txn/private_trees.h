@@ -17,7 +17,11 @@ namespace baton::txn {
 struct PrivateState {
   struct Tree {
     PrivateTree entries;
+    // An erased entry leaves no stamp, and is put down to `last_erase`. Where that could mislead a
+    // running statement, its key and stamp are in `erased` until the transaction ends.
     PrivateStamp last_erase = 0;
+    std::weak_ptr<const void> last_eraser;
+    PrivateTree erased;
   };
 
   absl::flat_hash_map<TreeId, Tree> trees;
@@ -67,6 +71,7 @@ class PrivateTrees {
   PrivateStatePtr newest_ = std::make_shared<PrivateState>();
   PrivateStatePtr committed_ = newest_;
   PrivateStamp transaction_ = 0;
+  bool keeps_erased_keys_ = false;
 };
 
 }  // namespace baton::txn

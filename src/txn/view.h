@@ -115,6 +115,7 @@ class [[nodiscard]] View {
   // The first is the transaction's, which may get them after the view is made.
   const std::unique_ptr<PrivateTrees>* private_trees_ = nullptr;
   PrivateStatePtr private_state_;
+  mutable std::shared_ptr<const void> sign_of_life_;  // For private trees that it has erased from.
   mutable bool met_newer_version_ = false;
 };
 
