@@ -15,5 +15,6 @@ its own cursor.
 **What the fix broke.** Such a cursor asks for its privileges at each FETCH, and at first asked for the caller's. So one
 that a SECURITY DEFINER function had returned got 42501. It now keeps the owner: see `cursors_between_roles.case`.
 
-**Left.** Three kinds still run at `OPEN`. A stable function's query has only its caller's view, and a transition table
-ends with its trigger. A change would need a new plan at its first FETCH, when its variables may be gone.
+**Three kinds that the first fix missed.** A stable function's cursor gets a copy of its caller's view. A trigger's cursor
+shares the rows of its transition tables, and reads those even when another trigger fetches. A change keeps copies of its
+variables and search path, and starts at its first FETCH. See `cursors_run_as_fetched.case`.

@@ -7,6 +7,7 @@
 **Cause.** Each had its own.
 
 **Fix.** `plpgsql.check_asserts` works, a field takes an output, `ALIAS FOR $0` gets 0A000, and a `BEFORE` trigger's `WHEN` cannot read a new
-generated column. `PG_CONTEXT`, `PG_DATATYPE_NAME` and a set that has run out are still open.
+generated column. `PG_CONTEXT` has every running body, a domain's error has `PG_DATATYPE_NAME`, and a set that has run out is NULL.
 
-**Test.** `tests/sql/cases/routines/outputs_and_asserts.case` and `tests/sql/cases/routines/signatures_and_cursors.case`.
+**Test.** In `tests/sql/cases/routines`: `outputs_and_asserts.case`, `signatures_and_cursors.case`, `diagnostics_of_callers.case` and
+`sets_in_select_lists.case`.

@@ -11,7 +11,10 @@ for.
 **Fix.** A lone `min` or `max` may stop at its first row, since that copies no call. A window in a volatile plan reads
 what it is asked for.
 
-**Test.** `tests/sql/cases/query/taking_one_job.case`.
+A set-returning function in SQL hands its last query to the select list that called it. Each batch is read in a new
+activation, so the caller has its own role and settings in between.
 
-**Left.** A set-returning function in SQL still runs to its end under a LIMIT. Its call would have to leave and enter
-its frame, role and settings for each row.
+The first try did that always. Then `INSERT INTO t SELECT rows_of_t()` never ended, since the function met the new rows.
+PostgreSQL 15 never ends either, but 0.4.0 did. So inside a write, a query still runs whole if that cannot show.
+
+**Test.** `tests/sql/cases/query/taking_one_job.case` and `tests/sql/cases/routines/sets_in_select_lists.case`.

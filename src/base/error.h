@@ -51,6 +51,7 @@ class SqlError : public std::exception {
   std::string schema;
   std::string table;
   std::string column;
+  std::string datatype;
   std::string constraint;
   std::string routine;
   int offset = -1;  // Zero-based byte offset in the query text, or -1.

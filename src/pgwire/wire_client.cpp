@@ -43,6 +43,7 @@ void write_error(Channel& channel, sql::Severity severity, const SqlError& error
   field('s', error.schema);
   field('t', error.table);
   field('c', error.column);
+  field('d', error.datatype);
   field('n', error.constraint);
   field('R', error.routine);
   message.byte('\0').finish();

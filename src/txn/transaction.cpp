@@ -136,6 +136,22 @@ View Transaction::begin_statement(Intent intent) {
 
 View Transaction::newest_view() { return at_appended_end(make_view()); }
 
+View Transaction::copy_view(const View& view) {
+  View copy(core_, self_.id, dependencies_, view.statement_);
+  if (view.own_pin_) {
+    std::optional<Pin> pin = core_.pins.pin(view.own_pin_->shared_snapshot(), self_.owner);
+    view.own_pin_->check();
+    CHECK(pin.has_value(), "the floor passed a pin that was not revoked");
+    copy.own_pin_.emplace(*std::move(pin));
+  }
+  copy.last_statement_ = view.last_statement_;
+  copy.transaction_pin_ = view.transaction_pin_;
+  copy.appended_ = view.appended_;
+  copy.private_trees_ = view.private_trees_;
+  copy.private_state_ = view.private_state_;
+  return copy;
+}
+
 View Transaction::newest_committed_view() {
   return at_appended_end({core_, self_.id, dependencies_, 0});
 }

@@ -92,6 +92,8 @@ class Transaction {
   // Sees every commit that has been appended and all of this transaction's changes so far, at
   // either isolation level. For constraint checks, DDL and writers' shapes.
   View newest_view();
+  // Sees what one of its views does, for as long as it lives itself.
+  View copy_view(const View& view);
   Lsn newest_schema_version() const;
   // After a partial rollback that could not be finished, it can only be rolled back. Its own
   // changes are then in no state to be read, so the only view that it gives is one without them.

@@ -163,7 +163,8 @@ ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPt
   }
   ++scope.set_calls;
   Binder& binder = scope.binder;
-  const bool is_row = binder.fields_of(call->type) != nullptr && bound::called_routine(*call) != 0;
+  const bool is_row = scope.clause.sets_are_tables && binder.fields_of(call->type) != nullptr &&
+                      bound::called_routine(*call) != 0;
   auto set = std::ranges::find_if(
       scope.sets, [&](const PendingSet& other) { return equal(other.call.call, call); });
   if (set == scope.sets.end()) {
@@ -184,6 +185,14 @@ ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPt
     fields.push_back({set->columns[fields.size()].name, binder.reference(id)});
   }
   const ExprPtr record = make_record(binder, fields);
+  if (!scope.clause.sets_are_tables) {
+    // A built-in has no row of NULLs, so that is the padding beside a longer set.
+    ExprList nulls;
+    for (const NamedValue& field : fields) {
+      nulls.push_back(is_null(field.expr));
+    }
+    return if_else(all_of(std::move(nulls)), null_constant(record->type), record);
+  }
   return is_row ? make_expr(record->node, call->type, record->args) : record;
 }
 

@@ -24,7 +24,7 @@ namespace {
 
 using EntryKind = RangeEntry::Kind;
 
-constexpr Clause kFromFunction{.name = "functions in FROM", .sets = true};
+constexpr Clause kFromFunction{.name = "functions in FROM", .sets = true, .sets_are_tables = true};
 
 bound::LockTarget lock_target(ColumnId row, RowLock lock) {
   using Strength = ast::RowLocking::Strength;

@@ -269,15 +269,17 @@ ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine
   }
   const bool has_fields = type.id == TypeId::kRecord && !fields.empty();
   type = has_fields ? binder.record_type(fields) : type;
-  args.insert(args.begin(),
-              {int_constant(routine.oid, TypeId::kInt8),
-               has_fields ? expected_record(binder, fields) : null_constant(TypeId::kRecord)});
+  const bool is_in_list = routine.returns_set && !scope.clause.sets_are_tables;
+  args.insert(
+      args.begin(),
+      {int_constant(routine.oid + (is_in_list ? bound::kCallIsInSelectList : 0), TypeId::kInt8),
+       has_fields ? expected_record(binder, fields) : null_constant(TypeId::kRecord)});
   ExprPtr result = make_expr(bound::Call{runner_of(binder, routine)}, type, std::move(args));
   scope.last_call = {&call, fields.size() == 1 && !has_fields ? fields[0].name : ""};
   if (!routine.returns_set) {
     return result;
   }
-  const std::vector<RecordField>* columns = binder.fields_of(type);
+  const std::vector<RecordField>* columns = is_in_list ? nullptr : binder.fields_of(type);
   return add_set_call(scope, call, result, columns ? *columns : std::vector<RecordField>());
 }
 

@@ -60,6 +60,7 @@ struct Clause {
   bool windows = false;
   bool sets = false;
   bool subqueries = true;
+  bool sets_are_tables = false;
 };
 
 struct Scope;

@@ -13,6 +13,10 @@ namespace baton::sql::bound {
 
 inline constexpr std::size_t kHiddenRoutineArguments = 2;
 
+// Added to the OID in a call of a set-returning function outside FROM. Each of its rows is then one
+// value, and a body in SQL makes only those that are asked for.
+inline constexpr std::int64_t kCallIsInSelectList = std::int64_t{1} << 33;
+
 // No query can spell it.
 inline std::string routine_runner_name() {
   return catalog::kHiddenNamePrefix + std::string("call");

@@ -100,7 +100,8 @@ class OncePerRun final : public Evaluator {
 
   Argument evaluate(const Rows& rows, Arena& arena) override {
     // Most statements ask only once, so the value is kept from the second time on.
-    if (std::exchange(asked_in_run_, state_.run_number) != state_.run_number) {
+    if (std::exchange(asked_in_run_, state_.run_number) != state_.run_number ||
+        state_.has_new_settings) {
       kept_.reset();
       return call_->evaluate(rows, arena);
     }

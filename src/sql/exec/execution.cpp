@@ -40,6 +40,8 @@ void Execution::start(const Context& context) {
 
 Batch Execution::next(std::size_t limit) { return run_->next(limit); }
 
+types::Context& Execution::change_settings() { return run_->change_settings(); }
+
 std::uint64_t Execution::rows_changed() const {
   return is_running_ ? run_->rows_changed() : rows_changed_;
 }

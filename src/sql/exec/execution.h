@@ -74,6 +74,9 @@ class Execution {
   // statement that returns no rows: only then have its changes been made and checked.
   Batch next(std::size_t limit = kBatchRows);
 
+  // For settings that have changed between two calls of next(). Returns where to put them.
+  types::Context& change_settings();
+
   // The count for the tag of an INSERT, UPDATE or DELETE. It lasts until the next start().
   std::uint64_t rows_changed() const;
 

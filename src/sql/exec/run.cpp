@@ -91,7 +91,12 @@ void Run::restart(const Context& context) {
   set_context(context);
   ++state_.run_number;
   state_.rows_changed = 0;
-  is_open_ = false;
+  state_.has_new_settings = is_open_ = false;
+}
+
+types::Context& Run::change_settings() {
+  state_.has_new_settings = true;
+  return state_.functions;
 }
 
 Batch Run::next(std::size_t limit) {

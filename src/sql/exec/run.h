@@ -19,6 +19,7 @@ class Run {
   const plan::ParallelPlan& parallel() const { return state_.parallel; }
 
   void restart(const Context& context);
+  types::Context& change_settings();
   Batch next(std::size_t limit);
   std::uint64_t rows_changed() const { return state_.rows_changed; }
 

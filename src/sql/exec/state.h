@@ -77,7 +77,8 @@ struct State {
   std::optional<Context> context;
 
   types::Context functions;
-  std::uint64_t run_number = 1;  // Tells whether a cached result is from an earlier run.
+  std::uint64_t run_number = 1;   // Tells whether a cached result is from an earlier run.
+  bool has_new_settings = false;  // They have changed between two of this run's rows.
   std::uint64_t rows_changed = 0;
   double work_left = kEndlessWork;
   Activity* activity = nullptr;

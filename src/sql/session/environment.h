@@ -32,8 +32,9 @@
 namespace baton::sql {
 
 namespace routines {
+class Interpreter;
 struct SchemaEvent;
-}
+}  // namespace routines
 
 struct Login {
   std::int32_t pid = 0;  // Unique among the engine's sessions.
@@ -162,6 +163,7 @@ class Environment final : public system::Host,
   Portals portals;  // After the transaction, so that their views end first.
   routines::Triggers triggers{*this};
   const routines::SchemaEvent* schema_event = nullptr;  // Whose trigger is running.
+  const routines::Interpreter* running_body = nullptr;  // The innermost.
   Notifications notifications{*this};
   TransactionBlock block;
   runtime::Timeout statement_timeout;

@@ -90,9 +90,14 @@ void DomainChecks::fit_again(Environment& env, types::Value value, types::Type t
 
 void DomainChecks::apply_rules(const catalog::Table& domain, const catalog::CatalogPtr& catalog,
                                types::Value value, bool only_validated, types::Context& context) {
+  const auto of_domain = [&](SqlError error) {
+    error.schema = catalog->schema_name(domain.schema);
+    error.datatype = domain.name;
+    return error;
+  };
   if (value.is_null() && domain.columns[0].not_null) {
-    throw SqlError(sqlstate::kNotNullViolation, "domain {} does not allow null values",
-                   domain.name);
+    throw of_domain(
+        {sqlstate::kNotNullViolation, "domain {} does not allow null values", domain.name});
   }
   const std::shared_ptr<const Compiled> checks = compiled(domain, catalog);
   for (std::size_t i = 0; i < checks->expressions.size(); ++i) {
@@ -105,7 +110,7 @@ void DomainChecks::apply_rules(const catalog::Table& domain, const catalog::Cata
                      "value for domain {} violates check constraint \"{}\"", domain.name,
                      domain.checks[i].name);
       error.constraint = domain.checks[i].name;
-      throw SqlError(error);
+      throw of_domain(error);
     }
   }
 }

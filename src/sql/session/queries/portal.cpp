@@ -99,12 +99,20 @@ void Portal::keep_role(Environment& env) {
   if (!opener_) {
     const catalog::Oid role =
         planned_ ? env.identity.authority_of(started_as_).role().oid : env.current_role();
-    opener_ = std::make_unique<Opener>(Opener{&env, role, env.settings.current()});
+    opener_ = std::make_unique<Opener>(
+        Opener{&env, role, env.settings.current(), env.triggers.transition_rows});
   }
 }
 
 void Portal::run_as_opener(absl::FunctionRef<void()> work) {
-  opener_ ? run_for(*opener_->env, opener_->role, *opener_->settings, work) : work();
+  if (!opener_) {
+    return work();
+  }
+  auto& rows = opener_->env->triggers.transition_rows;
+  const absl::Cleanup restore = [&rows, outer = std::exchange(rows, opener_->transition_rows)] {
+    rows = outer;
+  };
+  run_for(*opener_->env, opener_->role, *opener_->settings, work);
 }
 
 void Portal::reads_from(const Portal& cursor) {
@@ -151,7 +159,7 @@ exec::Batch Portal::next_for_client(std::size_t limit) {
 void Portal::make_scrollable(Environment& env) {
   keep_role(env);
   scrollable_rows = std::make_unique<StoredRows>(env.engine.workspace, columns->size());
-  if (!query_ || !query_->plan().is_volatile) {
+  if (!planned_ || !planned_->plan->is_volatile) {
     keep_rows(SIZE_MAX);
   }
 }
@@ -222,6 +230,7 @@ void Portal::close() {
   has_failed_ = false;
   scrollable_rows.reset();
   opener_.reset();
+  body.reset();
   state_ = State::kClosed;
 }
 

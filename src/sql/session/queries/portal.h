@@ -17,6 +17,7 @@
 
 #include "base/arena.h"
 #include "base/cpu.h"
+#include "catalog/key_queue.h"
 #include "sql/session/access/identity.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
@@ -86,6 +87,7 @@ class Portal final : public exec::RowSource {
   std::vector<types::Value> parameters;
   ColumnsPtr columns;
   std::vector<Format> formats;
+  std::shared_ptr<const void> body;  // Of a function that opened it. Its plan may point into that.
   bool outlives_transaction = false;
   std::int64_t earlier_microseconds = 0;  // Of the Executes that left rows for a later one.
   // Of a SCROLL cursor.
@@ -100,6 +102,7 @@ class Portal final : public exec::RowSource {
     Environment* env;
     catalog::Oid role;
     SettingsPtr settings;
+    std::shared_ptr<catalog::KeyQueue> transition_rows;
   };
 
   void note_query(Environment& env, const PlannedQueryPtr& planned);

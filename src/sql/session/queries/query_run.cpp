@@ -111,6 +111,7 @@ QueryRun::QueryRun(Environment& env, const txn::View& view, PlannedQueryPtr plan
 
 void QueryRun::start(std::span<const types::Value> parameters) {
   reader_ = env_.frame().reader;
+  settings_version_ = env_.settings.version();
   if (planned_->spare_executions.empty()) {
     growth_.emplace();
   }
@@ -132,12 +133,22 @@ QueryRun::~QueryRun() {
   }
 }
 
+txn::View QueryRun::take_view() {
+  execution_->finish();
+  return own_view_ ? *std::move(own_view_) : env_.transaction.copy_view(view_);
+}
+
 exec::Batch QueryRun::next(std::size_t limit) {
   env_.frame().reader = reader_;
   const StatementFrame::Running running(env_.frame(), plan().catalog, view_,
                                         &plan().written_tables);
+  if (settings_version_ != env_.settings.version()) [[unlikely]] {
+    env_.put_settings_in(execution_->change_settings());
+  }
   try {
-    return execution_->next(limit);
+    const exec::Batch batch = execution_->next(limit);
+    settings_version_ = env_.settings.version();
+    return batch;
   } catch (SqlError& error) {
     env_.hide_unreadable(error, plan());
     throw;

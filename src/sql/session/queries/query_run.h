@@ -36,13 +36,8 @@ class QueryRun final : public exec::RowSource {
   exec::Batch next(std::size_t limit) override;
   std::uint64_t rows_changed() const { return execution_->rows_changed(); }
 
-  // Ends the run, and gives its view away. Does nothing if the view is its caller's.
-  std::optional<txn::View> take_view() {
-    if (own_view_) {
-      execution_->finish();
-    }
-    return std::move(own_view_);
-  }
+  // Ends the run, and gives its view away, or a copy if that is its caller's.
+  txn::View take_view();
 
  private:
   void start(std::span<const types::Value> parameters);
@@ -52,6 +47,7 @@ class QueryRun final : public exec::RowSource {
   const txn::View& view_;
   PlannedQueryPtr planned_;
   catalog::Oid reader_ = catalog::kNoOid;
+  std::uint64_t settings_version_ = 0;           // When it last ran.
   std::optional<runtime::heap::Growth> growth_;  // If the execution is a new one.
   std::unique_ptr<exec::Execution> execution_;
 };

@@ -115,13 +115,33 @@ void Activation::refresh_context() {
   settings_version_ = env.settings.version();
 }
 
+void Activation::begin_rows() {
+  rows_ = std::make_unique<StoredRows>(
+      env.engine.workspace, result_type_.shape && !is_in_list_ ? result_type_.shape->size() : 1,
+      StoredRows::Spill::kIfNeeded);
+}
+
 void Activation::run() {
   if (compiled->routine->returns_set) {
-    rows_ = std::make_unique<StoredRows>(env.engine.workspace,
-                                         result_type_.shape ? result_type_.shape->size() : 1,
-                                         StoredRows::Spill::kIfNeeded);
+    begin_rows();
   }
   Interpreter(*this).run();
+  return_to_caller();
+}
+
+void Activation::run_in_list() {
+  is_in_list_ = true;
+  run();
+}
+
+void Activation::resume(EmbeddedStatement& query, std::size_t rows) {
+  is_in_list_ = true;
+  begin_rows();
+  Interpreter(*this).resume(query, rows);
+  return_to_caller();
+}
+
+void Activation::return_to_caller() {
   if (compiled->routine->is_volatile()) {
     frame_.show_changes_to_caller(env.catalogs);
   }
@@ -161,7 +181,9 @@ void Activation::give(TypedValue given) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "cannot return non-composite value from function returning composite type");
   }
-  if (shape && (rows_ || !given.value.is_null())) {
+  const bool keeps_null =
+      !rows_ || (is_in_list_ && compiled->routine->language == catalog::Routine::Language::kSql);
+  if (shape && (!keeps_null || !given.value.is_null())) {
     std::vector<Value> values(shape->size());
     if (given.value.is_null()) {
       types::convert_loosely(given.value, given.type, type,
@@ -218,10 +240,12 @@ void Activation::give_fields(const ShapePtr& shape, std::span<const Value> value
     converted.resize(fields.size());
     std::ranges::transform(fields, converted.begin(), &types::Field::value);
   }
+  if (rows_ && !is_in_list_) {
+    return add_row(converted);
+  }
+  result_ = types::make_record(*result_type_.shape, converted, scratch);
   if (rows_) {
-    add_row(converted);
-  } else {
-    result_ = types::make_record(*result_type_.shape, converted, scratch);
+    add_row({&result_, 1});
   }
 }
 

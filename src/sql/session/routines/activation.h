@@ -31,14 +31,19 @@ class Activation {
 
   // Runs the body, and puts the caller's settings back.
   void run();
+  // The same for a set in a select list, whose rows are single values. It may leave `unread`.
+  void run_in_list();
+  // Goes on with what an earlier activation left unread, for about so many rows.
+  void resume(EmbeddedStatement& query, std::size_t rows);
+  bool is_in_list() const { return is_in_list_; }
 
   // For the next row's call, which is cheaper than a new one. False if it takes a new one.
   bool start_again();
 
   // Its bytes last as long as this call does.
   Value result() { return result_; }
-  // Takes the rows of one that returns a set. They have a column for each field, if those are
-  // known.
+  // Takes the rows of one that returns a set. In FROM they have a column for each field, if those
+  // are known.
   std::unique_ptr<StoredRows> take_rows();
 
   // The catalog of the statement whose values are about to be assigned or given.
@@ -79,9 +84,12 @@ class Activation {
   Arena scratch;
   // A trigger function's result, if RETURN named one of its rows. That spares making a record.
   const Variable* returned_row = nullptr;
+  std::unique_ptr<EmbeddedStatement> unread;  // The last query of a body in SQL.
 
  private:
   void declare_variables();
+  void begin_rows();
+  void return_to_caller();
   void refresh_context();
   void change_source(const catalog::CatalogPtr& catalog);
   const ShapePtr& result_shape() const {
@@ -100,6 +108,7 @@ class Activation {
   catalog::CatalogPtr other_source_;
   ShapePtr source_shape_;  // Of the result, if its row type differs in the source.
   Value result_;
+  bool is_in_list_ = false;
   std::unique_ptr<StoredRows> rows_;
 };
 

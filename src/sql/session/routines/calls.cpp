@@ -62,7 +62,8 @@ bool call_for_row(Environment& env, const Routine& routine, const types::Call& c
     activation->pass(i, arguments[i][row]);
   }
   const std::uint64_t settings = env.settings.version();
-  activation->run();
+  (call.args[0][0].as_int() & bound::kCallIsInSelectList) != 0 ? activation->run_in_list()
+                                                               : activation->run();
   if (settings != env.settings.version()) [[unlikely]] {
     env.put_settings_in(call.context);
   }
@@ -90,13 +91,24 @@ void run_function(const types::Call& call, Value* out) {
   }
 }
 
+// Between two batches of a query that was left unread, the session is as the caller has it. So each
+// takes a new activation, with the function's frame, role and settings.
 class ReturnedRows final : public types::RowSource {
  public:
-  explicit ReturnedRows(std::unique_ptr<StoredRows> rows) : rows_(std::move(rows)) {}
+  explicit ReturnedRows(Activation& call)
+      : env_(call.env),
+        compiled_(call.compiled),
+        rows_(call.take_rows()),
+        unread_(std::move(call.unread)) {}
 
-  std::size_t next(types::Context& /*context*/, std::span<Value* const> columns,
+  std::size_t next(types::Context& context, std::span<Value* const> columns,
                    std::size_t capacity) override {
-    const exec::Batch batch = rows_->next(capacity);
+    exec::Batch batch = rows_->next(capacity);
+    if (!batch && unread_) {
+      read_on(capacity);
+      env_.put_settings_in(context);
+      batch = rows_->next(capacity);
+    }
     for (std::size_t column = 0; column < columns.size() && batch; ++column) {
       std::copy_n(batch.columns[column], batch.rows, columns[column]);
     }
@@ -104,14 +116,27 @@ class ReturnedRows final : public types::RowSource {
   }
 
  private:
+  void read_on(std::size_t rows) {
+    // A rollback to a savepoint between two fetches may have let these go.
+    for (const catalog::Oid table : unread_->plan()->planned->plan->written_tables) {
+      env_.transaction.lock_table(table, txn::TableLock::kWrite);
+    }
+    Activation call(env_, *compiled_->routine, {compiled_->argument_types});
+    call.resume(*unread_, rows);
+    rows_ = call.take_rows();
+  }
+
+  Environment& env_;
+  const CompiledPtr compiled_;
   std::unique_ptr<StoredRows> rows_;
+  const std::unique_ptr<EmbeddedStatement> unread_;
 };
 
 std::unique_ptr<types::RowSource> open_set(const types::Call& call) {
   Environment& env = env_of(call);
   std::optional<Activation> activation;
   return call_for_row(env, routine_of(env, call), call, 0, activation)
-             ? std::make_unique<ReturnedRows>(activation->take_rows())
+             ? std::make_unique<ReturnedRows>(*activation)
              : nullptr;
 }
 

@@ -24,6 +24,61 @@ class BorrowedRows final : public exec::RowSource {
   exec::RowSource& rows_;
 };
 
+// A change with RETURNING. It is made at the first fetch, in a view of that moment, with the
+// variables and search path of its OPEN.
+class PutOffChange final : public exec::RowSource {
+ public:
+  PutOffChange(const EmbeddedStatement& opened, Portal& cursor)
+      : env_(opened.surroundings().env),
+        cursor_(cursor),
+        sql_(opened.sql()),
+        first_plan_(opened.plan()),
+        names_{.names = opened.surroundings().program.names,
+               .precedence = opened.surroundings().program.precedence},
+        variables_(opened.surroundings().variables.size()),
+        transition_tables_(opened.surroundings().transition_tables),
+        search_path_(*env_.settings.current()->find("search_path")) {
+    for (const EmbeddedPlan::Use& use : first_plan_->uses) {
+      variables_[use.variable].copy_from(opened.surroundings().variables[use.variable]);
+    }
+  }
+
+  exec::Batch next(std::size_t limit) override {
+    if (!rows_) {
+      run();
+    }
+    return rows_->next(limit);
+  }
+
+ private:
+  void run() {
+    env_.require_stack_for_call();
+    const StatementFrame frame = env_.open_frame();
+    const Surroundings around{env_, names_, variables_, transition_tables_};
+    EmbeddedPlanPtr plan = first_plan_;
+    std::optional<EmbeddedStatement> change;
+    env_.run_as(env_.catalogs.acting_for(),
+                env_.settings.current()->with("search_path", search_path_),
+                [&] { change.emplace(around, sql_, plan); });
+    if (*change->shape() != *first_plan_->shape) {
+      throw SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+    }
+    cursor_.reads_from(env_, plan->planned);
+    rows_.emplace(env_.engine.workspace, change->shape()->size(), StoredRows::Spill::kIfNeeded)
+        .add_all(*change);
+  }
+
+  Environment& env_;
+  Portal& cursor_;
+  const pl::Sql sql_;
+  const EmbeddedPlanPtr first_plan_;
+  const pl::Program names_;
+  std::vector<Variable> variables_;
+  const std::span<const catalog::Table> transition_tables_;
+  const std::string search_path_;
+  std::optional<StoredRows> rows_;
+};
+
 }  // namespace
 
 std::string Interpreter::name_of_open_cursor(pl::VariableId id) {
@@ -57,13 +112,14 @@ Interpreter::Flow Interpreter::run(const pl::OpenCursor& step) {
                                          statement.sql().statement, std::nullopt));
     cursor.columns = std::move(columns);
     absl::Cleanup on_error = [&] { cursor.close(); };
-    // Transition tables end with the trigger's call, which the cursor may outlive.
-    if (!statement.only_reads() || !around_.transition_tables.empty() ||
-        !statement.hand_over(env_, cursor)) {
+    cursor.body = std::make_shared<CompiledPtr>(call_.compiled);
+    if (!statement.is_query()) {
       cursor.start_counted("SELECT", std::make_unique<BorrowedRows>(statement));
-      if (statement.plan()) {
-        cursor.reads_from(env_, statement.plan()->planned);
-      }
+    } else if (statement.only_reads()) {
+      statement.hand_over(env_, cursor);
+    } else {
+      cursor.start_counted("SELECT", std::make_unique<PutOffChange>(statement, cursor));
+      cursor.reads_from(env_, statement.plan()->planned);
     }
     cursor.make_scrollable(env_);
     std::move(on_error).Cancel();
@@ -79,7 +135,10 @@ Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
   }
   const PortalPtr cursor = env_.portals.get(name_of_open_cursor(step.cursor), "cursor");
   cursor->require_rights(env_);
-  const std::unique_ptr<StoredRows> rows = scroll(env_, *cursor, fetch);
+  const std::unique_ptr<StoredRows> rows = [&] {
+    const StatementFrame frame = env_.open_frame();  // The cursor has its own view and catalog.
+    return scroll(env_, *cursor, fetch);
+  }();
   row_count_ = rows->size();
   if (!step.into.empty()) {
     if (cursor->planned()) {

@@ -241,7 +241,7 @@ ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql) {
 
 EmbeddedStatement::EmbeddedStatement(const Surroundings& around, const pl::Sql& sql,
                                      EmbeddedPlanPtr& kept)
-    : sql_(sql) {
+    : around_(around), sql_(sql) {
   const ast::Statement& statement = statement_of(sql);
   if (const auto* query = statement.as<ast::QueryPtr>()) {
     start_query(around, sql, *query, kept);
@@ -332,17 +332,13 @@ void EmbeddedStatement::end() {
   portal_.reset();
 }
 
-bool EmbeddedStatement::hand_over(Environment& env, Portal& cursor) {
-  std::optional<txn::View> view = query_ ? query_->take_view() : std::nullopt;
-  if (!view) {
-    return false;
-  }
+void EmbeddedStatement::hand_over(Environment& env, Portal& cursor) {
+  txn::View view = query_->take_view();
   end();
   for (const Value parameter : parameters_) {
     cursor.parameters.push_back(parameter.copy_to(cursor.arena));
   }
-  cursor.start_query(env, *std::move(view), plan_->planned);
-  return true;
+  cursor.start_query(env, std::move(view), plan_->planned);
 }
 
 catalog::Oid EmbeddedStatement::called_procedure() const {

@@ -139,6 +139,7 @@ class EmbeddedStatement final : public exec::RowSource {
   const ShapePtr& shape() const { return shape_; }       // Null if it returns no rows.
   const EmbeddedPlanPtr& plan() const { return plan_; }  // Null unless it is a query.
   const pl::Sql& sql() const { return sql_; }
+  const Surroundings& surroundings() const { return around_; }  // While its call lasts.
   bool is_query() const { return !portal_; }
   bool changes_rows() const;
   bool only_reads() const;  // Its WITH changes none either.
@@ -147,9 +148,8 @@ class EmbeddedStatement final : public exec::RowSource {
   exec::Batch next(std::size_t limit) override;
   // Lets go of its view. Nothing else may be asked of it afterwards.
   void end();
-  // The same, before its first row, with the cursor taking over. False, having done nothing, if it
-  // is not a query with a view of its own.
-  bool hand_over(Environment& env, Portal& cursor);
+  // The same, before a query's first row, with the cursor taking over.
+  void hand_over(Environment& env, Portal& cursor);
   // Given or changed, so far.
   std::uint64_t rows_handled() const;
 
@@ -158,6 +158,7 @@ class EmbeddedStatement final : public exec::RowSource {
                    EmbeddedPlanPtr& kept);
   void start_command(const Surroundings& around, const pl::Sql& sql);
 
+  const Surroundings& around_;
   const pl::Sql& sql_;
   EmbeddedPlanPtr plan_;
   ShapePtr shape_;

@@ -12,6 +12,16 @@ namespace {
 
 constexpr SqlState kAssertionFailed{"P0004"};
 
+// A query would meet the rows that its caller goes on to write, as in PostgreSQL, and perhaps never
+// end. That is avoided where running it whole cannot show.
+bool may_be_left_unread(const EmbeddedStatement& statement, const StatementFrame& frame) {
+  if (!statement.is_query() || !statement.only_reads()) {
+    return false;
+  }
+  const plan::Plan& plan = *statement.plan()->planned->plan;
+  return plan.is_volatile || !frame.is_inside_a_write();
+}
+
 }  // namespace
 
 void Interpreter::run() try {
@@ -40,6 +50,22 @@ void Interpreter::run() try {
 } catch (SqlError& error) {
   add_context(error);
   throw;
+}
+
+void Interpreter::resume(EmbeddedStatement& last_query, std::size_t rows) try {
+  step_ = &program_.steps.back();
+  give_batch(last_query, true, rows);
+} catch (SqlError& error) {
+  add_context(error);
+  throw;
+}
+
+std::string Interpreter::call_stack() const {
+  std::string text = place();
+  for (const Interpreter* outer = caller_; outer != nullptr; outer = outer->caller_) {
+    text += "\n" + outer->place();
+  }
+  return text;
 }
 
 std::string Interpreter::place() const {
@@ -192,23 +218,25 @@ Interpreter::Flow Interpreter::run(const pl::Return& step) {
 }
 
 // A function in SQL may give its row as one value, or a field in each column.
-void Interpreter::give_rows(EmbeddedStatement& statement, bool may_be_whole) {
+bool Interpreter::give_batch(EmbeddedStatement& statement, bool may_be_whole, std::size_t rows) {
   const ShapePtr& shape = statement.shape();
   const ShapePtr& wanted = call_.result_type().shape;
   const bool is_whole =
       may_be_whole && shape->size() == 1 && types::is_record(shape->front().type.id) &&
       (!wanted || wanted->size() != 1 || wanted->front().type.id != shape->front().type.id);
   take_from(statement);
+  const exec::Batch batch = statement.next(rows);
+  for (std::size_t row = 0; row < batch.rows; ++row) {
+    call_.scratch.reset();
+    const Row values = row_of(batch, row, shape->size());
+    is_whole ? call_.give({values[0], shape->front().type}) : call_.give_row(shape, values);
+  }
+  return batch.rows != 0;
+}
+
+void Interpreter::give_rows(EmbeddedStatement& statement, bool may_be_whole) {
   const bool takes_all = compiled_.routine->returns_set;
-  while (const exec::Batch batch = statement.next(takes_all ? exec::kBatchRows : 1)) {
-    for (std::size_t row = 0; row < batch.rows; ++row) {
-      call_.scratch.reset();
-      const Row values = row_of(batch, row, shape->size());
-      is_whole ? call_.give({values[0], shape->front().type}) : call_.give_row(shape, values);
-    }
-    if (!takes_all) {
-      return;
-    }
+  while (give_batch(statement, may_be_whole, takes_all ? exec::kBatchRows : 1) && takes_all) {
     runtime::yield_point();
   }
 }
@@ -236,6 +264,15 @@ Interpreter::Flow Interpreter::run(const pl::Result& step) {
   if (simple) {
     call_.take_from(env_.frame().catalog(env_.catalogs));
     call_.give(*simple);
+  } else if (call_.is_in_list()) {
+    auto statement = std::make_unique<EmbeddedStatement>(around_, program_.sql[step.sql],
+                                                         compiled_.plans[step.sql]);
+    require_rows(*statement);
+    if (may_be_left_unread(*statement, env_.frame())) {
+      call_.unread = std::move(statement);
+    } else {
+      give_rows(*statement, true);
+    }
   } else {
     open({step.sql}, [&](EmbeddedStatement& statement) {
       require_rows(statement);
@@ -278,8 +315,9 @@ const SqlError& Interpreter::handled(std::string_view command) const {
       set(target, {Value::of_int(static_cast<std::int64_t>(row_count_)), TypeId::kInt8});
       continue;
     }
-    const std::string text(
-        name == "pg_context" ? place() : diagnostic_of(handled("GET STACKED DIAGNOSTICS"), name));
+    const std::string text(name == "pg_context"
+                               ? call_stack()
+                               : diagnostic_of(handled("GET STACKED DIAGNOSTICS"), name));
     set(target, {Value::of_bytes(text), TypeId::kText});
   }
   return Flow::kNext;

@@ -14,9 +14,14 @@ class Interpreter {
         compiled_(*call.compiled),
         program_(*compiled_.program),
         variables_(call.variables),
-        around_(call.surroundings()) {}
+        around_(call.surroundings()),
+        caller_(std::exchange(env_.running_body, this)) {}
+  Interpreter(const Interpreter&) = delete;
+  Interpreter& operator=(const Interpreter&) = delete;
+  ~Interpreter() { env_.running_body = caller_; }
 
   void run();
+  void resume(EmbeddedStatement& last_query, std::size_t rows);
 
  private:
   enum class Flow : std::uint8_t { kNext, kExit, kContinue, kReturn };
@@ -34,6 +39,7 @@ class Interpreter {
   bool assign_scalar(const pl::Assign& step);
   bool give_plainly(pl::SqlId id);
   std::string place() const;
+  std::string call_stack() const;
   void add_context(SqlError& error);
   Flow run(const pl::Steps& steps);
   Flow run(const pl::Block& block);
@@ -41,6 +47,7 @@ class Interpreter {
   Flow run(const pl::Choice& choice);
   const Variable* returned_row(pl::SqlId id) const;
   Flow run(const pl::Return& step);
+  bool give_batch(EmbeddedStatement& statement, bool may_be_whole, std::size_t rows);
   void give_rows(EmbeddedStatement& statement, bool may_be_whole);
   Flow run(const pl::ReturnQuery& step);
   Flow run(const pl::Result& step);
@@ -150,6 +157,7 @@ class Interpreter {
   const pl::Program& program_;
   std::vector<Variable>& variables_;
   const Surroundings around_;
+  const Interpreter* const caller_;
   const pl::Step* step_ = nullptr;
   pl::NameId label_ = pl::kNone;  // That the EXIT or CONTINUE in progress names.
   const SqlError* handled_ = nullptr;

@@ -24,6 +24,7 @@ constexpr auto kErrorFields = std::to_array<ErrorField>({
     {"hint", "pg_exception_hint", &SqlError::hint},
     {"column", "column_name", &SqlError::column},
     {"constraint", "constraint_name", &SqlError::constraint},
+    {"datatype", "pg_datatype_name", &SqlError::datatype},
     {"table", "table_name", &SqlError::table},
     {"schema", "schema_name", &SqlError::schema},
     {"", "pg_exception_context", &SqlError::context},

@@ -243,15 +243,15 @@ void Triggers::note_statement(const Trigger& trigger, const Event& event) {
 }
 
 void Triggers::add_to_transition_tables(const Event& event) {
-  change_of(event).rows.add(0, pack(event, catalog::kNoOid),
-                            env_.catalogs.deferred().make_overflow);
+  change_of(event).rows->add(0, pack(event, catalog::kNoOid),
+                             env_.catalogs.deferred().make_overflow);
 }
 
-void Triggers::read_transition_table(bool is_new, catalog::RowSink& sink) {
-  if (transition_ == nullptr) {
+void Triggers::read_transition_table(bool is_new, catalog::RowSink& sink) const {
+  if (!transition_rows) {
     throw unsupported("reading a transition table after its trigger has ended");
   }
-  catalog::KeyQueue& rows = transition_->rows;
+  catalog::KeyQueue& rows = *transition_rows;
   for (rows.go_back({0, rows.place().end}); rows.has_due(); runtime::yield_point()) {
     const PackedEvent event(rows.take());
     // A move between partitions comes as two halves.
@@ -262,9 +262,9 @@ void Triggers::read_transition_table(bool is_new, catalog::RowSink& sink) {
 }
 
 void Triggers::fire_after(const Trigger& trigger, const Event& event, std::size_t actor) {
-  const absl::Cleanup restore = [this, outer = transition_] { transition_ = outer; };
+  const absl::Cleanup restore = [this, outer = transition_rows] { transition_rows = outer; };
   if (!trigger.old_table.empty() || !trigger.new_table.empty()) {
-    transition_ = &change_of(event);
+    transition_rows = change_of(event).rows;
   }
   run_for(env_, actors_[actor].role, *actors_[actor].settings, [&] { fire(trigger, event); });
 }

@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "catalog/key_queue.h"
@@ -46,7 +47,10 @@ class Triggers final : public catalog::TriggerHost {
   void run_deferred(catalog::DeferredChecks::Which which,
                     absl::FunctionRef<void(std::uint64_t)> check_keys);
 
-  void read_transition_table(bool is_new, catalog::RowSink& sink);
+  // Those of the trigger that is running, or that opened the cursor which is.
+  using TransitionRows = std::shared_ptr<catalog::KeyQueue>;
+  TransitionRows transition_rows;
+  void read_transition_table(bool is_new, catalog::RowSink& sink) const;
 
   // As a TransactionPart.
   catalog::KeyQueue::Place mark() const { return deferred_.place(); }
@@ -60,7 +64,7 @@ class Triggers final : public catalog::TriggerHost {
     catalog::ChangeKind kind;
     std::size_t actor;
     std::vector<catalog::Oid> statement_triggers;
-    catalog::KeyQueue rows;  // For transition tables.
+    TransitionRows rows = std::make_shared<catalog::KeyQueue>();
   };
   struct Statement {
     catalog::KeyQueue events;
@@ -90,7 +94,6 @@ class Triggers final : public catalog::TriggerHost {
   std::vector<Actor> actors_;         // Of the transaction's events.
   catalog::KeyQueue deferred_;
   std::vector<catalog::Oid> deferred_tables_;
-  Change* transition_ = nullptr;  // Of the trigger that is running.
   std::string packed_;
 };
 

@@ -37,6 +37,12 @@ void Variable::declare(Type type, const catalog::CatalogPtr& catalog) {
   }
 }
 
+void Variable::copy_from(const Variable& other) {
+  *this = other;
+  whole_.set(whole_.get());
+  std::ranges::for_each(fields_, [](Cell& cell) { cell.set(cell.get()); });
+}
+
 void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context context) {
   Arena scratch;
   context.arena = &scratch;

@@ -78,6 +78,7 @@ class Variable {
   }
   // The same, for a catalog that may not last as long as the variable.
   void declare(Type type, const catalog::CatalogPtr& catalog);
+  void copy_from(const Variable& other);
   bool keeps_a_catalog() const { return kept_catalog_ != nullptr; }
   std::size_t kept_bytes() const {
     return std::transform_reduce(fields_.begin(), fields_.end(), whole_.kept_bytes(), std::plus(),
