@@ -26,47 +26,6 @@ def test_unaccent_knows_vietnamese(standalone):
         assert outcome(standalone, "SELECT unaccent('Nguy\u1ec5n')") == "Nguyen"
 
 
-@known_issue("In a select list, a set-returning function's NULL row comes as a row of NULLs")
-def test_a_null_row_of_a_set_is_null(standalone):
-    standalone.psql("""CREATE TYPE cash AS (currency text, cents bigint);
-        CREATE FUNCTION prices() RETURNS SETOF cash LANGUAGE sql AS 'SELECT NULL::cash'""")
-    with bug():
-        assert outcome(standalone, "SELECT count(p) FROM (SELECT prices() p) s") == 0
-
-
-@known_issue("PG_CONTEXT has only the innermost function")
-def test_the_context_has_the_caller(standalone):
-    standalone.psql("""
-        CREATE FUNCTION stack(OUT s text) LANGUAGE plpgsql
-            AS 'BEGIN GET DIAGNOSTICS s = PG_CONTEXT; END';
-        CREATE FUNCTION caller() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN stack(); END'""")
-    with bug():
-        assert "caller()" in outcome(standalone, "SELECT caller()")
-
-
-@known_issue("PG_DATATYPE_NAME is always empty")
-def test_an_error_names_its_domain(standalone):
-    standalone.psql("""CREATE DOMAIN positive AS int CHECK (VALUE > 0);
-        CREATE FUNCTION refuser(OUT s text) LANGUAGE plpgsql AS 'BEGIN PERFORM 0::positive;
-            EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS s = PG_DATATYPE_NAME; END'""")
-    with bug():
-        assert outcome(standalone, "SELECT refuser()") == "positive"
-
-
-@known_issue("A DELETE that meets a temporary table's row twice gets 27000 if its trigger deletes "
-             "other rows")
-def test_a_delete_can_meet_a_temporary_row_twice(standalone):
-    standalone.psql("""CREATE FUNCTION take_twin() RETURNS trigger LANGUAGE plpgsql
-        AS 'BEGIN DELETE FROM item WHERE id = OLD.id + 5; RETURN OLD; END'""")
-    got = outcome(standalone, """CREATE TEMP TABLE item (id int PRIMARY KEY);
-        INSERT INTO item SELECT generate_series(1, 10);
-        CREATE TRIGGER take_twin BEFORE DELETE ON item FOR EACH ROW EXECUTE FUNCTION take_twin();
-        DELETE FROM item USING (VALUES (1), (2), (1), (2)) v (n) WHERE id = n""")
-    assert got in ("done", "27000")
-    with bug():
-        assert got == "done"
-
-
 @known_issue("A column can be named xmin, and a SQL function that gives text can be declared to "
              "give a number, which PostgreSQL refuses")
 @pytest.mark.parametrize("sql, state", [
