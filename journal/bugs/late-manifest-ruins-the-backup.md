@@ -13,4 +13,4 @@ finds itself pruned as it finishes now fails, where it could report success.
 **Test.** `test_a_late_manifest_does_not_replace_a_newer_one`, in tests/e2e/test_unreliable_store.py.
 
 **Cost.** A write that takes effect after its backup was pruned still leaves an old manifest with no parts.
-`verify` names it, and the next prune removes it.
+`verify` [passes over it](late-manifest-of-a-pruned-backup.md), and the next prune removes it.

@@ -54,9 +54,13 @@ void prune_backups(const server::Place& place, std::size_t keep) {
   const std::vector<Lsn> backups = vault.backups();
   const std::size_t surplus = backups.size() - std::min(keep, backups.size());
   verify_from(vault, backups.empty() ? Lsn{} : backups[surplus]);
-  vault.remove_before(backups[surplus], *lock);
-  fmt::print("removed {} of {} backups, and the log before {}\n", surplus, backups.size(),
-             format_position(backups[surplus]));
+  const Lsn oldest = vault.remove_before(backups[surplus], *lock);
+  if (oldest < backups[surplus]) {
+    fmt::print(stderr, "a restore is running, so what it may read is left for the next prune\n");
+  }
+  fmt::print("removed {} of {} backups, and the log before {}\n",
+             std::ranges::lower_bound(backups, oldest) - backups.begin(), backups.size(),
+             format_position(oldest));
 }
 
 }  // namespace baton::cli

@@ -19,6 +19,7 @@
 #include "log/frame.h"
 #include "pages/folder_sink.h"
 #include "pages/folder_source.h"
+#include "server/backup/restore_holds.h"
 #include "server/machine.h"
 #include "tree/missing_free_pages.h"
 #include "txn/core.h"
@@ -127,21 +128,25 @@ BackupManifest copy_backup(const PointInTime& options, const Vault& vault, const
   if (backups.empty()) {
     throw no_backup_before(vault);
   }
-  for (;; backups.pop_back()) {
+  while (true) {
     archive.require(backups.back(), target);
+    BackupManifest backup;
     const auto is_sound = [&](const auto& read) {
       try {
         read();
         return true;
       } catch (const SqlError& error) {
+        if (server::is_damage(error) && vault.was_replaced(backups.back(), backup)) {
+          return false;
+        }
         if (!server::is_damage(error) || backups.size() == 1) {
           throw;
         }
         fmt::print(stderr, "{}, so an older backup is tried\n", error.message);
+        backups.pop_back();
         return false;
       }
     };
-    BackupManifest backup;
     if (!is_sound([&] { backup = vault.read_manifest(backups.back()); })) {
       continue;
     }
@@ -225,6 +230,7 @@ void restore_backup(const PointInTime& options) {
   tree::may_lack_freed_pages = true;
   Workplace place = workplace_of(options);
   const Vault vault(options.vault);
+  const server::RestoreHold hold(vault);
   const Archive archive(vault);
   const Lsn target = find_target(options, vault, archive);
   std::optional<cluster::RestoredFolder> folder;

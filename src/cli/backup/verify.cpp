@@ -18,8 +18,8 @@ using server::Vault;
 // The oldest backup, if a prune has made that one which ends after `position`.
 std::optional<Lsn> pruned_past(const Vault& vault, Lsn position) {
   const std::vector<Lsn> backups = vault.backups();
-  return !backups.empty() && backups.front() > position ? std::optional(backups.front())
-                                                        : std::nullopt;
+  const auto oldest = std::ranges::lower_bound(backups, vault.kept_from());
+  return oldest != backups.end() && *oldest > position ? std::optional(*oldest) : std::nullopt;
 }
 
 // Nothing if it has been pruned.
@@ -37,11 +37,11 @@ std::optional<replication::BackupFacts> verify_backup(const Vault& vault, const 
       if (!server::is_damage(error)) {
         throw;
       }
-      const auto now = server::unless_damaged([&] { return vault.read_manifest(backup); });
+      const bool was_replaced = vault.was_replaced(backup, manifest);
       if (pruned_past(vault, backup)) {
         return std::nullopt;
       }
-      if (!now || now->began == manifest.began) {  // Or one of an idle cluster has replaced it.
+      if (!was_replaced) {
         throw;
       }
     }

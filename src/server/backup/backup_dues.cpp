@@ -3,12 +3,15 @@
 #include <absl/time/clock.h>
 
 #include "log/frame.h"
+#include "server/backup/restore_holds.h"
 
 namespace baton::server {
 namespace {
 
 constexpr unsigned kUsualBackupsKept = 7;
 constexpr std::size_t kMostLayers = 7;
+// A restore that keeps more from being pruned has probably been stopped and forgotten.
+constexpr std::size_t kMostBackupsHeld = 2;
 
 // A restore then reads at most about three times the data, and a damaged file costs a week at most.
 bool is_worth_building_on(const BackupManifest& base) {
@@ -32,7 +35,7 @@ std::string damage_in(absl::FunctionRef<void()> read) try {
 }
 
 void require_log(const Vault& vault, Lsn from, Lsn to) {
-  for (const PieceName piece : vault.pieces(from)) {
+  for (const PieceName piece : vault.pieces(from, Depot::EmptyFiles::kLeftOut)) {
     from = piece.from <= from ? std::max(from, piece.to) : from;
   }
   if (from < to) {
@@ -54,19 +57,27 @@ void plan_prune(const Config& config, const Vault& vault, std::span<const Lsn> a
         kept = kept.subspan(1);
       }
     });
+    if (!dues.obstacle.empty()) {
+      dues.obstacle += ". That may be a backup by hand, so use baton backup prune";
+    }
   }
-  if (kept.size() < all.size()) {
+  if (kept.size() == all.size()) {
+    return;
+  }
+  if (vault.kept_from() < kept.front() || first_held_or(vault, kept.front()) > all.front()) {
     dues.to_prune_to.assign(kept.begin(), kept.end());
+  } else if (all.size() - kept.size() > kMostBackupsHeld) {
+    dues.obstacle = "a restore is still reading the oldest backups";
   }
 }
 
 }  // namespace
 
 BackupDues find_dues(const Config& config, Schedule schedule, const Vault& vault,
-                     const ArchiveHead& head) {
+                     const ArchiveHead& head, Patrol& patrol) {
   const std::vector<Lsn> backups = vault.backups();
   BackupDues dues{.has_backups = !backups.empty()};
-  BackupManifest newest;
+  BackupManifest& newest = dues.newest;
   if (head.gap_end > (backups.empty() ? Lsn{} : backups.back())) {
     dues.flaw = "the archive has a gap";
   } else if (!backups.empty()) {
@@ -74,6 +85,7 @@ BackupDues find_dues(const Config& config, Schedule schedule, const Vault& vault
       newest = vault.read_manifest(backups.back());
       vault.require_parts(newest);
       require_log(vault, backups.back(), head.end);
+      patrol.require_no_find(newest);
     });
   }
   if (!dues.flaw.empty()) {

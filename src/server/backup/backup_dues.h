@@ -1,14 +1,16 @@
 // Judges from a vault's contents alone whether a restore could reach the end of its archive, and
-// what backup or prune is due. It lists files, and reads only manifests.
+// what backup or prune is due. It lists files, and reads only manifests and what the patrol has
+// found bad.
 #pragma once
 
-#include "server/backup/vault.h"
+#include "server/backup/patrol.h"
 #include "server/config.h"
 
 namespace baton::server {
 
 struct BackupDues {
   bool has_backups = false;
+  BackupManifest newest;
   std::string flaw;  // What keeps the newest backup from joining the archive's end, if anything.
   Duration until_backup = Duration::max();
   bool may_be_incremental = false;
@@ -22,6 +24,6 @@ struct BackupDues {
 // Without the schedule, only a flaw makes anything due.
 enum class Schedule : bool { kNotYet, kApplies };
 BackupDues find_dues(const Config& config, Schedule schedule, const Vault& vault,
-                     const ArchiveHead& head);
+                     const ArchiveHead& head, Patrol& patrol);
 
 }  // namespace baton::server

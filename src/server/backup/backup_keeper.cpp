@@ -34,7 +34,7 @@ class BackupKeeper::Rounds {
       : config_(std::move(config)), stop_(stop), vault_(config_.archive, stop) {}
 
   const Config& config() const { return config_; }
-  Alarms alarms() const { return {has_flaw_, is_held_up_}; }
+  Alarms alarms() const { return {has_flaw_ || has_no_backup_, is_held_up_}; }
   // While it copies, the nodes may have nothing to send for a long time, and have limits of their
   // own.
   bool is_copying() const { return is_copying_; }
@@ -43,10 +43,13 @@ class BackupKeeper::Rounds {
   // Returns how long nothing will be due.
   Duration run(Schedule schedule, const ArchiveHead& head) {
     runtime::describe_thread("backup", runtime::Priority::kQueries);
-    const auto look = [&] { return note(find_dues(config_, schedule, vault_, head)); };
+    const auto look = [&] { return note(find_dues(config_, schedule, vault_, head, patrol_)); };
     const Deadline began = Clock::now();
     BackupDues dues = look();
     const Duration looking = Clock::now() - began;  // A large folder is listed less often.
+    if (!dues.has_any() && dues.has_backups && !patrol_.go_on(dues.newest)) {
+      dues = look();
+    }
     if (!dues.has_any()) {
       end_round(dues);
       return std::min(dues.until_backup, dues.has_backups
@@ -79,6 +82,9 @@ class BackupKeeper::Rounds {
     if (!has_flaw_.exchange(!dues.flaw.empty()) && has_flaw_) {
       spdlog::error("the newest commits cannot be restored until the next backup: {}", dues.flaw);
     }
+    if (!has_no_backup_.exchange(!dues.has_backups) && has_no_backup_) {
+      spdlog::warn("nothing can be restored from {} until the first backup", vault_.name());
+    }
     return dues;
   }
 
@@ -90,9 +96,7 @@ class BackupKeeper::Rounds {
 
   void end_round(const BackupDues& dues) {
     waits_since_ = kNever;
-    hold_up(dues.obstacle.empty()
-                ? ""
-                : dues.obstacle + ". That may be a backup by hand, so use baton backup prune");
+    hold_up(dues.obstacle);
   }
 
   void wait_for_lock() {
@@ -119,15 +123,17 @@ class BackupKeeper::Rounds {
   // Reading all that stay, as the command does, would cost each day what they cost together.
   void prune(const std::vector<Lsn>& kept, BackupChecker& checker, Depot::Lock& lock) {
     checker.check(vault_.read_manifest(kept.back()));
-    vault_.remove_before(kept.front(), lock);
-    spdlog::info("removed the backups and the log before {}", log::format_position(kept.front()));
+    const Lsn oldest = vault_.remove_before(kept.front(), lock);
+    spdlog::info("removed the backups and the log before {}", log::format_position(oldest));
   }
 
   const Config config_;
   const std::stop_token stop_;
   const Vault vault_;
+  Patrol patrol_{vault_};
   Deadline waits_since_ = kNever;
   std::atomic<bool> has_flaw_ = false;
+  std::atomic<bool> has_no_backup_ = false;
   std::atomic<bool> is_held_up_ = false;
   std::atomic<bool> is_copying_ = false;
 };

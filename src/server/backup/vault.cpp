@@ -10,6 +10,7 @@
 #include "base/crypto.h"
 #include "log/file_format.h"
 #include "log/frame.h"
+#include "server/backup/restore_holds.h"
 
 namespace baton::server {
 namespace {
@@ -21,6 +22,7 @@ constexpr const char* kLogDir = "log";
 constexpr const char* kHeadFile = "log/head";
 constexpr const char* kBackupsDir = "backups";
 constexpr const char* kTakenDir = "taken";
+constexpr const char* kPrunedDir = "pruned";
 constexpr const char* kPartsDir = "parts";
 constexpr const char* kForksDir = "forks";
 constexpr std::uint64_t kLongestPieceBytes = 16 << 20;
@@ -32,6 +34,7 @@ std::string inside(std::string_view folder, std::string_view name) {
 std::string backup_dir(Lsn backup) { return inside(kBackupsDir, log::numbered_name(raw(backup))); }
 std::string manifest_file(Lsn backup) { return inside(backup_dir(backup), "manifest"); }
 std::string receipt_file(Lsn backup) { return inside(kTakenDir, log::numbered_name(raw(backup))); }
+std::string prune_mark(Lsn oldest) { return inside(kPrunedDir, log::numbered_name(raw(oldest))); }
 std::string old_data_dir(Lsn backup) { return inside(backup_dir(backup), "data"); }
 std::string piece_file(PieceName name) { return inside(kLogDir, name.text()); }
 std::string part_file(const std::string& copy, std::uint64_t number) {
@@ -71,6 +74,20 @@ std::set<Lsn> positions_in(const Depot& depot, const char* folder) {
     }
   });
   return positions;
+}
+
+std::vector<std::uint64_t> parts_of(const BackupManifest& manifest, const PageLayer& layer) {
+  std::vector<PartRun> runs = layer.runs;
+  if (&layer == &manifest.layers.front()) {
+    runs.push_back({0, manifest.log_parts});
+  }
+  std::vector<std::uint64_t> numbers;
+  for (const PartRun& run : runs) {
+    for (std::uint64_t number = run.first; number < run.first + run.count; ++number) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
 }
 
 ArchiveHead decode_head(std::string_view body) {
@@ -140,11 +157,11 @@ std::string PieceName::text() const {
   return fmt::format("{}-{}", log::numbered_name(raw(from)), log::numbered_name(raw(to)));
 }
 
-std::vector<PieceName> Vault::pieces(Lsn wanted) const {
+std::vector<PieceName> Vault::pieces(Lsn wanted, Depot::EmptyFiles empty) const {
   const std::string after =
       raw(wanted) > kLongestPieceBytes ? log::numbered_name(raw(wanted) - kLongestPieceBytes) : "";
   std::vector<PieceName> found;
-  depot_->for_each(kLogDir, after, [&](const std::string& name) {
+  depot_->walk(kLogDir, after, empty, [&](const std::string& name) {
     if (const std::optional<PieceName> piece = parse_piece_name(name)) {
       found.push_back(*piece);
     }
@@ -207,12 +224,35 @@ void Vault::remove_log_before(Lsn end) const {
   depot_->remove(unwanted);
 }
 
-// A receipt follows its manifest, so the receipts are listed first. Backups are pruned from the
-// oldest on, so a receipt from before every manifest is only a leftover.
+bool Vault::log_starts_after(Lsn position) const {
+  std::optional<Lsn> start;
+  depot_->for_each(kLogDir, "", [&](const std::string& name) {
+    if (const std::optional<PieceName> piece = parse_piece_name(name)) {
+      start = std::min(start.value_or(piece->from), piece->from);
+    }
+  });
+  return start > position;
+}
+
+Lsn Vault::kept_from() const {
+  const std::set<Lsn> marks = positions_in(*depot_, kPrunedDir);
+  return marks.empty() ? Lsn{} : *marks.rbegin();
+}
+
+// A receipt follows its manifest, and a prune's mark comes before its removals. Hence the order of
+// the lists. Release 0.4.0 knows of neither, so its prunes leave receipts behind. It shows itself
+// by a backup that has none, or by the log that it has removed.
 std::vector<Lsn> Vault::backups() const {
-  const std::set<Lsn> taken = positions_in(*depot_, kTakenDir);
+  std::set<Lsn> taken = positions_in(*depot_, kTakenDir);
   std::set<Lsn> ends = positions_in(*depot_, kBackupsDir);
-  ends.insert(taken.lower_bound(ends.empty() ? Lsn{} : *ends.begin()), taken.end());
+  if (!std::ranges::includes(ends, taken)) {
+    taken.erase(taken.begin(), taken.lower_bound(kept_from()));
+    if (!taken.empty() && !ends.empty() && *taken.begin() < *ends.begin() &&
+        (!std::ranges::includes(taken, ends) || log_starts_after(*taken.begin()))) {
+      taken.erase(taken.begin(), taken.lower_bound(*ends.begin()));
+    }
+    ends.merge(taken);
+  }
   return {ends.begin(), ends.end()};
 }
 
@@ -225,6 +265,11 @@ BackupManifest Vault::read_manifest(Lsn backup) const {
   return manifest;
 }
 
+bool Vault::was_replaced(Lsn backup, const BackupManifest& known) const {
+  const auto now = unless_damaged([&] { return read_manifest(backup); });
+  return now && now->began != known.began;
+}
+
 std::optional<BackupManifest> Vault::newest_sound_manifest() const {
   std::optional<BackupManifest> found;
   for (std::vector<Lsn> left = backups(); !found && !left.empty(); left.pop_back()) {
@@ -235,20 +280,36 @@ std::optional<BackupManifest> Vault::newest_sound_manifest() const {
 
 void Vault::require_parts(const BackupManifest& manifest) const {
   for (const PageLayer& layer : manifest.layers) {
-    const std::vector<std::string> stored = depot_->list(inside(kPartsDir, layer.copy));
-    std::vector<PartRun> runs = layer.runs;
-    if (&layer == &manifest.layers.front()) {
-      runs.push_back({0, manifest.log_parts});
-    }
-    for (const PartRun& run : runs) {
-      for (std::uint64_t number = run.first; number < run.first + run.count; ++number) {
-        if (!std::ranges::binary_search(stored, log::numbered_name(number))) {
-          throw SqlError(sqlstate::kUndefinedFile, "{} is missing",
-                         depot_->full_name(part_file(layer.copy, number)));
-        }
+    const std::vector<std::string> stored =
+        depot_->list(inside(kPartsDir, layer.copy), Depot::EmptyFiles::kLeftOut);
+    for (const std::uint64_t number : parts_of(manifest, layer)) {
+      if (!std::ranges::binary_search(stored, log::numbered_name(number))) {
+        throw SqlError(sqlstate::kUndefinedFile, "{} is missing or empty",
+                       depot_->full_name(part_file(layer.copy, number)));
       }
     }
   }
+}
+
+std::vector<std::string> Vault::files_from(const BackupManifest& manifest, std::size_t first,
+                                           std::size_t most) const {
+  std::vector<std::string> names;
+  auto add = [&, number = std::size_t{0}](std::string name) mutable {
+    if (number++ >= first && names.size() < most) {
+      names.push_back(std::move(name));
+    }
+  };
+  for (const PageLayer& layer : manifest.layers) {
+    for (const std::uint64_t number : parts_of(manifest, layer)) {
+      add(part_file(layer.copy, number));
+    }
+  }
+  for (const PieceName piece : pieces(manifest.facts.end)) {
+    if (piece.to > manifest.facts.end) {
+      add(piece_file(piece));
+    }
+  }
+  return names;
 }
 
 std::string Vault::read_part(const std::string& copy, std::uint64_t number,
@@ -311,7 +372,16 @@ void Vault::finish_backup(const BackupManifest& manifest, Depot::Lock& lock) con
   remove_strays(lock);
 }
 
-void Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
+// The mark comes first, so a restore that starts from then on holds nothing before it.
+Lsn Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
+  depot_->make_folder(kPrunedDir);
+  depot_->put(prune_mark(oldest), "");
+  for (const Lsn mark : positions_in(*depot_, kPrunedDir)) {
+    if (mark < oldest) {
+      depot_->remove({prune_mark(mark)});
+    }
+  }
+  oldest = first_held_or(*this, oldest);
   for (const std::string& name : depot_->list(kPartsDir)) {
     if (backup_claimed_by(name).value_or(raw(oldest)) < raw(oldest)) {
       depot_->remove({inside(kPartsDir, name)});
@@ -329,6 +399,7 @@ void Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
   }
   remove_strays(lock);
   remove_log_before(oldest);
+  return oldest;
 }
 
 // A manifest that cannot be read may be put back, so then no parts are known to be strays. A

@@ -104,7 +104,8 @@ class Vault {
 
   // In order. They overlap if one archiver repeated another's last. Some that end before `wanted`
   // may be left out.
-  std::vector<PieceName> pieces(Lsn wanted = {}) const;
+  std::vector<PieceName> pieces(Lsn wanted = {},
+                                Depot::EmptyFiles empty = Depot::EmptyFiles::kListed) const;
   // With a cluster of zero, any cluster's will do.
   Piece read_piece(std::uint64_t cluster, PieceName name) const;
   void write_piece(std::uint64_t cluster, Lsn from, const Piece& piece) const;
@@ -114,12 +115,22 @@ class Vault {
 
   // Where each finished backup ends, in order, even if its manifest has been lost.
   std::vector<Lsn> backups() const;
+  // A prune has given up all that is before this. Some of that may still be there, for a restore
+  // that reads it, or there again, by a write that took effect late.
+  Lsn kept_from() const;
   BackupManifest read_manifest(Lsn backup) const;
+  // Whether it has a sound manifest other than `known`. An idle cluster's backups all end alike.
+  bool was_replaced(Lsn backup, const BackupManifest& known) const;
   // Empty if none is sound.
   std::optional<BackupManifest> newest_sound_manifest() const;
-  // Throws unless each of its parts is there. Reads none.
+  // Throws unless each of its parts is there, and not empty. Reads none.
   void require_parts(const BackupManifest& manifest) const;
   std::string read_part(const std::string& copy, std::uint64_t number, std::string buffer) const;
+  // A stretch of the list of its parts and all log after it.
+  std::vector<std::string> files_from(const BackupManifest& manifest, std::size_t first,
+                                      std::size_t most) const;
+  // Reads one of those through, and gives the size of its contents.
+  std::size_t check_file(const std::string& name) const { return read(name).body.size(); }
   // The depot's name for one of BackupManifest::files.
   static std::string name_of(Lsn backup, const BackupFile& file);
 
@@ -130,8 +141,9 @@ class Vault {
   std::string begin_copy() const;
   void write_part(const std::string& copy, std::uint64_t number, std::string_view chunks) const;
   void finish_backup(const BackupManifest& manifest, Depot::Lock& lock) const;
-  // Leaves the backup at `oldest` and those after it, with the log that they need.
-  void remove_before(Lsn oldest, Depot::Lock& lock) const;
+  // Leaves the backup at `oldest` and those after it, with the log that they need. Gives
+  // that position, or an earlier one if a running restore keeps more.
+  Lsn remove_before(Lsn oldest, Depot::Lock& lock) const;
   void remove_strays(Depot::Lock& lock) const;
 
   // Waits for any other who is between reading the forks and adding one. Null if the folder cannot
@@ -155,6 +167,7 @@ class Vault {
     bool is_old = false;  // Written by release 0.3.0.
   };
   Contents read(const std::string& name, std::string buffer = {}) const;
+  bool log_starts_after(Lsn position) const;
   void remove_log_before(Lsn end) const;
 
   const EnvelopeKey key_;

@@ -236,10 +236,11 @@ class BucketDepot final : public Depot {
   bool exists(const std::string& name) const override { return peek(name).error != "NoSuchKey"; }
 
   // With a delimiter the store would fold the keys, but some then show folders that are empty.
-  void for_each(const std::string& folder, const std::string& after, Visit visit) const override {
+  void walk(const std::string& folder, const std::string& after, EmptyFiles empty,
+            Visit visit) const override {
     const std::string prefix = prefix_of(folder);
     std::string last;
-    for_each_key(prefix, after, [&](const std::string& key) {
+    for_each_key(prefix, after, empty, [&](const std::string& key) {
       const std::string name =
           key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size());
       if (name > after && std::exchange(last, name) != name) {
@@ -277,7 +278,8 @@ class BucketDepot final : public Depot {
   }
   void remove_folder(const std::string& folder) const override {
     std::vector<std::string> keys;
-    for_each_key(prefix_of(folder), "", [&](const std::string& key) { keys.push_back(key); });
+    for_each_key(prefix_of(folder), "", EmptyFiles::kListed,
+                 [&](const std::string& key) { keys.push_back(key); });
     remove_keys(keys);
   }
 
@@ -311,7 +313,7 @@ class BucketDepot final : public Depot {
     return client_.key_of(folder.empty() ? "" : folder + "/");
   }
 
-  void for_each_key(const std::string& prefix, const std::string& after,
+  void for_each_key(const std::string& prefix, const std::string& after, EmptyFiles empty,
                     absl::FunctionRef<void(const std::string&)> take) const {
     std::map<std::string, std::string> query{{"list-type", "2"}, {"prefix", prefix}};
     if (!after.empty()) {
@@ -322,7 +324,8 @@ class BucketDepot final : public Depot {
       for (const pugi::xml_node entry : page.root().children("Contents")) {
         // A key that ends in a slash is some tool's mark for a folder.
         if (const std::string key = entry.child_value("Key");
-            key.starts_with(prefix) && !key.ends_with('/')) {
+            key.starts_with(prefix) && !key.ends_with('/') &&
+            (empty == EmptyFiles::kListed || entry.child("Size").text().as_ullong(1) != 0)) {
           take(key);
         }
       }

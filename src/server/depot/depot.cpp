@@ -18,9 +18,9 @@ std::string Depot::Reader::read_rest() {
   return bytes;
 }
 
-std::vector<std::string> Depot::list(const std::string& folder) const {
+std::vector<std::string> Depot::list(const std::string& folder, EmptyFiles empty) const {
   std::vector<std::string> names;
-  for_each(folder, "", [&](const std::string& name) { names.push_back(name); });
+  walk(folder, "", empty, [&](const std::string& name) { names.push_back(name); });
   std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
   return names;

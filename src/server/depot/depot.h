@@ -58,9 +58,15 @@ class Depot {
   // The files and folders directly in it that come after `after`, in any order. `visit` may remove
   // those that it has been given.
   using Visit = absl::FunctionRef<void(const std::string&)>;
-  virtual void for_each(const std::string& folder, const std::string& after, Visit visit) const = 0;
+  enum class EmptyFiles : bool { kLeftOut, kListed };
+  void for_each(const std::string& folder, const std::string& after, Visit visit) const {
+    walk(folder, after, EmptyFiles::kListed, visit);
+  }
+  virtual void walk(const std::string& folder, const std::string& after, EmptyFiles empty,
+                    Visit visit) const = 0;
   // All of them, in order.
-  std::vector<std::string> list(const std::string& folder) const;
+  std::vector<std::string> list(const std::string& folder,
+                                EmptyFiles empty = EmptyFiles::kListed) const;
   virtual std::unique_ptr<Reader> read(const std::string& name) const = 0;
 
   // A file can be written only to a folder that was made, so not while its mount is away.

@@ -92,7 +92,8 @@ class FolderDepot final : public Depot {
     return system_disk().exists(path_of(name));
   }
 
-  void for_each(const std::string& folder, const std::string& after, Visit visit) const override {
+  void walk(const std::string& folder, const std::string& after, EmptyFiles empty,
+            Visit visit) const override {
     if (!exists(folder)) {
       return;
     }
@@ -100,7 +101,9 @@ class FolderDepot final : public Depot {
     for (fs::directory_iterator each(path_of(folder), error), end; !error && each != end;
          each.increment(error)) {
       ++progress_;
-      if (const std::string name = each->path().filename(); name > after) {
+      std::error_code unused;
+      if (const std::string name = each->path().filename();
+          name > after && (empty == EmptyFiles::kListed || each->file_size(unused) != 0)) {
         visit(name);
       }
     }

@@ -1,0 +1,125 @@
+"""A folder of backups stays usable through a prune, and it shows when one is not."""
+
+import fcntl
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote
+
+import pytest
+import test_object_storage as stored
+from harness import wait_until
+from object_store import Gateway, call
+from test_archive_outcome import wait_until_mended
+from test_backup import Vault
+from test_scheduled_backups import backups
+from test_unreliable_store import meddle, take
+
+vault, seaweedfs = stored.vault, stored.seaweedfs
+
+
+def take_some(vault, node, tables):
+    for table in tables:
+        node.psql(f"CREATE TABLE {table} ()")
+        take(vault, node)
+
+
+@pytest.mark.parametrize("since", ["CREATE TABLE t ()", "SELECT"], ids=["pruned", "replaced"])
+def test_a_restore_outlasts_a_prune(standalone, vault, tmp_path, monkeypatch, since):
+    take(vault, standalone)
+    standalone.psql(since)
+    pruned = threading.Event()
+    reads = meddle(vault, "GET", "/parts/", lambda _, pass_on: pruned.wait() and pass_on(),
+                   times=10**6)
+    with ThreadPoolExecutor() as pool, Gateway(vault.server) as unhindered:
+        restoring = pool.submit(vault.attempt, "restore", "--data-dir", tmp_path / "new")
+        try:
+            wait_until(lambda: reads, "the restore has chosen its backup")
+            monkeypatch.setenv("AWS_ENDPOINT_URL", unhindered.url)
+            take(vault, standalone)
+            vault.run("prune", "--keep=1")
+        finally:
+            pruned.set()
+    monkeypatch.setenv("AWS_ENDPOINT_URL", vault.gateway.url)
+    done = restoring.result()
+    assert done.returncode == 0, done.stderr
+    vault.run("prune", "--keep=1")
+    assert len(vault.keys("backups")) == 1
+
+
+def test_a_late_manifest_of_a_pruned_backup_is_no_damage(standalone, vault):
+    held = []
+    meddle(vault, "PUT", "/manifest$", lambda _, pass_on: held.append(pass_on))
+    for table in "ab":
+        standalone.psql(f"CREATE TABLE {table} ()")
+        take(vault, standalone)
+    vault.run("prune", "--keep=1")
+    vault.run("verify")
+    held[0]()
+    done = vault.attempt("verify")
+    assert done.returncode == 0, done.stderr
+
+
+def test_an_archive_without_a_backup_raises_the_alarm(standalone, baton, tmp_path):
+    folder = Vault(baton, tmp_path / "vault")
+    folder.receive_from(standalone, "backup_interval = 'off'")
+    standalone.psql("CREATE TABLE t ()")
+    folder.wait_for(standalone)
+    assert "no backup" in folder.refusal("restore", "--data-dir", tmp_path / "new")
+    wait_until(lambda: standalone.status()[0]["archive_broken"], "the alarm is on")
+    take(folder, standalone)
+    wait_until_mended(standalone, folder, [])
+
+
+def test_a_killed_restore_holds_nothing(standalone, baton, tmp_path):
+    folder = Vault(baton, tmp_path / "vault")
+    take_some(folder, standalone, "ab")
+    with (folder.folder / f"reading-{backups(folder)[0]:016x}.1").open("w") as hold:
+        fcntl.flock(hold, fcntl.LOCK_EX)
+        assert "removed 0 of 2" in folder.run("prune", "--keep=1")
+    assert "removed 1 of 2" in folder.run("prune", "--keep=1")
+    assert not list(folder.folder.glob("reading-*"))
+
+
+def test_a_lost_oldest_manifest_is_noticed(standalone, vault):
+    take_some(vault, standalone, "abc")
+    vault.run("prune", "--keep=2")
+    call(vault.server.filer, "DELETE", quote(f"/buckets/ledgers/{vault.keys('backups')[0]}"))
+    assert "manifest is missing" in vault.refusal("verify")
+    vault.run("prune", "--keep=1")
+    vault.run("verify")
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_what_the_previous_release_has_pruned_is_not_lost(start_cluster, baton, tmp_path, has_log):
+    node = start_cluster(replicas=0, program="baton-previous")
+    folder = Vault(baton, tmp_path / "vault")
+    if has_log:
+        folder.receive_from(node)
+    for table in "abc":
+        take_some(folder, node, table)
+        if has_log:
+            folder.wait_for(node)
+    if not has_log:
+        node.psql("CREATE TABLE d ()")
+        node.run(node.program, "backup", "take", "--folder", folder.folder, "--dir", node.folder)
+    node.run(node.program, "backup", "prune", "--folder", folder.folder, "--keep=1")
+    folder.run("verify")
+
+
+@pytest.mark.parametrize("contents", ["", "spoilt"])
+@pytest.mark.parametrize("files", ["log/*-*", "parts/*/*"])
+def test_a_backup_that_a_damaged_file_has_spoilt_is_replaced(standalone, baton, tmp_path, files,
+                                                             contents):
+    folder = Vault(baton, tmp_path / "vault")
+    folder.receive_from(standalone)
+    take(folder, standalone)
+    standalone.psql("CREATE TABLE t ()")
+    folder.wait_for(standalone)
+    standalone.stop()
+    before = backups(folder)
+    max(file for file in folder.folder.glob(files) if not file.suffix).write_text(contents)
+    with folder.without_backups():
+        standalone.start()
+        wait_until(lambda: standalone.status()[0]["archive_broken"], "the alarm is on")
+    wait_until_mended(standalone, folder, before)
+    folder.run("restore", "--data-dir", tmp_path / "new", "--memory=64MB")
