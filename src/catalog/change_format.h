@@ -6,7 +6,9 @@
 //   delete     kind, shape ID, old row
 //   truncate   kind, options, shape IDs
 //   rewrite    kind, shape ID
-//   naming     kind, a publication's name, its OID, whether it is dropped
+//   naming     kind, a publication's name, its OID, whether it is dropped, the log's end as clients
+//              number it, whether the transaction wrote before its first naming
+//   write      kind
 //
 // A new row has a cell for each column, and an old one for each column of the replica identity. A
 // cell is a varint tag, then the value as a row stores it, less the trailing zeros of a fixed
@@ -35,11 +37,12 @@ enum CellTag : std::uint8_t {
   kBytesCell,      // Plus the number of bytes.
 };
 
-// From this version on, the log may have the next two kinds, and enums inside composite values.
+// From this version on, the log may have the next three kinds, and enums inside composite values.
 inline constexpr ClusterVersion kVersionOfDdlChanges{5};
 // These stand in the place of a ChangeKind.
 inline constexpr std::uint8_t kRewriteChange = 17;  // ALTER TABLE has changed values.
-inline constexpr std::uint8_t kNamingChange = 18;   // A publication is made, renamed or dropped.
+inline constexpr std::uint8_t kNamingChange = 18;   // A publication is made, altered or dropped.
+inline constexpr char kWriteMark = 19;  // After a naming, the transaction writes to some table.
 
 enum TruncateOption : std::uint8_t { kTruncateCascade = 1, kTruncateRestartIdentity = 2 };
 

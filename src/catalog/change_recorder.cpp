@@ -207,6 +207,11 @@ void record_truncation(txn::Transaction& transaction, const Catalog& catalog,
   }
 }
 
+Lsn end_of_log(txn::Transaction& transaction) {
+  const log::Log& log = transaction.store().log();
+  return log.numbering().number_of(log.appended());
+}
+
 bool can_record_ddl(txn::Transaction& transaction) {
   return transaction.store().log().version() >= kVersionOfDdlChanges;
 }
@@ -221,14 +226,16 @@ void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const
   }
 }
 
-void record_naming(txn::Transaction& transaction, const Publication& publication, Naming naming) {
-  if (can_record_ddl(transaction)) {
+void record_naming(Session& session, const Publication& publication, Naming naming) {
+  if (txn::Transaction& transaction = session.transaction(); can_record_ddl(transaction)) {
     std::string change;
     ByteWriter(change)
         .fixed(kNamingChange)
         .sized(publication.name)
         .varint(publication.oid)
-        .varint(naming == Naming::kDropped);
+        .varint(naming == Naming::kDropped)
+        .varint(end_of_log(transaction))
+        .varint(session.log_writes());
     transaction.log_message(change);
   }
 }

@@ -54,10 +54,13 @@ class ChangeRecorder {
 void record_truncation(txn::Transaction& transaction, const Catalog& catalog,
                        std::span<const Table> tables, std::uint8_t options);
 
+// As clients number it.
+Lsn end_of_log(txn::Transaction& transaction);
+
 bool can_record_ddl(txn::Transaction& transaction);
 // These two do nothing unless it can.
 void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const Table& table);
 enum class Naming : bool { kTaken, kDropped };
-void record_naming(txn::Transaction& transaction, const Publication& publication, Naming naming);
+void record_naming(Session& session, const Publication& publication, Naming naming);
 
 }  // namespace baton::catalog

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/change_format.h"
 #include "catalog/change_notes.h"
 #include "catalog/named_objects.h"
 #include "catalog/newer_shape.h"
@@ -78,9 +79,20 @@ const CatalogPtr& Session::newest_catalog() {
   return newest_;
 }
 
+void Session::note_write() {
+  if (logs_writes_) [[unlikely]] {
+    transaction_.log_message({&kWriteMark, 1});
+  } else {
+    has_unlogged_writes_ = true;
+  }
+}
+
 bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables, SearchPath path) {
   for (const Oid table : tables) {
     transaction_.lock_table(table, txn::TableLock::kWrite);
+    if (!is_temporary(table)) {
+      note_write();
+    }
   }
   if (transaction_.newest_schema_version() == version_) [[likely]] {
     if (catalog.subscription_count() != 0) [[unlikely]] {
@@ -204,7 +216,7 @@ void Session::end_transaction() {
   deferred_.clear();
   temporary_.forget_unused_counters();
   rolled_back_to_savepoint();
-  wrote_catalog_ = false;
+  wrote_catalog_ = logs_writes_ = has_unlogged_writes_ = false;
   routines_checked_.clear();
   if (!adopted_.empty()) {
     adopted_.clear();

@@ -105,6 +105,15 @@ class Session {
   // It also throws that if a function that one of them runs has changed since the snapshot.
   [[nodiscard]] bool lock_for_write(const Catalog& catalog, std::span<const Oid> tables,
                                     SearchPath path = {});
+  // A table in no publication logs no changes. So a transaction that has changed a publication logs
+  // that it writes at all, for streams whose own is missing just then. lock_for_write() calls this.
+  void note_write();
+  // Starts that, and returns whether the transaction had written before it started.
+  bool log_writes() {
+    logs_writes_ = true;
+    return has_unlogged_writes_;
+  }
+  bool logs_writes() const { return logs_writes_; }
   // For a relation that is about to be changed. Under REPEATABLE READ, throws 40001 if its name has
   // passed to another.
   void require_name(const Catalog& catalog, const Table& table, SearchPath path);
@@ -180,6 +189,8 @@ class Session {
   std::function<void()> follow_actor_;
   Oid copies_for_ = kNoOid;
   bool wrote_catalog_ = false;
+  bool logs_writes_ = false;
+  bool has_unlogged_writes_ = false;
   Lsn version_{};
   CatalogPtr catalog_;
   Lsn newest_version_{};

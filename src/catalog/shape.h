@@ -258,9 +258,10 @@ struct Publication {
   // Empty until it is renamed, and in a Listing. Changes of format 1 know it only by this name.
   std::string first_name;
   bool via_partition_root = false;
-  // The log's end when it was made, as clients number it. Zero in a Listing, and if release 0.4.0
-  // or an earlier one wrote it last.
-  Lsn made_at{};
+  // The log's end, as clients number it, when it last gained a table or a kind of change, and when
+  // it had all that it had on taking its name. Zero in a Listing, and before cluster version 5.
+  Lsn grown_at{};
+  Lsn whole_from{};
 };
 
 // A table's place in a publication. It repeats the publication, so that a writer needs nothing but

@@ -14,6 +14,8 @@
 #include "catalog/keys.h"
 #include "catalog/named_objects.h"
 #include "catalog/virtual_table.h"
+#include "tree/descent.h"
+#include "txn/core.h"
 #include "txn/scan.h"
 #include "txn/store.h"
 
@@ -262,7 +264,10 @@ Shape decode_shape(std::string_view bytes) {
     case ShapeKind::kPublication: {
       auto publication = decode_as<Publication>(in);
       publication->first_name = in.done() ? "" : in.sized();
-      publication->made_at = in.done() ? Lsn{} : in.varint<Lsn>();
+      if (!in.done()) {
+        publication->grown_at = in.varint<Lsn>();
+        publication->whole_from = in.varint<Lsn>();
+      }
       return publication;
     }
     case ShapeKind::kEnum:
@@ -378,6 +383,13 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
   return changed;
 }
 
+TxnId last_writer_of(txn::Store& store, Oid oid) {
+  tree::Stamp stamp;
+  std::string unused;
+  tree::read_entry(store.core().forest, txn::kCatalogTree, piece_key(oid, 0), stamp, unused);
+  return stamp.writer;
+}
+
 void write_shape(Session& session, const Schema& schema) {
   replace_pieces(session, schema.oid, encode(ShapeKind::kSchema, schema));
 }
@@ -408,7 +420,10 @@ void write_shape(Session& session, const Role& role) {
 
 void write_shape(Session& session, const Publication& publication) {
   std::string bytes = encode(ShapeKind::kPublication, publication);
-  ByteWriter(bytes).sized(publication.first_name).varint(publication.made_at);
+  ByteWriter(bytes).sized(publication.first_name);
+  if (publication.grown_at != Lsn{}) {
+    ByteWriter(bytes).varint(publication.grown_at).varint(publication.whole_from);
+  }
   replace_pieces(session, publication.oid, bytes);
 }
 

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "txn/view.h"
+#include "txn/transaction.h"
 
 namespace baton::catalog {
 
@@ -22,6 +22,9 @@ class Session;
 std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known);
 std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
                                         std::vector<std::uint64_t> keys);
+
+// It may not have committed yet.
+TxnId last_writer_of(txn::Store& store, Oid oid);
 
 // The caller holds the exclusive table lock on the OID, or has just made it.
 void write_shape(Session& session, const Schema& schema);

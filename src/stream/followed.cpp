@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "catalog/change_recorder.h"
+#include "catalog/shape_rows.h"
 #include "log/frame.h"
 
 namespace baton::stream {
@@ -14,8 +16,7 @@ SqlError no_such_publication(const catalog::Publication& publication) {
 
 SqlError older_than(const catalog::Publication& publication, Lsn commit) {
   return no_such_publication(publication)
-      .with_detail(fmt::format("It was made at {}, and the slot still has a commit at {}.",
-                               log::format_position(publication.made_at),
+      .with_detail(fmt::format("It is newer than a commit that the slot still has, at {}.",
                                log::format_position(commit)))
       .with_hint(
           "Read up to there with a publication that existed then, or give those commits up with "
@@ -24,12 +25,15 @@ SqlError older_than(const catalog::Publication& publication, Lsn commit) {
 
 }  // namespace
 
-FollowedPublications::FollowedPublications(const catalog::Catalog& catalog,
-                                           std::span<const std::string> names, Lsn now)
-    : began_at_(now) {
+FollowedPublications::FollowedPublications(catalog::Session& session,
+                                           std::span<const std::string> names) {
+  const catalog::CatalogPtr catalog = session.newest_catalog();
+  began_at_ = catalog::end_of_log(session.transaction());
   for (const std::string& name : names) {
-    Followed& followed = all_.emplace_back(Followed{catalog.resolve_publication(name)});
-    for (const catalog::TablePtr& table : catalog.tables()) {
+    Followed& followed = all_.emplace_back(Followed{catalog->resolve_publication(name)});
+    followed.writer =
+        catalog::last_writer_of(session.transaction().store(), followed.publication.oid);
+    for (const catalog::TablePtr& table : catalog->tables()) {
       for (const catalog::Listing& listing : table->listings) {
         if (listing.publication.oid == followed.publication.oid) {
           followed.tables.insert(table->oid);
@@ -59,44 +63,60 @@ std::vector<const catalog::StreamShape::Publication*> FollowedPublications::amon
 }
 
 void FollowedPublications::require_not_missed(const catalog::StreamShape& shape,
-                                              catalog::ChangeKind kind, Lsn commit) const {
-  for (const auto& [publication, tables, dropped_at] : all_) {
-    if (commit <= publication.made_at && (publication.kinds & kind) != 0 &&
-        tables.contains(shape.oid) &&
+                                              catalog::ChangeKind kind,
+                                              const Commit& commit) const {
+  for (const Followed& followed : all_) {
+    const catalog::Publication& publication = followed.publication;
+    if (followed.is_newer_than(commit) && (publication.kinds & kind) != 0 &&
+        followed.tables.contains(shape.oid) &&
         std::ranges::count(shape.publications, publication.name,
                            &catalog::StreamShape::Publication::name) == 0) {
-      throw older_than(publication, commit);
+      throw older_than(publication, commit.position);
     }
   }
 }
 
+// One commit may hold a drop and the making of its successor, so each goes by its own position.
 void FollowedPublications::take_naming(ByteReader& in, Lsn commit) {
   const std::string_view name = in.sized();
   const auto oid = in.varint<catalog::Oid>();
   const bool is_dropped = in.varint<bool>();
-  last_naming_ = commit;
-  for (auto& [publication, tables, dropped_at] : all_) {
-    const bool is_older = commit <= publication.made_at;
-    if (is_dropped && (oid == publication.oid || (is_older && name == publication.name))) {
-      dropped_at = commit;
-    } else if (!is_dropped && dropped_at != Lsn{} &&
-               (name == publication.name || oid == publication.oid)) {
+  const auto position = in.varint<Lsn>();
+  if (std::exchange(last_naming_, commit) != commit && in.varint<bool>()) {
+    take_write(commit);
+  }
+  for (auto& [publication, tables, writer, dropped_at] : all_) {
+    const bool has_its_name = name == publication.name;
+    const bool is_older = position < publication.whole_from;
+    if (is_dropped) {
+      if (oid == publication.oid || (has_its_name && position <= publication.whole_from)) {
+        dropped_at = commit;
+      }
+    } else if (dropped_at != Lsn{} && (has_its_name || (oid == publication.oid && !is_older))) {
       dropped_at = {};
       publication.oid = is_older ? publication.oid : oid;
     }
   }
 }
 
-// While nothing publishes a table, its changes are not logged. So any commit may have had some.
-// One that makes or drops a publication is taken to have none.
+void FollowedPublications::take_write(Lsn commit) const {
+  for (const Followed& followed : all_) {
+    if (followed.dropped_at != Lsn{}) {
+      throw older_than(followed.publication, commit);
+    }
+  }
+}
+
+// While nothing publishes a table, its changes are not logged. So any commit may have had some,
+// unless it changed a publication: then it has told of its writes.
 void FollowedPublications::end(Lsn commit, bool is_sent) {
-  for (const auto& [publication, tables, dropped_at] : all_) {
-    if (dropped_at > publication.made_at) {
-      throw no_such_publication(publication);
+  for (const Followed& followed : all_) {
+    if (followed.dropped_at > followed.publication.whole_from) {
+      throw no_such_publication(followed.publication);
     }
-    if (dropped_at != Lsn{} && (is_sent || commit != last_naming_)) {
-      throw older_than(publication, commit);
-    }
+  }
+  if (is_sent || commit != last_naming_) {
+    take_write(commit);
   }
 }
 

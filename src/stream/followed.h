@@ -15,25 +15,28 @@
 #include <vector>
 
 #include "catalog/change_format.h"
+#include "catalog/session.h"
+#include "stream/commit_reader.h"
 
 namespace baton::stream {
 
 class FollowedPublications {
  public:
   FollowedPublications() = default;
-  // Throws 42704 if the catalog lacks one. Its last change lies before `now`.
-  FollowedPublications(const catalog::Catalog& catalog, std::span<const std::string> names,
-                       Lsn now);
+  // Throws 42704 if the newest catalog lacks one.
+  FollowedPublications(catalog::Session& session, std::span<const std::string> names);
 
   // Those of the shape's that are followed.
   std::vector<const catalog::StreamShape::Publication*> among(const catalog::StreamShape& shape,
                                                               Lsn commit) const;
   // For a change that none of them sends.
   void require_not_missed(const catalog::StreamShape& shape, catalog::ChangeKind kind,
-                          Lsn commit) const;
+                          const Commit& commit) const;
 
   // Takes a catalog::kNamingChange, after its kind.
   void take_naming(ByteReader& in, Lsn commit);
+  // Takes a catalog::kWriteMark.
+  void take_write(Lsn commit) const;
   // Call at the end of every commit. `is_sent` says whether the consumer gets any of it.
   void end(Lsn commit, bool is_sent);
   // A commit that dropped one, whose successor is still to come. It must not be confirmed, or the
@@ -47,7 +50,14 @@ class FollowedPublications {
   struct Followed {
     catalog::Publication publication;
     absl::flat_hash_set<catalog::Oid> tables;  // When the stream began.
+    // Of its row. It stands in for Publication::whole_from, where that is not stored.
+    TxnId writer{};
     Lsn dropped_at{};
+
+    bool is_newer_than(const Commit& commit) const {
+      return publication.whole_from != Lsn{} ? commit.position <= publication.whole_from
+                                             : commit.id < writer;
+    }
   };
 
   std::vector<Followed> all_;

@@ -130,6 +130,9 @@ void Pgoutput::change(const Commit& commit, Lsn position, std::string_view chang
     publications_.take_naming(in, commit.position);
     return relations_.clear();
   }
+  if (kind == catalog::kWriteMark) [[unlikely]] {
+    return publications_.take_write(commit.position);
+  }
   if (kind == kOriginMark || commit.position == left_out_) [[unlikely]] {
     left_out_ = options_.only_local ? commit.position : Lsn{};
     return;
@@ -185,7 +188,7 @@ const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t
     relation = plan(commit, shape_id, shape);
   }
   if ((relation.kinds & kind) == 0) {
-    publications_.require_not_missed(shape, kind, commit.position);
+    publications_.require_not_missed(shape, kind, commit);
     return nullptr;
   }
   if (!std::exchange(begun_, true)) {

@@ -56,6 +56,64 @@ def test_a_publication_that_is_made_again_with_no_gap_stops_nothing(standalone):
         assert take(consumer) + take(consumer) == ["I t id=1", "I t id=2"]
 
 
+TAKE_OVER = "ALTER PUBLICATION n ADD TABLE t; ALTER PUBLICATION n RENAME TO p;"
+STEPS = {"drop": "DROP PUBLICATION p;", "make": "CREATE PUBLICATION p FOR TABLE t;",
+         "write": "INSERT INTO t VALUES (1);", "other": "CREATE PUBLICATION n;",
+         "take_over": TAKE_OVER}
+# What a stream of `p` then gives: a number of inserts, or None if it stops.
+GAPS = {
+    "BEGIN; {drop} {write} {make} COMMIT": None,
+    "BEGIN; {drop} {write} COMMIT; {make}": None,
+    "{drop} BEGIN; {write} {make} COMMIT": None,
+    "{drop} BEGIN; {other} {write} COMMIT; {make}": None,
+    "{drop} BEGIN; {write} SAVEPOINT a; {make} ROLLBACK TO a; {make} COMMIT": None,
+    "BEGIN; {drop} TRUNCATE t; {make} COMMIT": None,
+    "BEGIN; {drop} COPY t FROM STDIN;\n1\n\\.\n {make} COMMIT": None,
+    "{write} BEGIN; {drop} ALTER TABLE t ALTER id TYPE bigint USING -id; {make} COMMIT": None,
+    "DO $$BEGIN {drop} {write} {make} END$$": None,
+    "{other} {drop} {write} {take_over}": None,
+    "{drop} {other} {write} {take_over}": None,
+    "{other} BEGIN; {drop} {write} {take_over} COMMIT": None,
+    "{drop} BEGIN; {other} {write} {take_over} COMMIT": None,
+    "{other} ALTER PUBLICATION p RENAME TO old; {write} {take_over}": None,
+    """CREATE PUBLICATION n FOR TABLE t WITH (publish = 'delete'); {drop} {write}
+       ALTER PUBLICATION n SET (publish = 'insert'); ALTER PUBLICATION n RENAME TO p""": None,
+    "BEGIN; {write} {drop} {make} {write} COMMIT": 2,
+    "{write} {drop} BEGIN; {make} {write} COMMIT": 2,
+    "BEGIN; {drop} SAVEPOINT a; {write} ROLLBACK TO a; {make} COMMIT; {write}": 1,
+    "{write} BEGIN; {drop} ALTER TABLE t ALTER id TYPE bigint; {make} COMMIT; {write}": 2,
+    "BEGIN; {drop} CREATE TEMP TABLE own AS SELECT 1; {make} COMMIT; {write}": 1,
+    "{other} {write} {drop} {take_over} {write}": 2,
+    "CREATE PUBLICATION n FOR TABLE t; {drop} {write} ALTER PUBLICATION n RENAME TO p": 1,
+}
+
+
+def inserts_or_stop(node, source=PEEK):
+    with node.connect() as session:
+        try:
+            return inserts(session, source)
+        except psycopg.errors.UndefinedObject:
+            return None
+
+
+def test_no_write_is_skipped_while_a_name_passes_to_another_publication(standalone):
+    given = {}
+    for steps in GAPS:
+        publish(standalone, "id int").psql(steps.format(**STEPS))
+        given[steps] = inserts_or_stop(standalone)
+        standalone.psql("""DROP TABLE t; DROP PUBLICATION IF EXISTS p, n, old;
+                           SELECT pg_drop_replication_slot('s')""")
+    assert given == GAPS
+
+
+def test_a_running_stream_stops_at_a_write_while_its_publication_is_remade(standalone):
+    with stream(publish(standalone)) as consumer:
+        standalone.psql(f"""BEGIN; {REMAKE.format("INSERT INTO t VALUES (1);")} COMMIT;
+                            INSERT INTO t VALUES (2)""")
+        with pytest.raises(psycopg2.errors.UndefinedObject):
+            take(consumer)
+
+
 def test_a_publication_that_has_given_its_name_away_is_not_followed(standalone):
     publish(standalone).psql("""
         CREATE PUBLICATION inserts FOR TABLE t WITH (publish = 'insert'); INSERT INTO t VALUES (1);

@@ -2,34 +2,14 @@
 
 import shutil
 
-import psycopg
 import publishers
 from driver.processes import run
 from expected import bug, known_issue
 from harness import wait_until
 from test_changing_subscriptions import error_or_arrival
-from test_slots import inserts, publish
 from test_subscriptions import TABLE, follow
 
 start_postgres = publishers.start_postgres
-
-
-def assert_sent_or_stopped(standalone):
-    with standalone.connect() as session:
-        try:
-            sent = inserts(session)
-        except psycopg.errors.UndefinedObject:
-            return
-    with bug():
-        assert sent == 1
-
-
-@known_issue("A stream misses what a transaction writes between dropping its publication and "
-             "making it again")
-def test_a_write_while_the_publication_is_remade_is_not_skipped(standalone):
-    publish(standalone).psql("""BEGIN; DROP PUBLICATION p; INSERT INTO t VALUES (1);
-                                CREATE PUBLICATION p FOR TABLE t; COMMIT""")
-    assert_sent_or_stopped(standalone)
 
 
 @known_issue("If a publisher's disk is put back, a subscriber can keep lost rows that came in a "
@@ -70,11 +50,3 @@ def test_a_column_that_is_replaced_in_two_steps_is_noticed(standalone, start_clu
     if error_or_arrival(standalone) is None:
         with bug():
             assert standalone.rows("SELECT DISTINCT note FROM t") == [(None,)]
-
-
-@known_issue("A stream misses writes after its publication's drop if an older publication is later "
-             "given the table and the name")
-def test_a_write_before_an_older_publication_takes_over_is_not_skipped(standalone):
-    publish(standalone).psql("""CREATE PUBLICATION n; DROP PUBLICATION p; INSERT INTO t VALUES (1);
-                                ALTER PUBLICATION n ADD TABLE t; ALTER PUBLICATION n RENAME TO p""")
-    assert_sent_or_stopped(standalone)

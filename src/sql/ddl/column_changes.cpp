@@ -292,7 +292,9 @@ void ColumnChanges::change_rows() {
   const CatalogPtr newest = edit_.catalog();
   exec::ShapeCompiler compiler(*newest, edit_.context().functions,
                                exec::ShapeCompiler::RunAs::kAuthor);
-  bool changes_published_values = false;
+  catalog::Session& session = edit_.context().session;
+  const bool is_watched = !table.listings.empty() || session.logs_writes();
+  bool changes_values = !is_watched && values_.begin()->first < original_.columns.size();
   RowSource source{original_};
   std::vector<ColumnPosition> changed;
   for (const auto& [position, sql] : values_) {
@@ -301,17 +303,20 @@ void ColumnChanges::change_rows() {
     source.changes.push_back(
         {position, compiler.compile(is_derived ? table : original_, sql, column.type), is_derived});
     changed.push_back(position);
-    if (!table.listings.empty() && position < original_.columns.size()) {
+    if (is_watched && position < original_.columns.size()) {
       ColumnChange& change = source.changes.back();
       change = {position, std::make_unique<WatchedConversion>(
                               std::move(change), original_.columns[position].type.id,
-                              column.type.id, edit_.context().functions, changes_published_values)};
+                              column.type.id, edit_.context().functions, changes_values)};
     }
   }
-  edit_.context().session.refuse_tables_being_filled(*newest, {&table.oid, 1});
+  session.refuse_tables_being_filled(*newest, {&table.oid, 1});
   rewrite_table(edit_, Table(table), table, source);
   edit_.save(table);
-  if (changes_published_values) {
+  if (changes_values && !table.is_temporary()) {
+    session.note_write();
+  }
+  if (changes_values && !table.listings.empty()) {
     catalog::record_rewrite(edit_.transaction(), *edit_.catalog(), table);
   }
   revalidate_constraints(edit_, table, changed);

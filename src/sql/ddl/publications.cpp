@@ -9,7 +9,6 @@
 #include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/ownership.h"
-#include "txn/store.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -68,6 +67,17 @@ void require_new_name(Edit& edit, const std::string& name) {
 
 void save(Edit& edit, const Publication& publication) {
   catalog::write_shape(edit.context().session, publication);
+  catalog::record_naming(edit.context().session, publication, catalog::Naming::kTaken);
+}
+
+// Call once its tables' writers have been waited for. Returns whether it needs saving.
+bool note_growth(Edit& edit, Publication& publication) {
+  if (!catalog::can_record_ddl(edit.transaction())) {
+    return false;
+  }
+  publication.grown_at = catalog::end_of_log(edit.transaction());
+  publication.whole_from = std::max(publication.whole_from, Lsn{1});
+  return true;
 }
 
 bool is_listed(const Table& table, const Publication& publication) {
@@ -139,20 +149,23 @@ void relist(Edit& edit, const Publication& publication, const Oids& listed, cons
   }
 }
 
-void change_tables(Edit& edit, const Publication& publication,
-                   const ast::AlterPublication& statement) {
+void change_tables(Edit& edit, Publication publication, const ast::AlterPublication& statement) {
   if (publication.all_tables) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "publication \"{}\" is defined as FOR ALL TABLES", publication.name)
         .with_detail("Tables cannot be added to or dropped from FOR ALL TABLES publications.");
   }
+  const Oids before = members_of(edit, publication);
   if (statement.kind == PublicationChange::kAddTables) {
     relist(edit, publication, resolve_tables(edit, statement.tables, publication, false), {});
   } else if (statement.kind == PublicationChange::kDropTables) {
     relist(edit, publication, {}, resolve_tables(edit, statement.tables, publication, true));
   } else {
-    relist(edit, publication, resolve_tables(edit, statement.tables, publication),
-           members_of(edit, publication));
+    relist(edit, publication, resolve_tables(edit, statement.tables, publication), before);
+  }
+  if (!std::ranges::includes(before, members_of(edit, publication)) &&
+      note_growth(edit, publication)) {
+    save(edit, publication);
   }
 }
 
@@ -196,10 +209,9 @@ void create_publication(Edit& edit, const ast::CreatePublication& statement) {
          statement.all_tables ? members_of(edit, publication)
                               : resolve_tables(edit, statement.tables, publication),
          {});
-  const log::Log& log = edit.transaction().store().log();
-  publication.made_at = log.numbering().number_of(log.appended());
+  note_growth(edit, publication);
+  publication.whole_from = publication.grown_at;
   save(edit, publication);
-  catalog::record_naming(edit.transaction(), publication, catalog::Naming::kTaken);
 }
 
 void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
@@ -211,19 +223,23 @@ void alter_publication(Edit& edit, const ast::AlterPublication& statement) {
     }
     return;
   }
+  const catalog::ChangeKinds kinds_before = publication.kinds;
   if (statement.kind == PublicationChange::kRename) {
     require_new_name(edit, statement.new_name);
     if (publication.first_name.empty()) {
       publication.first_name = publication.name;
     }
     publication.name = statement.new_name;
-    catalog::record_naming(edit.transaction(), publication, catalog::Naming::kTaken);
+    publication.whole_from = publication.grown_at;
   } else if (statement.kind == PublicationChange::kSetOptions) {
     set_options(publication, statement.options);
   } else {
     return change_tables(edit, publication, statement);
   }
   relist(edit, publication, members_of(edit, publication), {});
+  if ((publication.kinds & ~kinds_before) != 0) {
+    note_growth(edit, publication);
+  }
   save(edit, publication);
 }
 
@@ -238,9 +254,9 @@ void drop_publications(Edit& edit, const ast::DropPublication& statement) {
     const Publication& publication = newest->resolve_publication(name);
     relist(edit, publication, {}, members_of(edit, publication));
     edit.erase(publication.oid);
-    catalog::record_naming(edit.transaction(), publication, catalog::Naming::kDropped);
+    catalog::record_naming(edit.context().session, publication, catalog::Naming::kDropped);
     if (!publication.first_name.empty()) {  // A consumer may still know it by that.
-      catalog::record_naming(edit.transaction(), {publication.oid, publication.first_name},
+      catalog::record_naming(edit.context().session, {publication.oid, publication.first_name},
                              catalog::Naming::kDropped);
     }
   }

@@ -16,6 +16,9 @@ void empty_tables(Edit& edit, std::vector<Table> tables, const ast::Truncate& st
   for (Table& table : tables) {
     edit.require_no_deferred_checks(table, "TRUNCATE");
     edit.context().session.refuse_tables_being_filled(*edit.catalog(), {&table.oid, 1});
+    if (!table.is_temporary()) {
+      edit.context().session.note_write();
+    }
     renew_storage(edit, table);
     edit.save(table);
     if (statement.restart_identity) {

@@ -156,10 +156,7 @@ stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start
   }
   stream::StreamRequest request{std::move(slot), {start}, stream::OutputOptions::parse(named)};
   request.start.leaves_out_copies = env.is_postgresql_subscriber;
-  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
-  const log::Log& log = env.engine.store.log();
-  request.publications = {*newest, request.output.publications,
-                          log.numbering().number_of(log.appended())};
+  request.publications = {env.catalogs, request.output.publications};
   return request;
 }
 
