@@ -16,5 +16,4 @@ stop is now delivered before the error. Two gaps [were left](write-while-a-publi
 `test_a_stream_stops_where_its_publication_was_dropped`, `test_a_subscriber_applies_all_that_came_before_the_drop` in
 `tests/e2e/test_publication_names.py`.
 
-**Cost.** The log has these changes from cluster version 5. Before that only a running stream notices a drop, by the catalog. The
-position follows the publication's old fields, where 0.4.0 reads past it. One that 0.4.0 wrote has none.
+**Cost.** The log has these changes from cluster version 5. Before that only a running stream notices a drop, by the catalog.

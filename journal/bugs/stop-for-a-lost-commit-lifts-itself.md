@@ -14,4 +14,4 @@ slot is looked at once more first. Still open: a lost first copy with no transac
 
 **Test.** `test_a_publisher_whose_disk_was_put_back_stays_refused` in `tests/e2e/test_following.py`.
 
-**Cost.** One transaction may be sent twice. Two fields follow the stored position, where 0.4.0 reads past them.
+**Cost.** One transaction may be sent twice.

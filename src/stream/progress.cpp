@@ -3,22 +3,24 @@
 #include "base/bytes.h"
 #include "catalog/keys.h"
 #include "txn/scan.h"
+#include "txn/store.h"
 
 namespace baton::stream {
 namespace {
 
-// No table stands for the subscription itself.
-std::string progress_key(catalog::Oid table) {
+// A row's key is its kind and a table. No table stands for the subscription itself.
+enum class RowKind : std::uint8_t { kPosition, kHistory };
+
+std::string progress_key(RowKind kind, std::uint64_t table = catalog::kNoOid) {
   std::string key;
-  catalog::append_number(table, key);
+  catalog::append_number((std::uint64_t{raw(kind)} << 32) + table, key);
   return key;
 }
 
 // No value leaves no row.
-void replace_progress_row(txn::Transaction& transaction, TreeId tree, catalog::Oid table,
+void replace_progress_row(txn::Transaction& transaction, TreeId tree, std::string_view key,
                           std::string_view value) {
   const txn::View view = transaction.newest_view();
-  const std::string key = progress_key(table);
   std::string stored;
   const auto change = [&] {
     return value.empty() ? transaction.erase(view, tree, key, txn::Basis::kView, stored)
@@ -31,31 +33,34 @@ void replace_progress_row(txn::Transaction& transaction, TreeId tree, catalog::O
   }
 }
 
-std::pair<TableStarts, Departures> read_table_rows(const txn::View& view,
-                                                   const catalog::Subscription& subscription) {
+template <typename Value>
+std::map<catalog::Oid, Value> read_table_rows(const txn::View& view, TreeId tree, RowKind kind,
+                                              Value (*decode)(ByteReader)) {
   constexpr std::size_t kBatch = 256;
-  TableStarts starts;
-  Departures departures;
-  txn::Scan scan(view, subscription.progress, {progress_key(1)}, txn::Direction::kForward);
+  std::map<catalog::Oid, Value> rows;
+  const std::string first = progress_key(kind, 1);
+  const std::string end = progress_key(kind, std::uint64_t{1} << 32);
+  txn::Scan scan(view, tree, {first, end}, txn::Direction::kForward);
   for (auto entries = scan.next(kBatch); !entries.empty(); entries = scan.next(kBatch)) {
     for (const txn::Entry& entry : entries) {
-      const catalog::Oid table = __builtin_bswap64(load<std::uint64_t>(entry.key.data()));
-      ByteReader in(entry.value);
-      if (const auto start = in.varint<Lsn>(); in.done()) {
-        starts[table] = start;
-      } else {
-        departures[table] = {in.varint<Lsn>(), in.varint<Lsn>()};
-      }
+      rows.emplace(
+          static_cast<catalog::Oid>(__builtin_bswap64(load<std::uint64_t>(entry.key.data()))),
+          decode(ByteReader(entry.value)));
     }
   }
-  return {starts, departures};
+  return rows;
 }
 
 }  // namespace
 
+bool can_store_history(txn::Transaction& transaction) {
+  constexpr ClusterVersion kVersionOfHistory{5};
+  return transaction.store().log().version() >= kVersionOfHistory;
+}
+
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription) {
   std::string stored;
-  if (!view.read(subscription.progress, progress_key(catalog::kNoOid), stored)) {
+  if (!view.read(subscription.progress, progress_key(RowKind::kPosition), stored)) {
     return {};
   }
   ByteReader in(stored);
@@ -65,16 +70,24 @@ Progress read_progress(const txn::View& view, const catalog::Subscription& subsc
           in.varint<Lsn>(),
           std::string(in.sized()),
           in.varint(),
-          !in.done() && in.varint<bool>(),
           in.done() ? Lsn{} : in.varint<Lsn>()};
 }
 
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription) {
-  return read_table_rows(view, subscription).first;
+  return read_table_rows<Lsn>(view, subscription.progress, RowKind::kPosition,
+                              [](ByteReader in) { return in.varint<Lsn>(); });
 }
 
-Departures read_departures(const txn::View& view, const catalog::Subscription& subscription) {
-  return read_table_rows(view, subscription).second;
+TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription) {
+  std::string stored;
+  if (!view.read(subscription.progress, progress_key(RowKind::kHistory), stored)) {
+    return {.known_from = read_progress(view, subscription).listed};
+  }
+  ByteReader own(stored);
+  return {read_table_rows<Departure>(
+              view, subscription.progress, RowKind::kHistory,
+              [](ByteReader in) { return Departure{in.varint<Lsn>(), in.varint<Lsn>()}; }),
+          own.varint<Lsn>()};
 }
 
 void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
@@ -83,8 +96,10 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
   ByteWriter out(value);
   out.varint(progress.applied).varint(progress.applied_time).varint(progress.passed);
   out.varint(progress.listed).sized(progress.system).varint(progress.timeline);
-  out.varint(progress.has_parted).varint(progress.resend_from);
-  replace_progress_row(transaction, subscription.progress, catalog::kNoOid, value);
+  if (can_store_history(transaction)) {
+    out.varint(progress.resend_from);
+  }
+  replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kPosition), value);
 }
 
 void write_table_start(txn::Transaction& transaction, const catalog::Subscription& subscription,
@@ -93,15 +108,30 @@ void write_table_start(txn::Transaction& transaction, const catalog::Subscriptio
   if (start) {
     ByteWriter(value).varint(*start);
   }
-  replace_progress_row(transaction, subscription.progress, table, value);
+  replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kPosition, table),
+                       value);
 }
 
-// Release 0.4.0 reads only the first field, finds nothing to copy, and forgets the table.
-void write_departure(txn::Transaction& transaction, const catalog::Subscription& subscription,
-                     catalog::Oid table, Departure departure) {
-  std::string value;
-  ByteWriter(value).varint(kAwaitsCopy).varint(departure.start).varint(departure.noticed_at);
-  replace_progress_row(transaction, subscription.progress, table, value);
+void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                   const TableHistory& history) {
+  const auto replace = [&](catalog::Oid table, std::initializer_list<Lsn> fields) {
+    std::string value;
+    for (const Lsn field : fields) {
+      ByteWriter(value).varint(field);
+    }
+    replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kHistory, table),
+                         value);
+  };
+  for (const auto& [table, left] :
+       read_history(transaction.newest_view(), subscription).departures) {
+    if (!history.departures.contains(table)) {
+      replace(table, {});
+    }
+  }
+  for (const auto& [table, left] : history.departures) {
+    replace(table, {left.start, left.noticed_at});
+  }
+  replace(catalog::kNoOid, {history.known_from});
 }
 
 }  // namespace baton::stream

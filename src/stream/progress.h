@@ -6,6 +6,7 @@
 // further on has given changes to someone else, or to commits that this cluster has lost.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,17 +17,27 @@
 namespace baton::stream {
 
 struct Progress {
+  // No publisher is on it, so release 0.4.0 stays stopped too.
+  static constexpr std::uint64_t kPartedTimeline = UINT64_MAX;
+
   bool operator==(const Progress&) const = default;
+  // Whether the publisher was once found to lack what the subscriber has.
+  bool has_parted() const { return timeline == kPartedTimeline; }
+  // For when a stream might no longer give what has been applied.
+  void forget_how_to_resend() {
+    resend_from = {};
+    listed = std::max({listed, applied, passed});
+  }
 
   Lsn applied{};                  // The end of the last transaction.
   std::int64_t applied_time = 0;  // When the publisher committed that, as a timestamptz.
   Lsn passed{};        // Nothing before this is needed again. Zero to take the slot as it is found.
-  Lsn listed{};        // When the publications' tables were last asked for.
+  Lsn listed{};        // When the publications were last named, or their tables asked for.
   std::string system;  // These two name the history that the positions are of.
   std::uint64_t timeline = 0;
-  // Release 0.4.0 reads past these two, and leaves them out when it writes.
-  bool has_parted = false;  // The publisher was once found to lack what the subscriber has.
-  Lsn resend_from{};  // A stream from here would begin with the last transaction. Zero if unknown.
+  // A stream from here would begin with the last transaction. Zero if that is not known, as before
+  // cluster version 5.
+  Lsn resend_from{};
 };
 
 // For each table, the position from which its changes are applied. Its copy has those before.
@@ -39,18 +50,26 @@ struct Departure {
   Lsn start{};
   Lsn noticed_at{};  // None of its changes is later.
 };
-using Departures = std::map<catalog::Oid, Departure>;
+
+// What became of a subscription's tables at positions that its stream may not have reached.
+struct TableHistory {
+  std::map<catalog::Oid, Departure> departures;
+  Lsn known_from{};  // Tables may have left before this without a Departure.
+};
+
+// Whether the cluster's version allows more than a Progress and TableStarts.
+bool can_store_history(txn::Transaction& transaction);
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription);
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription);
-Departures read_departures(const txn::View& view, const catalog::Subscription& subscription);
+TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription);
 
 // The caller holds a lock on the subscription's OID. No start takes the table out.
 void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
                     const Progress& progress);
 void write_table_start(txn::Transaction& transaction, const catalog::Subscription& subscription,
                        catalog::Oid table, std::optional<Lsn> start);
-void write_departure(txn::Transaction& transaction, const catalog::Subscription& subscription,
-                     catalog::Oid table, Departure departure);
+void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                   const TableHistory& history);
 
 }  // namespace baton::stream

@@ -107,7 +107,7 @@ bool is_in_recovery(Publisher& publisher) {
 
 // Only a primary that lacks a commit has lost it.
 void require_no_lag(Publisher& publisher, const Progress& progress, Lsn newest) {
-  if (!is_in_recovery(publisher)) {
+  if (progress.has_parted() || !is_in_recovery(publisher)) {
     return;
   }
   const RemoteSystem system = identify_system(publisher);
@@ -166,7 +166,7 @@ LostCommits::LostCommits(const std::string& message) : SqlError(discontinuity(me
 
 StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
                               Progress& progress, TableStarts& starts) {
-  if (progress.has_parted && progress.passed != Lsn{}) {
+  if (progress.has_parted() && progress.passed != Lsn{}) {
     throw discontinuity("the publisher has lost changes that the subscriber has");
   }
   Lsn newest = progress.applied;
@@ -177,8 +177,9 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
   const Lsn confirmed = confirmed_position(publisher, subscription.slot);
   const RemoteSystem system = identify_system(publisher);
   const Lsn shared = system.id != progress.system ? Lsn{}
-                     : progress.has_parted        ? confirmed
-                                           : end_of_timeline(publisher, system, progress.timeline);
+                     : progress.has_parted()
+                         ? confirmed
+                         : end_of_timeline(publisher, system, progress.timeline);
   if (progress.passed == Lsn{}) {
     const Lsn kept = publisher.is_baton()
                          ? end_of_kept_log(publisher, confirmed, std::min(newest, shared))
@@ -188,7 +189,7 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
     }
     progress.applied = std::min(progress.applied, kept);
     progress.passed = confirmed;
-    progress.resend_from = {};
+    progress.forget_how_to_resend();
   } else if (system.id != progress.system) {
     throw discontinuity("the publisher is not the system that this subscription has followed");
   } else if (newest > shared) {
@@ -206,9 +207,8 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
     progress.passed = std::min(progress.passed, shared);
   }
   require_no_gap(subscription.slot, confirmed, progress.passed);
-  if (std::exchange(progress.has_parted, false) ||
-      (!progress.system.empty() &&
-       (system.id != progress.system || system.timeline != progress.timeline))) {
+  if (!progress.system.empty() &&
+      (system.id != progress.system || system.timeline != progress.timeline)) {
     progress.listed = std::min(progress.listed, shared);
   }
   progress.system = system.id;
@@ -216,7 +216,9 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
   // A cluster that has been recovered gives nothing without the position, and checks that itself.
   const bool was_recovered =
       publisher.is_baton() && shared - progress.applied > kHalfARecoverysJump;
-  return progress.resend_from != Lsn{} && confirmed < progress.applied && !was_recovered
+  // Without its position, the last transaction is reached from the slot's.
+  const bool can_resend = progress.resend_from != Lsn{} || progress.listed <= confirmed;
+  return can_resend && confirmed < progress.applied && !was_recovered
              ? StreamFrom::kBeforeLastApplied
              : StreamFrom::kAfterLastApplied;
 }

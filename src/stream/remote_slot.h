@@ -16,7 +16,7 @@ Lsn current_position(Publisher& publisher);
 Lsn position_of_held_slot(const Publisher& streaming, const std::string& slot);
 
 // 55000. The publisher has lost commits that the subscriber has, and uses their positions again.
-// The evidence may not last, so whoever catches this stores Progress::has_parted.
+// The evidence may not last, so whoever catches this stores Progress::kPartedTimeline.
 struct LostCommits : SqlError {
   explicit LostCommits(const std::string& message);
 };

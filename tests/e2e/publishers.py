@@ -1,5 +1,6 @@
 """Servers that a test can subscribe to, and stop and start: PostgreSQL, or a Baton cluster."""
 
+import contextlib
 import os
 import shutil
 import tempfile
@@ -45,6 +46,18 @@ class Postgres:
     def stop(self):
         if (self.folder / "data/postmaster.pid").exists():
             self.run("pg_ctl", "stop", "-m", "immediate")
+
+    @contextlib.contextmanager
+    def going_back(self):
+        """Afterwards its disk is put back as it was before."""
+        self.run("pg_ctl", "stop")
+        run(["cp", "--archive", self.folder / "data", self.folder / "earlier"])
+        self.start()
+        yield
+        self.stop()
+        shutil.rmtree(self.folder / "data")
+        (self.folder / "earlier").rename(self.folder / "data")
+        self.start()
 
     def connect(self):
         return psycopg.connect(self.conninfo, autocommit=True, prepare_threshold=None)

@@ -107,7 +107,7 @@ std::optional<Lsn> Applier::start_of(const catalog::Table& table) const {
     return own->second;
   }
   std::optional<Lsn> start;
-  if (const auto left = departures_.find(table.oid); left != departures_.end()) {
+  if (const auto left = history_.departures.find(table.oid); left != history_.departures.end()) {
     start = left->second.start;
   }
   for (const auto& relatives :
@@ -143,6 +143,15 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
                    "table \"{}.{}\" is published, but is not yet part of the subscription",
                    relation.remote.schema, relation.remote.name)
         .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+  }
+  if (!relation.start && commit_ < history_.known_from) [[unlikely]] {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "table \"{}.{}\" may have left the subscription before this change came",
+                   relation.remote.schema, relation.remote.name)
+        .with_hint(
+            "To apply its changes, publish it again and refresh with copy_data = false. To leave "
+            "them "
+            "out, name the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
   }
   return relation.start && commit_ >= *relation.start;
 }

@@ -14,13 +14,13 @@ namespace baton::sql::subscriptions {
 class Applier {
  public:
   Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
-          stream::Departures departures = {}, Lsn held_at = {},
+          stream::TableHistory history = {}, Lsn held_at = {},
           stream::TimelineWatch* timeline = nullptr)
       : session_(session),
         saved_(saved),
         progress_(saved),
         starts_(std::move(starts)),
-        departures_(std::move(departures)),
+        history_(std::move(history)),
         held_at_(held_at),
         timeline_(timeline) {}
 
@@ -78,7 +78,7 @@ class Applier {
   stream::Progress saved_;
   stream::Progress progress_;
   const stream::TableStarts starts_;
-  const stream::Departures departures_;
+  const stream::TableHistory history_;
   const Lsn held_at_;
   stream::TimelineWatch* const timeline_;
   Lsn reached_{};      // By this stream, between transactions.

@@ -6,6 +6,7 @@
 #include "catalog/shape_rows.h"
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/receiver.h"
+#include "sql/session/subscriptions/table_history.h"
 #include "stream/remote_slot.h"
 #include "stream/resent.h"
 
@@ -68,13 +69,14 @@ class FollowingAttempt {
     }
     apply(publisher, timeline);
   } catch (const stream::LostCommits&) {
-    session_.change_progress([](stream::Progress& progress) { progress.has_parted = true; });
+    session_.change_progress(
+        [](stream::Progress& progress) { progress.timeline = stream::Progress::kPartedTimeline; });
     throw;
   }
 
   void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline) {
     session_.describe("applying changes");
-    Applier applier(session_, progress_, starts_, departures_,
+    Applier applier(session_, progress_, starts_, history_,
                     env_.engine.subscribers->status_of(subscription_.oid).held_at, &timeline);
     for (const auto& [oid, relation] : relations_) {
       applier.take(relation);
@@ -96,7 +98,7 @@ class FollowingAttempt {
       const txn::View view = env_.transaction.newest_view();
       progress_ = stream::read_progress(view, subscription_);
       starts_ = stream::read_table_starts(view, subscription_);
-      departures_ = stream::read_departures(view, subscription_);
+      history_ = find_history(env_, subscription_);
       env_.transaction.depend_on(view.position());
     });
     const stream::Progress stored = progress_;
@@ -161,7 +163,7 @@ class FollowingAttempt {
   const catalog::Subscription& subscription_ = session_.subscription();
   stream::Progress progress_;
   stream::TableStarts starts_;
-  stream::Departures departures_;
+  stream::TableHistory history_;
   bool tries_later_host_ = false;
   bool is_streaming_ = false;
   stream::DescribedRelations relations_;

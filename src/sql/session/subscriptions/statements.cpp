@@ -8,6 +8,7 @@
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/subscriber_session.h"
+#include "sql/session/subscriptions/table_history.h"
 #include "stream/remote_slot.h"
 #include "stream/remote_tables.h"
 
@@ -93,27 +94,28 @@ class SubscriptionEditor {
   }
 
   void record(Listing listing, stream::Progress progress, bool copies) {
-    for (const auto& [table, left] :
-         stream::read_departures(env_.transaction.newest_view(), subscription_)) {
-      if (left.noticed_at <= progress.passed || left.noticed_at > progress.listed) {
-        // All of its changes have come, or were of another history.
-        stream::write_table_start(env_.transaction, subscription_, table, {});
-      } else if (!copies && listing.tables.contains(table)) {
-        stream::write_table_start(env_.transaction, subscription_, table, left.start);
-      }
-    }
+    stream::TableHistory history = find_history(env_, subscription_);
+    history.known_from = std::min(history.known_from, progress.listed);
+    // All of its changes have come, or were of another history.
+    std::erase_if(history.departures, [&](const auto& left) {
+      return left.second.noticed_at <= progress.passed || left.second.noticed_at > progress.listed;
+    });
     for (const auto& [table, start] :
          stream::read_table_starts(env_.transaction.newest_view(), subscription_)) {
       if (listing.tables.erase(table) == 0) {
-        stream::write_departure(
-            env_.transaction, subscription_, table,
-            {start == stream::kAwaitsCopy ? listing.position : start, listing.position});
+        stream::write_table_start(env_.transaction, subscription_, table, {});
+        history.departures[table] = {start == stream::kAwaitsCopy ? listing.position : start,
+                                     listing.position};
       }
     }
     for (const Oid table : listing.tables) {
+      const auto left = history.departures.find(table);
       stream::write_table_start(env_.transaction, subscription_, table,
-                                copies ? stream::kAwaitsCopy : stream::kWithoutCopy);
+                                copies                             ? stream::kAwaitsCopy
+                                : left != history.departures.end() ? left->second.start
+                                                                   : stream::kWithoutCopy);
     }
+    keep_history(env_, subscription_, history);
     progress.listed = listing.position;
     stream::write_progress(env_.transaction, subscription_, progress);
   }
@@ -204,11 +206,14 @@ class SubscriptionEditor {
       stream::Progress trusting = progress();
       trusting.passed = {};
       stream::write_progress(env_.transaction, subscription_, trusting);
+      stream::TableHistory history = find_history(env_, subscription_);
+      history.known_from = {};
+      keep_history(env_, subscription_, history);
     }
     if (subscription_.publications != before.publications ||
         subscription_.any_origin != before.any_origin) {
       stream::Progress changed = progress();
-      changed.resend_from = {};
+      changed.forget_how_to_resend();
       stream::write_progress(env_.transaction, subscription_, changed);
     }
     if (wishes.refresh) {

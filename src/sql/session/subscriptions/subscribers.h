@@ -12,6 +12,7 @@
 
 #include "catalog/shape.h"
 #include "runtime/sync.h"
+#include "stream/progress.h"
 
 namespace baton::sql {
 class Engine;
@@ -33,6 +34,7 @@ struct Status {
   std::optional<SqlError> error;  // Until it has got past what failed.
   Lsn failed_commit{};            // Zero if no transaction was to blame.
   Lsn refused_after{};  // Where the publisher last ended a stream for a missing publication.
+  std::optional<stream::TableHistory> history;  // While it cannot be stored.
   std::int64_t failed_at = 0;
   int failures_in_a_row = 0;
   std::size_t hosts_passed_over = 0;  // One that takes connections may still be unable to serve.
