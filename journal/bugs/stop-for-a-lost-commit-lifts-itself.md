@@ -10,7 +10,7 @@ commits.
 **Fix.** It is stored. That is not enough if the log grows before the first try, but such a publisher's slot is behind the
 subscriber. So whenever it is, the stream starts one transaction early, and must give the last applied transaction again, at the
 same position and time. A late confirmation from the last connection looks the same, and did arise under repeated restarts, so the
-slot is looked at once more first. Still open: a lost first copy with no transaction after it.
+slot is looked at once more first. A first copy needed [more](lost-first-copy-goes-unnoticed.md).
 
 **Test.** `test_a_publisher_whose_disk_was_put_back_stays_refused` in `tests/e2e/test_following.py`.
 

@@ -87,7 +87,7 @@ TableHistory read_history(const txn::View& view, const catalog::Subscription& su
   return {read_table_rows<Departure>(
               view, subscription.progress, RowKind::kHistory,
               [](ByteReader in) { return Departure{in.varint<Lsn>(), in.varint<Lsn>()}; }),
-          own.varint<Lsn>()};
+          own.varint<Lsn>(), own.varint<Lsn>()};
 }
 
 void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
@@ -131,7 +131,7 @@ void write_history(txn::Transaction& transaction, const catalog::Subscription& s
   for (const auto& [table, left] : history.departures) {
     replace(table, {left.start, left.noticed_at});
   }
-  replace(catalog::kNoOid, {history.known_from});
+  replace(catalog::kNoOid, {history.known_from, history.witness});
 }
 
 }  // namespace baton::stream

@@ -55,6 +55,7 @@ struct Departure {
 struct TableHistory {
   std::map<catalog::Oid, Departure> departures;
   Lsn known_from{};  // Tables may have left before this without a Departure.
+  Lsn witness{};     // Of the newest copy (witness.h), if it has one.
 };
 
 // Whether the cluster's version allows more than a Progress and TableStarts.

@@ -55,19 +55,6 @@ SqlError discontinuity(const std::string& message) {
           "the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
 }
 
-Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
-  const std::vector<Publisher::Row> rows = publisher.query(
-      "SELECT confirmed_flush_lsn FROM pg_replication_slots "
-      "WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = " +
-          in_quotes(slot, "'"),
-      1);
-  if (rows.empty()) {
-    throw SqlError(sqlstate::kUndefinedObject,
-                   "replication slot \"{}\" does not exist on the publisher", slot);
-  }
-  return parse_position(rows[0][0]);
-}
-
 void require_position(Publisher& baton, Lsn position) {
   baton.query(fmt::format("SELECT baton_require_position('{}')", format_position(position)));
 }
@@ -101,10 +88,6 @@ Lsn end_of_kept_log(Publisher& baton, Lsn confirmed, Lsn end) {
   return kept;
 }
 
-bool is_in_recovery(Publisher& publisher) {
-  return publisher.query_row("SELECT pg_is_in_recovery()", 1)[0] == "t";
-}
-
 // Only a primary that lacks a commit has lost it.
 void require_no_lag(Publisher& publisher, const Progress& progress, Lsn newest) {
   if (progress.has_parted() || !is_in_recovery(publisher)) {
@@ -114,12 +97,40 @@ void require_no_lag(Publisher& publisher, const Progress& progress, Lsn newest) 
   if (system.id == progress.system &&
       std::pair(system.timeline, system.position) <
           std::pair(progress.timeline, std::max(newest, progress.passed))) {
-    throw SqlError(sqlstate::kCannotConnectNow,
-                   "the publisher is a replica, and has not yet caught up with the subscriber");
+    throw replica_is_behind();
   }
 }
 
 }  // namespace
+
+Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
+  const std::vector<Publisher::Row> rows = publisher.query(
+      "SELECT confirmed_flush_lsn FROM pg_replication_slots "
+      "WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = " +
+          in_quotes(slot, "'"),
+      1);
+  if (rows.empty()) {
+    throw SqlError(sqlstate::kUndefinedObject,
+                   "replication slot \"{}\" does not exist on the publisher", slot);
+  }
+  return parse_position(rows[0][0]);
+}
+
+bool is_in_recovery(Publisher& publisher) {
+  return publisher.query_row("SELECT pg_is_in_recovery()", 1)[0] == "t";
+}
+
+SqlError replica_is_behind() {
+  return {sqlstate::kCannotConnectNow,
+          "the publisher is a replica, and has not yet caught up with the subscriber"};
+}
+
+std::string publication_names(const catalog::Subscription& subscription) {
+  const std::string names =
+      absl::StrJoin(subscription.publications, ",",
+                    [](std::string* out, const std::string& name) { *out += in_quotes(name); });
+  return in_quotes(names, "'");
+}
 
 Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& subscription) {
   const RemoteSystem system = identify_system(publisher);
@@ -239,16 +250,13 @@ void start_stream(Publisher& publisher, const catalog::Subscription& subscriptio
                   const Progress& progress, StreamFrom from) {
   const Lsn applied =
       from == StreamFrom::kBeforeLastApplied ? progress.resend_from : progress.applied;
-  const std::string names =
-      absl::StrJoin(subscription.publications, ",",
-                    [](std::string* out, const std::string& name) { *out += in_quotes(name); });
   // Release 0.4.0 calls itself version 15.
   const bool knows_subscribers = publisher.is_baton() && publisher.major_version() > 15;
   const bool is_old_replica =
       publisher.is_baton() && !knows_subscribers && is_in_recovery(publisher);
   publisher.query(fmt::format(
       "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{}{})",
-      in_quotes(subscription.slot), format_position(applied), in_quotes(names, "'"),
+      in_quotes(subscription.slot), format_position(applied), publication_names(subscription),
       subscription.binary ? ", binary 'true'" : "",
       subscription.any_origin ? "" : ", origin 'none'",
       knows_subscribers ? fmt::format(", baton_rewrites 'true', baton_passed '{}'",

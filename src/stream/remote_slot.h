@@ -11,7 +11,13 @@ Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& s
 // Waits a few seconds for its consumer to leave. False if there was no such slot.
 bool drop_remote_slot(Publisher& publisher, const std::string& slot);
 
+bool is_in_recovery(Publisher& publisher);
+SqlError replica_is_behind();
+// The value of pgoutput's option, in quotes.
+std::string publication_names(const catalog::Subscription& subscription);
+
 Lsn current_position(Publisher& publisher);
+Lsn confirmed_position(Publisher& publisher, const std::string& slot);
 // Where the slot of a stream that has started is. It asks the same server over a second connection.
 Lsn position_of_held_slot(const Publisher& streaming, const std::string& slot);
 

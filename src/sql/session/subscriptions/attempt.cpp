@@ -9,6 +9,7 @@
 #include "sql/session/subscriptions/table_history.h"
 #include "stream/remote_slot.h"
 #include "stream/resent.h"
+#include "stream/witness.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -58,6 +59,7 @@ class FollowingAttempt {
     stream::Publisher publisher(route);
     stream::TimelineWatch timeline(publisher);
     check_slot(publisher);
+    check_copies(publisher);
     counter_ = "sync_error_count";
     copy_new_tables(session_, publisher, starts_, timeline);
     counter_ = "apply_error_count";
@@ -110,6 +112,11 @@ class FollowingAttempt {
     }
     session_.commit([&] {
       stream::write_progress(env_.transaction, subscription_, progress_);
+      // The operator has vouched for the copies, or else the timeline's history has.
+      if (stored.passed == Lsn{} || stored.timeline != progress_.timeline) {
+        history_.witness = {};
+        keep_history(env_, subscription_, history_);
+      }
       for (const auto& [table, start] : starts_) {
         if (start != stored_starts.at(table)) {
           stream::write_table_start(env_.transaction, subscription_, table, start);
@@ -117,6 +124,23 @@ class FollowingAttempt {
       }
     });
     return from;
+  }
+
+  // This may read a long backlog, so it is done once for each start of the publisher.
+  void check_copies(stream::Publisher& publisher) {
+    Lsn copied{};
+    for (const auto& [table, start] : starts_) {
+      copied = std::max(copied, start);
+    }
+    if (history_.witness < copied ||
+        stream::confirmed_position(publisher, subscription_.slot) >= copied) {
+      return;
+    }
+    const std::string started = publisher.query_row("SELECT pg_postmaster_start_time()", 1)[0];
+    if (started != env_.engine.subscribers->status_of(subscription_.oid).witnessed_start &&
+        stream::find_witness(publisher, subscription_, copied, history_.witness)) {
+      session_.update_status([&](Status& status) { status.witnessed_start = started; });
+    }
   }
 
   // The log gets each error once, and without its detail or inner context, which may show a row.

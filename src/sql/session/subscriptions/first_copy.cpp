@@ -8,8 +8,9 @@
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
+#include "sql/session/subscriptions/table_history.h"
 #include "sql/session/subscriptions/target_table.h"
-#include "stream/remote_slot.h"
+#include "stream/witness.h"
 #include "txn/scan.h"
 
 namespace baton::sql::subscriptions {
@@ -130,9 +131,19 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
   }
 }
 
+void keep_witness(SubscriberSession& session, stream::Publisher& publisher) {
+  const Lsn witness = stream::leave_witness(publisher, session.subscription());
+  session.commit([&] {
+    stream::TableHistory history = find_history(session.env(), session.subscription());
+    history.witness = witness;
+    keep_history(session.env(), session.subscription(), history);
+  });
+}
+
 std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publisher publisher,
                                         const stream::SnapshotSlot& slot,
                                         std::map<Oid, TableCopy>& tables) {
+  keep_witness(session, publisher);
   const catalog::CatalogPtr catalog = session.env().catalogs.newest_catalog();
   std::vector<ReadingJob> jobs;
   for (auto& [oid, remote] : match_tables(publisher, session.subscription(), *catalog,
@@ -195,11 +206,14 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
     throw;
   }
   session.commit([&] {
+    stream::TableHistory history = find_history(session.env(), session.subscription());
     for (const auto& [oid, table] : tables) {
       if (table.oid == catalog::kNoOid) {  // It has been dropped, or is no longer published.
         stream::write_table_start(session.env().transaction, session.subscription(), oid, {});
+        history.departures.erase(oid);
       }
     }
+    keep_history(session.env(), session.subscription(), history);
   });
   stream::drop_remote_slot(publisher, slot.name);
   for (const auto& [oid, table] : tables) {

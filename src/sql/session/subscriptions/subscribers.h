@@ -35,6 +35,7 @@ struct Status {
   Lsn failed_commit{};            // Zero if no transaction was to blame.
   Lsn refused_after{};  // Where the publisher last ended a stream for a missing publication.
   std::optional<stream::TableHistory> history;  // While it cannot be stored.
+  std::string witnessed_start;  // Of the publisher that was last found to have the copies.
   std::int64_t failed_at = 0;
   int failures_in_a_row = 0;
   std::size_t hosts_passed_over = 0;  // One that takes connections may still be unable to serve.

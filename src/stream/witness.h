@@ -1,0 +1,18 @@
+// Shows that a publisher still has the history that a table was copied from. One whose disk has
+// been put back uses the same positions again, so they show nothing. The witness is a logical
+// message that the subscriber leaves in the publisher's log, just after the copy's snapshot.
+#pragma once
+
+#include "stream/remote_slot.h"
+
+namespace baton::stream {
+
+// Returns its position, or zero if the publisher takes no message, as a replica does not.
+Lsn leave_witness(Publisher& publisher, const catalog::Subscription& subscription);
+
+// For a slot that is free, and was before `copied`. Throws LostCommits if the witness is gone.
+// Returns false if the slot cannot be read that far, which its stream will then explain.
+bool find_witness(Publisher& publisher, const catalog::Subscription& subscription, Lsn copied,
+                  Lsn witness);
+
+}  // namespace baton::stream
