@@ -6,6 +6,7 @@
 //   delete     kind, shape ID, old row
 //   truncate   kind, options, shape IDs
 //   rewrite    kind, shape ID
+//   column     kind, shape ID, the name that a column has just got
 //   naming     kind, a publication's name, its OID, whether it is dropped, the log's end as clients
 //              number it, whether the transaction wrote before its first naming
 //   write      kind
@@ -37,12 +38,13 @@ enum CellTag : std::uint8_t {
   kBytesCell,      // Plus the number of bytes.
 };
 
-// From this version on, the log may have the next three kinds, and enums inside composite values.
+// From this version on, the log may have the next four kinds, and enums inside composite values.
 inline constexpr ClusterVersion kVersionOfDdlChanges{5};
 // These stand in the place of a ChangeKind.
 inline constexpr std::uint8_t kRewriteChange = 17;  // ALTER TABLE has changed values.
 inline constexpr std::uint8_t kNamingChange = 18;   // A publication is made, altered or dropped.
 inline constexpr char kWriteMark = 19;  // After a naming, the transaction writes to some table.
+inline constexpr std::uint8_t kColumnChange = 20;  // A column is added or renamed.
 
 enum TruncateOption : std::uint8_t { kTruncateCascade = 1, kTruncateRestartIdentity = 2 };
 

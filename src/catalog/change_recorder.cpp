@@ -23,6 +23,17 @@ SqlError lacks_identity(const Table& table, ChangeKind kind) {
       .with_hint("Give the table a primary key, or set REPLICA IDENTITY with ALTER TABLE.");
 }
 
+void record_alteration(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
+                       std::uint8_t kind, std::string_view rest) {
+  if (!table.listings.empty() && can_record_ddl(transaction)) {
+    const txn::ChangeShapePtr shape = StreamShape::describe(catalog, table);
+    std::string change;
+    ByteWriter(change).fixed(kind).fixed(shape->id).bytes(rest);
+    transaction.name_shape(shape);
+    transaction.log_message(change);
+  }
+}
+
 }  // namespace
 
 ChangeRecorder::ChangeRecorder(const Catalog& catalog, const Table& table)
@@ -217,13 +228,12 @@ bool can_record_ddl(txn::Transaction& transaction) {
 }
 
 void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const Table& table) {
-  if (can_record_ddl(transaction)) {
-    const txn::ChangeShapePtr shape = StreamShape::describe(catalog, table);
-    std::string change;
-    ByteWriter(change).fixed(kRewriteChange).fixed(shape->id);
-    transaction.name_shape(shape);
-    transaction.log_message(change);
-  }
+  record_alteration(transaction, catalog, table, kRewriteChange, "");
+}
+
+void record_column_name(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
+                        std::string_view name) {
+  record_alteration(transaction, catalog, table, kColumnChange, name);
 }
 
 void record_naming(Session& session, const Publication& publication, Naming naming) {

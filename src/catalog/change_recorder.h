@@ -58,8 +58,10 @@ void record_truncation(txn::Transaction& transaction, const Catalog& catalog,
 Lsn end_of_log(txn::Transaction& transaction);
 
 bool can_record_ddl(txn::Transaction& transaction);
-// These two do nothing unless it can.
+// These do nothing unless it can.
 void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const Table& table);
+void record_column_name(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
+                        std::string_view name);
 enum class Naming : bool { kTaken, kDropped };
 void record_naming(Session& session, const Publication& publication, Naming naming);
 

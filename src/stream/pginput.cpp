@@ -149,6 +149,9 @@ Message decode_message(std::string_view bytes) {
     case 'W':
       message = Rewrite{in.number<catalog::Oid>()};
       break;
+    case 'N':
+      message = ColumnName{in.number<catalog::Oid>(), in.name()};
+      break;
     case 'M':
     case 'O':
     case 'Y':

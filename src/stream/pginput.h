@@ -74,8 +74,15 @@ struct Rewrite {
   catalog::Oid relation = catalog::kNoOid;
 };
 
+// Baton's own: a column has been added under this name, or has been given it.
+struct ColumnName {
+  catalog::Oid relation = catalog::kNoOid;
+  std::string name;
+};
+
 // The first stands for what a subscriber has no use for: a type, an origin or a logical message.
-using Message = std::variant<std::monostate, Begin, End, Relation, RowChange, Truncation, Rewrite>;
+using Message =
+    std::variant<std::monostate, Begin, End, Relation, RowChange, Truncation, Rewrite, ColumnName>;
 
 Frame decode_frame(std::string_view bytes);
 Message decode_message(std::string_view bytes);

@@ -143,6 +143,9 @@ void Pgoutput::change(const Commit& commit, Lsn position, std::string_view chang
   if (kind == catalog::kRewriteChange) [[unlikely]] {
     return send_rewrite(commit, in);
   }
+  if (kind == catalog::kColumnChange) [[unlikely]] {
+    return send_column_name(commit, in);
+  }
   if (kind == catalog::kTruncateChange) [[unlikely]] {
     return send_truncate(commit, in);
   }
@@ -179,14 +182,20 @@ bool Pgoutput::end(const Commit& commit) {
   return sink_.wants_more();
 }
 
-// Null if the consumer does not want the change. Otherwise it is now ready for it.
-const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t shape_id,
-                                             ChangeKind kind) {
-  const StreamShape& shape = reader_.shape(shape_id);
+Pgoutput::Relation& Pgoutput::relation_of(const Commit& commit, std::uint64_t shape_id,
+                                          const StreamShape& shape) {
   Relation& relation = relations_[shape.oid];
   if (relation.shape_id != shape_id) [[unlikely]] {
     relation = plan(commit, shape_id, shape);
   }
+  return relation;
+}
+
+// Null if the consumer does not want the change. Otherwise it is now ready for it.
+const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t shape_id,
+                                             ChangeKind kind) {
+  const StreamShape& shape = reader_.shape(shape_id);
+  Relation& relation = relation_of(commit, shape_id, shape);
   if ((relation.kinds & kind) == 0) {
     publications_.require_not_missed(shape, kind, commit);
     return nullptr;
@@ -342,6 +351,19 @@ void Pgoutput::send_rewrite(const Commit& commit, ByteReader& in) {
   if (const Relation* relation =
           announce(commit, in.fixed<std::uint64_t>(), catalog::kUpdateChange)) {
     put_integer(relation->oid, start(commit, 'W'));
+    sink_.end_message();
+  }
+}
+
+// It changes no row, so a newer publication has missed nothing by it.
+void Pgoutput::send_column_name(const Commit& commit, ByteReader& in) {
+  const auto shape_id = in.fixed<std::uint64_t>();
+  if (options_.rewrites && (relation_of(commit, shape_id, reader_.shape(shape_id)).kinds &
+                            catalog::kUpdateChange) != 0) {
+    const catalog::Oid table = announce(commit, shape_id, catalog::kUpdateChange)->oid;
+    std::string& out = start(commit, 'N');
+    put_integer(table, out);
+    put_string(in.rest(), out);
     sink_.end_message();
   }
 }

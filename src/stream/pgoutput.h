@@ -35,7 +35,7 @@ struct OutputOptions {
   bool binary = false;
   bool messages = false;
   bool only_local = false;  // Leaves out what subscriptions have applied.
-  bool rewrites = false;    // The consumer knows input::Rewrite.
+  bool rewrites = false;    // The consumer knows input::Rewrite and input::ColumnName.
   std::optional<Lsn>
       passed;  // The consumer lacks all later commits, so the slot may be no further.
 };
@@ -91,6 +91,8 @@ class Pgoutput final : public ChangeSink {
   };
   enum class Row : bool { kNew, kOld };
 
+  Relation& relation_of(const Commit& commit, std::uint64_t shape_id,
+                        const catalog::StreamShape& shape);
   const Relation* announce(const Commit& commit, std::uint64_t shape_id, catalog::ChangeKind kind);
   Relation plan(const Commit& commit, std::uint64_t shape_id, const catalog::StreamShape& shape);
   static void go_via_root(const catalog::StreamShape& shape, Relation& relation);
@@ -100,6 +102,7 @@ class Pgoutput final : public ChangeSink {
   void send_message(const Commit& commit, ByteReader& in);
   void send_truncate(const Commit& commit, ByteReader& in);
   void send_rewrite(const Commit& commit, ByteReader& in);
+  void send_column_name(const Commit& commit, ByteReader& in);
   types::Host* read_inner_labels(types::TypeId type, types::Value value, ByteReader& in);
   void write_row(const Relation& relation, Row row, ByteReader& in, std::string& out);
   std::string& start(const Commit& commit, char type);

@@ -1,5 +1,7 @@
 #include "stream/progress.h"
 
+#include <xxhash.h>
+
 #include "base/bytes.h"
 #include "catalog/keys.h"
 #include "txn/scan.h"
@@ -9,7 +11,7 @@ namespace baton::stream {
 namespace {
 
 // A row's key is its kind and a table. No table stands for the subscription itself.
-enum class RowKind : std::uint8_t { kPosition, kHistory };
+enum class RowKind : std::uint8_t { kPosition, kHistory, kSource };
 
 std::string progress_key(RowKind kind, std::uint64_t table = catalog::kNoOid) {
   std::string key;
@@ -51,7 +53,24 @@ std::map<catalog::Oid, Value> read_table_rows(const txn::View& view, TreeId tree
   return rows;
 }
 
+// Never zero.
+std::uint32_t hash_of_column(std::string_view name) {
+  return static_cast<std::uint32_t>(XXH3_64bits(name.data(), name.size())) | 1U;
+}
+
 }  // namespace
+
+void TableSource::feed(const catalog::Table& table, std::string_view column) {
+  names.resize(std::max(names.size(), table.columns.size()));
+  if (const auto position = table.find_column(column)) {
+    names[*position] = hash_of_column(column);
+  }
+}
+
+bool TableSource::has_fed(const catalog::Table& table, std::string_view column) const {
+  const auto position = table.find_column(column);
+  return position && *position < names.size() && names[*position] == hash_of_column(column);
+}
 
 bool can_store_history(txn::Transaction& transaction) {
   constexpr ClusterVersion kVersionOfHistory{5};
@@ -76,6 +95,17 @@ Progress read_progress(const txn::View& view, const catalog::Subscription& subsc
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription) {
   return read_table_rows<Lsn>(view, subscription.progress, RowKind::kPosition,
                               [](ByteReader in) { return in.varint<Lsn>(); });
+}
+
+TableSources read_sources(const txn::View& view, const catalog::Subscription& subscription) {
+  return read_table_rows<TableSource>(
+      view, subscription.progress, RowKind::kSource, [](ByteReader in) {
+        TableSource source{in.varint<catalog::Oid>(), in.varint<Lsn>()};
+        while (!in.done()) {
+          source.names.push_back(in.fixed<std::uint32_t>());
+        }
+        return source;
+      });
 }
 
 TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription) {
@@ -109,6 +139,20 @@ void write_table_start(txn::Transaction& transaction, const catalog::Subscriptio
     ByteWriter(value).varint(*start);
   }
   replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kPosition, table),
+                       value);
+}
+
+void write_source(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                  catalog::Oid table, const std::optional<TableSource>& source) {
+  std::string value;
+  if (source && can_store_history(transaction)) {
+    ByteWriter out(value);
+    out.varint(source->remote).varint(source->since);
+    for (const std::uint32_t name : source->names) {
+      out.fixed(name);
+    }
+  }
+  replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kSource, table),
                        value);
 }
 

@@ -10,6 +10,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "catalog/subscription.h"
 #include "txn/transaction.h"
@@ -58,11 +59,28 @@ struct TableHistory {
   Lsn witness{};     // Of the newest copy (witness.h), if it has one.
 };
 
+// What a table's rows have come from. Changes name their tables and columns, and on the publisher a
+// name may pass to another.
+struct TableSource {
+  bool operator==(const TableSource&) const = default;
+
+  // Notes that the table's column of that name, if it has one, takes the publisher's values.
+  void feed(const catalog::Table& table, std::string_view column);
+  // Whether it has taken any, under the name that it has now.
+  bool has_fed(const catalog::Table& table, std::string_view column) const;
+
+  catalog::Oid remote = catalog::kNoOid;
+  Lsn since{};                       // Earlier changes may be of other tables and columns.
+  std::vector<std::uint32_t> names;  // By position, a hash of the name that it was last fed under.
+};
+using TableSources = std::map<catalog::Oid, TableSource>;
+
 // Whether the cluster's version allows more than a Progress and TableStarts.
 bool can_store_history(txn::Transaction& transaction);
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription);
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription);
+TableSources read_sources(const txn::View& view, const catalog::Subscription& subscription);
 TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription);
 
 // The caller holds a lock on the subscription's OID. No start takes the table out.
@@ -70,6 +88,9 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
                     const Progress& progress);
 void write_table_start(txn::Transaction& transaction, const catalog::Subscription& subscription,
                        catalog::Oid table, std::optional<Lsn> start);
+// Does nothing unless can_store_history(), which the next one requires.
+void write_source(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                  catalog::Oid table, const std::optional<TableSource>& source);
 void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,
                    const TableHistory& history);
 

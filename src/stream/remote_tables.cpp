@@ -99,6 +99,14 @@ std::vector<std::string> bounds_in_postgresql(Publisher& publisher, const Remote
 
 }  // namespace
 
+TableSource RemoteTable::as_source_of(const catalog::Table& table, Lsn since) const {
+  TableSource source{static_cast<catalog::Oid>(oid), since};
+  for (const std::string& column : columns) {
+    source.feed(table, column);
+  }
+  return source;
+}
+
 std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
                                             std::span<const std::string> publications) {
   const std::vector<Publisher::Row> known = publisher.query("SELECT pubname FROM pg_publication");

@@ -6,11 +6,15 @@
 #include <span>
 
 #include "base/error.h"
+#include "stream/progress.h"
 #include "stream/publisher.h"
 
 namespace baton::stream {
 
 struct RemoteTable {
+  // For a table that has its rows as they were at `since`.
+  TableSource as_source_of(const catalog::Table& table, Lsn since) const;
+
   std::uint64_t oid = 0;
   std::string schema;
   std::string name;

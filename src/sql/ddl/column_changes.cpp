@@ -265,6 +265,10 @@ void ColumnChanges::finish() {
   }
   const CatalogPtr newest = edit_.catalog();
   const Table& table = newest->table(original_.oid);
+  for (std::size_t position = original_.columns.size(); position < table.columns.size();
+       ++position) {
+    catalog::record_column_name(edit_.transaction(), *newest, table, table.columns[position].name);
+  }
   for (const catalog::Check& check : catalog::checks_of_domains(table, *newest)) {
     if (const ColumnPosition position = check.uses[0];
         values_.contains(position) || position >= original_.columns.size() ||
@@ -315,8 +319,6 @@ void ColumnChanges::change_rows() {
   edit_.save(table);
   if (changes_values && !table.is_temporary()) {
     session.note_write();
-  }
-  if (changes_values && !table.listings.empty()) {
     catalog::record_rewrite(edit_.transaction(), *edit_.catalog(), table);
   }
   revalidate_constraints(edit_, table, changed);

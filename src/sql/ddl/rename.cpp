@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "catalog/change_recorder.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
@@ -132,6 +133,7 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
   }
   table.columns[*position].name = to;
   save_new_column_names(edit, table, *before, renaming);
+  catalog::record_column_name(edit.transaction(), *edit.catalog(), table, to);
   for (const Oid oid : catalog::partitions_of(table)) {
     Table partition = edit.lock(oid).value();
     rename_column(edit, partition, from, to);

@@ -74,6 +74,7 @@ void Applier::take(const input::End& end) {
     run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
   }
   open_.reset();
+  sources_.end_transaction();
   if (end.position > progress_.applied) {
     progress_.applied = end.position;
     progress_.applied_time = end.time;
@@ -136,6 +137,7 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
         SubscriberSession::find_target(*catalog, relation.remote.schema, relation.remote.name);
     relation.table = {table.oid};
     relation.is_listed = starts_.contains(table.oid);
+    relation.is_admitted = false;
     relation.start = start_of(table);
   }
   if (!relation.is_listed && commit_ >= progress_.listed) [[unlikely]] {
@@ -153,7 +155,13 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
             "them "
             "out, name the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
   }
-  return relation.start && commit_ >= *relation.start;
+  const bool is_wanted = relation.start && commit_ >= *relation.start;
+  if (is_wanted && !relation.is_admitted) [[unlikely]] {
+    relation.is_admitted =
+        !relation.is_listed ||
+        sources_.admit(*catalog, catalog->table(relation.table.front()), relation.remote, commit_);
+  }
+  return is_wanted;
 }
 
 void Applier::take(const input::RowChange& change) {
@@ -244,6 +252,15 @@ void Applier::take(const input::Rewrite& rewrite) {
   }
 }
 
+void Applier::take(const input::ColumnName& column) {
+  const input::Relation& remote = relation_of(column.relation).remote;
+  const catalog::CatalogPtr newest = env_.catalogs.newest_catalog();
+  if (const catalog::Table* table = newest->find_relation(remote.schema, remote.name, {}).table;
+      table != nullptr && !is_skipping_) {
+    sources_.require_unfed(*table, remote, column.name, commit_);
+  }
+}
+
 void Applier::foresee(std::string_view message) try {
   const input::Message decoded = input::decode_message(message);
   const auto* change = std::get_if<input::RowChange>(&decoded);
@@ -261,8 +278,10 @@ void Applier::save() {
   if (timeline_ != nullptr) {
     timeline_->update(progress_);
   }
-  session_.commit(
-      [&] { stream::write_progress(env_.transaction, session_.subscription(), progress_); });
+  session_.commit([&] {
+    stream::write_progress(env_.transaction, session_.subscription(), progress_);
+    sources_.save(env_.transaction, session_.subscription());
+  });
   saved_ = progress_;
   has_own_trees_ = must_end_batch_ = false;
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "sql/session/subscriptions/leaf_fetch.h"
+#include "sql/session/subscriptions/source_watch.h"
 #include "sql/session/subscriptions/target_table.h"
 #include "stream/remote_slot.h"
 
@@ -14,13 +15,14 @@ namespace baton::sql::subscriptions {
 class Applier {
  public:
   Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
-          stream::TableHistory history = {}, Lsn held_at = {},
+          stream::TableHistory history = {}, stream::TableSources sources = {}, Lsn held_at = {},
           stream::TimelineWatch* timeline = nullptr)
       : session_(session),
         saved_(saved),
         progress_(saved),
         starts_(std::move(starts)),
         history_(std::move(history)),
+        sources_(std::move(sources)),
         held_at_(held_at),
         timeline_(timeline) {}
 
@@ -55,6 +57,7 @@ class Applier {
 
     std::vector<Oid> table;  // Has one, once it has been looked up in catalog_.
     bool is_listed = false;
+    bool is_admitted = false;
     bool ends_batch = false;
     std::optional<Lsn> start;
     std::unique_ptr<TargetTable> target;
@@ -66,6 +69,7 @@ class Applier {
   void take(const stream::input::RowChange& change);
   void take(const stream::input::Truncation& truncation);
   void take(const stream::input::Rewrite& rewrite);
+  void take(const stream::input::ColumnName& column);
 
   Relation& relation_of(Oid remote);
   std::optional<Lsn> start_of(const catalog::Table& table) const;
@@ -79,6 +83,7 @@ class Applier {
   stream::Progress progress_;
   const stream::TableStarts starts_;
   const stream::TableHistory history_;
+  SourceWatch sources_;
   const Lsn held_at_;
   stream::TimelineWatch* const timeline_;
   Lsn reached_{};      // By this stream, between transactions.

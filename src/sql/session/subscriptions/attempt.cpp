@@ -78,7 +78,7 @@ class FollowingAttempt {
 
   void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline) {
     session_.describe("applying changes");
-    Applier applier(session_, progress_, starts_, history_,
+    Applier applier(session_, progress_, starts_, history_, sources_,
                     env_.engine.subscribers->status_of(subscription_.oid).held_at, &timeline);
     for (const auto& [oid, relation] : relations_) {
       applier.take(relation);
@@ -100,6 +100,7 @@ class FollowingAttempt {
       const txn::View view = env_.transaction.newest_view();
       progress_ = stream::read_progress(view, subscription_);
       starts_ = stream::read_table_starts(view, subscription_);
+      sources_ = stream::read_sources(view, subscription_);
       history_ = find_history(env_, subscription_);
       env_.transaction.depend_on(view.position());
     });
@@ -188,6 +189,7 @@ class FollowingAttempt {
   stream::Progress progress_;
   stream::TableStarts starts_;
   stream::TableHistory history_;
+  stream::TableSources sources_;
   bool tries_later_host_ = false;
   bool is_streaming_ = false;
   stream::DescribedRelations relations_;

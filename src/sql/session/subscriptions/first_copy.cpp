@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
@@ -40,11 +41,8 @@ bool start_filling(SubscriberSession& session, Oid oid) {
   session.begin();
   const ddl::Context context = ddl_context(session.env());
   const std::optional<catalog::Table> table = ddl::Edit(context).lock(oid);
-  bool may_fill = table && can_be_split(session.env().catalogs.newest_catalog(), oid);
-  if (may_fill) {
-    const txn::View view = session.env().transaction.newest_view();
-    may_fill = txn::Scan(view, table->tree, {}, txn::Direction::kForward).next(1).empty();
-  }
+  const bool may_fill = table && can_be_split(session.env().catalogs.newest_catalog(), oid) &&
+                        !has_rows(session.env(), oid);
   session.commit([&] {
     if (may_fill) {
       change_filling(session, [&](std::vector<Oid>& filling) { filling.push_back(oid); });
@@ -56,6 +54,7 @@ bool start_filling(SubscriberSession& session, Oid oid) {
 struct TableCopy {
   Oid oid = catalog::kNoOid;
   stream::RemoteTable remote;
+  stream::TableSource source;
   bool is_filling = false;
   std::atomic<std::size_t> ranges_left = 0;
   std::atomic<bool> was_rewritten = false;
@@ -124,6 +123,8 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
     session.commit([&] {
       stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
                                 slot.position);
+      stream::write_source(session.env().transaction, session.subscription(), table.oid,
+                           table.source);
       if (table.is_filling) {
         change_filling(session, [&](std::vector<Oid>& filling) { std::erase(filling, table.oid); });
       }
@@ -155,6 +156,7 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     std::erase_if(table.remote.columns, [&](const std::string& name) {
       return own.columns[find_replicated_column(*catalog, own, name)].is_generated();
     });
+    table.source = table.remote.as_source_of(own, slot.position);
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
     table.is_filling = ranges.size() > 1 && start_filling(session, oid);
@@ -172,6 +174,16 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
 }
 
 }  // namespace
+
+bool has_rows(Environment& env, Oid table) {
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  const txn::View view = env.transaction.newest_view();
+  return std::ranges::any_of(
+      catalog::family_of(*newest, newest->table(table)), [&](const catalog::Table* member) {
+        return !member->partitioning &&
+               !txn::Scan(view, member->tree, {}, txn::Direction::kForward).next(1).empty();
+      });
+}
 
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
                      const stream::TableStarts& starts, stream::TimelineWatch& timeline) {

@@ -80,20 +80,51 @@ class SubscriptionEditor {
 
   struct Listing {
     Lsn position{};
-    std::set<Oid> tables;
+    std::map<Oid, stream::TableSource> tables;
   };
 
   Listing list_tables() {
     Listing listing{stream::current_position(connect())};
     for (const stream::RemoteTable& remote :
          stream::list_remote_tables(*publisher_, subscription_.publications)) {
-      listing.tables.insert(
-          SubscriberSession::find_target(*edit_.catalog(), remote.schema, remote.name).oid);
+      const catalog::CatalogPtr newest = edit_.catalog();
+      const catalog::Table& table =
+          SubscriberSession::find_target(*newest, remote.schema, remote.name);
+      listing.tables.emplace(table.oid, remote.as_source_of(table, listing.position));
     }
     return listing;
   }
 
+  // A table that has been replaced on the publisher is copied as a new one is.
+  void record_sources(const Listing& listing, bool copies) {
+    const stream::TableStarts starts =
+        stream::read_table_starts(env_.transaction.newest_view(), subscription_);
+    const stream::TableSources sources =
+        stream::read_sources(env_.transaction.newest_view(), subscription_);
+    for (const auto& [table, source] : sources) {
+      if (!listing.tables.contains(table)) {
+        stream::write_source(env_.transaction, subscription_, table, {});
+      }
+    }
+    for (const auto& [table, source] : listing.tables) {
+      const auto known = starts.contains(table) ? sources.find(table) : sources.end();
+      if (known != sources.end() && known->second.remote == source.remote) {
+        continue;
+      }
+      if (known != sources.end() && copies && starts.at(table) != stream::kAwaitsCopy) {
+        env_.transaction.lock_table(table, txn::TableLock::kWrite);
+        if (const catalog::CatalogPtr newest = edit_.catalog();
+            newest->find_table(table) != nullptr && has_rows(env_, table)) {
+          throw table_was_replaced(*newest, newest->table(table));
+        }
+        stream::write_table_start(env_.transaction, subscription_, table, stream::kAwaitsCopy);
+      }
+      stream::write_source(env_.transaction, subscription_, table, source);
+    }
+  }
+
   void record(Listing listing, stream::Progress progress, bool copies) {
+    record_sources(listing, copies);
     stream::TableHistory history = find_history(env_, subscription_);
     history.known_from = std::min(history.known_from, progress.listed);
     // All of its changes have come, or were of another history.
@@ -108,7 +139,7 @@ class SubscriptionEditor {
                                      listing.position};
       }
     }
-    for (const Oid table : listing.tables) {
+    for (const auto& [table, source] : listing.tables) {
       const auto left = history.departures.find(table);
       stream::write_table_start(env_.transaction, subscription_, table,
                                 copies                             ? stream::kAwaitsCopy
@@ -209,6 +240,11 @@ class SubscriptionEditor {
       stream::TableHistory history = find_history(env_, subscription_);
       history.known_from = {};
       keep_history(env_, subscription_, history);
+      // It may be on another server, where the same tables have other OIDs.
+      for (const auto& [table, source] :
+           stream::read_sources(env_.transaction.newest_view(), subscription_)) {
+        stream::write_source(env_.transaction, subscription_, table, {});
+      }
     }
     if (subscription_.publications != before.publications ||
         subscription_.any_origin != before.any_origin) {

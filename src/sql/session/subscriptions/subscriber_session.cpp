@@ -131,6 +131,15 @@ SqlError subscription_changed() {
   return SqlError(sqlstate::kAdminShutdown, "the subscription has been changed").fatal();
 }
 
+SqlError table_was_replaced(const catalog::Catalog& catalog, const catalog::Table& table) {
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                  "on the publisher, another table has taken the name \"{}.{}\"",
+                  catalog.schema_name(table.schema), table.name)
+      .with_hint(
+          "Empty it here, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION. To keep its rows, "
+          "refresh with copy_data = false.");
+}
+
 bool may_pass_by_itself(const SqlError& error) {
   if (error.is_raised) {
     return false;

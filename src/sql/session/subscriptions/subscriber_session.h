@@ -54,6 +54,8 @@ class SubscriberSession {
 };
 
 SqlError subscription_changed();
+// 55000. The publisher's table of that name is not the one that its rows came from.
+SqlError table_was_replaced(const catalog::Catalog& catalog, const catalog::Table& table);
 // A lost connection, a deadlock, a lack of room, a shutdown, or a slot that is still in use.
 bool may_pass_by_itself(const SqlError& error);
 

@@ -1,0 +1,63 @@
+#include "sql/session/subscriptions/source_watch.h"
+
+#include "sql/session/subscriptions/subscriber_session.h"
+
+namespace baton::sql::subscriptions {
+
+const stream::TableSource* SourceWatch::find(Oid table) const {
+  for (const stream::TableSources* sources : {&open_, &unsaved_, &saved_}) {
+    if (const auto found = sources->find(table); found != sources->end()) {
+      return &found->second;
+    }
+  }
+  return nullptr;
+}
+
+bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& table,
+                        const stream::input::Relation& remote, Lsn commit) {
+  const stream::TableSource* known = find(table.oid);
+  if (known != nullptr && commit < known->since) {
+    return false;
+  }
+  stream::TableSource source = known != nullptr ? *known : stream::TableSource{remote.oid};
+  if (source.remote != remote.oid) {
+    throw table_was_replaced(catalog, table);
+  }
+  for (const stream::input::Relation::Column& column : remote.columns) {
+    source.feed(table, column.name);
+  }
+  if (known == nullptr || source != *known) {
+    open_[table.oid] = std::move(source);
+  }
+  return true;
+}
+
+void SourceWatch::require_unfed(const catalog::Table& table, const stream::input::Relation& remote,
+                                std::string_view column, Lsn commit) const {
+  if (const stream::TableSource* source = find(table.oid);
+      source != nullptr && source->remote == remote.oid && commit >= source->since &&
+      source->has_fed(table, column)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   R"(on the publisher, another column of "{}.{}" has taken the name "{}")",
+                   remote.schema, remote.name, column)
+        .with_hint(
+            "Drop or rename the column here, and add the new one. To keep its values, SKIP the "
+            "transaction.");
+  }
+}
+
+void SourceWatch::save(txn::Transaction& transaction, const catalog::Subscription& subscription) {
+  for (const auto& [table, source] : unsaved_) {
+    stream::write_source(transaction, subscription, table, source);
+  }
+  move_sources(unsaved_, saved_);
+}
+
+void SourceWatch::move_sources(stream::TableSources& from, stream::TableSources& to) {
+  for (auto& [table, source] : from) {
+    to[table] = std::move(source);
+  }
+  from.clear();
+}
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,71 @@
+"""On the publisher, the name of a subscribed table or column passes to another."""
+
+import psycopg
+import publishers
+import pytest
+import test_subscriptions
+from publishers import await_error, catch_up
+from test_changing_subscriptions import REFRESH, error_or_arrival
+from test_subscriptions import IDS, TABLE, assert_same, follow
+
+start_postgres, publisher = publishers.start_postgres, test_subscriptions.publisher
+
+FIRST = "INSERT INTO t VALUES (1, 'old');"
+TWO_NOTES = "CREATE TABLE t (id int PRIMARY KEY, note text, spare text DEFAULT 'spare')"
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE t DROP note; ALTER TABLE t ADD note text",
+    "ALTER TABLE t DROP note; ALTER TABLE t RENAME spare TO note",
+    """BEGIN; ALTER TABLE t RENAME note TO x; ALTER TABLE t RENAME spare TO note;
+       ALTER TABLE t RENAME x TO spare; COMMIT"""], ids=["added", "renamed", "swapped"])
+def test_a_replaced_column_stops_it_until_it_is_replaced_here(standalone, start_cluster, change):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, TWO_NOTES + ";", FIRST)
+    source.psql(change + "; INSERT INTO t VALUES (2)")
+    assert 'has taken the name "note"' in (error_or_arrival(standalone) or "")
+    standalone.psql(f"BEGIN; {change}; COMMIT")
+    assert_same(standalone, source, "t")
+
+
+def test_a_root_s_column_is_noticed_with_no_later_write(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    source.psql(f"""{TWO_NOTES} PARTITION BY LIST (id);
+        CREATE TABLE middle PARTITION OF t DEFAULT PARTITION BY LIST (id);
+        CREATE TABLE leaf PARTITION OF middle DEFAULT; {FIRST}
+        CREATE PUBLICATION p FOR TABLE t WITH (publish_via_partition_root)""")
+    standalone.psql(TWO_NOTES)
+    publishers.subscribe(standalone, source)
+    catch_up(standalone, source)
+    source.psql("ALTER TABLE t RENAME note TO x")
+    catch_up(standalone, source)
+    standalone.stop()
+    standalone.start()
+    source.psql("ALTER TABLE t ADD note text")
+    assert "has taken the name" in await_error(standalone, "55000")[1]
+
+
+def test_columns_that_are_changed_on_both_sides_stop_nothing(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, first=FIRST)
+    for row, change in enumerate(["ADD extra text", "DROP note", "RENAME extra TO note",
+                                  "ADD extra int", "DROP extra", "ADD extra int"], 2):
+        standalone.psql(f"ALTER TABLE t {change}")
+        source.psql(f"BEGIN; ALTER TABLE t {change}; INSERT INTO t VALUES ({row}, 'new'); COMMIT")
+        assert_same(standalone, source, "t")
+    assert standalone.rows("SELECT apply_error_count FROM pg_stat_subscription_stats") == [(0,)]
+
+
+def test_a_replaced_table_stops_it_until_it_is_copied_or_vouched_for(standalone, publisher):
+    follow(standalone, publisher, first=FIRST)
+    publisher.psql(f"DROP TABLE t; {TABLE} INSERT INTO t VALUES (2)")
+    assert "another table has taken the name" in (error_or_arrival(standalone) or "")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        standalone.rows(REFRESH)
+    standalone.psql(f"TRUNCATE t; {REFRESH}")
+    assert_same(standalone, publisher, "t")
+
+    publisher.psql(f"DROP TABLE t; {TABLE} INSERT INTO t VALUES (3)")
+    standalone.psql(f"{REFRESH} WITH (copy_data = false)")
+    catch_up(standalone, publisher)
+    assert standalone.rows(IDS) == [([2, 3],)]
