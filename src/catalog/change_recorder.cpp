@@ -23,6 +23,13 @@ SqlError lacks_identity(const Table& table, ChangeKind kind) {
       .with_hint("Give the table a primary key, or set REPLICA IDENTITY with ALTER TABLE.");
 }
 
+// NULL for a column that only the key holds.
+Cell cell_outside_key(const Slot& slot, std::string_view row) {
+  return slot.place == Slot::Place::kVariable ? slot.load_variable(row.data())
+         : slot.place == Slot::Place::kFixed  ? Cell{slot.load_fixed(row.data())}
+                                              : Cell{slot.missing};
+}
+
 void record_alteration(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
                        std::uint8_t kind, std::string_view rest) {
   if (!table.listings.empty() && can_record_ddl(transaction)) {
@@ -97,14 +104,17 @@ void ChangeRecorder::finish(const WriteContext& context) {
 }
 
 // The new row names itself, unless its key has changed or is one of the values that it leaves out.
+// 2.5 and 2.50 are one key here, but need not be to a consumer.
 bool ChangeRecorder::needs_old_row(const txn::Entry& old, const txn::Entry& row) {
   if (table_.replica_identity != ReplicaIdentity::kDefault || table_.primary_key() == nullptr ||
       old.key != row.key) {
     return true;
   }
   return std::ranges::any_of(identity_, [&](ColumnPosition position) {
-    const Slot& slot = layouts_.of(row.value).slots[position];
-    return slot.place == Slot::Place::kVariable && slot.load_variable(row.value.data()).large;
+    const Cell cell = cell_outside_key(layouts_.of(row.value).slots[position], row.value);
+    return cell.large ||
+           !cell.value.identical(
+               cell_outside_key(layouts_.of(old.value).slots[position], old.value).value);
   });
 }
 
