@@ -34,7 +34,9 @@ class ChangeStream final : private ChangeSink {
       require_no_gap(request.slot, log_.numbering().number_of(claim_.consumed()),
                      *request.output.passed);
     }
-    if (!request.start.confirms) {
+    // As in PostgreSQL, a slot is moved to the log's end by giving the highest position.
+    constexpr Lsn kAsFarAsPossible{0xFFFF'FFFF'0000'0000};
+    if (!request.start.confirms || request.start.number < kAsFarAsPossible) {
       log::Numbering::require_within_reach(start_, claim_.saved());
     }
   }
@@ -56,6 +58,7 @@ class ChangeStream final : private ChangeSink {
 
   // The consumer will never again need the commits up to `position`.
   void confirm(Lsn position) {
+    log::Numbering::require_within_reach(position, std::max(log_.saved(), claim_.saved()));
     const Lsn confirmed =
         std::max(claim_.slot().confirmed, before_any_drop(std::min(position, log_.saved())));
     claim_.confirm(confirmed, reader_.restart_for(confirmed),

@@ -6,6 +6,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
+import psycopg
 import psycopg2
 import pytest
 import test_backup
@@ -162,6 +163,16 @@ def test_no_stream_starts_at_a_position_of_another_restore(standalone, vault, re
         with Consumer(node.cluster(), node.address()) as consumer:
             with pytest.raises(psycopg2.Error, match="not in this cluster's log"):
                 consumer.start("s", "p", parse_position(position(other)))
+
+
+def test_no_slot_moves_to_a_position_of_another_restore(standalone, vault, restore):
+    vault.run("take", "--dir", standalone.folder)
+    pair = [restore(), restore()]
+    for node, other in (pair, pair[::-1]):
+        node.psql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+        with pytest.raises(psycopg.Error, match="not in this cluster's log"):
+            node.rows(f"SELECT pg_replication_slot_advance('s', '{position(other)}')")
+        node.rows("SELECT pg_replication_slot_advance('s', 'FFFFFFFF/FFFFFFFF')")
 
 
 def test_a_folder_that_takes_no_note_is_restored_with_a_warning(standalone, vault, tmp_path):
