@@ -56,6 +56,23 @@ def test_columns_that_are_changed_on_both_sides_stop_nothing(standalone, start_c
     assert standalone.rows("SELECT apply_error_count FROM pg_stat_subscription_stats") == [(0,)]
 
 
+@pytest.mark.parametrize("column", ["float8 DEFAULT random()", "timestamptz DEFAULT now()"])
+def test_new_values_that_cannot_be_computed_again_stop_it(standalone, start_cluster, column):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, TABLE + "CREATE TABLE empty (); CREATE TYPE e AS ENUM ('a');", FIRST)
+    for server in standalone, source:
+        server.psql(f"""ALTER TABLE empty ADD c {column};
+            ALTER TABLE t ADD d timestamptz DEFAULT '2020-01-01 00:00+00', ADD e e DEFAULT 'a',
+              ADD j jsonb DEFAULT '[]', ADD n numeric(4, 2) DEFAULT 1, ADD s text DEFAULT 1""")
+    assert_same(standalone, source, "t")
+    for server in standalone, source:
+        server.psql(f"ALTER TABLE t ADD c {column}")
+    source.psql("INSERT INTO t VALUES (2); UPDATE t SET c = c")
+    assert error_or_arrival(standalone)
+    standalone.psql(f"ALTER SUBSCRIPTION s SKIP (lsn = '{await_error(standalone, '55000')[0]}')")
+    assert_same(standalone, source, "t")
+
+
 def test_a_replaced_table_stops_it_until_it_is_copied_or_vouched_for(standalone, publisher):
     follow(standalone, publisher, first=FIRST)
     publisher.psql(f"DROP TABLE t; {TABLE} INSERT INTO t VALUES (2)")

@@ -229,9 +229,10 @@ void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& defini
               ? next_value_sql(column.identity_sequence)
               : catalog::default_of(column, *edit_.catalog());
   value = value.empty() ? "NULL" : value;
-  rewrites_ |=
-      edit_.define(*parse_expression(value), ExpressionUse::kDefault, table, &column).volatility ==
-      types::Volatility::kVolatile;
+  const types::Volatility volatility =
+      edit_.define(*parse_expression(value), ExpressionUse::kDefault, table, &column).volatility;
+  rewrites_ |= volatility == types::Volatility::kVolatile;
+  adds_unrepeatable_values_ |= volatility != types::Volatility::kImmutable;
 }
 
 // The rows stay as they are, and the shape says what they hold in the columns that they lack.
@@ -254,6 +255,10 @@ void ColumnChanges::keep_old_rows(Table& table) const {
 
 void ColumnChanges::finish() {
   change_rows();
+  if (adds_unrepeatable_values_ && !original_.listings.empty() && has_rows(edit_, original_.oid)) {
+    catalog::record_rewrite(edit_.transaction(), *edit_.catalog(),
+                            edit_.catalog()->table(original_.oid));
+  }
   // A subscriber goes by names, so it cannot tell a column that has taken another's.
   const CatalogPtr saved = edit_.catalog();
   if (const Table& now = saved->table(original_.oid);

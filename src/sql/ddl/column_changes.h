@@ -35,6 +35,7 @@ class ColumnChanges {
   const Table original_;
   std::map<ColumnPosition, std::string> values_;  // Expressions over the original.
   std::vector<ColumnPosition> retyped_;
+  bool adds_unrepeatable_values_ = false;  // The same statement on a subscriber may give others.
   bool rewrites_ = false;
 };
 

@@ -11,6 +11,7 @@
 #include "catalog/index_entries.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
+#include "catalog/partitions.h"
 #include "catalog/postponed.h"
 #include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
@@ -378,6 +379,16 @@ void require_upgraded_columns(const Table& table, catalog::Columns columns) {
 }
 
 }  // namespace
+
+bool has_rows(Edit& edit, Oid table) {
+  const CatalogPtr newest = edit.catalog();
+  const txn::View view = edit.transaction().newest_view();
+  return std::ranges::any_of(
+      catalog::family_of(*newest, newest->table(table)), [&](const Table* member) {
+        return !member->partitioning &&
+               !txn::Scan(view, member->tree, {}, txn::Direction::kForward).next(1).empty();
+      });
+}
 
 SqlError rows_changed(const Table& table) {
   return SqlError(sqlstate::kSerializationFailure,

@@ -44,6 +44,9 @@ inline void rewrite_table(Edit& edit, const Table& old, Table& table) {
   rewrite_table(edit, old, table, {old});
 }
 
+// Itself or in a partition. The caller has locked the table.
+bool has_rows(Edit& edit, Oid table);
+
 // For a rule that the newest rows obey, and those of a fixed snapshot do not.
 SqlError rows_changed(const Table& table);
 

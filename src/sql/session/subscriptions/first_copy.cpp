@@ -3,16 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
-#include "sql/ddl/edit.h"
+#include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
 #include "sql/session/subscriptions/table_history.h"
 #include "sql/session/subscriptions/target_table.h"
 #include "stream/witness.h"
-#include "txn/scan.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -40,9 +38,10 @@ bool can_be_split(const catalog::CatalogPtr& catalog, Oid oid) {
 bool start_filling(SubscriberSession& session, Oid oid) {
   session.begin();
   const ddl::Context context = ddl_context(session.env());
-  const std::optional<catalog::Table> table = ddl::Edit(context).lock(oid);
+  ddl::Edit edit(context);
+  const std::optional<catalog::Table> table = edit.lock(oid);
   const bool may_fill = table && can_be_split(session.env().catalogs.newest_catalog(), oid) &&
-                        !has_rows(session.env(), oid);
+                        !ddl::has_rows(edit, oid);
   session.commit([&] {
     if (may_fill) {
       change_filling(session, [&](std::vector<Oid>& filling) { filling.push_back(oid); });
@@ -174,16 +173,6 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
 }
 
 }  // namespace
-
-bool has_rows(Environment& env, Oid table) {
-  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
-  const txn::View view = env.transaction.newest_view();
-  return std::ranges::any_of(
-      catalog::family_of(*newest, newest->table(table)), [&](const catalog::Table* member) {
-        return !member->partitioning &&
-               !txn::Scan(view, member->tree, {}, txn::Direction::kForward).next(1).empty();
-      });
-}
 
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
                      const stream::TableStarts& starts, stream::TimelineWatch& timeline) {

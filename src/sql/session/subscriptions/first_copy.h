@@ -11,9 +11,6 @@
 
 namespace baton::sql::subscriptions {
 
-// The caller has locked the table.
-bool has_rows(Environment& env, Oid table);
-
 // Those whose start is kAwaitsCopy. If it throws, the tables that were finished stay so.
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
                      const stream::TableStarts& starts, stream::TimelineWatch& timeline);

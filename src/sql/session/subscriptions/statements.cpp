@@ -3,6 +3,7 @@
 
 #include "catalog/shape_rows.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/routines/event_triggers.h"
 #include "sql/session/subscriptions/first_copy.h"
@@ -114,7 +115,7 @@ class SubscriptionEditor {
       if (known != sources.end() && copies && starts.at(table) != stream::kAwaitsCopy) {
         env_.transaction.lock_table(table, txn::TableLock::kWrite);
         if (const catalog::CatalogPtr newest = edit_.catalog();
-            newest->find_table(table) != nullptr && has_rows(env_, table)) {
+            newest->find_table(table) != nullptr && ddl::has_rows(edit_, table)) {
           throw table_was_replaced(*newest, newest->table(table));
         }
         stream::write_table_start(env_.transaction, subscription_, table, stream::kAwaitsCopy);
