@@ -89,6 +89,7 @@ Progress read_progress(const txn::View& view, const catalog::Subscription& subsc
           in.varint<Lsn>(),
           std::string(in.sized()),
           in.varint(),
+          in.done() ? Lsn{} : in.varint<Lsn>(),
           in.done() ? Lsn{} : in.varint<Lsn>()};
 }
 
@@ -127,7 +128,7 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
   out.varint(progress.applied).varint(progress.applied_time).varint(progress.passed);
   out.varint(progress.listed).sized(progress.system).varint(progress.timeline);
   if (can_store_history(transaction)) {
-    out.varint(progress.resend_from);
+    out.varint(progress.resend_from).varint(progress.slot_named_at);
   }
   replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kPosition), value);
 }

@@ -39,6 +39,9 @@ struct Progress {
   // A stream from here would begin with the last transaction. Zero if that is not known, as before
   // cluster version 5.
   Lsn resend_from{};
+  // The end of our own log when `passed` was made zero, as clients number it. Zero before cluster
+  // version 5. Commits that were given up since may have taken changes from the slot.
+  Lsn slot_named_at{};
 };
 
 // For each table, the position from which its changes are applied. Its copy has those before.

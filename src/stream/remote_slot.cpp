@@ -173,6 +173,18 @@ void require_no_gap(const std::string& slot, Lsn confirmed, Lsn passed) {
   }
 }
 
+void require_fresh_naming(const Progress& progress, const TableStarts& starts, Lsn last_loss) {
+  const bool copies_all = !starts.empty() && std::ranges::all_of(starts, [](const auto& each) {
+    return each.second == kAwaitsCopy;
+  });
+  if (progress.passed == Lsn{} && progress.slot_named_at != Lsn{} &&
+      progress.slot_named_at <= last_loss && !copies_all) {
+    throw discontinuity(
+        "the slot was named before this cluster was restored or recovered, and may have given "
+        "changes since");
+  }
+}
+
 LostCommits::LostCommits(const std::string& message) : SqlError(discontinuity(message)) {}
 
 StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription& subscription,

@@ -30,6 +30,10 @@ struct LostCommits : SqlError {
 // Throws 55000 if the slot is further on than its subscriber.
 void require_no_gap(const std::string& slot, Lsn confirmed, Lsn passed);
 
+// Throws 55000 if the slot is to be taken as it is found, but was named before the subscriber's own
+// `last_loss` of commits, as clients number it.
+void require_fresh_naming(const Progress& progress, const TableStarts& starts, Lsn last_loss);
+
 // Where a stream starts.
 enum class StreamFrom : bool {
   kAfterLastApplied,

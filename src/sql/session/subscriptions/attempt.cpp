@@ -104,6 +104,8 @@ class FollowingAttempt {
       history_ = find_history(env_, subscription_);
       env_.transaction.depend_on(view.position());
     });
+    const log::Numbering& numbering = env_.engine.store.log().numbering();
+    stream::require_fresh_naming(progress_, starts_, numbering.number_of(numbering.last_loss()));
     const stream::Progress stored = progress_;
     const stream::TableStarts stored_starts = starts_;
     const stream::StreamFrom from =

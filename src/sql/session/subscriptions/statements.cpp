@@ -1,6 +1,7 @@
 // CREATE, ALTER and DROP SUBSCRIPTION.
 #include <absl/strings/ascii.h>
 
+#include "catalog/change_recorder.h"
 #include "catalog/shape_rows.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/table_data.h"
@@ -171,7 +172,7 @@ class SubscriptionEditor {
     stream::Publisher::check_syntax(subscription_.connection = command_.connection);
     add_publications();
     Listing listing = wishes.connect ? list_tables() : Listing();
-    stream::Progress start;
+    stream::Progress start{.slot_named_at = catalog::end_of_log(env_.transaction)};
     if (wishes.create_slot) {
       start = stream::create_remote_slot(*publisher_, subscription_);
       edit_.notice("created replication slot \"{}\" on publisher", subscription_.slot);
@@ -234,9 +235,15 @@ class SubscriptionEditor {
                      to_text(subscription_.skipped), to_text(progress().applied));
     }
     command_.kind == kDropPublications ? drop_publications() : add_publications();
+    if (stream::Progress restored = progress();
+        before.cluster != cluster_ && restored.slot_named_at == Lsn{}) {
+      restored.slot_named_at = Lsn{1};  // It was before the backup.
+      stream::write_progress(env_.transaction, subscription_, restored);
+    }
     if (wishes.names_slot) {
       stream::Progress trusting = progress();
       trusting.passed = {};
+      trusting.slot_named_at = catalog::end_of_log(env_.transaction);
       stream::write_progress(env_.transaction, subscription_, trusting);
       stream::TableHistory history = find_history(env_, subscription_);
       history.known_from = {};
