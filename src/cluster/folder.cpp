@@ -28,6 +28,7 @@ constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
 constexpr const char* kStrandedFile = "stranded";
 constexpr const char* kDisownedFile = "disowned";
+constexpr const char* kMisfitFile = "misfit";
 constexpr const char* kRestoringFile = "restoring";
 constexpr const char* kRestoredFile = "restored";
 
@@ -99,6 +100,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   damaged_ = fs::exists(dir_ / kDamageFile);
   stranded_ = fs::exists(dir_ / kStrandedFile);
   disowned_ = fs::exists(dir_ / kDisownedFile);
+  misfit_ = fs::exists(dir_ / kMisfitFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
   bound_ = !cluster_id_.empty();
   if (cluster_id_.empty() && !restored_ &&
@@ -151,10 +153,14 @@ void Folder::set_damaged(bool damaged) { set_mark(kDamageFile, damaged_, damaged
 
 void Folder::set_stranded(bool stranded) { set_mark(kStrandedFile, stranded_, stranded); }
 
-void Folder::set_disowned(bool disowned) {
-  set_mark(kDisownedFile, disowned_, disowned);
-  if (disowned && !fs::exists(dir_ / kDisownedFile)) {
-    disowned_ = false;
+void Folder::set_disowned(bool disowned) { set_lasting_mark(kDisownedFile, disowned_, disowned); }
+
+void Folder::set_misfit(bool misfit) { set_lasting_mark(kMisfitFile, misfit_, misfit); }
+
+void Folder::set_lasting_mark(const char* file, std::atomic<bool>& mark, bool wanted) const {
+  set_mark(file, mark, wanted);
+  if (wanted && !fs::exists(dir_ / file)) {
+    mark = false;
     throw refusal(dir_, "cannot be marked; stop the node, and move the folder away");
   }
 }

@@ -43,6 +43,10 @@ class Folder {
   // SqlError if the mark cannot be stored. Thread-safe.
   bool disowned() const { return disowned_; }
   void set_disowned(bool disowned);
+  // Some of its log does not fit its pages, and either may be the sound one. It is neither opened
+  // nor replaced. Otherwise as above.
+  bool misfit() const { return misfit_; }
+  void set_misfit(bool misfit);
 
   // Lets commands on this machine find the node without etcd.
   void publish_peer_port(std::uint16_t port) const;
@@ -50,6 +54,7 @@ class Folder {
 
  private:
   void set_mark(const char* file, std::atomic<bool>& mark, bool wanted) const;
+  void set_lasting_mark(const char* file, std::atomic<bool>& mark, bool wanted) const;
 
   std::filesystem::path dir_;
   std::string cluster_name_;
@@ -61,6 +66,7 @@ class Folder {
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> stranded_ = false;
   std::atomic<bool> disowned_ = false;
+  std::atomic<bool> misfit_ = false;
 };
 
 // A restore's claim on the folder that it fills. No node starts there until finish().

@@ -37,6 +37,7 @@ struct NodeStatus {
   bool record_went_back = false;  // The one in etcd is older than what this node knows.
   bool stranded = false;          // Its history has parted from the cluster's.
   bool refuses_writes = false;    // For lack of room, though it is the primary.
+  bool cleared = false;           // Its pages are known to lack no log (recovery/probation.h).
   Epoch epoch{};
   Lsn appended{};
   Lsn durable{};
@@ -80,6 +81,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     unprotected, record_went_back, epoch, appended, durable, saved, published, holders,
     retained_bytes, cleanup_bytes, transactions, connections, requests, counters, damaged_pages,
     shards, shards_to_copy, archive_backlog_bytes, archive_broken, archived, zone, release,
-    cluster_version, newest_version, stranded, refuses_writes)
+    cluster_version, newest_version, stranded, refuses_writes, cleared)
 
 }  // namespace baton::cluster

@@ -89,14 +89,15 @@ CopyOffer CopyOffer::decode(std::string_view message) {
 
 Fingerprint fingerprint_of(const PageFormat* format, const StoredPage& page) {
   alignas(kCacheLineBytes) std::array<char, kPageBytes> whole;
+  return page.unpack(format, whole.data()) ? fingerprint_of(format, whole.data()) : 0;
+}
+
+Fingerprint fingerprint_of(const PageFormat* format, const char* whole) {
   std::array<char, kPageBytes> plain;
-  if (!page.unpack(format, whole.data())) {
-    return 0;
-  }
   const std::size_t bytes = format != nullptr && format->spell_out != nullptr
-                                ? format->spell_out(whole.data(), plain.data())
+                                ? format->spell_out(whole, plain.data())
                                 : 0;
-  return (bytes > 0 ? XXH3_64bits(plain.data(), bytes) : XXH3_64bits(whole.data(), kPageBytes)) | 1;
+  return (bytes > 0 ? XXH3_64bits(plain.data(), bytes) : XXH3_64bits(whole, kPageBytes)) | 1;
 }
 
 }  // namespace baton::pages

@@ -91,5 +91,6 @@ struct CopyOffer {
 // would not do: it shows neither damage nor another history, once the log between is gone.
 using Fingerprint = std::uint64_t;
 Fingerprint fingerprint_of(const PageFormat* format, const StoredPage& page);
+Fingerprint fingerprint_of(const PageFormat* format, const char* whole);
 
 }  // namespace baton::pages

@@ -21,6 +21,28 @@ std::uint32_t checksum_of_lent(PageId page, std::string_view body, std::uint64_t
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(body.data(), body.size(), seed));
 }
 
+struct LentParts {
+  Extent extent;
+  std::string_view packed;
+  std::string_view overlay;
+};
+
+// Gives nothing if the checksum is wrong.
+std::optional<LentParts> open_lent(PageId page, std::string_view lent) {
+  if (lent.size() < sizeof(LentHeader)) {
+    return std::nullopt;
+  }
+  const auto [extent, overlay_bytes] = load<LentHeader>(lent.data());
+  const std::string_view body = lent.substr(sizeof(LentHeader));
+  if (overlay_bytes == 0 ? !is_intact(page, extent, body)
+                         : overlay_bytes > body.size() ||
+                               checksum_of_lent(page, body, overlay_bytes) != extent.checksum) {
+    return std::nullopt;
+  }
+  const std::size_t packed_bytes = body.size() - overlay_bytes;
+  return LentParts{extent, body.substr(0, packed_bytes), body.substr(packed_bytes)};
+}
+
 }  // namespace
 
 std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page,
@@ -70,20 +92,24 @@ void copy_part_for_peer(PageId page, std::string_view part, std::string& lent) {
 }
 
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form) {
-  if (lent.size() < sizeof(LentHeader)) {
-    return false;
+  const std::optional<LentParts> parts = open_lent(page, lent);
+  if (!parts || parts->overlay.empty()) {
+    return parts && forms.fill(frame, page, parts->extent, parts->packed, {}, form);
   }
-  const auto [extent, overlay_bytes] = load<LentHeader>(lent.data());
-  const std::string_view body = lent.substr(sizeof(LentHeader));
-  if (overlay_bytes == 0) {
-    return is_intact(page, extent, body) && forms.fill(frame, page, extent, body, {}, form);
+  forms.fill(frame, parts->packed, parts->overlay, form);
+  return true;
+}
+
+bool unpack_from_peer(const PageFormat& format, PageId page, std::string_view lent, char* whole) {
+  const std::optional<LentParts> parts = open_lent(page, lent);
+  if (!parts || parts->overlay.empty()) {
+    return parts && unpack_intact_page(&format, page, parts->extent, parts->packed, whole);
   }
-  if (overlay_bytes > body.size() ||
-      checksum_of_lent(page, body, overlay_bytes) != extent.checksum) {
-    return false;
-  }
-  const std::size_t packed_bytes = body.size() - overlay_bytes;
-  forms.fill(frame, body.substr(0, packed_bytes), body.substr(packed_bytes), form);
+  alignas(std::max_align_t) std::array<char, kPageBytes> packed{};
+  alignas(std::max_align_t) std::array<char, kPageBytes> overlay{};
+  parts->overlay.copy(overlay.data(), overlay.size());
+  format.expand({packed.data(), parts->packed.copy(packed.data(), packed.size())}, overlay.data(),
+                whole);
   return true;
 }
 

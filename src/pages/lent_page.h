@@ -25,5 +25,7 @@ void copy_part_for_peer(PageId page, std::string_view part, std::string& lent);
 
 // As Forms::fill(). Returns false if it was damaged on the way.
 bool fill_from_peer(Forms& forms, Frame& frame, PageId page, std::string_view lent, Form form);
+// The same for a whole page, outside the pool.
+bool unpack_from_peer(const PageFormat& format, PageId page, std::string_view lent, char* whole);
 
 }  // namespace baton::pages

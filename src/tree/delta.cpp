@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "base/check.h"
+#include "tree/misfit.h"
 
 namespace baton::tree {
 namespace {
@@ -103,7 +103,7 @@ bool is_reversible(std::string_view delta) { return static_cast<Form>(delta[0]) 
 
 void apply_reversible_delta(std::string_view delta, char* value, std::size_t size) {
   for_each_run(delta, [=](std::size_t at, std::string_view run) {
-    CHECK(at + run.size() <= size, "a delta does not fit its value");
+    CHECK_FITS(at + run.size() <= size, "a delta does not fit its value");
     for (const char byte : run) {
       value[at++] ^= byte;
     }
@@ -118,7 +118,7 @@ void apply_delta(std::string_view delta, std::string& value) {
   ByteReader reader(delta.substr(1));
   const std::size_t front = reader.varint();
   const std::size_t back = reader.varint();
-  CHECK(front + back <= value.size(), "a delta does not fit its value");
+  CHECK_FITS(front + back <= value.size(), "a delta does not fit its value");
   value.replace(front, value.size() - front - back, reader.rest());
 }
 

@@ -1,8 +1,8 @@
 #include "tree/leaf_change.h"
 
 #include "base/bytes.h"
-#include "base/check.h"
 #include "tree/delta.h"
+#include "tree/misfit.h"
 #include "tree/node.h"
 #include "tree/packed_leaf.h"
 
@@ -19,7 +19,7 @@ PackedNode::Found find_in(const Node& leaf, std::string_view key) {
 }  // namespace
 
 Stamp LeafChange::stamp_after(std::string_view its_key, std::string_view payload) const {
-  CHECK(its_key.ends_with(key), "a page lacks the entry that a record changes");
+  CHECK_FITS(its_key.ends_with(key), "a page lacks the entry that a record changes");
   Stamp newest = stamp;
   if (kind == ChangeKind::kUpdateKeepingBase) {
     newest.base = Stamp::of(payload).base;
@@ -43,8 +43,8 @@ void LeafChange::apply_to(Leaf& node) const {
         slot == kSlotOfKey ? find_in(node, key) : PackedNode::Found{slot, false};
     return exists ? node.replace(place, payload) : node.insert(place, key, payload);
   }
-  CHECK(slot < node.count(), "a page of tree {} lacks the entry that a record changes",
-        raw(node.tree()));
+  CHECK_FITS(slot < node.count(), "a page of tree {} lacks the entry that a record changes",
+             raw(node.tree()));
   const std::string_view its_key = node.key(slot);
   const std::string_view old = node.payload(slot);
   if (is_reversible(bytes)) {

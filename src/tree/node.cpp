@@ -3,8 +3,8 @@
 #include <cstring>
 #include <memory>
 
-#include "base/check.h"
 #include "base/short_bytes.h"
+#include "tree/misfit.h"
 
 namespace baton::tree {
 namespace {
@@ -192,7 +192,7 @@ void Node::refence(const Fences& fences) {
 
 void Node::place(int slot, std::string_view key, std::string_view payload) {
   const std::size_t bytes = entry_bytes(key.size(), payload.size());
-  CHECK(slot <= count() && bytes <= free_bytes(), "an entry does not fit its page");
+  CHECK_FITS(slot <= count() && bytes <= free_bytes(), "an entry does not fit its page");
   if (kSlotsOffset + count() * sizeof(Slot) + bytes > header().heap) {
     refence(fences());  // Closes the gaps that removed cells left.
   }
@@ -212,7 +212,7 @@ void Node::insert(int slot, std::string_view key, std::string_view payload) {
 }
 
 void Node::replace(int slot, std::string_view replacement) {
-  CHECK(slot < count(), "slot {} is past the page's end", slot);
+  CHECK_FITS(slot < count(), "slot {} is past the page's end", slot);
   if (replacement.size() == payload(slot).size()) {
     copy_bytes(replacement, payload_data(slot));
     return;
@@ -224,7 +224,7 @@ void Node::replace(int slot, std::string_view replacement) {
 
 void Node::remove(int first, int removed) {
   const int end = first + removed;
-  CHECK(end <= count(), "slot {} is past the page's end", end);
+  CHECK_FITS(end <= count(), "slot {} is past the page's end", end);
   for (int slot = first; slot < end; ++slot) {
     header().live -= entry_bytes(slot) - sizeof(Slot);
   }

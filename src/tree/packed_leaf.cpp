@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "pages/changes.h"
 #include "pages/page_format.h"
+#include "tree/misfit.h"
 
 namespace baton::tree {
 
@@ -218,7 +219,7 @@ const PackedLeaf::Place& PackedLeaf::locate(int slot) {
 }
 
 std::size_t PackedLeaf::bytes_to_reach(int slot) {
-  CHECK(slot < count(), "slot {} is past the page's end", slot);
+  CHECK_FITS(slot < count(), "slot {} is past the page's end", slot);
   const Place& place = locate(slot);
   const int packed_slot = slot - place.new_before;
   return place.is_here && row_at(bytes_, place.offset).is_pending == 0
@@ -362,7 +363,7 @@ std::string_view PackedLeaf::payload(int slot) {
 
 void PackedLeaf::insert(int slot, std::string_view key, std::string_view payload) {
   const std::size_t bytes = entry_bytes(key.size(), payload.size());
-  CHECK(slot <= count() && bytes <= free_bytes(), "an entry does not fit its page");
+  CHECK_FITS(slot <= count() && bytes <= free_bytes(), "an entry does not fit its page");
   const Place place = locate(slot);
   const Row row{static_cast<std::uint16_t>(slot - place.new_before), 1, 0,
                 static_cast<std::uint16_t>(key.size()), static_cast<std::uint16_t>(payload.size())};
@@ -378,7 +379,7 @@ void PackedLeaf::insert(int slot, std::string_view key, std::string_view payload
 void PackedLeaf::replace(int slot, std::string_view payload) {
   const std::size_t offset = reach(slot);
   Row row = row_at(bytes_, offset);
-  CHECK(payload.size() <= row.payload_bytes + free_bytes(), "an entry does not fit its page");
+  CHECK_FITS(payload.size() <= row.payload_bytes + free_bytes(), "an entry does not fit its page");
   const std::size_t start = offset + sizeof row + row.key_bytes;
   resize(start, row.payload_bytes, payload.size());
   copy_bytes(payload, bytes_ + start);

@@ -37,6 +37,11 @@ Replay::Replay(Core& core, Lsn position, const ReplayState& state)
       [this](const std::stop_token& stop) { io::stop_node_on_failure([&] { run(stop); }); });
 }
 
+void Replay::set_limit(Lsn position) {
+  limit_ = position;
+  limits_set_.advance(limits_set_.value() + 1);
+}
+
 void Replay::stop() {
   thread_ = {};
   core_.forest.pool.room().note_leading();
@@ -57,22 +62,34 @@ void Replay::run(const std::stop_token& stop) {
         return;
       }
     }
-    while (!records.empty() && await_room()) {
-      records = records.subspan(apply_some(records.first(std::min(kBatchRecords, records.size()))));
+    while (!records.empty()) {
+      const std::span<const log::Record> batch = await_batch(records);
+      if (batch.empty()) {
+        return;
+      }
+      records = records.subspan(apply_some(batch));
     }
   }
 }
 
-// Returns false when it is time to stop.
-bool Replay::await_room() {
+// Waits for room, and for the limit to let a record pass. Gives none when it is time to stop.
+std::span<const log::Record> Replay::await_batch(std::span<const log::Record> records) {
+  records = records.first(std::min(kBatchRecords, records.size()));
   try {
     core_.forest.pool.room().slow_down(pages::Room::Holds::kNothing);
     while (core_.forest.pool.room().must_wait()) {
       pages::Room::pause();
     }
-    return true;
+    while (true) {
+      const std::uint64_t seen = limits_set_.value();
+      const auto past = std::ranges::upper_bound(records, limit_.load(), {}, &log::Record::end);
+      if (past != records.begin()) {
+        return {records.begin(), past};
+      }
+      limits_set_.wait(seen + 1, kNever, runtime::Interruptible::kYes);
+    }
   } catch (const SqlError&) {
-    return false;
+    return {};
   }
 }
 

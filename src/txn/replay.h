@@ -25,19 +25,23 @@ class Replay {
   // Everything up to its value has been applied and published.
   runtime::Watermark& position() { return position_; }
 
+  // A batch that is under way may pass it.
+  void set_limit(Lsn position);
   void stop();
   // The state at position().
   pages::Checkpoint checkpoint();
 
  private:
   void run(const std::stop_token& stop);
-  bool await_room();
+  std::span<const log::Record> await_batch(std::span<const log::Record> records);
   std::size_t apply_some(std::span<const log::Record> records);
   void apply(const log::Record& record, const tree::WriteRecord& write) REQUIRES_LOCK(mutex_);
   void apply_write(const tree::WriteRecord& write, const log::Record& record) REQUIRES_LOCK(mutex_);
 
   Core& core_;
   runtime::Watermark position_;
+  std::atomic<Lsn> limit_{Lsn{UINT64_MAX}};
+  runtime::Watermark limits_set_;
   Lookahead lookahead_;
 
   runtime::Mutex mutex_;  // Held while records are applied.

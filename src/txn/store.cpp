@@ -248,6 +248,8 @@ bool Store::wait_published(Lsn position, Deadline deadline) {
 
 std::int64_t Store::last_commit_time() { return core_->order.published()->commit_time; }
 
+void Store::limit_replay(Lsn position) { replay_->set_limit(position); }
+
 TxnId Store::oldest_xmin() { return core_->pins.horizon(); }
 
 bool Store::hold_floor(const std::string& replica, TxnId xmin) {

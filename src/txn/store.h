@@ -87,6 +87,8 @@ class Store {
   Lsn recovered_at() const { return recovered_at_; }
   // The time of the last commit there, in microseconds since 1970. Zero if none has a time.
   std::int64_t last_commit_time();
+  // On a follower: replay takes no more records that end past `position`, until the next call.
+  void limit_replay(Lsn position);
 
   // On a replica: the oldest xmin that it uses or could hand out now, to report to the primary.
   TxnId oldest_xmin();

@@ -269,7 +269,7 @@ const Beacon* Protocol::find_heir(const std::string& target) const {
   for (const auto& [voter, heard] : voters_) {
     const Beacon& beacon = heard.beacon;
     const bool ready = can_vote(heard) && !beacon.damaged && !beacon.full &&
-                       !has_hung_device(beacon) &&
+                       !has_hung_device(beacon) && !beacon.on_probation &&
                        beacon.replayed + kMostHeirBacklogBytes >= tenure_->saved();
     if (ready && (target.empty() || voter == target) &&
         (heir == nullptr || merit(beacon) > merit(*heir))) {
@@ -530,7 +530,8 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .round_trip = round_trip_.value().count(),
           .disk_traffic = facts.disk_traffic,
           .room = facts.room,
-          .device_silence = (awake_ - device_heard_).count()};
+          .device_silence = (awake_ - device_heard_).count(),
+          .on_probation = facts.on_probation};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.

@@ -79,7 +79,8 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
 bool Tenure::switching_over() const { return change_ && change_->record.epoch != record_.epoch; }
 
 void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
-  const bool idle = facts.open && facts.saved >= facts.tip.end;
+  const bool waits_to_be_cleared = facts.on_probation && facts.replayed >= facts.tip.end;
+  const bool idle = (facts.open || waits_to_be_cleared) && facts.saved >= facts.tip.end;
   if (idle || facts.saved != saved_ || facts.replayed != replayed_) {
     saved_ = facts.saved;
     replayed_ = facts.replayed;

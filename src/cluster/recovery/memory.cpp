@@ -13,7 +13,7 @@ namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Password, number, verifier, retired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, folder, serial, record, password,
-                                                configured, placement)
+                                                configured, placement, cleared)
 
 namespace {
 
@@ -93,6 +93,13 @@ void Memory::keep(const Password& password, const std::string& configured) {
 void Memory::keep_placement(const std::string& placement) {
   const ThreadLock lock(mutex_);
   if (std::exchange(kept_.placement, placement) != placement) {
+    write();
+  }
+}
+
+void Memory::keep_cleared(bool cleared) {
+  const ThreadLock lock(mutex_);
+  if (std::exchange(kept_.cleared, cleared) != cleared) {
     write();
   }
 }

@@ -29,6 +29,7 @@ struct Recollection {
   Password password;       // The first superuser's.
   std::string configured;  // The verifier that its own settings had.
   std::string placement;   // The newest that it saw, as etcd had it.
+  bool cleared = false;    // As in probation.h. Release 0.4.0 drops this as it starts.
 };
 
 class Memory {
@@ -46,6 +47,7 @@ class Memory {
   void keep(const Record& record);
   void keep(const Password& password, const std::string& configured);
   void keep_placement(const std::string& placement);
+  void keep_cleared(bool cleared);
   // Marks the folder as replaced by the process `successor`, until an operator removes the mark.
   // Throws SqlError, to say so.
   [[noreturn]] void give_up_name(Serial successor, const std::string& why);

@@ -51,9 +51,11 @@ void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel
   }
 }
 
-void receive_donation(StoreKeeper& keeper, const KnownPast& own, bool may_copy,
-                      replication::Channel& channel, const std::function<void()>& before_change) {
-  if ((!keeper.store() && !may_copy) || own.shut.state == ShutFolder::State::kUnknown) {
+void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::string& donor,
+                      bool may_copy, replication::Channel& channel,
+                      const std::function<void()>& before_change) {
+  if ((!keeper.store() && !may_copy) || own.shut.state == ShutFolder::State::kUnknown ||
+      keeper.is_misfit()) {
     return;
   }
   // A copy leaves nothing of a folder that does not open, so the donor must have all of its log.
@@ -70,7 +72,7 @@ void receive_donation(StoreKeeper& keeper, const KnownPast& own, bool may_copy,
   if (offer.gift == Gift::kCopy) {
     keeper.close_for_new_data();
     replication::receive_copy(channel, keeper.storage_options());
-    keeper.note_new_data();
+    keeper.note_new_data(donor);
     return;
   }
   log::Log& log = keeper.store()->log();

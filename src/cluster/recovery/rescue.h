@@ -15,7 +15,8 @@ void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel
 // On the role runner's thread. Changes nothing if this node may have saved log that the donor
 // lacks, or has all of the donor's.
 // `before_change` runs before the log or the folder is touched.
-void receive_donation(StoreKeeper& keeper, const KnownPast& own, bool may_copy,
-                      replication::Channel& channel, const std::function<void()>& before_change);
+void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::string& donor,
+                      bool may_copy, replication::Channel& channel,
+                      const std::function<void()>& before_change);
 
 }  // namespace baton::cluster

@@ -82,7 +82,7 @@ void Following::run_errand() {
   spdlog::warn("taking the saved log that {} has", errand->donor);
   try {
     call(role_state_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
-      receive_donation(keeper_, own, errand->may_copy, channel, [&] {
+      receive_donation(keeper_, own, errand->donor, errand->may_copy, channel, [&] {
         role_state_.update([&]() REQUIRES_ROLE_LOCK {
           role_state_.distrust();
           role_state_.rescued = true;
@@ -114,6 +114,13 @@ std::optional<Tip> Following::find_given_up(const KnownPast& own, const log::His
 void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json& history) {
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
+  }
+  if (folder_.misfit()) {
+    if (!is_cleared(peers_, duty.follow)) {
+      throw runtime::NetworkError("its pages may be the ones that lack log");
+    }
+    folder_.set_disowned(true);
+    folder_.set_misfit(false);
   }
   RoleLock lock(role_state_);
   const KnownPast own = tell_past();
@@ -260,7 +267,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
           show(progress.total_bytes > 0 ? replication::describe(progress) : "");
         });
     show({});
-    keeper_.note_new_data();
+    keeper_.note_new_data(from);
     differs_in_.reset();
     keeper_.open();
     answer = keeper_.store() ? keeper_.follower().request(channel, place.guest, folder_.damaged())

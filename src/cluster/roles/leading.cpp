@@ -67,6 +67,11 @@ void Leading::lead(const Duty& duty) {
       return;
     }
   }
+  while (keeper_.is_on_probation()) {
+    if (role_state_.wait_for_change(duty, 20ms)) {
+      return;
+    }
+  }
   keeper_.store()->promote();
   keeper_.follower().stop_confirming();
   role_state_.update([&]() REQUIRES_ROLE_LOCK { keeper_.set_writable(); });

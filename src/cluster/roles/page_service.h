@@ -48,13 +48,13 @@ class PageService {
   bool may_discard(txn::Store* store, Holders least = Holders::kAhead);
 
   void serve(replication::Channel& channel);
+  paging::Dial dial(const Member& peer);
   // Fills in the horizon too, unless that could wait for a page.
   void describe(txn::Store& store, NodeStatus& status) const;
 
  private:
   void describe_shards(pages::ShardSet held, NodeStatus& status) const;
   bool pause(const std::stop_token& stop, Duration longest);
-  paging::Dial dial(const Member& peer);
   paging::Placement placement() const;
 
   // The thread that keeps lines to the right nodes, and talks to etcd.

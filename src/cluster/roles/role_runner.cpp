@@ -23,7 +23,7 @@ RoleRunner::RoleRunner(txn::StoreOptions options, Folder& folder, Memory& memory
                                 receipts.set_valid(role_state.trusted || role_state.intact);
                               },
                           .after = std::move(callbacks.facts_changed)}),
-      keeper_(std::move(options), role_state_, folder, receipts, door, peers, pages,
+      keeper_(std::move(options), role_state_, folder, memory, receipts, door, peers, pages,
               [this]() REQUIRES_ROLE_LOCK { following_.hang_up(); }),
       following_(role_state_, keeper_, folder, peers, pages),
       leading_(role_state_, keeper_, peers),

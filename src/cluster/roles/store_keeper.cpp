@@ -10,13 +10,14 @@
 #include "log/file_format.h"
 #include "replication/backup.h"
 #include "runtime/restart.h"
+#include "tree/misfit.h"
 #include "txn/slots.h"
 
 namespace baton::cluster {
 
 StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folder& folder,
-                         ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
-                         std::function<void()> on_damage)
+                         Memory& memory, ReceiptBook& receipts, Door& door, Peers& peers,
+                         PageService& pages, std::function<void()> on_damage)
     : options_(std::move(options)),
       role_state_(role_state),
       folder_(folder),
@@ -24,15 +25,26 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folde
       door_(door),
       peers_(peers),
       pages_(pages),
-      on_damage_(std::move(on_damage)) {
+      on_damage_(std::move(on_damage)),
+      probation_(memory, peers, pages,
+                 {.list_voters =
+                      [this] {
+                        const RoleLock lock(role_state_);
+                        return Probation::Voters{role_state_.voters, role_state_.duty.follow};
+                      },
+                  .disown = std::bind_front(&StoreKeeper::disown_data, this)}) {
   pages_.configure(options_.storage);
   options_.storage.kept = &kept_pages_;
   options_.storage.on_damage = std::bind_front(&StoreKeeper::mend_log, this);
   if (options_.storage.keeping == pages::Keeping::kEverything) {
     options_.disown_data = std::bind_front(&StoreKeeper::disown_data, this);
+    tree::on_misfit = std::bind_front(&StoreKeeper::shut_for_misfit, this);
   }
+  may_follow_old_release_ = memory.at_start().record.version == kFirstClusterVersion;
   pages::empty_if_given_up(options_.storage);
 }
+
+StoreKeeper::~StoreKeeper() { tree::on_misfit = nullptr; }
 
 void StoreKeeper::open() {
   if (store_) {
@@ -45,6 +57,9 @@ void StoreKeeper::open() {
       if (folder_.disowned()) {
         throw SqlError(sqlstate::kDataCorrupted, "its rows differ from the other nodes'");
       }
+      if (folder_.misfit()) {
+        throw SqlError(sqlstate::kDataCorrupted, "its log does not fit its pages; see the runbook");
+      }
       store = std::make_unique<txn::Store>(options_);
       store->log().set_witness(std::bind_front(&ReceiptBook::note_synced, &receipts_));
       store->log().numbering().set_stranded(folder_.stranded());
@@ -52,6 +67,9 @@ void StoreKeeper::open() {
       store->slots().set_forwarder(
           [this](const std::string& request) { return ask_primary_about_slot(request); });
       follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
+      was_restored_ || options_.storage.keeping != pages::Keeping::kEverything
+          ? probation_.clear()
+          : probation_.attach(*store, std::exchange(copied_from_, {}));
     }
   } catch (const SqlError& error) {
     if (!log::is_damage(error)) {
@@ -105,6 +123,7 @@ void StoreKeeper::close() {
   if (feed) {
     feed->close();
   }
+  probation_.detach();
   pages_.detach();
   door_.detach();
   {
@@ -161,6 +180,8 @@ void StoreKeeper::add_facts(Facts& facts) {
     facts.room = store_->storage().room().report();
     facts.quickest_sync = store_->log().take_quickest_sync();
     facts.version = log.version();
+    may_follow_old_release_ = facts.version == kFirstClusterVersion && !writable_;
+    facts.on_probation = !probation_.is_over();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
     facts.sent = log.batched();
@@ -173,7 +194,7 @@ void StoreKeeper::add_facts(Facts& facts) {
     // A new cluster has no catalog until its first primary has planted one.
     readable_ = readable_ || writable_ ||
                 (readable_at_ && facts.replayed >= *readable_at_ && follower_->may_take_clients() &&
-                 !log.history().before(facts.replayed).has_only_epochs());
+                 !facts.on_probation && !log.history().before(facts.replayed).has_only_epochs());
     facts.readable = readable_;
   }
   if (feed_) {
@@ -267,6 +288,9 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   status.mention(!options_.storage.disk->allows(io::DiskUse::kNewData), "its disk is full");
   status.mention(!open_failure_.empty(), open_failure_);
   status.mention(folder_.damaged(), "its data is damaged, and is to be replaced");
+  status.cleared = probation_.is_over() && store_;
+  const std::string comparing = probation_.progress();
+  status.mention(!comparing.empty(), comparing);
   add_notes();
   txn::Store* store = store_.get();
   lock.unlock();
@@ -372,6 +396,18 @@ void StoreKeeper::disown_data() {
   folder_.set_disowned(true);
   spdlog::error("this node's rows differ from the other nodes', so it restarts and takes a copy");
   runtime::restart_process();
+}
+
+// Otherwise it would stop at the same record in every start.
+void StoreKeeper::shut_for_misfit() try {
+  if (may_follow_old_release_ || !probation_.is_over()) {
+    const std::scoped_lock alone(shutting_);
+    folder_.set_misfit(true);
+    spdlog::error("this node's log does not fit its pages, so it restarts and keeps them shut");
+    runtime::restart_process();
+  }
+} catch (const SqlError& error) {
+  spdlog::error("{}", error.message);
 }
 
 // On any thread, which may hold a page's latch.

@@ -20,6 +20,7 @@
 #include "cluster/folder.h"
 #include "cluster/peers/peers.h"
 #include "cluster/recovery/known_past.h"
+#include "cluster/recovery/probation.h"
 #include "cluster/recovery/receipt.h"
 #include "cluster/roles/page_service.h"
 #include "cluster/roles/role_state.h"
@@ -33,9 +34,10 @@ namespace baton::cluster {
 class StoreKeeper {
  public:
   // `on_damage` is called with the role lock, when the folder is marked to be replaced.
-  StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folder& folder,
+  StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folder& folder, Memory& memory,
               ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
               std::function<void()> on_damage);
+  ~StoreKeeper();
 
   const pages::StorageOptions& storage_options() const { return options_.storage; }
 
@@ -47,9 +49,11 @@ class StoreKeeper {
     door_.refuse_for_new_data("this node is replacing its data");
     close();
     kept_pages_ = {};
+    probation_.begin_again();
   }
   // Once a copy is whole: the old folder's marks go.
-  void note_new_data() {
+  void note_new_data(std::string source) {
+    copied_from_ = std::move(source);
     folder_.set_damaged(false);
     folder_.set_disowned(false);
     set_stranded(false);
@@ -72,6 +76,8 @@ class StoreKeeper {
   void set_readable_at(Lsn position) REQUIRES_ROLE_LOCK { readable_at_ = position; }
   bool is_damaged() const { return folder_.damaged(); }
   bool is_disowned() const { return folder_.disowned(); }
+  bool is_on_probation() const { return !probation_.is_over(); }
+  bool is_misfit() const { return folder_.misfit(); }
   bool readable() const REQUIRES_ROLE_LOCK { return readable_; }
   // All that concerns the folder.
   KnownPast tell_past() const REQUIRES_ROLE_LOCK;
@@ -93,6 +99,7 @@ class StoreKeeper {
  private:
   void keep_log_from(Lsn from) REQUIRES_ROLE_LOCK;
   [[noreturn]] void disown_data();
+  void shut_for_misfit();
   void note_damage();
   bool checkpoint_past_damage() REQUIRES_ROLE_LOCK;
   std::string mend_log(Lsn from, const log::History& history);
@@ -108,6 +115,10 @@ class StoreKeeper {
   PageService& pages_;
   const std::function<void()> on_damage_;
   std::atomic<bool> has_new_damage_ = false;
+  const bool was_restored_ = folder_.is_restored();  // It has no peer to be compared with.
+  std::string copied_from_;                          // Until the copy has opened.
+  std::atomic<bool> may_follow_old_release_ = false;
+  std::mutex shutting_;  // Several threads may meet one at once.
 
   // Held by calls that may wait for the store, and so must not hold the role lock. The store
   // outlives that.
@@ -133,6 +144,8 @@ class StoreKeeper {
   bool readable_ GUARDED_BY_ROLE_LOCK = false;
   bool writable_ GUARDED_BY_ROLE_LOCK = false;
   std::optional<std::string> refusal_ GUARDED_BY_ROLE_LOCK = "";  // Nothing while the door is open.
+
+  Probation probation_;
 };
 
 }  // namespace baton::cluster

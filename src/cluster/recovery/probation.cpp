@@ -1,0 +1,163 @@
+#include "cluster/recovery/probation.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+
+#include "log/frame.h"
+#include "runtime/thread.h"
+
+namespace baton::cluster {
+
+constexpr Duration kBetweenComparisons = std::chrono::milliseconds(200);
+
+bool has_unopened_epoch(const log::History& history, Epoch known) {
+  constexpr std::size_t kEpochRecordBytes = sizeof(log::Frame) + log::kEpochPayloadBytes;
+  bool has_opened = false;  // Until then there was nothing to skip.
+  for (auto each = history.epochs.begin(); each != history.epochs.end(); ++each) {
+    const log::EpochStart next =
+        each + 1 != history.epochs.end() ? each[1] : log::EpochStart{known, history.end};
+    const bool is_empty = next.start - each->start <= kEpochRecordBytes;
+    has_opened |= !is_empty;
+    if (has_opened && (is_empty || next.epoch > successor(each->epoch))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool is_cleared(Peers& peers, const std::string& name) try {
+  const Member peer = peers.find(name);
+  const NodeStatus status = ask({peer.host, peer.peer_port}, peers.secret(),
+                                {.purpose = Purpose::kStatus, .to = name}, after(kSilenceLimit));
+  return status.cleared;
+} catch (const runtime::NetworkError&) {
+  return false;
+} catch (const SqlError&) {
+  return false;
+}
+
+Probation::Probation(Memory& memory, Peers& peers, PageService& pages, Callbacks callbacks)
+    : memory_(memory),
+      peers_(peers),
+      pages_(pages),
+      callbacks_(std::move(callbacks)),
+      is_over_(memory.at_start().cleared) {}
+
+void Probation::attach(txn::Store& store, const std::string& source) {
+  if (is_over_ || !has_unopened_epoch(store.log().history(), memory_.at_start().record.epoch)) {
+    return clear();
+  }
+  likenesses_.clear();
+  thread_ = std::jthread(
+      [this, &store, source](const std::stop_token& stop) { examine(store, source, stop); });
+}
+
+void Probation::begin_again() {
+  is_over_ = false;
+  memory_.keep_cleared(false);
+  show({});
+}
+
+void Probation::clear() {
+  memory_.keep_cleared(true);
+  show({});
+  is_over_ = true;
+}
+
+std::string Probation::progress() const {
+  const ThreadLock lock(mutex_);
+  return progress_;
+}
+
+void Probation::show(std::string progress) {
+  const ThreadLock lock(mutex_);
+  progress_ = std::move(progress);
+}
+
+void Probation::examine(txn::Store& store, const std::string& source, const std::stop_token& stop) {
+  runtime::describe_thread("probation");
+  // While 0.4.0 may run, a part of the copy may be from such a node.
+  if (store.log().version() > kFirstClusterVersion && is_cleared(peers_, source)) {
+    return clear();
+  }
+  spdlog::info("this node compares its pages with the voters' before it answers or leads");
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex);
+  do {
+    try {
+      if (store.has_recovered() && agrees_with_voters(store, stop)) {
+        spdlog::info("this node's pages are sound");
+        return clear();
+      }
+    } catch (const SqlError& error) {
+      show(error.message);
+    }
+  } while (
+      !stopped.wait_for(lock, stop, kBetweenComparisons, [&] { return stop.stop_requested(); }));
+}
+
+// One voter that has been cleared settles it. Otherwise it takes a majority, and all are asked,
+// since two may have the same damage if one was copied from the other.
+bool Probation::agrees_with_voters(txn::Store& store, const std::stop_token& stop) {
+  const Voters voters = callbacks_.list_voters();
+  std::vector<Member> others = peers_.find_others(voters.all);
+  const auto unproven = std::ranges::stable_partition(
+      others, [this](const Member& voter) { return is_cleared(peers_, voter.name); });
+  std::size_t agreeing = contains(voters.all, peers_.self().name) ? 1 : 0;
+  Names differing;
+  bool lacks_log = false;
+  for (auto voter = others.begin(); voter != others.end() && !stop.stop_requested(); ++voter) {
+    const bool is_sound = voter < unproven.begin();
+    if (is_sound && seen_cleared_.insert(voter->name).second) {
+      likenesses_.erase(voter->name);  // It may have been cleared by taking a copy.
+    }
+    const paging::Likeness likeness = compare_with(*voter, is_sound || lacks_log, store, stop);
+    if (likeness.unlike) {
+      differing.push_back(voter->name);
+      lacks_log |= likeness.lacks_a_change || is_sound;
+    } else if (likeness.is_complete && is_sound && !lacks_log) {
+      return true;
+    } else if (likeness.is_complete) {
+      ++agreeing;
+    }
+    // A copy from a primary that has the same pages would mend nothing.
+    if (lacks_log && (voters.followed.empty() || contains(differing, voters.followed))) {
+      callbacks_.disown();
+    }
+  }
+  const bool agrees = 2 * agreeing > voters.all.size() && !lacks_log && !stop.stop_requested();
+  const std::string names = fmt::format("{}", fmt::join(differing, " and "));
+  if (agrees && !differing.empty()) {
+    spdlog::warn("the pages of {} differ from two voters'; upgrade it before it leads", names);
+  }
+  show(differing.empty()
+           ? "it is waiting for a voter to compare its pages with"
+           : fmt::format("its pages differ from those of {}; see the runbook", names));
+  return agrees;
+}
+
+// What it found earlier counts only once the voter has confirmed it, so a failure gives nothing.
+paging::Likeness Probation::compare_with(const Member& voter, bool ends_at_difference,
+                                         txn::Store& store, const std::stop_token& stop) try {
+  const std::unique_ptr<replication::Channel> channel = pages_.dial(voter)();
+  const std::stop_callback hangs_up(stop, [&] { channel->shutdown(); });
+  paging::Likeness& likeness = likenesses_[voter.name];
+  paging::Comparison comparison(store, *channel, likeness, stop);
+  comparison.confirm_difference();
+  while (!likeness.is_complete && !likeness.lacks_a_change &&
+         !(likeness.unlike && ends_at_difference)) {
+    show(fmt::format("it has compared {} MB of its pages with {}'s",
+                     raw(likeness.next) * pages::kPageBytes >> 20, voter.name));
+    comparison.advance();
+  }
+  return likeness;
+} catch (const std::exception& error) {
+  spdlog::debug("cannot compare pages with {}: {}", voter.name, error.what());
+  return {};
+}
+
+}  // namespace baton::cluster

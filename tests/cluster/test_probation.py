@@ -1,0 +1,115 @@
+"""An upgraded node finds out by itself whether 0.4.0 has left its pages without some log."""
+
+import contextlib
+
+import psycopg
+import pytest
+from etcd_faults import Etcd, says
+from harness import wait_until
+from lost_disks import begin_recover, make_durable_everywhere
+from payers import Payers
+from test_rolling_upgrade import install
+from test_skipped_log import skip
+
+
+def leave_an_epoch_unopened(cluster):
+    """As a winner does that is deposed during its replay. Afterwards node0 leads."""
+    etcd = Etcd(cluster)
+    record = etcd.get("record")
+    etcd.put("record", record | {"epoch": record["epoch"] + 1, "incarnation": 1})
+    wait_until(lambda: cluster.status()[cluster.primary()]["epoch"] > record["epoch"] + 1,
+               "a later epoch has opened")
+    wait_until(lambda: cluster.switch_over(0), "node0 leads")
+    cluster.wait_until_all_serve()
+
+
+@pytest.fixture
+def old(start_cluster):
+    cluster = start_cluster(memory="32MB", program="baton-previous")
+    cluster.psql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")
+    leave_an_epoch_unopened(cluster)
+    return cluster
+
+
+def upgrade(cluster, build, *nodes):
+    cluster.kill(*nodes)
+    for node in nodes:
+        cluster.start_node(node, build / "baton")
+
+
+def first_total(cluster, node):
+    def ask():
+        assert not cluster.bug_reports()
+        try:
+            return cluster.rows("SELECT sum(n) FROM t", node)
+        except psycopg.OperationalError:
+            return None
+
+    return wait_until(ask, f"node{node} answers")[0][0]
+
+
+def set_aside(cluster):
+    return [each.parent.name for each in cluster.folder.glob("node*/given-up-*")]
+
+
+def test_a_node_that_skipped_log_gives_no_wrong_answer(old, build):
+    skip(old, 2, "UPDATE t SET n = 1")
+    assert first_total(old, 2) == 0
+    upgrade(old, build, 2)
+    assert first_total(old, 2) == 2
+    assert set_aside(old) == ["node2"]
+
+
+def test_one_that_is_elected_does_not_open_until_a_third_voter_has_settled_it(old, build):
+    skip(old, 2, "UPDATE t SET n = 1 WHERE id = 1")
+    old.psql("UPDATE t SET n = 1 WHERE id = 2")  # The page's position no longer tells.
+    wait_until(lambda: old.switch_over(2), "node2 leads, and so wins among equal logs")
+    make_durable_everywhere(old)
+    old.kill(0, 1, 2)
+    for node in 1, 2:
+        old.start_node(node, build / "baton")
+    says(old, 2, "detail", "recover")
+    command = begin_recover(old, "node1,node2")
+    says(old, 1, "detail", "its pages differ from those of node2")
+    says(old, 2, "detail", "its pages differ from those of node1")
+    command.kill()
+    assert not any(node["serving"] for node in old.status()) and not set_aside(old)
+    old.start_node(0, build / "baton")
+    assert [first_total(old, node) for node in (2, 1, 0)] == [2, 2, 2]
+    assert set_aside(old) == ["node2"]
+
+
+def test_one_that_the_log_no_longer_fits_is_copied_from_a_sound_primary(old, build):
+    skip(old, 2, "INSERT INTO t SELECT generate_series(3, 9), 0")
+    old.kill(2)
+    old.psql("UPDATE t SET n = 1 WHERE id = 9")
+    upgrade(old, build, 0, 1)
+    old.start_node(2, build / "baton")
+    assert first_total(old, 2) == 1
+    assert set_aside(old) == ["node2"]
+
+
+def test_a_sound_node_keeps_its_data_if_one_that_skipped_leads_under_the_old_release(old, build):
+    skip(old, 2, "INSERT INTO t VALUES (0, 0)")
+    install(old, 1, build / "baton")
+    wait_until(lambda: old.switch_over(2), "node2 leads")
+    old.kill(0)
+    with contextlib.closing(old.connect(2)) as session:
+        session.pgconn.send_query(b"UPDATE t SET n = 1 WHERE id = 2")
+        wait_until(lambda: old.bug_reports() or "does not fit" in old.status()[1]["detail"],
+                   "node1 has met that change")
+    assert not old.bug_reports()
+    wait_until(lambda: "may be the ones that lack log" in (old.folder / "node1.log").read_text(),
+               "it refuses a copy")
+    assert not set_aside(old)
+
+
+def test_sound_nodes_are_cleared_while_their_pages_change(old, build):
+    old.load_night(20_000)
+    with Payers(old, 20_000, sessions=4) as payers:
+        for node in 2, 1, 0:
+            install(old, node, build / "baton")
+            assert "pages are sound" in (old.folder / f"node{node}.log").read_text()
+    payers.check()
+    assert not set_aside(old)
+    assert not any("differ" in log.read_text() for log in old.folder.glob("node*.log"))
