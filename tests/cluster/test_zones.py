@@ -4,6 +4,8 @@ import tomllib
 
 from etcd_faults import Etcd, says
 from harness import LocalCluster, wait_until
+from payers import Payers
+from test_rolling_upgrade import ACCOUNTS, raise_version
 
 
 def restart_with(cluster, *lines):
@@ -85,3 +87,17 @@ def test_init_gives_each_zone_a_voter_and_a_member_of_etcd(baton, tmp_path):
     assert settings["far"]["never_votes"] and "never_votes" not in settings["a2"]
     assert settings["far"]["cluster"]["first_voters"] == ["a1", "b1", "c1"]
     assert sorted(each.parent.name for each in tmp_path.glob("*/etcd")) == ["a1", "b1", "c1"]
+
+
+def test_raising_the_version_keeps_commits_in_two_zones(start_cluster, build, baton):
+    cluster = start_cluster(memory="64MB", program="baton-previous")
+    cluster.load_night(ACCOUNTS)
+    cluster.program = build / "baton"
+    restart_with(cluster, "zone = 'alone'", "zone = 'shared'", "zone = 'shared'")
+    wait_until(lambda: cluster.switch_over(0), "the lone voter leads")
+    with Payers(cluster, ACCOUNTS, sessions=4) as payers:
+        payers.wait_for(50)
+        raise_version(cluster, baton, 5)
+        assert cluster.primary() == 0
+        payers.wait_for(50)
+    payers.check()

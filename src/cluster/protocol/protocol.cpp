@@ -223,7 +223,7 @@ void Protocol::enter(const Record& record) {
     }
     return;
   }
-  if (tenure_ && tenure_->switching_over()) {
+  if (tenure_ && tenure_->switching_over() && record.incarnation != incarnation_) {
     abstain_until_ = awake_ + kAbstention;  // Our unsaved tail would beat the target's log.
   }
   tenure_.reset();
@@ -250,10 +250,11 @@ std::string Protocol::begin_switchover(const std::string& target, ClusterVersion
     throw refusal(
         "the synchronous replica is down, has not caught up, is damaged or has a full disk");
   }
-  if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_, version)) {
+  const bool keeps_lead = version > record_.version && would_crowd_any_heir(zones_, record_);
+  if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_, version, keeps_lead)) {
     throw refusal("another change of voters is under way");
   }
-  return heir->from;
+  return keeps_lead ? name_ : heir->from;
 }
 
 bool Protocol::can_vote(const Heard& voter) const {

@@ -38,6 +38,7 @@ class Protocol {
 
   // On a primary: starts handing over to `target`, or to either voter if that is empty, and
   // returns its name. Throws SqlError if it cannot. The next epoch has at least that version.
+  // To raise it, a primary succeeds itself if any heir would save commits in one zone.
   std::string begin_switchover(const std::string& target, ClusterVersion version = {});
   // For a short while, an election needs no proof once these voters take part.
   void vouch(Names disks);

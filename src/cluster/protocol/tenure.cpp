@@ -57,7 +57,7 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
 // The other voter leaves for the moment too, so that it cannot end with a longer log than the
 // target and win the election in its place.
 bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation, Duration awake,
-                              ClusterVersion version) {
+                              ClusterVersion version, bool keeps_lead) {
   if (change_) {
     return false;
   }
@@ -66,8 +66,8 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
   change_ = {.leaving = others.empty() ? "" : others.front(),
              .joining = target,
              .record = {.epoch = successor(record_.epoch),
-                        .primary = target,
-                        .incarnation = incarnation,
+                        .primary = keeps_lead ? record_.primary : target,
+                        .incarnation = keeps_lead ? record_.incarnation : incarnation,
                         .voters = record_.voters,
                         .generation = record_.generation,
                         .id_lead = record_.id_lead,

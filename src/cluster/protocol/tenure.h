@@ -43,9 +43,10 @@ class Tenure {
   void on_record(Record record);
   void on_beacon(const Beacon& beacon, Duration awake);
 
-  // Returns false if another change is under way.
+  // Returns false if another change is under way. With `keeps_lead`, the next epoch is this
+  // process's own, and the target only has to catch up.
   bool begin_switchover(const std::string& target, Incarnation incarnation, Duration awake,
-                        ClusterVersion version = {});
+                        ClusterVersion version = {}, bool keeps_lead = false);
   bool switching_over() const;
 
   // While etcd is away no replacement begins, and one that was never sent to it is called off. It
