@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cluster/peers/confirmer.h"
 #include "txn/core.h"
+#include "txn/id_jumps.h"
 
 namespace baton::cluster {
 
@@ -13,6 +14,7 @@ using namespace std::chrono_literals;
 void Leading::note_record(const Record& record) {
   vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
   id_lead_ = record.id_lead;
+  is_remade_ = record.spent != Epoch{};
   version_ = record.version;
   if (txn::Store* store = keeper_.store()) {
     store->core().order.set_noted_lead(id_lead_);
@@ -35,8 +37,10 @@ void Leading::lead(const Duty& duty) {
   log.flush();
   auto past = log::Log::Past::kWhole;
   ClusterVersion version{};
+  TxnId least_id{};
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     version = version_;
+    least_id = TxnId{is_remade_ ? id_lead_ << txn::kEraBits : 0};
     past = vouched_epoch_ == duty.epoch || role_state_.rescued ? log::Log::Past::kInDoubt : past;
   });
   log.raise_version(version);
@@ -73,6 +77,10 @@ void Leading::lead(const Duty& duty) {
     }
   }
   keeper_.store()->promote();
+  // A loss has taken them further by now.
+  if (txn::CommitOrder& order = keeper_.store()->core().order; order.last_id() < least_id) {
+    order.skip_ids_through(least_id);
+  }
   keeper_.follower().stop_confirming();
   role_state_.update([&]() REQUIRES_ROLE_LOCK { keeper_.set_writable(); });
   spdlog::info("open for writes in epoch {}", raw(duty.epoch));
