@@ -21,6 +21,13 @@ class Comparison {
       parties_.push_back({.node = &node});
     }
     ask_each([&](Party& party) { party.session = party.node->connect(conninfo); }, true);
+    ask_each([](Party& party) {
+      if (!gives_digests(*party.session)) {
+        fmt::print("{}: its release gives no digests, so it is compared when it is upgraded\n",
+                   party.node->address.text());
+        party.session.reset();
+      }
+    });
   }
 
   void compare_all() {
@@ -80,6 +87,16 @@ class Comparison {
         sequences;  // Digests by name, of those that stay as they are.
     std::map<std::string, std::string> disputed;  // Its answers by subject, where any differed.
   };
+
+  static bool gives_digests(Connection& session) try {
+    session.query("SELECT baton_digest() WHERE false");
+    return true;
+  } catch (const ClientError& error) {
+    if (error.sqlstate != "42883") {
+      throw;
+    }
+    return false;
+  }
 
   static bool differ(const Party& party, const Party& from_complete) {
     return !std::ranges::includes(from_complete.disputed, party.disputed);

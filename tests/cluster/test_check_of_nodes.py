@@ -6,6 +6,7 @@ import signal
 import psycopg
 import pytest
 from harness import RANDOM_TEXT, is_running, wait_until
+from test_rolling_upgrade import install
 
 AS_DEVELOPER = """CREATE TABLE t (n int); CREATE ROLE dev; GRANT CREATE ON SCHEMA public TO dev;
                   SET ROLE dev;"""
@@ -48,3 +49,13 @@ def test_a_disowned_node_sets_only_its_own_data_aside(cluster):
     cluster.start_node(2)
     cluster.wait_until_all_serve()
     assert len(list(folder.glob("given-up-*"))) == 1
+
+
+def test_a_sound_cluster_passes_in_the_middle_of_its_upgrade(start_cluster, build, baton):
+    cluster = start_cluster(memory="64MB", program="baton-previous")
+    cluster.psql("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES")
+    cluster.wait_for_replicas()
+    for old, node in (3, 2), (2, 1), (1, 0):
+        done = baton("check", env=cluster.environment())
+        assert (done.returncode, done.stdout.count("when it is upgraded")) == (0, old), done.stdout
+        install(cluster, node, build / "baton")
