@@ -8,7 +8,7 @@ table.
 **Cause.** Only etcd had the placement.
 
 **Fix.** Each folder's `membership` has it too, in a field that 0.4.0 ignores, and a missing placement is
-[mended](restored-etcd-hides-newer-page-servers.md) as an old one is. A query replica that is away is still forgotten,
-so `recover` cannot name it.
+[mended](restored-etcd-hides-newer-page-servers.md) as an old one is. Query replicas were
+[remembered later](new-record-forgot-an-absent-replica.md).
 
 **Test.** `test_a_new_record_remembers_a_server_that_is_away` in `tests/cluster/test_lost_placement.py`.

@@ -21,6 +21,7 @@ def only_on_node3(start_cluster):
     cluster = start_cluster(replicas=3, memory="64MB")
     cluster.psql("CREATE TABLE t (id int)")
     make_durable_everywhere(cluster)
+    wait_until(lambda: len(cluster.rows("TABLE baton_nodes", 2)) == 4, "node2 knows of node3")
     cluster.kill(2)
     cluster.psql("INSERT INTO t VALUES (1)")
     make_durable_everywhere(cluster)
@@ -163,4 +164,19 @@ def test_a_page_servers_log_is_taken_after_a_replicas_copy(start_cluster):
     says(cluster, 2, "detail", "recover")
     succeeded, said = recover(cluster, "node2")
     assert succeeded and "a copy of its data" in said
+    assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_a_new_record_remembers_a_replica_that_is_down(only_on_node3):
+    cluster = only_on_node3
+    cluster.psql("CHECKPOINT", 3)
+    cluster.kill(3)
+    Etcd(cluster).lose_data()
+    start(cluster, 0, 1, 2)
+    says(cluster, 2, "detail", "run baton recover")
+    assert "node3 is down" in recover(cluster, VOTERS)[1]
+    command = begin_recover(cluster, "node2")
+    assert "node3" in command.stderr.readline()
+    start(cluster, 3)
+    assert command.wait() == 0
     assert cluster.rows("TABLE t") == [(1,)]

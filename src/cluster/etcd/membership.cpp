@@ -58,6 +58,14 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   noted_ = std::max(noted_, request.note.value_or(Tip{}));
   RegistryContents contents = registry_.perform(request, generation_);
   require_own_note(contents.state);
+  const bool may_lack_members = contents.cluster_id.empty() || !contents.objector.empty() ||
+                                is_behind(contents.state.record, request.known) ||
+                                is_remade(contents.state.record, contents.state.note);
+  if (may_lack_members && !has_brought_members_back_) {
+    require_same_cluster(contents);
+    bring_members_back();
+  }
+  has_brought_members_back_ = may_lack_members;
   if (contents.cluster_id.empty()) {
     stay_enrolled(contents);
     contents = found_if_agreed(std::move(contents));
@@ -87,11 +95,37 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
     registry_.set_password(*newer);
   }
   peers_.learn(contents);
+  if (!may_lack_members) {
+    remember_members(state.record.voters);
+  }
   state.serial = serial_;
   for (const std::string& name : state.record.voters) {
     state.holders[name] = entry_of(contents, name).serial;
   }
   return state;
+}
+
+// Only a voter reads every change to the list, so any other might bring forgotten members back. The
+// entries name no process, so whichever runs takes its name at once, and inherits no receipt.
+void Membership::remember_members(const Names& voters) {
+  voteless_.clear();
+  if (contains(voters, peers_.self().name)) {
+    for (auto [name, member] : peers_.members()) {
+      member.incarnation = {};
+      member.serial = 0;
+      if (!contains(voters, name)) {
+        voteless_.push_back(std::move(member));
+      }
+    }
+  }
+  memory_.keep_voteless(voteless_);
+}
+
+// One that is down may have the only copy of some commits, and needs log kept for it.
+void Membership::bring_members_back() {
+  for (const Member& member : voteless_) {
+    registry_.enrol(member, 0);
+  }
 }
 
 // Only an epoch's primary writes notes of that epoch.

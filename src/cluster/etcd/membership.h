@@ -36,6 +36,8 @@ class Membership {
   void require_own_note(const RegistryState& state) const;
   RegistryState object_to(const RegistryContents& contents);
   void stay_enrolled(const RegistryContents& contents);
+  void remember_members(const Names& voters);
+  void bring_members_back();
   RegistryContents found_if_agreed(RegistryContents contents);
 
   const Names first_voters_;
@@ -46,8 +48,10 @@ class Membership {
   ReceiptBook& receipts_;
   EtcdRegistry registry_;
   Roster roster_;
-  Serial serial_ = 0;       // Once this process has held its name.
-  std::string generation_;  // Once it has joined.
+  std::vector<Member> voteless_ = memory_.at_start().voteless;
+  bool has_brought_members_back_ = false;  // Since etcd last had a working record.
+  Serial serial_ = 0;                      // Once this process has held its name.
+  std::string generation_;                 // Once it has joined.
   std::optional<Deadline> founding_at_;
   Tip noted_;  // The last that it may have written.
 };

@@ -39,6 +39,7 @@ struct Member {
   ClusterVersion newest_version = kFirstClusterVersion;  // That its release works in.
 
   bool may_vote() const { return !page_server && !never_votes; }
+  bool operator==(const Member&) const = default;
 };
 
 struct RegistryContents {

@@ -13,7 +13,7 @@ namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Password, number, verifier, retired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, folder, serial, record, password,
-                                                configured, placement, cleared)
+                                                configured, placement, cleared, voteless)
 
 namespace {
 
@@ -100,6 +100,13 @@ void Memory::keep_placement(const std::string& placement) {
 void Memory::keep_cleared(bool cleared) {
   const ThreadLock lock(mutex_);
   if (std::exchange(kept_.cleared, cleared) != cleared) {
+    write();
+  }
+}
+
+void Memory::keep_voteless(const std::vector<Member>& members) {
+  const ThreadLock lock(mutex_);
+  if (std::exchange(kept_.voteless, members) != members) {
     write();
   }
 }

@@ -7,8 +7,10 @@
 #include <compare>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/thread_mutex.h"
+#include "cluster/etcd/registry.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
@@ -23,13 +25,14 @@ struct Password {
 };
 
 struct Recollection {
-  std::string folder;      // Random.
-  Serial serial = 0;       // Of the last process that ran on it.
-  Record record;           // The newest that it saw.
-  Password password;       // The first superuser's.
-  std::string configured;  // The verifier that its own settings had.
-  std::string placement;   // The newest that it saw, as etcd had it.
-  bool cleared = false;    // As in probation.h. Release 0.4.0 drops this as it starts.
+  std::string folder;            // Random.
+  Serial serial = 0;             // Of the last process that ran on it.
+  Record record;                 // The newest that it saw.
+  Password password;             // The first superuser's.
+  std::string configured;        // The verifier that its own settings had.
+  std::string placement;         // The newest that it saw, as etcd had it.
+  bool cleared = false;          // As in probation.h. Release 0.4.0 drops this as it starts.
+  std::vector<Member> voteless;  // The members that are not voters, if this node is one.
 };
 
 class Memory {
@@ -48,6 +51,7 @@ class Memory {
   void keep(const Password& password, const std::string& configured);
   void keep_placement(const std::string& placement);
   void keep_cleared(bool cleared);
+  void keep_voteless(const std::vector<Member>& members);
   // Marks the folder as replaced by the process `successor`, until an operator removes the mark.
   // Throws SqlError, to say so.
   [[noreturn]] void give_up_name(Serial successor, const std::string& why);
