@@ -2,6 +2,7 @@
 
 import psycopg
 import publishers
+import pytest
 from harness import wait_until
 from psycopg.conninfo import make_conninfo
 from publishers import await_error, catch_up, conninfo_of, subscribe
@@ -152,6 +153,17 @@ def test_two_publications_can_be_made_again(standalone, start_cluster):
     standalone.psql("ALTER SUBSCRIPTION s ENABLE")
     error = error_or_arrival(standalone)
     assert error is None
+
+
+def test_a_subscription_that_cannot_be_made_leaves_no_slot(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    source.psql(PUBLISH)
+    standalone.psql("""CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql
+                         AS $$BEGIN RAISE 'no'; END$$;
+                       CREATE EVENT TRIGGER refuse ON ddl_command_end EXECUTE FUNCTION refuse()""")
+    with pytest.raises(psycopg.errors.RaiseException):
+        standalone.rows(f"CREATE SUBSCRIPTION s CONNECTION '{conninfo_of(source)}' PUBLICATION p")
+    assert not source.rows("TABLE pg_replication_slots")
 
 
 def test_one_connection_is_enough_to_follow(standalone, start_cluster):

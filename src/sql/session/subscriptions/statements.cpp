@@ -47,6 +47,19 @@ class SubscriptionEditor {
 
   bool used_publisher() const { return publisher_.has_value(); }
 
+  // For a statement that has failed. A slot that nobody reads would keep the publisher's log.
+  void drop_new_slot() try {
+    if (has_made_slot_) {
+      stream::drop_remote_slot(*publisher_, subscription_.slot);
+    }
+  } catch (const SqlError& error) {
+    if (error.ends_session) {
+      throw;
+    }
+    env_.warn(SqlError(sqlstate::kWarning, "replication slot \"{}\" is left on the publisher: {}",
+                       subscription_.slot, error.message));
+  }
+
  private:
   const catalog::Subscription* find(const std::string& name) {
     edit_.lock_name(catalog::kSubscriptionTable, name);
@@ -175,6 +188,7 @@ class SubscriptionEditor {
     stream::Progress start{.slot_named_at = catalog::end_of_log(env_.transaction)};
     if (wishes.create_slot) {
       start = stream::create_remote_slot(*publisher_, subscription_);
+      has_made_slot_ = true;
       edit_.notice("created replication slot \"{}\" on publisher", subscription_.slot);
     } else {
       publisher_.reset();
@@ -297,6 +311,7 @@ class SubscriptionEditor {
   const std::uint64_t cluster_ = env_.engine.store.identifier();
   catalog::Subscription subscription_;
   std::optional<stream::Publisher> publisher_;
+  bool has_made_slot_ = false;
 };
 
 }  // namespace
@@ -311,14 +326,18 @@ void start(Environment& env, Portal& portal, const ast::SubscriptionCommand& com
   env.block.require_writable(tag);
   env.require_superuser(absl::AsciiStrToLower(tag));
   env.block.mark_as_queried();
-  bool used_publisher = false;
-  routines::run_between_event_triggers(env, {.tag = tag, .subscription = command.name}, [&] {
-    subscriptions::SubscriptionEditor editor(env, command);
-    editor.run();
-    used_publisher = editor.used_publisher();
-  });
-  if (used_publisher) {  // No rollback would undo what it has done there.
-    env.block.commit_if_implicit();
+  std::optional<subscriptions::SubscriptionEditor> editor;
+  try {
+    routines::run_between_event_triggers(env, {.tag = tag, .subscription = command.name},
+                                         [&] { editor.emplace(env, command).run(); });
+    if (editor && editor->used_publisher()) {  // No rollback would undo what it has done there.
+      env.block.commit_if_implicit();
+    }
+  } catch (const SqlError& error) {
+    if (editor && !error.ends_session) {
+      editor->drop_new_slot();
+    }
+    throw;
   }
   portal.start_command(tag);
 }
