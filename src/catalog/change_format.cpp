@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
+#include "catalog/logged_names.h"
 #include "catalog/partitions.h"
 #include "types/array.h"
 
@@ -55,8 +56,8 @@ types::Value read_cell(const types::Storage& storage, std::string_view bytes) {
   return storage.load_fixed(stored.data());
 }
 
-std::vector<std::pair<types::TypeId, types::Value>> enums_inside(types::TypeId id,
-                                                                 types::Value value) {
+std::vector<std::pair<types::TypeId, types::Value>> named_values_in(types::TypeId id,
+                                                                    types::Value value) {
   std::vector<std::pair<types::TypeId, types::Value>> found;
   for (std::vector left{std::pair(id, value)}; !left.empty();) {
     const auto [type, part] = left.back();
@@ -64,7 +65,7 @@ std::vector<std::pair<types::TypeId, types::Value>> enums_inside(types::TypeId i
     if (part.is_null()) {
       continue;
     }
-    if (types::is_enum(type)) {
+    if (types::is_enum(type) || holds_object_names(type)) {
       found.emplace_back(type, part);
     } else if (types::is_record(type)) {
       for (const types::Field& field : types::record_fields(part)) {

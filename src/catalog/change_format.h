@@ -16,7 +16,7 @@
 // width. After a value of an enum, or an array of one, comes the number of labels that it uses, and
 // each one's text and rank in order of rank. Version 1 had all the labels in the shape instead.
 // After a regclass value or its kin come its names (logged_names.h), which version 1 lacked.
-// After a composite value come the labels of each enum inside it, in the same form.
+// After a composite value come the labels or names of each such value inside it.
 #pragma once
 
 #include <cstdint>
@@ -88,9 +88,9 @@ struct StreamShape {
 
 types::Value read_cell(const types::Storage& storage, std::string_view bytes);
 
-// The values of enums inside a composite value or an array, in order, with their types.
-std::vector<std::pair<types::TypeId, types::Value>> enums_inside(types::TypeId id,
-                                                                 types::Value value);
+// The values with labels or names inside a composite value or an array, in order, with their types.
+std::vector<std::pair<types::TypeId, types::Value>> named_values_in(types::TypeId id,
+                                                                    types::Value value);
 
 // The labels that follow a cell.
 void encode_labels(const types::EnumType& type, types::TypeId id, types::Value value,

@@ -161,8 +161,10 @@ void ChangeRecorder::add_labels(const WriteContext& context, ColumnPosition posi
     if (enum_type != kNoOid) {
       encode_labels(*newest.find_enum(enum_type), type.id, value, change_);
     } else if (types::holds_rows(type.id)) {
-      for (const auto& [id, inner] : enums_inside(type.id, value)) {
-        encode_labels(*newest.find_enum(raw(id)), id, inner, change_);
+      // The value lies in the change, which grows.
+      for (const auto& [id, inner] : named_values_in(type.id, value.copy_to(context.arena))) {
+        types::is_enum(id) ? encode_labels(*newest.find_enum(raw(id)), id, inner, change_)
+                           : LoggedNames::encode(newest, id, inner, change_);
       }
     } else {
       LoggedNames::encode(newest, type.id, value, change_);

@@ -62,7 +62,7 @@ void LoggedNames::encode(const Catalog& catalog, TypeId type, types::Value value
   writer.varint(kNoOid);
 }
 
-LoggedNames::LoggedNames(ByteReader& in, SearchPath path) {
+void LoggedNames::decode(ByteReader& in, SearchPath path) {
   for (Oid oid = in.varint<Oid>(); oid != kNoOid; oid = in.varint<Oid>()) {
     const std::string_view schema = in.sized();
     const bool is_searched = schema.empty() || std::ranges::count(path, schema) != 0;

@@ -21,7 +21,7 @@ class LoggedNames final : public types::Host {
  public:
   static void encode(const Catalog& catalog, types::TypeId type, types::Value value,
                      std::string& out);
-  LoggedNames(ByteReader& in, SearchPath path);
+  void decode(ByteReader& in, SearchPath path);  // Adds to those that it has.
 
   std::optional<std::string> object_name(types::TypeId kind, Oid oid) override;
   Oid object_oid(types::TypeId kind, std::string_view name) override;

@@ -235,9 +235,8 @@ Pgoutput::Relation Pgoutput::plan(const Commit& commit, std::uint64_t shape_id,
                                 column.identifies});
     if (shape.cells_have_labels) {
       relation.columns.back().labelled_by_cells = column.enum_type.oid;
-      relation.columns.back().named_by_cells = catalog::holds_object_names(column.type.id);
-      if (types::holds_rows(column.type.id)) {
-        relation.columns.back().composite = column.type.id;
+      if (types::holds_rows(column.type.id) || catalog::holds_object_names(column.type.id)) {
+        relation.columns.back().named_by_cells = column.type.id;
       }
     } else if (column.enum_type.oid != catalog::kNoOid) {
       relation.columns.back().labels = std::make_shared<types::OneEnum>(column.enum_type, session_);
@@ -370,11 +369,18 @@ void Pgoutput::send_column_name(const Commit& commit, ByteReader& in) {
 
 types::Host* Pgoutput::read_inner_labels(types::TypeId type, types::Value value, ByteReader& in) {
   std::map<types::TypeId, std::vector<types::EnumLabel>> labels;
-  for (const auto& [id, inner] : catalog::enums_inside(type, value)) {
-    std::ranges::move(catalog::decode_labels(in), std::back_inserter(labels[id]));
+  types::Host* host = session_;
+  cell_names_.emplace();
+  for (const auto& [id, inner] : catalog::named_values_in(type, value)) {
+    if (types::is_enum(id)) {
+      std::ranges::move(catalog::decode_labels(in), std::back_inserter(labels[id]));
+    } else {
+      const auto* facts = dynamic_cast<const catalog::SessionFacts*>(session_);
+      cell_names_->decode(in, facts != nullptr ? facts->search_path() : catalog::SearchPath());
+      host = &*cell_names_;
+    }
   }
   inner_labels_.clear();
-  types::Host* host = session_;
   for (auto& [id, used] : labels) {
     std::ranges::sort(used, {}, &types::EnumLabel::rank);
     host = &inner_labels_.emplace_back(types::EnumType{.oid = raw(id), .labels = std::move(used)},
@@ -400,12 +406,8 @@ void Pgoutput::write_row(const Relation& relation, Row row, ByteReader& in, std:
     if (column.labelled_by_cells != catalog::kNoOid) {
       printing_.host = &cell_labels_.emplace(
           types::EnumType{.oid = column.labelled_by_cells, .labels = catalog::decode_labels(in)});
-    } else if (column.composite != types::TypeId::kInvalid) {
-      printing_.host = read_inner_labels(column.composite, value, in);
-    } else if (column.named_by_cells) {
-      const auto* facts = dynamic_cast<const catalog::SessionFacts*>(session_);
-      printing_.host =
-          &cell_names_.emplace(in, facts != nullptr ? facts->search_path() : catalog::SearchPath());
+    } else if (column.named_by_cells != types::TypeId::kInvalid) {
+      printing_.host = read_inner_labels(column.named_by_cells, value, in);
     }
     types::append_sized(value, column.write, printing_, out);
   }

@@ -75,8 +75,7 @@ class Pgoutput final : public ChangeSink {
     // For an enum, its labels as they were at the change: from the shape, or from each cell.
     std::shared_ptr<types::OneEnum> labels;
     catalog::Oid labelled_by_cells = catalog::kNoOid;
-    bool named_by_cells = false;
-    types::TypeId composite = types::TypeId::kInvalid;  // Its type, if it holds rows.
+    types::TypeId named_by_cells = types::TypeId::kInvalid;  // Its type, if it has rows or names.
   };
   // A table as the consumer was last told of it.
   struct Relation {

@@ -42,7 +42,7 @@ def test_the_first_step_lists_tables_that_have_no_way_back(standalone, start_pos
     for table, column in columns.items():
         old.psql(f"CREATE TABLE {table} (v {column}); ALTER TABLE {table} REPLICA IDENTITY FULL")
     manual = manual_for(old, standalone, build, tmp_path)
-    assert columns.keys() - manual.run(manual.steps[0]).split() == {"plain"}
+    assert columns.keys() - manual.run(manual.steps[0]).split() == {"plain", "sourced"}
 
 
 def test_sequences_ids_and_composites_go_there_and_back(standalone, start_postgres, build,
