@@ -19,8 +19,17 @@ bool GroupedAnswers::is_ready(std::size_t done, std::size_t coming) {
 }
 
 bool GroupedAnswers::fill() {
+  // An error leaves the subqueries inside half run, so the single runs must not share them.
+  State own{.plan = state_.plan,
+            .context = state_.context,
+            .functions = state_.functions,
+            .work_left = state_.work_left,
+            .activity = state_.activity,
+            .stack = state_.stack,
+            .ctes = state_.ctes,
+            .parallel = state_.parallel};
   const OperatorPtr groups =
-      make_operator(state_.parallel.root_of(state_.plan->subqueries.at(plan_.query)), state_);
+      make_operator(state_.parallel.root_of(state_.plan->subqueries.at(plan_.query)), own);
   Picker keys(groups->layout(), plan_.keys);
   const std::size_t result = position_of(groups->layout(), result_);
   KeyTable table(state_.types_of(plan_.keys), sizeof(Value));
@@ -42,6 +51,7 @@ bool GroupedAnswers::fill() {
     }
     return false;
   }
+  state_.work_left = own.work_left;
   table_.emplace(std::move(table));
   return true;
 }

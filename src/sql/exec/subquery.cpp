@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "catalog/misfit_index.h"
 #include "sql/exec/grouped_answers.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/row_set.h"
@@ -314,7 +315,7 @@ class GroupedValue final : public Evaluator {
 
   Argument evaluate(const Rows& rows, Arena& arena) override {
     const Value** found = found_.reserve(rows.count);
-    if (!look_up(operands_.evaluate(rows, arena), found)) {
+    if (const Batch operands = try_operands(rows, arena); !operands || !look_up(operands, found)) {
       const std::size_t before = run_.runs();
       const Argument values = single_.evaluate(rows, arena);
       uncounted_runs_ = run_.runs() - before;
@@ -336,6 +337,16 @@ class GroupedValue final : public Evaluator {
   }
 
  private:
+  // None if one fails. A single run may not need its value.
+  Batch try_operands(const Rows& rows, Arena& arena) try {
+    return operands_.evaluate(rows, arena);
+  } catch (const SqlError& error) {
+    if (!catalog::is_about_data(error)) {
+      throw;
+    }
+    return {};
+  }
+
   bool look_up(const Batch& operands, const Value** found) {
     std::optional<OwnerAccess> access;
     if (state_.team != nullptr) {
@@ -472,7 +483,8 @@ EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope) {
   EvaluatorPtr evaluator;
   if (plan.test_for(expr)) {
     evaluator = std::make_unique<AnyRow>(expr, plan, run, scope);
-  } else if (plan.grouped && !state.plan->has_calls_in_order) {
+  } else if (plan.grouped &&
+             (subquery.kind == SubqueryKind::kExists || !state.plan->has_calls_in_order)) {
     evaluator = std::make_unique<GroupedValue>(expr, plan, run, scope);
   } else {
     evaluator = std::make_unique<SubqueryValue>(expr, plan, run, scope);

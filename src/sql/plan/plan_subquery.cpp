@@ -59,21 +59,15 @@ RelPtr group_by_outer_values(const RelPtr& query, const ColumnSet& outer,
     result.keys.push_back({grouped.keys.emplace_back(statement.add_column(key->type)), key});
   }
   grouped.operands = sides.operands;
-  const bool is_usable =
-      !sides.keys.empty() && std::ranges::all_of(sides.operands, [](const ExprPtr& operand) {
-        return cannot_fail(*operand);
-      });
-  return is_usable ? make_rel(std::move(result)) : nullptr;
+  return !sides.keys.empty() ? make_rel(std::move(result)) : nullptr;
 }
 
 // An EXISTS asks whether its outer values have a group.
 RelPtr group_subquery(bound::SubqueryKind kind, RelPtr query, bound::Statement& statement,
                       SubqueryPlan::Grouped& grouped) {
   const bound::Usage usage = usage_of(*query);
-  if (usage.has_subquery) {
-    return nullptr;
-  }
-  if (kind == bound::SubqueryKind::kExists) {
+  const bool is_exists = kind == bound::SubqueryKind::kExists;
+  if (is_exists) {
     Conditions own;
     const RelPtr rows = lift_conditions(query, own);
     if (!rows || own.empty()) {
@@ -81,8 +75,14 @@ RelPtr group_subquery(bound::SubqueryKind kind, RelPtr query, bound::Statement& 
     }
     const RelPtr filtered = make_rel(bound::Filter{rows, conjunction(std::move(own))});
     query = make_rel(bound::Aggregate{filtered, {}, {}});
+  } else if (usage.has_subquery) {
+    return nullptr;
   }
-  return group_by_outer_values(query, usage.free(), statement, grouped);
+  query = group_by_outer_values(query, usage.free(), statement, grouped);
+  const auto is_usable = [&](const ExprPtr& operand) {
+    return is_exists ? !usage_of(*operand).has_subquery : cannot_fail(*operand);
+  };
+  return std::ranges::all_of(grouped.operands, is_usable) ? query : nullptr;
 }
 
 }  // namespace
@@ -194,6 +194,7 @@ std::optional<SubqueryPlan::Grouped> Planner::plan_grouped(const bound::Subquery
   }
   grouped.after_runs = cost_of_grouping(*root) / each;
   plan_.subqueries.emplace(grouped.query, SubqueryPlan{.root = root});
+  plan_subqueries(*root, 1);
   return grouped;
 }
 
