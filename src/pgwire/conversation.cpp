@@ -10,6 +10,7 @@
 #include "runtime/heap.h"
 #include "runtime/interrupts.h"
 #include "runtime/task.h"
+#include "types/type_oids.h"
 
 namespace baton::pgwire {
 namespace {
@@ -39,7 +40,7 @@ std::string_view read_name(MessageReader& body) {
 std::vector<types::TypeId> read_types(MessageReader& body) {
   std::vector<types::TypeId> types(body.int16());
   for (types::TypeId& type : types) {
-    type = static_cast<types::TypeId>(body.int32());
+    type = types::type_with_oid(body.int32());
   }
   return types;
 }
@@ -407,7 +408,7 @@ void Conversation::describe(MessageReader body) {
     MessageWriter message = channel_.write('t');
     message.int16(statement.parameters.size());
     for (const types::Type type : statement.parameters) {
-      message.int32(raw(type.declared().id));
+      message.int32(types::oid_of(type.declared().id));
     }
     message.finish();
     columns = statement.columns;

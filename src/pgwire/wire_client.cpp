@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "pgwire/change_sender.h"
 #include "runtime/heap.h"
+#include "types/type_oids.h"
 
 namespace baton::pgwire {
 namespace {
@@ -55,7 +56,7 @@ void WireClient::describe_rows(const sql::Columns& columns, std::span<const sql:
   for (std::size_t position = 0; position < columns.size(); ++position) {
     const sql::bound::OutputColumn& column = columns[position];
     message.string(column.name).int32(column.table).int16(column.number);
-    message.int32(raw(column.type.id)).int16(types::type_info(column.type.id).length);
+    message.int32(types::oid_of(column.type.id)).int16(types::type_info(column.type.id).length);
     message.int32(column.type.typmod).int16(raw(sql::format_at(formats, position)));
   }
   message.finish();

@@ -11,6 +11,7 @@
 #include "catalog/virtual_table.h"
 #include "stream/logical_message.h"
 #include "stream/publisher.h"
+#include "types/type_oids.h"
 
 namespace baton::stream {
 namespace {
@@ -279,7 +280,7 @@ void Pgoutput::send_relation(const Commit& commit, const Relation& relation,
   for (const StreamShape::Column& column : shape.columns) {
     if (column.enum_type.oid != catalog::kNoOid) {
       std::string& out = start(commit, 'Y');
-      put_integer(raw(column.type.id), out);
+      put_integer(types::oid_of(column.type.id), out);
       put_string(column.enum_schema, out);
       put_string((types::is_enum(column.type.id) ? "" : "_") + column.enum_type.name, out);
       sink_.end_message();
@@ -294,7 +295,7 @@ void Pgoutput::send_relation(const Commit& commit, const Relation& relation,
   for (const StreamShape::Column& column : shape.columns) {
     out.push_back(column.identifies ? 1 : 0);
     put_string(column.name, out);
-    put_integer(raw(column.type.id), out);
+    put_integer(types::oid_of(column.type.id), out);
     put_integer(column.type.typmod, out);
   }
   sink_.end_message();

@@ -9,6 +9,7 @@
 #include "types/json/json.h"
 #include "types/network.h"
 #include "types/numeric.h"
+#include "types/type_oids.h"
 
 namespace baton::types {
 namespace {
@@ -94,22 +95,37 @@ class CastTable {
     relabel(kBool, kInt4, kExplicit);
   }
 
+  // `kToOid` and `kFromOid` convert between the type's values and their OIDs.
+  template <Oid (*kToOid)(Oid), Oid (*kFromOid)(Oid)>
+  void add_integer_oids(TypeId type) {
+    for (const TypeId small : {kInt2, kInt4}) {
+      add(small, type, kImplicit, [](Oid oid) { return kFromOid(oid); });
+    }
+    add(kInt8, type, kImplicit, [](Int value) {
+      return kFromOid(value >= 0 && value <= UINT32_MAX ? value
+                                                        : (throw_out_of_range("OID"), value));
+    });
+    add(type, kInt4, kAssignment,
+        [](Oid value) { return static_cast<std::int32_t>(kToOid(value)); });
+  }
+
+  static Oid same_oid(Oid oid) { return oid; }
+  static Oid oid_of_regtype(Oid value) { return oid_of(TypeId{value}); }
+  static Oid regtype_of_oid(Oid oid) { return static_cast<Oid>(type_with_oid(oid)); }
+
   void add_object_ids() {
     for (const TypeInfo& info : all_types()) {
-      if (!is_object_id(info.id)) {
-        continue;
+      if (is_object_id(info.id) && info.id != kRegType) {
+        add_integer_oids<same_oid, same_oid>(info.id);
+        relabel(info.id, kInt8, kAssignment);
+        relabel(info.id, kOid, kImplicit);
+        relabel(kOid, info.id, kImplicit);
       }
-      for (const TypeId small : {kInt2, kInt4}) {
-        add(small, info.id, kImplicit, [](Oid oid) { return oid; });
-      }
-      add(kInt8, info.id, kImplicit, [](Int value) {
-        return value >= 0 && value <= UINT32_MAX ? value : (throw_out_of_range("OID"), value);
-      });
-      add(info.id, kInt4, kAssignment, [](std::int32_t value) { return value; });
-      relabel(info.id, kInt8, kAssignment);
-      relabel(info.id, kOid, kImplicit);
-      relabel(kOid, info.id, kImplicit);
     }
+    add_integer_oids<oid_of_regtype, regtype_of_oid>(kRegType);
+    add(kRegType, kInt8, kAssignment, [](Oid value) { return oid_of_regtype(value); });
+    add(kRegType, kOid, kImplicit, [](Oid value) { return oid_of_regtype(value); });
+    add(kOid, kRegType, kImplicit, [](Oid oid) { return regtype_of_oid(oid); });
     add(kXid8, kXid, kExplicit, [](Int id) { return id & UINT32_MAX; });
     for (const TypeId string : {kText, kVarchar}) {
       add(string, kRegClass, kImplicit, kParse).stable();

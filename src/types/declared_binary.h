@@ -12,5 +12,7 @@ namespace baton::types {
 
 // As the type's Codec::write_binary, for a value that is not NULL.
 void write_declared_binary(Value value, Type type, const Context& context, std::string& out);
+// As append_sized(), for any value.
+void append_declared(Value value, Type type, const Context& context, std::string& out);
 
 }  // namespace baton::types

@@ -2,6 +2,7 @@
 
 #include "types/array.h"
 #include "types/codecs/codecs.h"
+#include "types/declared_binary.h"
 #include "types/scan.h"
 
 namespace baton::sql::copy {
@@ -40,6 +41,7 @@ Dumper::Dumper(const std::vector<Column>& columns, const Options& options,
          !quoted[i] && short_text_is_safe(options, context) ? codec.write_short_text : nullptr,
          is_string, is_string && options.format == Format::kText && options.charset.empty(),
          quoted[i]});
+    sources_.back().type = type;
     if (options.split_rows && type == types::TypeId::kBytea) {
       sources_.back().slices = Source::Slices::kHex;
     } else if (options.split_rows &&
@@ -121,7 +123,10 @@ void Dumper::add_binary_row(const exec::Batch& batch, std::size_t row) {
   preamble_.clear();
   types::append_big_endian(static_cast<std::int16_t>(sources_.size()), scratch_);
   for (std::size_t i = 0; i < sources_.size(); ++i) {
-    types::append_sized(batch.columns[i][row], sources_[i].write, context_, scratch_);
+    const types::Value value = batch.columns[i][row];
+    types::holds_rows(sources_[i].type)
+        ? types::append_declared(value, sources_[i].type, context_, scratch_)
+        : types::append_sized(value, sources_[i].write, context_, scratch_);
   }
   const std::size_t start = begin_message();
   add_bytes(scratch_);

@@ -40,6 +40,7 @@ class Dumper {
     bool always_quoted;
     // How its values go out in slices, if they may.
     enum class Slices : std::uint8_t { kNever, kText, kHex, kElements } slices = Slices::kNever;
+    types::TypeId type = types::TypeId::kInvalid;
   };
 
   // A load skips a byte-order mark at its start, so a value that begins with one is protected.

@@ -1,6 +1,7 @@
 #include "sql/system/comments.h"
 
 #include "sql/system/well_known.h"
+#include "types/type_oids.h"
 
 namespace baton::sql::system {
 namespace {
@@ -15,7 +16,7 @@ void visit_table(const catalog::Table& table, Visit visit) {
     }
   };
   if (table.kind == catalog::TableKind::kComposite) {
-    offer(kTypeTable, raw(types::row_type_of(table.oid)), table.comment);
+    offer(kTypeTable, types::oid_of(types::row_type_of(table.oid)), table.comment);
   } else {
     offer(kClassTable, table.oid, table.comment);
   }
@@ -53,7 +54,7 @@ void for_each_comment(const catalog::Catalog& catalog, Visit visit) {
   }
   for (const types::EnumType& type : catalog.enums()) {
     if (!type.comment.empty()) {
-      visit({kTypeTable, type.oid, 0, type.comment});
+      visit({kTypeTable, types::oid_of(type.id()), 0, type.comment});
     }
   }
   for (const catalog::Routine& routine : catalog.routines()) {

@@ -119,7 +119,7 @@ void pg_enum_rows(const VirtualContext& context, RowSink& sink) {
     int place = 0;
     for (const types::EnumLabel& label : type.labels) {
       rows.add({{"oid", label.oid},
-                {"enumtypid", type.oid},
+                {"enumtypid", type.id()},
                 {"enumsortorder", types::Value::of_double(++place)},
                 {"enumlabel", label.text}});
     }

@@ -5,6 +5,7 @@
 #include "sql/system/comments.h"
 #include "sql/system/definitions.h"
 #include "sql/system/functions.h"
+#include "types/type_oids.h"
 
 namespace baton::sql::system {
 namespace {
@@ -25,7 +26,7 @@ Text type_name(Row row) {
   if (row[0].is_null()) {
     return std::nullopt;
   }
-  const auto type = static_cast<types::TypeId>(row[0].as_int());
+  const types::TypeId type = types::type_with_oid(row[0].as_int());
   if (types::find_type(type) == nullptr) {
     return host_of(row.call)
         .object_name(kRegType, raw(type))

@@ -12,7 +12,9 @@
 #include "types/array.h"
 #include "types/cast.h"
 #include "types/io.h"
+#include "types/numeric.h"
 #include "types/row_list.h"
+#include "types/type_oids.h"
 
 namespace baton::sql::system {
 namespace {
@@ -61,10 +63,11 @@ void add_lookups(Registry& registry) {
                 [](const Call& call, Oid oid) {
                   Host& host = host_of(call);
                   const catalog::Catalog& catalog = host.statement_catalog();
-                  if (types::holds_rows(TypeId{oid})) {
-                    return is_visible(call, types::object_of(TypeId{oid})).value_or(true);
+                  const TypeId id = types::type_with_oid(oid);
+                  if (types::holds_rows(id)) {
+                    return is_visible(call, types::object_of(id)).value_or(true);
                   }
-                  const auto* type = catalog.find_enum(raw(types::enum_of(TypeId{oid})));
+                  const auto* type = catalog.find_enum(raw(types::enum_of(id)));
                   return type == nullptr ||
                          catalog.find_enum("", type->name, host.facts().search_path()) == type;
                 })
@@ -188,14 +191,21 @@ std::optional<std::string> upgrade_state(const Call& call, Oid oid) {
 }
 
 // A unit is used until the number would reach ten times 1024.
-std::string pretty_size(std::int64_t bytes) {
+std::string pretty_size(Value bytes, Arena& arena) {
+  namespace numeric = types::numeric;
   constexpr std::array kUnits{"bytes", "kB", "MB", "GB", "TB", "PB"};
+  const auto number = [](std::int64_t value) { return Value::of_decimal(value, 0); };
+  const int sign = numeric::sign(bytes) < 0 ? -1 : 1;
   std::size_t unit = 0;
-  auto size = static_cast<long double>(bytes);
-  for (; unit + 1 < kUnits.size() && std::abs(std::round(size)) >= 10 * 1024; ++unit) {
-    size /= 1024;
+  Value size = bytes;
+  while (unit + 1 < kUnits.size() && sign * numeric::compare(size, number(sign * 10'240L)) >= 0) {
+    const std::int64_t divisor = std::int64_t{1} << (10 * ++unit);
+    size = numeric::divide_truncating(numeric::add(bytes, number(sign * divisor / 2), arena),
+                                      number(divisor), arena);
   }
-  return fmt::format("{} {}", std::llround(size), kUnits[unit]);
+  std::string text;
+  numeric::append_text(size, text);
+  return text + " " + kUnits[unit];
 }
 
 }  // namespace
@@ -214,14 +224,12 @@ void add_object_functions(Registry& registry) {
   add_size<kOwnTree | kLargeValues>(registry, "pg_table_size");
   add_size<kIndexes>(registry, "pg_indexes_size");
   add_size<kOwnTree | kLargeValues | kIndexes>(registry, "pg_total_relation_size");
-  registry.function("pg_size_pretty", {kInt8}, kText,
-                    [](std::int64_t bytes) { return pretty_size(bytes); });
-  // What sum() makes of sizes.
-  registry.function("pg_size_pretty", {kNumeric}, kText, [](const Call& call, Value bytes) {
-    return pretty_size(
-        types::cast_value(bytes, kNumeric, kInt8, types::CastContext::kExplicit, call.context)
-            .as_int());
+  registry.function("pg_size_pretty", {kInt8}, kText, [](const Call& call, std::int64_t bytes) {
+    return pretty_size(types::numeric::from_int(bytes, call.arena()), call.arena());
   });
+  // What sum() makes of sizes.
+  registry.function("pg_size_pretty", {kNumeric}, kText,
+                    [](const Call& call, Value bytes) { return pretty_size(bytes, call.arena()); });
 }
 
 }  // namespace baton::sql::system

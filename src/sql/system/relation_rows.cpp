@@ -115,7 +115,7 @@ class Dependencies {
     add(kClassTable, table.oid, 'n', kNamespaceTable, table.schema);
     for (const Oid type : catalog::objects_used_by(table)) {
       if (catalog.find_enum(type) != nullptr) {
-        add(kClassTable, table.oid, 'n', kTypeTable, type);
+        add(kClassTable, table.oid, 'n', kTypeTable, types::oid_of(TypeId{type}));
       }
     }
     if (const Table* owner = catalog.find_table(table.sequence.owner_table)) {
@@ -396,7 +396,7 @@ void pg_depend_rows(const VirtualContext& context, RowSink& sink) {
   add_routine_dependencies(context, sink);
   Dependencies dependencies(context, sink);
   for (const types::EnumType& type : context.catalog.enums()) {
-    dependencies.add(kTypeTable, type.oid, 'n', kNamespaceTable, type.schema);
+    dependencies.add(kTypeTable, types::oid_of(type.id()), 'n', kNamespaceTable, type.schema);
   }
   for (const TablePtr& table : context.catalog.tables()) {
     if (table->kind != TableKind::kSystem) {

@@ -29,7 +29,7 @@ types::Value number_in(const std::string& text) {
 void set_parameters(RowBuilder& rows, const catalog::Routine& routine) {
   using Parameter = catalog::RoutineParameter;
   const std::vector<Parameter>& all = routine.parameters;
-  const auto type_of = [](const Parameter& each) { return raw(each.type.declared().id); };
+  const auto type_of = [](const Parameter& each) { return types::oid_of(each.type.declared().id); };
   const auto variadic = std::ranges::find(all, Parameter::Mode::kVariadic, &Parameter::mode);
   std::vector<std::string> names(all.size());
   std::ranges::transform(all, names.begin(), &Parameter::name);
@@ -38,8 +38,8 @@ void set_parameters(RowBuilder& rows, const catalog::Routine& routine) {
        {"pronargdefaults", std::ssize(all) - std::ranges::count(all, "", &Parameter::default_sql)},
        {"provariadic", variadic != all.end() ? types::element_type_of(variadic->type).declared().id
                                              : types::TypeId{}},
-       {"proargtypes", rows.numbers(types::TypeId::kOid, 0, routine.input_types(),
-                                    [](types::TypeId id) { return raw(id); })}});
+       {"proargtypes",
+        rows.numbers(types::TypeId::kOid, 0, routine.input_types(), types::oid_of)}});
   if (std::ranges::count(all, Parameter::Mode::kIn, &Parameter::mode) != std::ssize(all)) {
     rows.set({{"proallargtypes", rows.numbers(types::TypeId::kOid, 1, all, type_of)},
               {"proargmodes", rows.numbers(types::TypeId::kChar, 1, all,
@@ -283,9 +283,9 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
       if (catalog.find_routine(used) != nullptr) {
         add(kind, oid, 'n', kRoutineTable, used);
       } else if (catalog.find_table(used) != nullptr) {
-        add(kind, oid, 'n', kTypeTable, raw(types::row_type_of(used)));
+        add(kind, oid, 'n', kTypeTable, types::oid_of(types::row_type_of(used)));
       } else if (kind == kRoutineTable || kind == kTypeTable) {
-        add(kind, oid, 'n', kTypeTable, used);
+        add(kind, oid, 'n', kTypeTable, types::oid_of(types::TypeId{used}));
       }
     }
   };
@@ -304,7 +304,7 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
     add_uses(kRoutineTable, routine.oid, catalog::objects_used_by(routine));
   }
   for (const catalog::TablePtr& table : catalog.tables()) {
-    const types::Oid row_type = raw(types::row_type_of(table->oid));
+    const types::Oid row_type = types::oid_of(types::row_type_of(table->oid));
     if (table->kind == catalog::TableKind::kDomain) {
       add_named(kTypeTable, row_type, catalog::relations_in(table->columns.front().default_sql));
       add(kTypeTable, row_type, 'n', kNamespaceTable, table->schema);

@@ -14,12 +14,14 @@
 
 #include "catalog/virtual_table.h"
 #include "types/array.h"
+#include "types/type_oids.h"
 
 namespace baton::sql::system {
 
 struct Field {
   Field(std::string_view name, types::Value given) : column(name), value(given) {}
   Field(std::string_view name, std::string_view text) : Field(name, types::Value::of_bytes(text)) {}
+  Field(std::string_view name, types::TypeId type) : Field(name, types::oid_of(type)) {}
   template <typename Number>
     requires std::integral<Number> || std::is_enum_v<Number>
   Field(std::string_view name, Number number)

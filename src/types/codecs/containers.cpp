@@ -7,6 +7,7 @@
 #include "types/codecs/codecs.h"
 #include "types/declared_binary.h"
 #include "types/record.h"
+#include "types/type_oids.h"
 
 namespace baton::types::codecs {
 namespace {
@@ -203,7 +204,7 @@ Value read_binary_array(std::string_view bytes, Type type, Context& context) {
   BinaryInput in(bytes);
   const auto dimensions = in.read<std::int32_t>();
   const auto flags = in.read<std::uint32_t>();
-  Array array{.element_type = TypeId{in.read<Oid>()}};
+  Array array{.element_type = type_with_oid(in.read<Oid>())};
   if (dimensions < 0 || flags > 1) {
     throw_invalid_binary("invalid array header");
   }
@@ -213,8 +214,8 @@ Value read_binary_array(std::string_view bytes, Type type, Context& context) {
   if (array.element_type != element_of(type.id)) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "binary data has array element type {} ({}) instead of expected {} ({})",
-                   raw(array.element_type), format_type(array.element_type),
-                   raw(element_of(type.id)), format_type(element_of(type.id)));
+                   oid_of(array.element_type), format_type(array.element_type),
+                   oid_of(element_of(type.id)), format_type(element_of(type.id)));
   }
   std::size_t count = dimensions == 0 ? 0 : 1;
   for (int i = 0; i < dimensions; ++i) {
@@ -232,22 +233,13 @@ Value read_binary_array(std::string_view bytes, Type type, Context& context) {
   return array.pack(*context.arena);
 }
 
-void append_declared(Value value, Type type, const Context& context, std::string& out) {
-  if (value.is_null() || !holds_rows(type.declared().id)) {
-    return append_sized(value, codec_of(type.id).write_binary, context, out);
-  }
-  std::string bytes;
-  write_declared_binary(value, type, context, bytes);
-  append_sized(Value::of_bytes(bytes), write_bytes, context, out);
-}
-
 void write_binary_elements(Value value, std::optional<Type> declared, const Context& context,
                            std::string& out) {
   const Array array = Array::unpack(value);
   append_big_endian(static_cast<std::int32_t>(array.dimensions.size()), out);
   append_big_endian<std::int32_t>(std::ranges::any_of(array.elements, &Value::is_null), out);
   const Type type = declared.value_or(array.element_type);
-  append_big_endian(raw(type.declared().id), out);
+  append_big_endian(oid_of(type.declared().id), out);
   for (const auto [length, lower] : array.dimensions) {
     append_big_endian(length, out);
     append_big_endian(lower, out);
@@ -341,7 +333,7 @@ Value read_binary_record(std::string_view bytes, Type type, Context& context) {
   }
   std::vector<Value> values;
   for (const RowField& field : shape) {
-    if (const TypeId sent{in.read<Oid>()};
+    if (const TypeId sent = type_with_oid(in.read<Oid>());
         sent != field.type.id && object_of(field.type.id) == 0 &&
         (!field.type.has_domain() || raw(sent) < kFirstEnumOid)) {
       throw SqlError(sqlstate::kDatatypeMismatch, "binary data has the wrong type for field \"{}\"",
@@ -372,7 +364,7 @@ void write_binary_record(Value value, const Context& context, std::string& out) 
   const std::vector<Field> fields = record_fields(value);
   append_big_endian(static_cast<std::int32_t>(fields.size()), out);
   for (const Field& field : fields) {
-    append_big_endian(raw(field.type), out);
+    append_big_endian(oid_of(field.type), out);
     append_sized(field.value, codec_of(field.type).write_binary, context, out);
   }
 }
@@ -411,6 +403,15 @@ void baton::types::write_array_text(Value array, const Context& context, std::st
 
 namespace baton::types {
 
+void append_declared(Value value, Type type, const Context& context, std::string& out) {
+  if (value.is_null() || !holds_rows(type.declared().id)) {
+    return append_sized(value, codec_of(type.id).write_binary, context, out);
+  }
+  std::string bytes;
+  write_declared_binary(value, type, context, bytes);
+  append_sized(Value::of_bytes(bytes), codecs::write_bytes, context, out);
+}
+
 void write_declared_binary(Value value, Type type, const Context& context, std::string& out) {
   if (is_array(type.id)) {
     return codecs::write_binary_elements(value, element_type_of(type), context, out);
@@ -424,8 +425,8 @@ void write_declared_binary(Value value, Type type, const Context& context, std::
   }
   append_big_endian(static_cast<std::int32_t>(fields.size()), out);
   for (std::size_t i = 0; i < fields.size(); ++i) {
-    append_big_endian(raw((*shape)[i].type.declared().id), out);
-    codecs::append_declared(fields[i].value, (*shape)[i].type, context, out);
+    append_big_endian(oid_of((*shape)[i].type.declared().id), out);
+    append_declared(fields[i].value, (*shape)[i].type, context, out);
   }
 }
 

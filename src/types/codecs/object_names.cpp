@@ -3,16 +3,26 @@
 
 #include "base/ids.h"
 #include "types/codecs/codecs.h"
+#include "types/type_oids.h"
 
 namespace baton::types::codecs {
 namespace {
+
+Value with_oid(Value oid, TypeId kind) {
+  return kind == TypeId::kRegType ? Value::of_int(raw(type_with_oid(oid.as_int()))) : oid;
+}
+
+Oid oid_in(Value value, TypeId kind) {
+  const auto stored = static_cast<Oid>(value.as_int());
+  return kind == TypeId::kRegType ? oid_of(TypeId{stored}) : stored;
+}
 
 Value read_object_name(std::string_view input, Type type, Context& context) {
   if (input == "-") {
     return Value::of_int(0);
   }
   if (!input.empty() && std::ranges::all_of(input, is_digit)) {
-    return kOid.read_text(input, TypeId::kOid, context);
+    return with_oid(kOid.read_text(input, TypeId::kOid, context), type.id);
   }
   if (type.id == TypeId::kRegType) {
     if (const auto named = parse_type_name(input)) {
@@ -36,12 +46,18 @@ void write_name(Value value, const Context& context, std::string& out) {
   } else if (context.host != nullptr) {
     name = context.host->object_name(kKind, oid);
   }
-  out += name.value_or(std::to_string(oid));
+  out += name.value_or(std::to_string(oid_in(value, kKind)));
 }
 
 template <TypeId kKind>
-constexpr Codec kNamed = {read_object_name, write_name<kKind>, read_big_endian<Oid>,
-                          write_big_endian<Oid>};
+constexpr Codec kNamed = {read_object_name, write_name<kKind>,
+                          [](std::string_view bytes, Type type, Context& context) {
+                            return with_oid(read_big_endian<Oid>(bytes, type, context), kKind);
+                          },
+                          [](Value value, const Context& context, std::string& out) {
+                            write_big_endian<Oid>(Value::of_int(oid_in(value, kKind)), context,
+                                                  out);
+                          }};
 
 }  // namespace
 
