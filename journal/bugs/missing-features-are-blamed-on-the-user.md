@@ -6,6 +6,7 @@
 
 **Cause.** Each lookup knew only what Baton has.
 
-**Fix.** Six of them get 0A000. Three are still open.
+**Fix.** They get 0A000. So does each column that a system table lacks, and the other functions and operators of an extension that
+has been created.
 
-**Test.** `tests/sql/cases/schema/lacking_not_wrong.case`.
+**Test.** `tests/sql/cases/schema/lacking_not_wrong.case` and `lacking_or_refused.case`.

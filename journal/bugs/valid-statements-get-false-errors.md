@@ -6,6 +6,6 @@
 
 **Cause.** Each lookup knew only what Baton has.
 
-**Fix.** Ten of them now work or get 0A000. Nine are still open.
+**Fix.** Each now works or gets 0A000. `text || integer` is bound with its cast spelled out, which makes it immutable.
 
-**Test.** `tests/sql/cases/schema/lacking_not_wrong.case`.
+**Test.** `tests/sql/cases/schema/lacking_not_wrong.case` and `lacking_or_refused.case`.

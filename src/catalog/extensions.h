@@ -13,6 +13,7 @@ struct KnownExtension {
   std::string_view name;
   std::string_view version;
   std::string_view functions;  // CREATE FUNCTION statements.
+  std::string_view lacking;    // Names of its other functions and operators, as absent.h lists.
 };
 
 inline constexpr std::string_view kBuiltInExtension = "plpgsql";  // Always in pg_catalog.
@@ -21,5 +22,8 @@ std::span<const KnownExtension> known_extensions();
 
 // Null unless it has been created.
 const Schema* schema_with_extension(const Catalog& catalog, std::string_view name);
+
+// Whether an extension that has been created has such a function or operator only in PostgreSQL.
+bool is_lacking_in_extension(const Catalog& catalog, std::string_view name);
 
 }  // namespace baton::catalog

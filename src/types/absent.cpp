@@ -14,7 +14,6 @@ constexpr std::string_view kPostgresFunctions[] = {
 #include "postgres_functions.inc"
 };
 
-// In the lists of words, a star ends a prefix.
 constexpr std::string_view kFunctions =
     "bit bpchar in_range interval jsonb_delete money numeric plpgsql_* time timestamp timestamptz "
     "timetz varchar "
@@ -101,6 +100,22 @@ constexpr std::string_view kSystemTables =
     "pg_replication_origin pg_replication_origin_status pg_rules pg_shdepend pg_shmem_allocations "
     "pg_stat* pg_timezone_abbrevs pg_timezone_names pg_user_mappings";
 
+constexpr std::pair<std::string_view, std::string_view> kColumnsOfSystemTables[] = {
+    {"pg_aggregate", "aggnumdirectargs"},
+    {"pg_cursors", "creation_time"},
+    {"pg_prepared_statements", "custom_plans from_sql generic_plans prepare_time"},
+    {"pg_stat_replication",
+     "backend_start client_hostname client_port pid reply_time sent_lsn sync_priority usename "
+     "usesysid"},
+    {"pg_stats", "elem_count_histogram most_common_elem*"},
+    {"routines",
+     "as_locator character_* collation_* created datetime_precision dtd_identifier external_name "
+     "interval_* is_* last_altered max* module_* new_savepoint_level numeric_* parameter_style "
+     "result_cast_* routine_body schema_level_routine scope_* specific_catalog sql_* "
+     "to_sql_specific_* type_udt_* udt_*"},
+    {"schemata", "default_character_set_* sql_path"},
+    {"triggers", "action_* created event_object_catalog"}};
+
 constexpr std::string_view kSettings =
     "allow_in_place_tablespaces allow_system_table_mods archive_* authentication_timeout "
     "autovacuum* backend_flush_after backslash_quote backtrace_functions bgwriter_* block_size "
@@ -127,13 +142,6 @@ constexpr std::string_view kSettings =
     "timezone_abbreviations trace_* track_* unix_socket_* update_process_title vacuum_* wal_* "
     "xmlbinary zero_damaged_pages";
 
-bool is_listed(std::string_view list, std::string_view name) {
-  return std::ranges::any_of(split(list, ' '), [&](std::string_view entry) {
-    return entry.ends_with('*') ? name.starts_with(entry.substr(0, entry.size() - 1))
-                                : name == entry;
-  });
-}
-
 Function read_overload(std::string_view text) {
   const std::vector<std::string_view> parts = split(text, ',');
   Function function{.name = std::string(parts.front())};
@@ -149,6 +157,13 @@ Function read_overload(std::string_view text) {
 
 }  // namespace
 
+bool is_listed(std::string_view list, std::string_view name) {
+  return std::ranges::any_of(split(list, ' '), [&](std::string_view entry) {
+    return entry.ends_with('*') ? name.starts_with(entry.substr(0, entry.size() - 1))
+                                : name == entry;
+  });
+}
+
 bool is_absent_name(std::string_view name) {
   return std::ranges::count(kPostgresFunctions, name) != 0 || is_listed(kFunctions, name) ||
          std::ranges::count(split(kOperators, ' '), name) != 0;
@@ -161,6 +176,12 @@ bool lacks_some_functions(TypeId type) {
 }
 
 bool is_absent_system_table(std::string_view name) { return is_listed(kSystemTables, name); }
+
+bool is_absent_column(std::string_view system_table, std::string_view name) {
+  return std::ranges::any_of(kColumnsOfSystemTables, [&](const auto& each) {
+    return each.first == system_table && is_listed(each.second, name);
+  });
+}
 
 bool is_absent_setting(std::string_view name) { return is_listed(kSettings, to_lower(name)); }
 

@@ -9,11 +9,15 @@
 
 namespace baton::types {
 
+// In such a list of words, a star ends a prefix.
+bool is_listed(std::string_view list, std::string_view name);
+
 // For a function or operator that Baton has in no form.
 bool is_absent_name(std::string_view name);
 
 // For a name that Baton does not know.
 bool is_absent_system_table(std::string_view name);
+bool is_absent_column(std::string_view system_table, std::string_view name);
 // Whether a call that finds no function for this type may be one that only Baton lacks.
 bool lacks_some_functions(TypeId type);
 bool is_absent_setting(std::string_view name);

@@ -99,8 +99,10 @@ class Binder {
     const catalog::SearchPath outer_path = std::exchange(search_path, {});
     Variables* const outer_variables = std::exchange(variables, nullptr);
     const bool read_session = statement.reads_session;  // Stored literals mean one thing to all.
+    const bool was_stored = std::exchange(is_in_stored_text_, true);
     try {
       auto result = bind();
+      is_in_stored_text_ = was_stored;
       statement.reads_session = read_session;
       recording = outer_recording;
       search_path = outer_path;
@@ -110,6 +112,11 @@ class Binder {
       error.offset = -1;
       throw;
     }
+  }
+
+  // Then it takes a few harmless forms that PostgreSQL refuses, since earlier releases stored them.
+  bool binds_a_definition() const {
+    return is_in_stored_text_ || recording != nullptr || !will_run;
   }
 
   const catalog::Catalog& catalog;
@@ -131,6 +138,7 @@ class Binder {
  private:
   const catalog::Authority* author_;
   bool has_parameters_ = false;
+  bool is_in_stored_text_ = false;
   std::uint32_t cte_count_ = 0;
   std::uint32_t wording_count_ = 0;
   int depth_ = 0;

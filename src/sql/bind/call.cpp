@@ -140,6 +140,28 @@ void check_distinct(const Scope& scope, const bound::AggregateCall& call,
   }
 }
 
+// An array that is made only of one domain's values is of that domain, with no new check.
+Type with_domain_of_elements(const types::Resolution& resolution, const ExprList& args) {
+  Type result = resolution.result;
+  const types::Function& function = *resolution.function;
+  if (function.result != TypeId::kAnyCompatibleArray || function.variadic) {
+    return result;
+  }
+  std::optional<TypeId> shared;
+  for (std::size_t i = 0; i < args.size(); ++i) {
+    if (types::is_polymorphic(function.params[i])) {
+      const Type given = args[i]->type;
+      const TypeId domain =
+          (function.params[i] == function.result ? types::element_type_of(given) : given).domain;
+      shared = shared.value_or(domain) == domain ? domain : TypeId::kInvalid;
+    }
+  }
+  if (shared && *shared != TypeId::kInvalid) {
+    result.domain = types::array_of(*shared);
+  }
+  return result;
+}
+
 int generation_after(const Scope& scope, const bound::Expr& call) {
   int generation = 0;
   for (const PendingSet& set : scope.sets) {
@@ -237,7 +259,7 @@ BoundAggregate bind_aggregate_call(Scope& scope, const ast::FunctionCall& call) 
   return {std::move(result), type};
 }
 
-ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
+ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) try {
   const std::string& name = call.name.name;
   if (!call.is_procedure && names_users_aggregate(scope.binder, call.name)) {
     return call.over ? bind_window_call(scope, call) : bind_group_aggregate(scope, call);
@@ -309,7 +331,8 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
                    name);
   }
   coerce_arguments(scope.binder, resolution, args);
-  ExprPtr result = make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
+  const Type type = with_domain_of_elements(resolution, args);
+  ExprPtr result = make_expr(bound::Call{resolution.function}, type, std::move(args));
   if (resolution.function->kind != FunctionKind::kSetReturning) {
     return result;
   }
@@ -319,6 +342,11 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) {
     columns.push_back({resolution.function->columns[columns.size()].name, column.type});
   }
   return add_set_call(scope, call, result, std::move(columns));
+} catch (const SqlError& error) {
+  if (error.offset < 0) {  // An argument's error has its place by now.
+    refuse_if_extension_lacks(scope.binder, call.name.name, error);
+  }
+  throw;
 }
 
 RelPtr expand_sets(RelPtr input, std::span<const PendingSet> sets) {

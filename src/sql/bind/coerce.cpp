@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "catalog/domains.h"
+#include "catalog/extensions.h"
 #include "sql/bind/containers.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
@@ -248,6 +249,23 @@ ExprPtr call_resolved(Binder& binder, const types::Resolution& resolution, ExprL
   return make_expr(bound::Call{resolution.function}, resolution.result, std::move(args));
 }
 
+// `text || value` is as immutable as the value's cast to text, so such a cast is spelled out.
+bool join_as_texts(Binder& binder, const types::Resolution& resolution, ExprList& args) {
+  const std::vector<TypeId>& params = resolution.function->params;
+  const std::size_t other = std::ranges::find(params, TypeId::kAnyNonArray) - params.begin();
+  if (other == params.size()) {
+    return false;
+  }
+  const auto cast = types::find_cast(args[other]->type.id, TypeId::kText, CastContext::kExplicit);
+  if (!cast || std::ranges::any_of(*cast, [](const types::CastStep& step) {
+        return step.function->volatility != types::Volatility::kImmutable;
+      })) {
+    return false;
+  }
+  args[other] = coerce(binder, args[other], TypeId::kText, CastContext::kExplicit);
+  return true;
+}
+
 bool is_row_constructor(const ExprPtr& expr) {
   const auto* call = expr->as<bound::Call>();
   return call != nullptr && call->function == &syntax_functions().row &&
@@ -295,6 +313,15 @@ void require_one_shape(Type type) {
   }
 }
 
+void require_same_field(const Binder& binder, TypeId left, TypeId right, std::size_t index) {
+  types::require_like_fields(left, right, index);
+  const TypeId element = types::is_array(left) ? types::element_of(left) : left;
+  if (left != right && !types::is_record(element) && !binder.binds_a_definition()) {
+    throw SqlError(sqlstate::kDatatypeMismatch, "cannot compare dissimilar column types {} and {}",
+                   type_name(left), type_name(right));
+  }
+}
+
 void require_comparable(Binder& binder, Type left, Type right) {
   require_one_shape(left);
   require_one_shape(right);
@@ -306,7 +333,7 @@ void require_comparable(Binder& binder, Type left, Type right) {
   types::require_as_many_fields(ours->size(), theirs->size());
   for (std::size_t i = 0; i < ours->size(); ++i) {
     const Binder::Nesting nesting = binder.enter_expression();
-    types::require_like_fields((*ours)[i].type.id, (*theirs)[i].type.id, i);
+    require_same_field(binder, (*ours)[i].type.id, (*theirs)[i].type.id, i);
     require_comparable(binder, (*ours)[i].type, (*theirs)[i].type);
   }
 }
@@ -328,7 +355,7 @@ bool have_like_fields(Binder& binder, const ExprList& records) try {
         continue;
       }
       if (earlier[i].id != TypeId::kInvalid) {
-        types::require_like_fields(earlier[i].id, fields[i]->type.id, i);
+        require_same_field(binder, earlier[i].id, fields[i]->type.id, i);
         require_comparable(binder, earlier[i], fields[i]->type);
       }
       earlier[i] = fields[i]->type;
@@ -357,8 +384,12 @@ ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   if (types::is_record(from.id) && to.id == TypeId::kRecord) {
     return relabel(expr, to);
   }
-  const auto plan = types::find_cast(
-      from, to, is_row_of_partition(from.id, to.id, binder.catalog) ? CastContext::kExplicit : how);
+  const bool is_of_partition = is_row_of_partition(from.id, to.id, binder.catalog);
+  if (types::is_row_type(from.id) && types::is_row_type(to.id) && from.id != to.id &&
+      !is_of_partition && !binder.binds_a_definition()) {
+    return nullptr;
+  }
+  const auto plan = types::find_cast(from, to, is_of_partition ? CastContext::kExplicit : how);
   return plan ? apply_cast(*plan, settle_fields(binder, expr, to, false), to) : nullptr;
 }
 
@@ -563,6 +594,13 @@ void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprL
   }
 }
 
+void refuse_if_extension_lacks(const Binder& binder, std::string_view name, const SqlError& error) {
+  if (error.state == sqlstate::kUndefinedFunction &&
+      catalog::is_lacking_in_extension(binder.catalog, name)) {
+    throw unsupported(fmt::format("this form of the extension's {}", name));
+  }
+}
+
 ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args) {
   for (ExprPtr& arg : args) {
     // Syntax such as BETWEEN repeats a parameter, whose first use may have settled its type.
@@ -571,8 +609,22 @@ ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args) {
       arg = binder.parameter(parameter->index + 1);
     }
   }
-  const types::Resolution resolution =
-      binder.catalog.functions().resolve_operator(name, types_of(args));
+  const auto resolve = [&] {
+    try {
+      return binder.catalog.functions().resolve_operator(name, types_of(args));
+    } catch (const SqlError& error) {
+      if (std::ranges::all_of(args, [](const ExprPtr& arg) {
+            return types::can_cast(arg->type.id, TypeId::kText, CastContext::kImplicit);
+          })) {
+        refuse_if_extension_lacks(binder, name, error);
+      }
+      throw;
+    }
+  };
+  types::Resolution resolution = resolve();
+  if (name == "||" && join_as_texts(binder, resolution, args)) {
+    resolution = resolve();
+  }
   return call_resolved(binder, resolution, std::move(args));
 }
 

@@ -52,4 +52,7 @@ void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprL
 ExprPtr call_operator(Binder& binder, std::string_view name, ExprList args);
 ExprPtr call_scalar(Binder& binder, std::string_view name, ExprList args);
 
+// Throws 0A000 in place of an error that says that the function or operator does not exist.
+void refuse_if_extension_lacks(const Binder& binder, std::string_view name, const SqlError& error);
+
 }  // namespace baton::sql::binding

@@ -13,6 +13,7 @@
 #include "sql/bind/grouping.h"
 #include "sql/bind/routine_call.h"
 #include "sql/bind/syntax_functions.h"
+#include "types/absent.h"
 #include "types/io.h"
 
 namespace baton::sql::binding {
@@ -251,8 +252,21 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
                       make_expr(bound::Call{&syntax_functions().table_of_row}, TypeId::kOid,
                                 {use_column(user, *found.owner, *found.entry->row, offset).expr})};
   }
-  return NamedValue{name,
-                    null_if_unmatched(user, found, int_constant(table->oid, TypeId::kOid), offset)};
+  const ExprPtr oid = int_constant(table->oid, TypeId::kOid);
+  // It reads the row, so that it must be grouped as any column must.
+  if (row && row->name == name && table->kind == catalog::TableKind::kTable &&
+      found.owner->clause.name != "RETURNING" && !user.binder.binds_a_definition()) {
+    return NamedValue{name, if_else(is_null(use_column(user, *found.owner, *row, offset).expr),
+                                    null_constant(TypeId::kOid), oid)};
+  }
+  return NamedValue{name, null_if_unmatched(user, found, oid, offset)};
+}
+
+void refuse_absent_column(const RangeEntry& entry, std::string_view name) {
+  if (entry.table != nullptr && entry.table->kind == catalog::TableKind::kSystem &&
+      types::is_absent_column(entry.table->name, name)) {
+    throw unsupported(fmt::format("column {} of system table {}", name, entry.table->name));
+  }
 }
 
 NamedValue bind_unqualified(Scope& scope, const ast::Expr& expr, const std::string& name) {
@@ -271,6 +285,11 @@ NamedValue bind_unqualified(Scope& scope, const ast::Expr& expr, const std::stri
   if (const FoundEntry found = find_entry(scope, {}, name); found.entry != nullptr) {
     check_lateral(*found.entry);
     return whole_row(scope, found, expr.offset);
+  }
+  for (Scope* level = &scope; level != nullptr; level = level->parent) {
+    for (const RangeEntry& entry : level->visible_entries()) {
+      refuse_absent_column(entry, name);
+    }
   }
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
 }
@@ -365,6 +384,7 @@ NamedValue bind_column(Scope& scope, const ast::Expr& reference) {
   if (auto value = split_field(scope, found, path.back(), reference.offset)) {
     return *value;
   }
+  refuse_absent_column(*found.entry, path.back());
   throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", found.entry->name,
                  path.back());
 }

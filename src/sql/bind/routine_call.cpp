@@ -163,6 +163,13 @@ ExprPtr bind_default(Binder& binder, const RoutineParameter& parameter) {
   });
 }
 
+// It then evaluates an argument only where the body uses it.
+bool postgresql_would_inline(const Routine& routine) {
+  return routine.language == Routine::Language::kSql && !routine.security_definer &&
+         !routine.strict && !routine.returns_set && !routine.is_procedure && !routine.aggregation &&
+         routine.settings.empty();
+}
+
 ExprList arrange_arguments(Binder& binder, const Overload& overload,
                            const types::Resolution& resolution, const ExprList& args) {
   const std::vector<const RoutineParameter*> passed = overload.routine->passed_parameters();
@@ -198,9 +205,18 @@ ExprList arrange_arguments(Binder& binder, const Overload& overload,
   }
   // The caller checks the domains, with its own rights.
   for (std::size_t place = 0; place < passed.size(); ++place) {
-    if (passed[place]->is_input()) {
-      arranged[place] = coerce(binder, arranged[place],
-                               actual_type(passed[place]->type, *overload.routine, given));
+    if (!passed[place]->is_input()) {
+      continue;
+    }
+    ExprPtr& value = arranged[place];
+    Type type = actual_type(passed[place]->type, *overload.routine, given);
+    if (type.has_domain() && types::is_polymorphic(passed[place]->type.id) &&
+        given[place].id == TypeId::kUnknown && value->as<bound::Constant>() != nullptr &&
+        !types::is_record(type.id) && postgresql_would_inline(*overload.routine)) {
+      type.typmod = bound::kCheckedOnUse;
+      value = make_expr(value->node, type);
+    } else {
+      value = coerce(binder, value, type);
     }
   }
   return arranged;
@@ -391,6 +407,8 @@ ExprPtr bind_variable(Binder& binder, std::span<const std::string> path, bool na
     }
     type = binder.record_type(std::move(fields));
   }
+  const bool is_unchecked = type.typmod == bound::kCheckedOnUse;
+  type = is_unchecked ? type.id : type;
   ExprPtr value;
   if (use.constant) {
     value = make_expr(bound::Constant{use.constant->copy_to(binder.statement.arena)}, type);
@@ -399,6 +417,10 @@ ExprPtr bind_variable(Binder& binder, std::span<const std::string> path, bool na
     parameters.resize(std::max<std::size_t>(parameters.size(), use.parameter + 1));
     parameters[use.parameter] = use.type;
     value = make_expr(bound::Parameter{use.parameter}, type);
+  }
+  if (is_unchecked) {
+    type.domain = use.type.domain;
+    value = coerce(binder, value, type);
   }
   for (const std::string& field : path.subspan(use.parts)) {
     value = select_field(binder, value, field);

@@ -176,6 +176,9 @@ types::Type resolve_domain(types::TypeId id, const catalog::Catalog& catalog) {
     return id;
   }
   types::Type type = domain->columns[0].type;
+  if (types::is_array(id) && types::is_array(type.id)) {
+    throw unsupported("an array of a domain over an array");
+  }
   type.id = types::is_array(id) ? types::array_of(type.id) : type.id;
   type.domain = id;
   return type;

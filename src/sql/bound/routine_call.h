@@ -17,6 +17,9 @@ inline constexpr std::size_t kHiddenRoutineArguments = 2;
 // value, and a body in SQL makes only those that are asked for.
 inline constexpr std::int64_t kCallIsInSelectList = std::int64_t{1} << 33;
 
+// The type modifier of a literal argument whose domain the body checks wherever it uses the value.
+inline constexpr std::int32_t kCheckedOnUse = -3;
+
 // No query can spell it.
 inline std::string routine_runner_name() {
   return catalog::kHiddenNamePrefix + std::string("call");

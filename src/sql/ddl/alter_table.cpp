@@ -259,6 +259,15 @@ FamilyChanges prepare_new_types(Edit& edit, const Table& table,
 
 void require_kind_for(const Locked& target, const alter::Action& action) {
   const bool is_stored = target.index != catalog::kNoOid || target.table.is_materialized();
+  const auto* storage = std::get_if<alter::SetStorage>(&action);
+  const bool sets_options = storage != nullptr && !storage->options.empty();
+  if (target.table.kind == TableKind::kView &&
+      (sets_options || std::holds_alternative<alter::SetDefault>(action))) {
+    throw unsupported(sets_options ? "an option of a view" : "a default in a view");
+  }
+  if (target.table.kind == TableKind::kSequence && storage != nullptr && !sets_options) {
+    throw unsupported("SET LOGGED or UNLOGGED for a sequence");
+  }
   if (std::holds_alternative<alter::AttachPartition>(action)) {
     require_kind(target, ast::ObjectKind::kIndex);
   } else if (!(is_stored && std::holds_alternative<alter::SetStorage>(action)) &&

@@ -5,6 +5,7 @@
 
 #include "catalog/change_format.h"
 #include "catalog/column_set.h"
+#include "catalog/system_columns.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/table_data.h"
@@ -58,7 +59,16 @@ std::string next_value_sql(Oid sequence) {
   return fmt::format("nextval('{}'::regclass)", sequence);
 }
 
-ColumnPosition append_column(Table& table, const std::string& name, Type type) {
+void require_free_name(const Edit& edit, const Table& table, std::string_view column) {
+  if (table.kind == TableKind::kTable && catalog::is_system_column(column) &&
+      !edit.context().is_restoring) {
+    throw SqlError(sqlstate::kDuplicateColumn,
+                   "column name \"{}\" conflicts with a system column name", column);
+  }
+}
+
+ColumnPosition append_column(const Edit& edit, Table& table, const std::string& name, Type type) {
+  require_free_name(edit, table, name);
   if (table.find_column(name)) {
     throw has_storage(table)
         ? duplicate_column(table, name)
@@ -75,8 +85,8 @@ ColumnPosition append_column(Table& table, const std::string& name, Type type) {
 
 ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition) {
   const std::optional<TypeId> serial = serial_type(definition.type);
-  const ColumnPosition position =
-      append_column(table, definition.name, serial ? *serial : resolve_type(edit, definition.type));
+  const ColumnPosition position = append_column(
+      edit, table, definition.name, serial ? *serial : resolve_type(edit, definition.type));
   if (int{serial.has_value()} + int{definition.identity.has_value()} +
           int{definition.default_value || definition.generated} >
       1) {

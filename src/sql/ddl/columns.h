@@ -11,7 +11,8 @@ void require_storable(const std::string& column, types::Type type);
 std::string next_value_sql(Oid sequence);
 
 // Throws 42701 if the name is taken.
-ColumnPosition append_column(Table& table, const std::string& name, types::Type type);
+ColumnPosition append_column(const Edit& edit, Table& table, const std::string& name,
+                             types::Type type);
 
 // With its default or identity, but without its constraints or generation.
 ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition);
@@ -22,5 +23,8 @@ void set_not_null(Edit& edit, Table& table, ColumnPosition position, bool not_nu
 void add_identity(Edit& edit, Table& table, ColumnPosition position, const ast::Identity& identity);
 
 void clear_default(Column& column);
+
+// Throws 42701 for the name of a system column. A dump of an earlier release may have one.
+void require_free_name(const Edit& edit, const Table& table, std::string_view column);
 
 }  // namespace baton::sql::ddl

@@ -241,7 +241,7 @@ std::optional<std::uint64_t> create_table_as(Edit& edit, const ast::CreateTableA
     throw SqlError(sqlstate::kSyntaxError, "too many column names were specified");
   }
   for (std::size_t i = 0; i < query.output.size(); ++i) {
-    append_column(*table,
+    append_column(edit, *table,
                   i < statement.columns.size() ? statement.columns[i] : query.output[i].name,
                   query.output[i].type);
   }

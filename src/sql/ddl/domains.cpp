@@ -82,7 +82,7 @@ void create_domain(Edit& edit, const ast::CreateDomain& statement) {
     throw SqlError(sqlstate::kSyntaxError, "a domain can have only DEFAULT, NOT NULL and CHECK");
   }
   Table domain = new_type(edit, statement.name, TableKind::kDomain);
-  append_column(domain, value.name, resolve_type(edit, value.type));
+  append_column(edit, domain, value.name, resolve_type(edit, value.type));
   domain.columns[0].not_null = value.not_null;
   if (value.default_value) {
     set_default(edit, domain, 0, value.default_value.get());

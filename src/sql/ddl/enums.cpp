@@ -268,10 +268,10 @@ bool alter_attribute(Edit& edit, Oid composite, const ast::alter::Action& action
     return true;
   }
   if (const auto* added = std::get_if<ast::alter::AddColumn>(&action)) {
-    append_column(type, added->column.name, resolve_type(edit, added->column.type));
+    append_column(edit, type, added->column.name, resolve_type(edit, added->column.type));
   } else if (const auto* changed = std::get_if<ast::alter::SetType>(&action)) {
     Table checked;
-    append_column(checked, changed->column, resolve_type(edit, changed->type));
+    append_column(edit, checked, changed->column, resolve_type(edit, changed->type));
     type.columns[require_column(type, changed->column)].type = checked.columns[0].type;
   } else {
     return false;
@@ -283,7 +283,7 @@ bool alter_attribute(Edit& edit, Oid composite, const ast::alter::Action& action
 void create_composite(Edit& edit, const ast::CreateComposite& statement) {
   Table type = new_type(edit, statement.name, TableKind::kComposite);
   for (const ast::ColumnDefinition& column : statement.columns) {
-    append_column(type, column.name, resolve_type(edit, column.type));
+    append_column(edit, type, column.name, resolve_type(edit, column.type));
   }
   edit.save(type);
 }

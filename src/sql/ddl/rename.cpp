@@ -2,6 +2,7 @@
 
 #include "catalog/change_recorder.h"
 #include "catalog/partitions.h"
+#include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/inherited_actions.h"
@@ -103,6 +104,7 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
   if (table.find_column(to)) {
     throw duplicate_column(table, to);
   }
+  require_free_name(edit, table, to);
   const Renaming renaming{.relation = table.oid, .column = position, .name = to};
   rename_in_triggers(edit, table, renaming);
   std::vector<Table> views = renamed_views(edit, views_using(*edit.catalog(), table.oid), renaming);

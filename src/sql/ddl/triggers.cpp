@@ -9,6 +9,7 @@
 #include "sql/bind/trigger_condition.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/parse/parse.h"
+#include "types/absent.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -43,6 +44,9 @@ Oid trigger_function(Edit& edit, const ast::QualifiedName& name) {
   const ast::RoutineName wanted{ast::RoutineKind::kFunction, name,
                                 std::vector<ast::ParameterType>()};
   const catalog::Routine* routine = find_routine(wanted, *newest, path);
+  if (routine == nullptr && types::is_absent_name(wanted.name.name)) {
+    throw unsupported(fmt::format("function {}", wanted.name.name));
+  }
   if (routine == nullptr) {
     throw no_such_routine(wanted, *newest, path);
   }
@@ -122,7 +126,12 @@ void require_fit_for_partitions(const Trigger& trigger) {
 }
 
 void create_trigger(Edit& edit, const ast::CreateTrigger& statement) {
-  Table table = edit.lock_table(statement.table, Demand::kTrigger);
+  Locked target = *edit.lock(statement.table, false, Demand::kTrigger);
+  if (target.table.kind == TableKind::kView && !statement.for_each_row && !statement.on_truncate) {
+    throw unsupported("a trigger on a view");
+  }
+  require_kind(target, ast::ObjectKind::kTable);
+  Table& table = target.table;
   Trigger trigger{.name = statement.name,
                   .routine = trigger_function(edit, statement.function),
                   .before = statement.before,

@@ -109,7 +109,7 @@ void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::N
   }
   for (std::size_t i = 0; i < definition.columns.size(); ++i) {
     const bound::OutputColumn& column = definition.columns[i];
-    append_column(view, i < columns.size() ? columns[i] : column.name, column.type);
+    append_column(edit, view, i < columns.size() ? columns[i] : column.name, column.type);
   }
   view.view_sql = std::move(definition.sql);
   view.view_uses = std::move(definition.uses);

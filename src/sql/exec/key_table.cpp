@@ -112,7 +112,28 @@ KeyHasher::KeyHasher(std::span<const types::Type> key_types) {
 KeyTable::KeyTable(std::span<const types::Type> key_types, std::size_t payload_bytes)
     : hasher_(key_types),
       payload_bytes_((payload_bytes + 7) / 8 * 8),
-      group_bytes_(payload_bytes_ + key_types.size() * sizeof(Value)) {}
+      group_bytes_(payload_bytes_ + key_types.size() * sizeof(Value)) {
+  for (std::size_t column = 0; column < key_types.size(); ++column) {
+    if (key_types[column].id == types::TypeId::kRecord) {
+      record_columns_.push_back(column);
+    }
+  }
+}
+
+// Unlike records have unlike hashes, and so would pass for unequal. Comparing them throws 42804.
+void KeyTable::require_like_records(const Batch& keys) const {
+  for (const std::size_t column : record_columns_) {
+    Value model;
+    for (std::size_t i = 0; i < std::min(size_, kChunkGroups) && model.is_null(); ++i) {
+      model = key_of(group(i))[column];
+    }
+    for (const Value record : std::span(keys.columns[column], model.is_null() ? 0 : keys.rows)) {
+      if (!record.is_null()) {
+        hasher_.orderings()[column]->compare(model, record);
+      }
+    }
+  }
+}
 
 // Lets the cache misses of a batch's slots overlap.
 void KeyTable::prefetch_slots(std::size_t rows) const {
@@ -227,6 +248,7 @@ char* const* KeyTable::look_up(const Batch& keys, bool may_add) {
       found_[row] = found_[row] != nullptr ? found_[row] : search(keys, row, may_add);
     }
   }
+  require_like_records(keys);
   return found_.data();
 }
 

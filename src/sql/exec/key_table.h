@@ -79,6 +79,7 @@ class KeyTable {
   static std::size_t home(std::uint64_t hash, std::size_t mask) { return hash / 2 & mask; }
 
   char* const* look_up(const Batch& keys, bool may_add);
+  void require_like_records(const Batch& keys) const;
   Guesses guess_groups(std::size_t rows);
   bool check_guesses(const Batch& keys);
   char* search(const Batch& keys, std::size_t row, bool may_add);
@@ -89,6 +90,7 @@ class KeyTable {
   void resize(std::size_t slots);
 
   KeyHasher hasher_;
+  std::vector<std::size_t> record_columns_;  // Those whose type does not say what fields they have.
   std::size_t payload_bytes_;
   std::size_t group_bytes_;
   std::vector<Slot> slots_;

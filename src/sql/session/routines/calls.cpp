@@ -53,7 +53,8 @@ bool call_for_row(Environment& env, const Routine& routine, const types::Call& c
   if (!activation) {
     absl::InlinedVector<Type, 8> types;
     for (const types::Argument& argument : arguments) {
-      types.emplace_back(argument.type).typmod = -1;
+      types.emplace_back(argument.type).typmod =
+          argument.type.typmod == bound::kCheckedOnUse ? bound::kCheckedOnUse : -1;
     }
     activation.emplace(env, routine, Usage{types});
     activation->expect(call.args[1][0]);

@@ -41,6 +41,27 @@ bool may_hold_rows(types::TypeId type) {
   return types::holds_rows(type) || type == types::TypeId::kRecord || type == records;
 }
 
+bool has_same_columns(types::Value value, types::TypeId type, const catalog::Catalog& from,
+                      const catalog::Catalog& to) {
+  if (value.is_null() || !may_hold_rows(type)) {
+    return true;
+  }
+  if (types::is_array(type)) {
+    const types::Array array = types::Array::unpack(value);
+    return std::ranges::all_of(array.elements, [&](types::Value element) {
+      return has_same_columns(element, array.element_type, from, to);
+    });
+  }
+  const catalog::Table* was = relation_of_type(type, from);
+  const catalog::Table* now = relation_of_type(type, to);
+  return (was == nullptr || now == nullptr ||
+          (was->live_columns() == now->live_columns() &&
+           row_shape_of(*was) == row_shape_of(*now))) &&
+         std::ranges::all_of(types::record_fields(value), [&](const types::Field& field) {
+           return has_same_columns(field.value, field.type, from, to);
+         });
+}
+
 types::Value carry_over(types::Value value, types::TypeId type, const catalog::Catalog& from,
                         const catalog::Catalog& to, types::Context& context) {
   if (&from == &to || value.is_null() || !may_hold_rows(type)) {

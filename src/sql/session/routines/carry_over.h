@@ -14,4 +14,8 @@ bool may_hold_rows(types::TypeId type);
 types::Value carry_over(types::Value value, types::TypeId type, const catalog::Catalog& from,
                         const catalog::Catalog& to, types::Context& context);
 
+// Whether each row in the value has the same columns in both catalogs.
+bool has_same_columns(types::Value value, types::TypeId type, const catalog::Catalog& from,
+                      const catalog::Catalog& to);
+
 }  // namespace baton::sql::routines

@@ -8,6 +8,7 @@
 #include "runtime/heap_sizes.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
+#include "sql/bound/routine_call.h"
 #include "sql/parse/routine_body.h"
 #include "sql/session/routines/triggers.h"
 #include "types/cast.h"
@@ -121,6 +122,10 @@ void type_parameters(Compiled& compiled, const Usage& usage) {
     const auto id = static_cast<pl::VariableId>(compiled.variables.size());
     compiled.variables.push_back(actual(parameter.type));
     if (parameter.is_input() || routine.is_procedure) {
+      if (compiled.passed.size() < usage.arguments.size() &&
+          usage.arguments[compiled.passed.size()].typmod == bound::kCheckedOnUse) {
+        compiled.variables.back().type.typmod = bound::kCheckedOnUse;
+      }
       compiled.passed.push_back(id);
     }
     if (parameter.is_output()) {
@@ -139,8 +144,7 @@ void type_parameters(Compiled& compiled, const Usage& usage) {
 
 void check_sql_result(const Compiled& compiled, const ShapePtr& given) {
   const auto fits = [](const types::RowField& from, const types::RowField& to) {
-    return from.type.id == TypeId::kText ||  // As a literal of unknown type has become.
-           types::can_cast(from.type.id, to.type.id, types::CastContext::kAssignment);
+    return types::can_cast(from.type.id, to.type.id, types::CastContext::kAssignment);
   };
   const Type type = compiled.result.type;
   const ShapePtr& shape = compiled.result.shape;

@@ -72,6 +72,7 @@ class Variable {
     held_row_type_ = TypeId::kInvalid;
     catalog_ = declared.catalog;
     whole_.borrow(Value::null());
+    earlier_.clear();
     if (has_fields()) {
       declare_fields(declared.shape);
     }
@@ -131,6 +132,16 @@ class Variable {
   void set_row(const ShapePtr& shape, std::span<const Value> values, types::Context& context);
 
  private:
+  // Its value before a change of types, which may yet be undone.
+  struct Earlier {
+    const catalog::Catalog* catalog;
+    catalog::CatalogPtr kept_catalog;
+    std::string value;
+    std::string carried;  // What it became.
+  };
+
+  std::optional<Value> go_back(TypeId held, Value present, const catalog::Catalog& catalog,
+                               types::Context& context);
   void declare_fields(const ShapePtr& shape);
   Value get_row(Arena& arena) const;
   void convert_and_set(Value value, Type from, types::Context& context);
@@ -148,6 +159,7 @@ class Variable {
   ShapePtr shape_;
   std::vector<Cell> fields_;
   bool is_null_row_ = true;
+  std::vector<Earlier> earlier_;  // The newest is last.
 };
 
 // The shape and values of a record. `likely` is used if it is that shape. A record names only base
