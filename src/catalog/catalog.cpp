@@ -91,6 +91,17 @@ CatalogPtr Catalog::with(const TablePtr& shape) const {
   return with({&row, 1});
 }
 
+CatalogPtr Catalog::without_hidden_tables() const {
+  if (hidden_tables_.size() == 0) {
+    return nullptr;
+  }
+  const auto copy = std::make_shared<Catalog>(*this);
+  for (const TablePtr& table : values_of(hidden_tables_)) {
+    copy->remove(table);
+  }
+  return copy;
+}
+
 void Catalog::add(const std::shared_ptr<const Schema>& schema) {
   if (!schema->name.empty()) {  // The public schema has been dropped.
     schemas_.set(schema->oid, schema);
@@ -105,6 +116,9 @@ void Catalog::remove(const std::shared_ptr<const Schema>& schema) {
 
 void Catalog::add(const TablePtr& table) {
   tables_.set(table->oid, table);
+  if (table->name.starts_with(kHiddenNamePrefix)) {
+    hidden_tables_.set(table->oid, table);
+  }
   for_each_relation(*table, [&](Relation relation) {
     by_oid_.set(relation.oid(), relation);
     by_name_.set({table->schema, relation.name()}, relation);
@@ -123,6 +137,9 @@ void Catalog::add(const TablePtr& table) {
 // A shape that a transaction has adopted may have taken a name that its snapshot gives another.
 void Catalog::remove(const TablePtr& table) {
   tables_.erase(table->oid);
+  if (table->name.starts_with(kHiddenNamePrefix)) {
+    hidden_tables_.erase(table->oid);
+  }
   for_each_relation(*table, [&](Relation relation) {
     by_oid_.erase(relation.oid());
     if (find_relation(table->schema, relation.name()).table == table.get()) {

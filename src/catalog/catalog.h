@@ -63,6 +63,9 @@ class Catalog {
   // A copy with another shape for one of its tables.
   std::shared_ptr<const Catalog> with(const TablePtr& shape) const;
 
+  // A copy without the tables that have hidden names, or null if there are none.
+  std::shared_ptr<const Catalog> without_hidden_tables() const;
+
   const Rights& rights() const { return *rights_; }
   // Every function, operator and aggregate that SQL can name.
   const types::Registry& functions() const;
@@ -142,6 +145,7 @@ class Catalog {
   SharedMap<Oid, std::shared_ptr<const Schema>> schemas_;
   SharedMap<std::string, const Schema*> schema_names_;
   SharedMap<Oid, TablePtr> tables_;
+  SharedMap<Oid, TablePtr> hidden_tables_;
   SharedMap<Oid, Relation> by_oid_;
   SharedMap<Name, Relation> by_name_;
   SharedMap<std::pair<Oid, Oid>, const Table*> dependents_;

@@ -172,7 +172,8 @@ catalog::Oid resolve_regclass(std::string_view text, const catalog::Catalog& cat
 
 std::string regclass_name(catalog::Relation relation, const catalog::Catalog& catalog,
                           catalog::SearchPath search_path) {
-  std::string name = types::quote_identifier(relation.name());
+  const bool is_hidden = relation.name().starts_with(catalog::kHiddenNamePrefix);
+  std::string name = types::quote_identifier(relation.name().substr(is_hidden ? 1 : 0));
   if (const catalog::Relation found = catalog.find_relation("", relation.name(), search_path);
       found && found.oid() == relation.oid()) {
     return name;

@@ -56,8 +56,9 @@ class VirtualScan final : public Operator, private catalog::RowSink {
       for (const auto& [column, value] : equalities_) {
         values.emplace_back(column, value->scalar(bytes_));
       }
-      table_.virtual_rows({table_, *state_.plan->catalog, context.view, context.session,
-                           context.facts, bytes_, values},
+      const catalog::CatalogPtr shown = state_.plan->catalog->without_hidden_tables();
+      table_.virtual_rows({table_, shown ? *shown : *state_.plan->catalog, context.view,
+                           context.session, context.facts, bytes_, values},
                           *this);
       store_rows();
     }
