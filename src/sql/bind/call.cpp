@@ -58,7 +58,18 @@ ExprList bind_written_arguments(Scope& scope, const ast::FunctionCall& call) {
     throw SqlError(sqlstate::kTooManyArguments, "cannot pass more than {} arguments to a function",
                    kMaxArguments);
   }
-  return bind_exprs(scope, call.arguments);
+  ExprList args = bind_exprs(scope, call.arguments);
+  // JDBC sends a parameter of type void for each output. Only a procedure has a place for it.
+  const auto is_output = [](const ExprPtr& each) {
+    return each->type.id == TypeId::kVoid && each->as<bound::Parameter>() != nullptr;
+  };
+  if (call.is_procedure) {
+    std::ranges::replace_if(args, is_output, null_constant(TypeId::kUnknown));
+  } else if (!call.within_group) {
+    const auto first_named = args.end() - std::ssize(call.argument_names);
+    args.erase(std::remove_if(args.begin(), first_named, is_output), first_named);
+  }
+  return args;
 }
 
 ExprList for_built_in(const ast::FunctionCall& call, ExprList args) {
@@ -271,14 +282,7 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) try {
                                   (is_window_function(name) || names_aggregate(scope.binder, name));
     if (call.is_procedure || !may_be_aggregate) {
       written = bind_written_arguments(scope, call);
-      ExprList passed = *written;
-      // JDBC sends a parameter of type void for each output of a function.
-      if (!call.is_procedure && std::ranges::all_of(call.argument_names, &std::string::empty)) {
-        std::erase_if(passed, [](const ExprPtr& each) {
-          return each->type.id == TypeId::kVoid && each->as<bound::Parameter>() != nullptr;
-        });
-      }
-      if (ExprPtr result = bind_routine_call(scope, call, passed)) {
+      if (ExprPtr result = bind_routine_call(scope, call, *written)) {
         return result;
       }
     }
@@ -292,9 +296,10 @@ ExprPtr bind_node(Scope& scope, const ast::FunctionCall& call) try {
     if (scope.binder.recording != nullptr) {
       scope.binder.recording->substitutions[&call.arguments] = type_name(type);
     }
-    return coerce(scope.binder,
-                  written ? written->front() : bind_expr(scope, *call.arguments.front()), type,
-                  CastContext::kExplicit);
+    return coerce(
+        scope.binder,
+        written && !written->empty() ? written->front() : bind_expr(scope, *call.arguments.front()),
+        type, CastContext::kExplicit);
   }
   check_schema(scope.binder, call.name);
   if (call.over && (is_window_function(name) || names_aggregate(scope.binder, name))) {
