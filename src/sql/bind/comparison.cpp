@@ -212,6 +212,20 @@ BoundQuery bind_nested_query(Scope& scope, const ast::Query& query) {
   return settle_columns(scope.binder, bind_query(scope.binder, &scope, query));
 }
 
+// As in PostgreSQL, EXISTS makes none of the calls in the select list of a plain query.
+RelPtr without_select_list(const ast::Query& syntax, const RelPtr& rel) {
+  const auto* select = syntax.as<ast::Select>();
+  const auto* list = rel->as<bound::Compute>();
+  const auto is_column = [](const ast::Target& each) {
+    return each.expr->as<ast::ColumnRef>() != nullptr;
+  };
+  const bool is_plain = select != nullptr && list != nullptr && !select->having &&
+                        !std::ranges::all_of(select->targets, is_column) &&
+                        !list->input->as<bound::Aggregate>() && !list->input->as<bound::Window>() &&
+                        !list->input->as<bound::ExpandSets>();
+  return is_plain ? list->input : rel;
+}
+
 ExprPtr scalar_subquery(Binder& binder, RelPtr rel, const ExprPtr& value,
                         std::uint32_t wording = 0) {
   ColumnMaker maker(binder);
@@ -261,7 +275,10 @@ ExprPtr bind_subquery(Scope& scope, const ast::Subquery& subquery, std::uint32_t
   }
   const BoundQuery query = bind_nested_query(scope, *subquery.query);
   if (subquery.kind == Kind::kExists) {
-    return make_expr(bound::Subquery{bound::SubqueryKind::kExists, query.rel, {}, wording},
+    return make_expr(bound::Subquery{bound::SubqueryKind::kExists,
+                                     without_select_list(*subquery.query, query.rel),
+                                     {},
+                                     wording},
                      TypeId::kBool);
   }
   if (query.columns.size() != 1) {

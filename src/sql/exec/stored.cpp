@@ -83,8 +83,10 @@ class Materialize final : public Operator {
   void start() override { position_ = 0; }
 
   Batch produce(std::size_t wanted) override {
-    rows_.fill();
-    return rows_.read(reader_, position_, wanted);
+    if (!node_.as<plan::Materialize>()->is_lazy) {
+      rows_.fill();
+    }
+    return rows_.read(reader_, position_, position_ < rows_.store().size() ? wanted : 1);
   }
 
   bool release() override {

@@ -233,8 +233,10 @@ struct Limit {
   bool gives_skipped = false;  // The offset only adds to the count.
 };
 
-// Runs its input to the end, once, before it gives any row.
-struct Materialize {};
+// Runs its input once, and keeps the rows.
+struct Materialize {
+  bool is_lazy = false;  // It takes each row only once that is read, and not all before the first.
+};
 
 // Its inputs are the main query, then one for each CTE.
 struct With {

@@ -39,11 +39,6 @@ ExprPtr negation_of(const ExprPtr& test) {
                                            : make_expr(bound::Not{}, TypeId::kBool, {test});
 }
 
-bool has_volatile_part(std::span<const ExprPtr> exprs) {
-  return std::ranges::any_of(exprs,
-                             [](const ExprPtr& expr) { return usage_of(*expr).is_volatile; });
-}
-
 bool builds_array(const types::Function& function) {
   return &function == &binding::syntax_functions().array;
 }
@@ -149,7 +144,7 @@ class Simplifier {
       if (value == nullptr || value->is_null()) {
         args.push_back(arg);
       } else if (value->as_bool() == decisive) {
-        return has_volatile_part(args) ? expr : arg;
+        return arg;
       }
     }
     return args.empty() ? truth_constant(!decisive) : with_args(expr, std::move(args));
@@ -195,7 +190,7 @@ class Simplifier {
     }
     for (const auto& [op, left, right] : {*written, written->mirrored()}) {
       const Value* value = constant_value(*right);
-      if (value != nullptr && value->is_null() && !has_volatile_part(expr->args)) {
+      if (value != nullptr && value->is_null()) {
         return constant({}, TypeId::kBool);
       }
       if (value != nullptr && !value->is_null() && right->type.id == TypeId::kBool &&

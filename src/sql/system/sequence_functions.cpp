@@ -123,7 +123,13 @@ void add_sequence_functions(types::Registry& registry) {
                 [](const Call& call) {
                   Host& host = host_of(call);
                   const std::int64_t value = host.catalog_session().last_value();
-                  sequence_to_read(host, host.catalog_session().last_sequence());
+                  const Oid last = host.catalog_session().last_sequence();
+                  if (host.catalog_of_names().find_table(last) == nullptr &&
+                      host.catalog_session().newest_catalog()->find_table(last) == nullptr) {
+                    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                                   "the sequence of lastval has been dropped");
+                  }
+                  sequence_to_read(host, last);
                   return value;
                 })
       .varying();
