@@ -21,11 +21,12 @@
 #include "pages/backup_pages.h"
 #include "pages/copy_chunks.h"
 #include "replication/channel.h"
+#include "txn/archive_slot.h"
 #include "txn/store.h"
 
 namespace baton::replication {
 
-inline constexpr const char* kArchiveSlot = "baton_archive";
+using txn::kArchiveSlot;
 
 struct BackupFacts {
   std::uint64_t cluster = 0;

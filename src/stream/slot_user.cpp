@@ -10,6 +10,7 @@
 #include "catalog/shape.h"
 #include "runtime/task.h"
 #include "runtime/wait_event.h"
+#include "txn/archive_slot.h"
 
 namespace baton::stream {
 namespace {
@@ -254,6 +255,9 @@ bool SlotClaim::lies_between_commits(Lsn position) {
 }
 
 void SlotClaim::confirm(Lsn confirmed, Lsn restart, Lsn last_sent) {
+  if (slot_.name == txn::kArchiveSlot) {
+    return;
+  }
   slot_.confirmed = std::max(slot_.confirmed, confirmed);
   slot_.restart = std::max(slot_.restart, restart);
   last_sent_ = last_sent;
