@@ -1,20 +1,24 @@
 """A folder of backups stays usable through a prune, and it shows when one is not."""
 
 import fcntl
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
 import pytest
 import test_object_storage as stored
-from harness import wait_until
+from harness import PATIENCE_SECONDS, wait_until
 from object_store import Gateway, call
 from test_archive_outcome import wait_until_mended
-from test_backup import Vault
+from test_backup import IN_OWN_MOUNTS, Vault, cannot_archive, move_the_slot
 from test_scheduled_backups import backups
 from test_unreliable_store import meddle, take
 
 vault, seaweedfs = stored.vault, stored.seaweedfs
+with_own_mounts = pytest.mark.skipif(
+    subprocess.run([*IN_OWN_MOUNTS, "true"], capture_output=True).returncode != 0,
+    reason="needs a mount namespace")
 
 
 def take_some(vault, node, tables):
@@ -123,3 +127,49 @@ def test_a_backup_that_a_damaged_file_has_spoilt_is_replaced(standalone, baton, 
         wait_until(lambda: standalone.status()[0]["archive_broken"], "the alarm is on")
     wait_until_mended(standalone, folder, before)
     folder.run("restore", "--data-dir", tmp_path / "new", "--memory=64MB")
+
+
+def test_advancing_every_slot_leaves_the_archive_whole(standalone, baton, tmp_path):
+    folder = Vault(baton, tmp_path / "vault")
+    folder.receive_from(standalone)
+    take(folder, standalone)
+    move_the_slot(standalone, folder)
+    folder.folder.rename(tmp_path / "away")
+    wait_until(lambda: cannot_archive(standalone), "it has let go of the slot")
+    move_the_slot(standalone, None)
+    assert standalone.rows("""SELECT (pg_replication_slot_advance(slot_name, pg_current_wal_lsn())
+        ).end_lsn = confirmed_flush_lsn FROM pg_replication_slots""") == [(True,)]
+    (tmp_path / "away").rename(folder.folder)
+    folder.wait_for(standalone)
+    folder.run("verify")
+
+
+def in_own_mounts(script, node, folder):
+    """The script has the program as $0, and the node's folder as $1."""
+    return subprocess.run([*IN_OWN_MOUNTS, "sh", "-ec", script, node.program, node.folder],
+                          cwd=folder, capture_output=True, text=True, timeout=PATIENCE_SECONDS)
+
+
+@with_own_mounts
+def test_a_full_folder_is_pruned(standalone, baton, tmp_path):
+    take_some(Vault(baton, tmp_path / "vault"), standalone, "ab")
+    done = in_own_mounts("""mkdir disk; mount -t tmpfs -o nr_inodes=60 none disk; cp -r vault disk
+        seq -f disk/%g 60 | xargs touch || "$0" backup prune -f disk/vault --keep 1
+        """, standalone, tmp_path)
+    assert "removed 1 of 2" in done.stdout, done.stderr
+
+
+@with_own_mounts
+def test_no_archive_begins_under_a_mount_that_is_away(standalone, tmp_path):
+    standalone.stop()
+    settings = standalone.folder / "node0.toml"
+    settings.write_text(f"archive_dir = '{tmp_path}/mount/vault'\n{settings.read_text()}")
+    done = in_own_mounts("""mkdir mount; mount -t tmpfs none /etc
+        echo "far:/away $(pwd -P)/mount nfs nofail 0 0" > /etc/fstab
+        "$0" serve --config "$1/node0.toml" 2> said & trap "kill $!; wait" EXIT
+        until grep -s 'not mounted' said || [ -e mount/vault ]; do sleep 0.1; done
+        ls mount; mount -t tmpfs none mount
+        until [ -e mount/vault/log/head ] || grep -s 'Is it mounted' said; do sleep 0.1; done
+        ls mount/vault""", standalone, tmp_path)
+    first, *rest = done.stdout.splitlines()
+    assert "not mounted" in first and rest == ["log"]

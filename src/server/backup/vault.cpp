@@ -145,7 +145,10 @@ ArchiveTail Vault::tail(std::uint64_t cluster, std::optional<ArchiveHead> head, 
   return {head, std::move(found)};
 }
 
-void Vault::begin_log() const { depot_->make_folder(kLogDir); }
+void Vault::begin_log() const {
+  depot_->require_mounted();
+  depot_->make_folder(kLogDir);
+}
 
 void Vault::write_head(const ArchiveHead& head) const {
   std::string body;
@@ -322,6 +325,7 @@ std::string Vault::name_of(Lsn backup, const BackupFile& file) {
 }
 
 Vault::Lock Vault::begin_change(Depot::Waits waits) const {
+  depot_->require_mounted();
   depot_->make_folder("");
   Lock lock = depot_->lock("lock", waits);
   if (lock) {
@@ -372,8 +376,7 @@ void Vault::finish_backup(const BackupManifest& manifest, Depot::Lock& lock) con
   remove_strays(lock);
 }
 
-// The mark comes first, so a restore that starts from then on holds nothing before it.
-Lsn Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
+void Vault::give_up_before(Lsn oldest) const {
   depot_->make_folder(kPrunedDir);
   depot_->put(prune_mark(oldest), "");
   for (const Lsn mark : positions_in(*depot_, kPrunedDir)) {
@@ -381,7 +384,27 @@ Lsn Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
       depot_->remove({prune_mark(mark)});
     }
   }
-  oldest = first_held_or(*this, oldest);
+}
+
+// The mark comes first, so a restore that starts from then on holds nothing before it. But a full
+// disk takes it only afterwards.
+Lsn Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
+  bool is_marked = false;
+  try {
+    give_up_before(oldest);
+    is_marked = true;
+  } catch (const SqlError& error) {
+    spdlog::debug("the prune's mark must wait: {}", error.message);
+  }
+  const Lsn unheld = first_held_or(*this, oldest);
+  erase_before(unheld, lock);
+  if (!is_marked) {
+    give_up_before(oldest);
+  }
+  return unheld;
+}
+
+void Vault::erase_before(Lsn oldest, Depot::Lock& lock) const {
   for (const std::string& name : depot_->list(kPartsDir)) {
     if (backup_claimed_by(name).value_or(raw(oldest)) < raw(oldest)) {
       depot_->remove({inside(kPartsDir, name)});
@@ -399,7 +422,6 @@ Lsn Vault::remove_before(Lsn oldest, Depot::Lock& lock) const {
   }
   remove_strays(lock);
   remove_log_before(oldest);
-  return oldest;
 }
 
 // A manifest that cannot be read may be put back, so then no parts are known to be strays. A

@@ -168,6 +168,8 @@ class Vault {
   };
   Contents read(const std::string& name, std::string buffer = {}) const;
   bool log_starts_after(Lsn position) const;
+  void give_up_before(Lsn oldest) const;
+  void erase_before(Lsn oldest, Depot::Lock& lock) const;
   void remove_log_before(Lsn end) const;
 
   const EnvelopeKey key_;

@@ -69,6 +69,8 @@ class Depot {
                                 EmptyFiles empty = EmptyFiles::kListed) const;
   virtual std::unique_ptr<Reader> read(const std::string& name) const = 0;
 
+  // Throws if it is still empty, and lies under a mount point of /etc/fstab that has no mount.
+  virtual void require_mounted() const {}
   // A file can be written only to a folder that was made, so not while its mount is away.
   virtual void make_folder(const std::string& folder) const = 0;
   virtual std::unique_ptr<Writer> write(const std::string& name) const = 0;

@@ -1,12 +1,15 @@
 #include "server/depot/folder_depot.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <cstdio>
+#include <set>
 #include <system_error>
 #include <thread>
 
@@ -22,6 +25,21 @@ using io::system_disk;
 using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 std::string errno_text() { return std::generic_category().message(errno); }
+
+// Those in such a table that lie between the root and the folder.
+std::set<fs::path> mount_points_above(const fs::path& folder, const char* table) {
+  std::set<fs::path> points;
+  const Stream stream(::setmntent(table, "re"), ::endmntent);
+  std::array<char, 4096> line{};
+  for (mntent entry{};
+       stream && ::getmntent_r(stream.get(), &entry, line.data(), line.size()) != nullptr;) {
+    const fs::path point = (fs::path(entry.mnt_dir) / "").lexically_normal();
+    if (point.has_relative_path() && (folder / "").string().starts_with(point.string())) {
+      points.insert(point);
+    }
+  }
+  return points;
+}
 
 class FolderReader final : public Depot::Reader {
  public:
@@ -114,6 +132,19 @@ class FolderDepot final : public Depot {
 
   std::unique_ptr<Reader> read(const std::string& name) const override {
     return std::make_unique<FolderReader>(path_of(name), progress_);
+  }
+  void require_mounted() const override {
+    if (!list("", EmptyFiles::kListed).empty()) {
+      return;
+    }
+    std::error_code unused;
+    const fs::path folder = fs::weakly_canonical(fs::absolute(root_), unused);
+    const std::set<fs::path> wanted = mount_points_above(folder, _PATH_MNTTAB);
+    const std::set<fs::path> mounted = mount_points_above(folder, "/proc/self/mounts");
+    if (!wanted.empty() && (mounted.empty() || *mounted.rbegin() < *wanted.rbegin())) {
+      throw SqlError(sqlstate::kIoError, "{} is in {}, but is not mounted",
+                     wanted.rbegin()->parent_path().string(), _PATH_MNTTAB);
+    }
   }
   void make_folder(const std::string& folder) const override {
     system_disk().create_folder(path_of(folder));
