@@ -50,3 +50,8 @@ def test_an_indexs_function_reads_a_partitioned_table(standalone, start_cluster,
     target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
     assert target.rows("SELECT n FROM t1 WHERE key(n) = 14") == [(7,)]
     assert target.rows(PARENTS) == standalone.rows(PARENTS)
+
+
+def test_a_partitions_index_is_named_after_its_function(standalone):
+    standalone.psql(DIVIDES + TWO_LEVELS + "CREATE INDEX ON t (f(n))")
+    assert ("t2_f_idx", "t_f_idx") in standalone.rows(PARENTS)

@@ -87,11 +87,11 @@ std::optional<Index> define_key(Edit& edit, Table& table, const ast::Constraint&
       })) {
     return std::nullopt;
   }
-  index.name = make_name(table.name, primary ? "" : keys_name(keys, constraint.included),
-                         primary ? "pkey" : "key", [&](const std::string& name) {
-                           return find_constraint_name(table, name) == nullptr &&
-                                  edit.try_claim(table.schema, name);
-                         });
+  index.name = make_name(
+      table.name, primary ? "" : keys_name(keys, constraint.included, *edit.catalog()),
+      primary ? "pkey" : "key", [&](const std::string& name) {
+        return find_constraint_name(table, name) == nullptr && edit.try_claim(table.schema, name);
+      });
   return index;
 }
 
@@ -195,8 +195,8 @@ void add_exclusion(Edit& edit, Table& table, const ast::Constraint& constraint) 
   index.excludes_overlaps = constraint.excludes_overlaps;
   require_range_to_overlap(index);
   if (constraint.name.empty()) {
-    index.name =
-        edit.claim_new_name(table.schema, table.name, keys_name(constraint.excluded, {}), "excl");
+    index.name = edit.claim_new_name(table.schema, table.name,
+                                     keys_name(constraint.excluded, {}, *edit.catalog()), "excl");
   } else {
     name_key(edit, table, index, constraint.name);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/ddl/partitions.h"
@@ -70,12 +71,17 @@ std::string_view column_name(const ast::IndexKey& key) {
              : key.column;
 }
 
-std::string_view key_name(const ast::IndexKey& key) {
+std::string_view key_name(const ast::IndexKey& key, const catalog::Catalog& catalog) {
   if (!column_name(key).empty()) {
     return column_name(key);
   }
   const ast::FunctionCall* call = key.expr->as<ast::FunctionCall>();
-  return call != nullptr ? std::string_view(call->name.name) : "expr";
+  if (call == nullptr) {
+    return "expr";
+  }
+  const catalog::Routine* stored =
+      catalog.find_routine(catalog::stored_oid(call->name.name, catalog::kRoutineNamePrefix));
+  return stored != nullptr ? stored->name : call->name.name;
 }
 
 }  // namespace
@@ -118,11 +124,12 @@ Index define_index(Edit& edit, const Table& table, std::span<const ast::IndexKey
   return index;
 }
 
-std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& included) {
+std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& included,
+                      const catalog::Catalog& catalog) {
   std::string name;
   for (const ast::IndexKey& key : keys) {
     name += name.empty() ? "" : "_";
-    name += key_name(key);
+    name += key_name(key, catalog);
   }
   for (const std::string& column : included) {
     name += "_" + column;
@@ -163,8 +170,9 @@ std::optional<Index> plan_index(Edit& edit, const Table& table, const ast::Creat
   set_options(index.options, statement.storage);
   index.name = statement.name;
   if (index.name.empty()) {
-    index.name = edit.claim_new_name(table.schema, table.name,
-                                     keys_name(statement.keys, statement.included), "idx");
+    index.name =
+        edit.claim_new_name(table.schema, table.name,
+                            keys_name(statement.keys, statement.included, *edit.catalog()), "idx");
   } else if (!edit.claim(table.schema, index.name, statement.if_not_exists)) {
     return std::nullopt;
   }

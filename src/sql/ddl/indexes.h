@@ -17,7 +17,8 @@ std::string_view operator_class_for(types::TokenKind tokens);
 void require_range_to_overlap(const Index& index);
 
 // What a default name says of the keys, such as "a_b_lower".
-std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& included);
+std::string keys_name(std::span<const ast::IndexKey> keys, const ast::Names& included,
+                      const catalog::Catalog& catalog);
 
 // Brings every index's parts up to date with the column types and the primary key. The table has
 // to be rewritten if that changed an encoding.
