@@ -1,6 +1,7 @@
 #include "sql/bind/object_literals.h"
 
 #include "sql/bind/bind.h"
+#include "sql/bind/routine_names.h"
 #include "types/io.h"
 #include "types/search_path.h"
 
@@ -9,12 +10,22 @@ namespace {
 
 using types::TypeId;
 
+bool names_routine(TypeId kind) {
+  return kind == TypeId::kRegProc || kind == TypeId::kRegProcedure;
+}
+
 class CatalogNames final : public types::Host {
  public:
   CatalogNames(const catalog::Catalog& catalog, catalog::SearchPath path)
       : catalog_(catalog), path_(path) {}
 
   std::optional<std::string> object_name(TypeId kind, types::Oid oid) override {
+    if (const catalog::Routine* routine =
+            names_routine(kind) ? catalog_.find_routine(oid) : nullptr) {
+      const bool is_exact =
+          kind == TypeId::kRegProcedure || catalog_.routines_named(routine->name).size() > 1;
+      return (is_exact ? routine_signature : routine_name)(*routine, catalog_, path_);
+    }
     return name_of_object(kind, oid, catalog_, path_);
   }
 
@@ -22,6 +33,9 @@ class CatalogNames final : public types::Host {
     if (kind == TypeId::kRegClass) {
       const std::string usual_path[] = {"public"};
       return resolve_regclass(text, catalog_, usual_path);
+    }
+    if (names_routine(kind)) {
+      throw unsupported("naming a routine here");
     }
     const auto names = types::split_search_path(text).value_or(std::vector<std::string>());
     const std::string name = names.size() == 1 ? names[0] : std::string(text);
@@ -43,7 +57,7 @@ class CatalogNames final : public types::Host {
 
 bool is_object_literal(TypeId type) {
   const TypeId scalar = types::is_array(type) ? types::element_of(type) : type;
-  return scalar == TypeId::kRegNamespace || scalar == TypeId::kRegRole ||
+  return scalar == TypeId::kRegNamespace || scalar == TypeId::kRegRole || names_routine(scalar) ||
          (scalar == TypeId::kRegClass && scalar != type);
 }
 

@@ -1,5 +1,5 @@
-// Literals in stored text that name a schema, a role or several relations. They are stored as
-// OIDs, so that they follow renames and mean the same under any search path.
+// Literals in stored text that name a schema, a role, a routine or several relations. They are
+// stored as OIDs, so that they follow renames and mean the same under any search path.
 #pragma once
 
 #include <optional>

@@ -91,8 +91,14 @@ std::optional<std::string> Host::object_name(TypeId kind, types::Oid oid) {
   }
   if (const catalog::Routine* routine = catalog.find_routine(oid);
       routine != nullptr && (kind == TypeId::kRegProc || kind == TypeId::kRegProcedure)) {
-    return (kind == TypeId::kRegProc ? routine_name : routine_signature)(*routine, catalog,
-                                                                         facts().search_path());
+    const auto is_of_dump = [](const catalog::SettingRow& each) {
+      return each.name == "baton.as_stored" && each.value == "on";
+    };
+    // A restore could not read a name that is overloaded.
+    const bool is_exact =
+        kind == TypeId::kRegProcedure || (catalog.routines_named(routine->name).size() > 1 &&
+                                          std::ranges::any_of(facts().all_settings(), is_of_dump));
+    return (is_exact ? routine_signature : routine_name)(*routine, catalog, facts().search_path());
   }
   if (kind == TypeId::kRegProc && oid == kArrayInFunction) {
     return "array_in";

@@ -1,0 +1,13 @@
+# A `regproc` stopped the restore
+
+**Found by** an independent tester (a model), as a lead.
+
+**How it showed.** A value whose name had been overloaded could not be loaded. A definition with such a literal was refused even
+without that.
+
+**Cause.** Values were dumped by name alone. Literals were stored as they were written, and a restore has no search path.
+
+**Fix.** A dump prints the parameters of an overloaded one. Literals are stored as OIDs, as those of roles are. One that 0.4.0
+stored without its schema must be defined again.
+
+**Test.** `test_a_value_names_its_overload`, in tests/e2e/test_dumped_extras.py.
