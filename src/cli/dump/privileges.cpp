@@ -125,6 +125,9 @@ class PrivilegeReader {
          connection_.query("SELECT oid, pg_catalog.unnest(rolconfig) FROM pg_catalog.pg_roles")) {
       const std::string name = row[1].substr(0, row[1].find('='));
       const std::string value = row[1].substr(name.size() + 1);
+      if (row[0] == kBootstrapRole) {
+        fmt::print(stderr, "left out a setting of the first superuser: {}\n", name);
+      }
       add_to_role(
           row[0],
           fmt::format("ALTER ROLE {} SET {} = {}", names_.at(row[0]), quote_identifier(name),

@@ -163,6 +163,9 @@ void Selection::require_matches(const std::vector<Object>& objects) const {
 
 bool Selection::keeps(const Step& step) const {
   if (step.needs.empty()) {
+    if (is_narrow() && !step.sql.starts_with("DO ")) {
+      fmt::print(stderr, "left out with the rest: {}\n", step.sql);
+    }
     return !is_narrow();
   }
   const auto missing =
