@@ -2,20 +2,19 @@
 
 **Found by** the author (a model) of an earlier fix, and a reading of the code for the other routes.
 
-**How it showed.** A member of `pg_write_all_data` could write before the triggers and checks stood. An owner saw all rows of a
-table with forced row security, and had rights that it had given up. Any role could connect, and use `public`, though the source
-had revoked that.
+**How it showed.** An owner, or a member of `pg_write_all_data`, could write before the triggers and checks stood. An owner saw
+all rows of a table with forced row security, and had rights that it had given up. Any role could connect, and use `public`,
+though the source had revoked that.
 
 **Cause.** Only grants were held back, and none of these rights comes from one.
 
 **Fix.** The first transaction forces row security, and takes from owners, the database and `public` what the source had revoked.
-The server refuses writes by `pg_write_all_data` to the relations whose OIDs lie between those of the restore's schema and its
-record.
+It lists its relations in the comment of its schema, and the server lets only the restorer write to those.
 
-Giving that membership last was rejected, since the target may have the role already. Taking it away meanwhile would stop that
-role's work on other tables.
+Giving the membership last was rejected, since the target may have the role already. The first fix knew the relations by a range
+of OIDs, which also caught a table that another session made meanwhile.
 
 **Test.** tests/e2e/test_rights_during_a_restore.py.
 
-**Cost.** A table that another session creates during the restore's first transaction is closed to `pg_write_all_data` too, until
-the restore ends.
+**Cost.** Each write by a role that is no superuser looks up one schema. Not measured. An owner can still alter, truncate or drop
+its table, as in the source.

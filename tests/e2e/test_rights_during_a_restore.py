@@ -33,12 +33,14 @@ def test_no_role_writes_before_the_rules_stand(standalone, start_cluster, baton,
 
 def test_an_owner_is_bound_as_in_the_source(standalone, half_restore, baton, tmp_path):
     target = half_restore("""CREATE ROLE app; CREATE TABLE bill AS SELECT 'bob' AS tenant;
-        ALTER TABLE bill OWNER TO app; REVOKE DELETE ON bill FROM app;
+        ALTER TABLE bill OWNER TO app; REVOKE TRUNCATE ON bill FROM app;
+        CREATE TABLE guarded (n int CHECK (n > 0)); ALTER TABLE guarded OWNER TO app;
         ALTER TABLE bill ENABLE ROW LEVEL SECURITY; ALTER TABLE bill FORCE ROW LEVEL SECURITY;
         CREATE POLICY own ON bill USING (tenant = current_user)""")
     assert target.rows("TABLE bill") == [("bob",)]
     assert "bob" not in target.psql("SET ROLE app; TABLE bill")
-    assert refusal(target, "SET ROLE app; DELETE FROM bill") is errors.InsufficientPrivilege
+    for sql in ["TRUNCATE bill", "INSERT INTO guarded VALUES (0)"]:
+        assert refusal(target, f"SET ROLE app; {sql}") is errors.InsufficientPrivilege
     restore(baton, target, tmp_path / "dump")
     assert_same(standalone, target)
 

@@ -291,7 +291,7 @@ void Definer::require_no_failure() const {
   }
 }
 
-Definer::Notes Definer::start() {
+Definer::Notes Definer::start(const MisfitKeeper& misfits) {
   create_roles();
   skip_existing_types();
   create_objects();
@@ -299,7 +299,7 @@ Definer::Notes Definer::start() {
     require_no_failure();
   }
   connection_.query("SAVEPOINT trial");
-  const auto run = [&](const Step& step) { connection_.query(step.sql); };
+  const auto run = [&](const Step& step) { misfits.add_rule(connection_, step); };
   finish({[] {}, run, run, [](const Step&) {}});
   connection_.query("ROLLBACK TO trial; RELEASE trial");
   report(try_all(plan_.sequence_states));
@@ -363,10 +363,17 @@ void Definer::finish(const RowWork& work) {
     }
     return error;
   };
-  Steps left;
-  for (const RefusedStep& refused :
-       run_in_rounds(joined({steps_put_off(), plan_.defaults_and_policies, keys}), attempt)) {
-    left.push_back(refused.is_bare ? replacing(refused.step) : refused.step);
+  const auto those_refused = [&](const Steps& steps) {
+    Steps left;
+    for (const RefusedStep& refused : run_in_rounds(steps, attempt)) {
+      left.push_back(refused.is_bare ? replacing(refused.step) : refused.step);
+    }
+    return left;
+  };
+  Steps left = those_refused(joined({steps_put_off(), plan_.defaults_and_policies, keys}));
+  for (std::size_t before = 0;
+       !left.empty() && std::exchange(before, left.size()) != left.size();) {
+    left = those_refused(joined({plan_.refreshes_for_indexes, left}));
   }
   strict.clear();
   report(
@@ -376,6 +383,7 @@ void Definer::finish(const RowWork& work) {
   report(run_in_rounds(joined({plan_.checks, plan_.foreign_keys, plan_.last, exact_grants(),
                                plan_.database_privileges}),
                        attempt));
+  report(try_all(plan_.event_triggers));
   require_no_failure();
 }
 

@@ -11,6 +11,7 @@
 #include "cli/client/connection.h"
 #include "cli/dump/restore_plan.h"
 #include "cli/dump/rounds.h"
+#include "cli/old_releases/misfits.h"
 
 namespace baton::cli {
 
@@ -34,7 +35,7 @@ class Definer {
 
   // Creates the roles and the objects, and tries all the other steps on those and undoes them.
   // Throws with a list of every step that failed. Only if none did, it sets the sequences.
-  Notes start();
+  Notes start(const MisfitKeeper& misfits);
   // In its place, for a restore that an older release began: creates the objects that are missing.
   Notes take_over();
   // Runs every step that the notes leave.

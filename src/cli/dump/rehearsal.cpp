@@ -115,7 +115,7 @@ class Rehearsal {
     std::optional<std::string> failure;
     connection_.query("BEGIN");
     try {
-      Definer(connection_, plan).start();
+      Definer(connection_, plan).start(MisfitKeeper(Server::kBaton, false));
     } catch (const ClientError&) {
       throw;  // The node has failed, and not a definition.
     } catch (const std::runtime_error& error) {

@@ -17,7 +17,7 @@
 #include "cli/dump/progress.h"
 #include "cli/dump/restore_record.h"
 #include "cli/dump/session.h"
-#include "cli/dump/sql_text.h"
+#include "cli/dump/step_names.h"
 #include "cli/dump/transaction_ids.h"
 #include "cli/old_releases/misfits.h"
 #include "cli/old_releases/old_meanings.h"
@@ -95,6 +95,16 @@ void use_owners_path(Connection& connection, const Object& object) {
       quote_literal(quote_identifier(object.schema) + "." + quote_identifier(object.name))));
 }
 
+std::set<Object> relations_made_by(const Steps& steps) {
+  std::set<Object> relations;
+  for (const Step& step : steps) {
+    if (makes_table(step) || makes_view(step)) {
+      relations.insert(name_made_by(step));
+    }
+  }
+  return relations;
+}
+
 std::vector<Steps> each_alone(const Steps& steps) {
   std::vector<Steps> lists;
   lists.reserve(steps.size());
@@ -134,9 +144,12 @@ class Loader {
       }
     }
     connection(0).query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    use_own_settings(connection(0));
     Definer definer(connection(0), plan_);
     record_.begin(connection(0),
-                  [&] { return record_.is_resumed() ? definer.take_over() : definer.start(); });
+                  record_.is_resumed() ? definer.take_over() : definer.start(misfits_));
+    RestoreRecord::close(connection(0), relations_made_by(plan_.objects));
+    require_means_to_pass_ids(connection(0), manifest_);
     connection(0).query("COMMIT");
   }
 

@@ -45,6 +45,7 @@ class RestorePlanner {
     std::ranges::for_each(definitions.after_views, [&](const Step& step) { add_later(step); });
     forget_inherited_checks();
     hold_back_what_runs_functions();
+    hold_back_own_keys_of_partitions();
     lend_immutability();
     advance_indexes();
     postpone_computed_indexes();
@@ -75,6 +76,8 @@ class RestorePlanner {
     };
     if (step.sql.starts_with(kRefresh)) {
       plan_.refreshes.push_back(step);
+    } else if (step.sql.starts_with("CREATE EVENT ") || step.sql.starts_with("ALTER EVENT ")) {
+      plan_.event_triggers.push_back(step);
     } else if (step.sql.starts_with("ALTER DOMAIN ")) {
       plan_.checks.push_back(step);
     } else if (sets_row_security("ENABLE")) {  // pg_read_all_data needs no grant.
@@ -180,6 +183,26 @@ class RestorePlanner {
     return table;
   }
 
+  int depth_of(const Object& table) const {
+    return parents_.contains(table) ? 1 + depth_of(parents_.at(table)) : 0;
+  }
+
+  // A table's foreign key would adopt an equal one that its partition has already.
+  void hold_back_own_keys_of_partitions() {
+    const auto depth = [&](const Step& key) {
+      return key.needs.empty() ? 0 : depth_of(key.needs[0]);
+    };
+    std::ranges::stable_sort(plan_.foreign_keys, {}, depth);
+    std::map<std::pair<Object, Object>, int> highest;
+    for (const Step& key : plan_.foreign_keys) {
+      if (key.needs.size() > 1 &&
+          highest.try_emplace({root_of(key.needs[0]), key.needs[1]}, depth(key)).first->second <
+              depth(key)) {
+        plan_.held_back.insert(key.sql);
+      }
+    }
+  }
+
   // A partition is attached once it has its indexes, and its table's constraints follow that.
   void hold_back_what_runs_functions() {
     for (const Steps& indexes : plan_.indexes) {
@@ -273,7 +296,7 @@ class RestorePlanner {
     std::multimap<int, Step> by_height;
     for (Steps& indexes : plan_.indexes) {
       std::erase_if(indexes, [&](Step step) {
-        Object table = step.needs.empty() ? Object() : step.needs[0];
+        const Object table = step.needs.empty() ? Object() : step.needs[0];
         if (!calls_routines(step.sql) || adopting.contains(root_of(table))) {
           return false;
         }
@@ -283,11 +306,7 @@ class RestorePlanner {
           step.sql = sql.text({0, on + 1}) + " " + sql.text({on + 2, sql.size()});
         }
         std::ranges::copy(partitions[table], std::back_inserter(step.needs));
-        int height = 0;
-        for (; parents_.contains(table); --height) {
-          table = parents_.at(table);
-        }
-        by_height.emplace(height, std::move(step));
+        by_height.emplace(-depth_of(table), std::move(step));
         return true;
       });
     }

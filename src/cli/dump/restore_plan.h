@@ -38,7 +38,8 @@ struct RestorePlan {
   Steps refreshes_for_indexes;  // Of the materialized views that an index's function may read.
   Steps computed_indexes;       // Those that call a routine. A partition's come before its table's.
   Steps refreshes;
-  Steps last;  // Triggers, rules, comments and publications.
+  Steps last;            // Triggers, rules, comments and publications.
+  Steps event_triggers;  // They would fire on any later step, but for a superuser's into Baton.
 };
 
 bool gives_owner(const Step& privilege);

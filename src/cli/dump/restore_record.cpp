@@ -42,20 +42,26 @@ std::set<std::string> RestoreRecord::read(Connection& connection) {
   return done;
 }
 
-// The server knows the restore's relations by this order (sql/session/unfinished_restore.h).
-void RestoreRecord::begin(Connection& connection,
-                          absl::FunctionRef<std::set<std::string>()> define) const {
+void RestoreRecord::begin(Connection& connection, const std::set<std::string>& notes) const {
   if (!is_resumed()) {
-    connection.query("CREATE SCHEMA baton_restore");
-  }
-  const std::set<std::string> notes = define();
-  if (!is_resumed()) {
-    connection.query("CREATE TABLE baton_restore.done (step text PRIMARY KEY)");
+    connection.query(
+        "CREATE SCHEMA baton_restore; CREATE TABLE baton_restore.done (step text PRIMARY KEY)");
   }
   add(connection, identity_);
   for (const std::string& note : notes) {
     add(connection, note);
   }
+}
+
+void RestoreRecord::close(Connection& connection, std::set<Object> relations) {
+  relations.insert({"baton_restore", "done"});
+  std::string oids = " ";
+  for (const Row& row :
+       connection.query("SELECT nspname, relname, c.oid FROM pg_catalog.pg_class c "
+                        "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace")) {
+    oids += relations.contains({row[0], row[1]}) ? row[2] + " " : "";
+  }
+  connection.query("COMMENT ON SCHEMA baton_restore IS " + quote_literal(oids));
 }
 
 void RestoreRecord::drop(Connection& connection) {

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "cli/client/connection.h"
+#include "cli/dump/manifest.h"
 
 namespace baton::cli {
 
@@ -26,8 +27,10 @@ class RestoreRecord {
   bool is_resumed() const { return !done_.empty(); }
   bool was_done(const std::string& step) const { return done_.contains(step); }
 
-  // These run in the caller's transaction. `define` makes the objects, and gives the first notes.
-  void begin(Connection& connection, absl::FunctionRef<std::set<std::string>()> define) const;
+  // These run in the caller's transaction.
+  void begin(Connection& connection, const std::set<std::string>& notes) const;
+  // Has the server keep others from writing to these (sql/session/unfinished_restore.h).
+  static void close(Connection& connection, std::set<Object> relations);
   static std::set<std::string> read(Connection& connection);
   static void drop(Connection& connection);
 

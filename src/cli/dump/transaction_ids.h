@@ -7,8 +7,10 @@
 
 namespace baton::cli {
 
-// Call once the rows are loaded. If the session or the server cannot do it, and a restored column
-// is of such IDs, it says so.
+// Throws if a restored column is of such IDs, and only a superuser could move Baton's past them.
+void require_means_to_pass_ids(Connection& connection, const Manifest& manifest);
+
+// Call once the rows are loaded. It throws likewise. PostgreSQL cannot do it, so there it warns.
 void pass_dumped_ids(Connection& connection, const Manifest& manifest);
 
 }  // namespace baton::cli

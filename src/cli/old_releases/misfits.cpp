@@ -127,13 +127,16 @@ void MisfitKeeper::load(Connection& connection, const Part& part, Progress& prog
 std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const Step& step) const {
   const SqlText sql(step.sql);
   const auto run = [&] { connection.query(step.sql); };
-  if (!is_allowed_) {
+  // PostgreSQL refuses to validate a domain that is in an array or a composite.
+  const bool may_refuse = target_ == Server::kPostgres && sql[1].is_keyword("domain");
+  if (!is_allowed_ && !may_refuse) {
     run();
     return std::nullopt;
   }
   const bool validates = sql[0].is_word("alter") && sql[5].is_keyword("validate");
   const bool attaches = sql[0].is_word("alter") && sql[5].is_keyword("attach");
-  const bool may_call = validates || attaches || !routines_called_in(step.sql).empty();
+  const bool may_call =
+      validates || may_refuse || attaches || !routines_called_in(step.sql).empty();
   const std::optional<ClientError> error =
       try_on_rows(connection, may_call ? may_be_a_functions : is_about_values, run);
   if (!error) {
@@ -156,7 +159,7 @@ std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const 
     connection.query(kAsStored);
     run();
     connection.query("SET LOCAL baton.as_stored = off");
-    outcome = attaches ? "a partition keeps rows that do not fit its bounds or an index"
+    outcome = attaches ? "a partition may keep rows that do not fit its bounds or rules"
               : error->sqlstate == "23502" ? "a primary key is left with NULLs"
               : has(sql, whole, "primary") && error->sqlstate.starts_with("54")
                   ? "a primary key becomes an index of its own"

@@ -37,7 +37,8 @@ void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& t
   const auto find_copy = [&] {
     return std::ranges::find_if(table.indexes, [&](const Index& index) {
       return index.inherits == catalog::kNoOid &&
-             (edit.context().as_stored ? index.has_every_key() : index.readable) &&
+             (index.readable ||
+              (edit.context().as_stored && index.fault != catalog::IndexFault::kNone)) &&
              is_copy_of(table, index, parent, model);
     });
   };

@@ -194,10 +194,14 @@ bool rows_belong(Edit& edit, const txn::View& view, const Table& parent, Oid mem
   return true;
 }
 
+bool attaches_as_it_was(Edit& edit) {
+  return edit.context().as_stored && edit.context().is_restoring;
+}
+
 // Its own queries will rely on the bounds, so they must hold in a fixed snapshot too.
 bool rows_belong(Edit& edit, const Table& parent, Oid member) {
   hold_routines_of(edit, parent.partitioning->key);
-  if (edit.context().as_stored && edit.context().is_restoring) {  // They stay where they were.
+  if (attaches_as_it_was(edit)) {
     return true;
   }
   txn::Transaction& transaction = edit.transaction();
@@ -279,6 +283,14 @@ void narrow_default(Edit& edit, const Table& parent) {
         edit.catalog()->table(fallback).name);
   }
   revise_family(edit, fallback);
+}
+
+// Release 0.4.0 could leave a partition without its table's.
+Table without_not_null(Table table) {
+  for (Column& column : table.columns) {
+    column.not_null = false;
+  }
+  return table;
 }
 
 void require_attachable(const catalog::Catalog& catalog, const Table& parent,
@@ -401,7 +413,8 @@ void attach_partition(Edit& edit, const ast::QualifiedName& parent_name, Oid oid
                      R"(cannot attach "{}" to "{}", since only one of them is temporary)",
                      partition.name, parent.name);
     }
-    require_attachable(*newest, parent, partition);
+    require_attachable(*newest, attaches_as_it_was(edit) ? without_not_null(parent) : parent,
+                       partition);
     std::ranges::for_each(partition.triggers, require_fit_for_partitions);
     partition.bound = define_bound(edit, parent, bound);
     list_partition(*edit.catalog(), *parent.partitioning, partition);

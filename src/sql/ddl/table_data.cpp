@@ -429,6 +429,13 @@ void build_index(Edit& edit, const Table& table, Index& index) {
   if (!has_storage(table)) {
     return;
   }
+  // These cannot set a row aside, so they are left empty, as an upgrade leaves them.
+  if (edit.context().as_stored && (index.is_inverted() || index.is_exclusion())) {
+    index.tree = edit.transaction().create_tree(tree_kind_of(table));
+    index.readable = false;
+    index.fault = catalog::IndexFault::kPostponed;
+    return;
+  }
   if (edit.context().as_stored) {
     return build_index_despite_misfits(edit, table, index);
   }

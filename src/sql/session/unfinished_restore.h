@@ -1,8 +1,8 @@
-// A restore gives its grants together with its triggers and rules, but pg_write_all_data needs no
-// grant. So the server keeps that role's members from writing until the restore has ended.
+// A restore gives its grants together with its triggers and rules, but owners and members of
+// pg_write_all_data need no grant. So the server lets only the restorer write until it has ended.
 //
-// The restore's first transaction makes the schema baton_restore, then its relations, and last the
-// table baton_restore.done. The OIDs of those two therefore enclose what is closed.
+// The comment of the schema baton_restore has the OIDs of its relations, each between spaces. That
+// counts only for those that the schema's owner could close in any case.
 #pragma once
 
 #include "catalog/catalog.h"
