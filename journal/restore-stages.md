@@ -15,7 +15,7 @@ The last transaction gives the grants, runs all that calls a function, and adds 
 **Cost.** Indexes, checks and partition keys that call functions are made one at a time, and an interruption repeats them all. A million rows with one such index took 4.7 s to restore, and 1.5 s with 0.4.0
 (one run each, on three cores of a loaded machine).
 
-Members of `pg_write_all_data` need no grant, so [the server keeps them out](bugs/restore-let-those-in-who-need-no-grant.md).
+Owners and members of `pg_write_all_data` need no grant, so [the server keeps them out](bugs/restore-let-those-in-who-need-no-grant.md).
 
-**Net.** `tests/e2e/test_what_is_dumped_restores.py` grows schemas from seeds, interrupts their restores, and compares rights then and everything at the end.
-Each of its four seeds fails on 0.4.0.
+**Net.** `tests/e2e/test_what_is_dumped_restores.py` grows schemas from seeds. It stops each restore before every transaction, and compares each role's rights with the
+source's. Now and then it also has each role read and write every table. At the end it compares everything, and runs `baton check`. Each of its four seeds fails on 0.4.0.
