@@ -1,17 +1,34 @@
 """What a restore still gets wrong."""
 
+import json
+
 from expected import bug, known_issue
 
 
 @known_issue("A dump by 0.4.0 is refused if a view reads a function that returns that view's rows")
 def test_an_old_dump_of_a_view_in_a_circle(start_cluster, baton, tmp_path):
-    source = start_cluster(replicas=0, program="baton-previous")
-    source.psql("""CREATE VIEW report AS SELECT 1 AS n;
-        CREATE FUNCTION f() RETURNS SETOF report LANGUAGE sql AS 'SELECT 2';
-        CREATE OR REPLACE VIEW report AS SELECT n FROM f()""")
-    source.run(source.program, "dump", "-f", tmp_path / "dump")
+    def dump(kind, folder):
+        source = start_cluster(replicas=0, program="baton-previous")
+        source.psql(f"""CREATE VIEW report AS SELECT 1::{kind} n;
+            CREATE FUNCTION f() RETURNS SETOF report LANGUAGE sql AS 'SELECT 2';
+            CREATE OR REPLACE VIEW report AS SELECT n FROM f()""")
+        source.run(source.program, "dump", "-f", folder)
+        return json.loads((folder / "manifest.json").read_text())["contents"]["definitions"]
+
+    assert dump("int", tmp_path / "dump") == dump("numeric", tmp_path / "other")
     target = start_cluster(replicas=0)
     done = baton("restore", "-f", tmp_path / "dump", env=target.environment())
-    assert target.rows("SELECT 1") == [(1,)]
+    target.run(target.program, "restore", "-f", tmp_path / "dump", "-T", "report")
+    with bug():
+        assert done.returncode == 0, done.stderr
+
+
+@known_issue("A restore stops if a generated column names an index that its rows no longer fit")
+def test_a_named_index_with_misfits_is_restored(standalone, start_cluster, baton, tmp_path):
+    standalone.psql("""CREATE TABLE t AS SELECT 1 AS n FROM generate_series(1, 2);
+        BEGIN; SET LOCAL baton.as_stored = on; CREATE UNIQUE INDEX i ON t (n); COMMIT;
+        CREATE TABLE u (r regclass, g bool GENERATED ALWAYS AS (r = 'i'::regclass) STORED)""")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    done = baton("restore", "-f", tmp_path / "dump", env=start_cluster(replicas=0).environment())
     with bug():
         assert done.returncode == 0, done.stderr

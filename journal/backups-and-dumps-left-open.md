@@ -1,0 +1,27 @@
+# What stays open in backups and dumps
+
+## No fix is possible
+
+| What goes wrong | Why |
+|---|---|
+| A dump by 0.4.0 is refused if a view reads a function that returns that view's rows | The view's types come from the function's, and those from the view's, so the dump has them nowhere. A view of `int` and one of `numeric` give the same definitions, as `test_an_old_dump_of_a_view_in_a_circle` checks. A guess would change answers. With `-T` for the view, the rest restores |
+| Points inside a gap cannot be restored, nor later ones until the next backup ends | If the folder takes no writes, no commit waits for it and disks are finite, some log must go. The alarm is on throughout, and that backup starts by itself |
+| `--time` picks the later of two moments, if the clock was stepped back by ten minutes or more after a quiet spell of just that length | A clock that jumped ahead and was put right gives the very same commit times. The tests make their quiet spells that way. Refusing both would let one commit under a wrong clock spoil hours of times. The restore says that it chose. A time that 0.2.0 overwrote is gone |
+| Whoever can write to an encrypted folder can put back an earlier state | That state was sound once, and a restore has nothing but the folder and the key. A time or position that is given does show it |
+| A restore from a read-only folder fails if its backup is pruned | It has no way to show itself. It fails aloud |
+
+## Not reproduced
+
+| Suspicion | What is known |
+|---|---|
+| An incremental backup builds on another history, after a standalone node with no archive was put back together with its memory | That needs a snapshot of a running machine, which could not be had. By the code it holds once the log at the last backup's end is gone. A disk's image alone starts a new epoch, which is noticed. Take a full backup after any such return |
+
+## Not fixed
+
+| What goes wrong | |
+|---|---|
+| A restore stops if a generated column names an index that its rows no longer fit | The index must exist before the rows. `tests/known_issues/test_restores.py` shows it |
+| A table of over 560 columns can have rows that Baton refuses, in a dump of 0.2.0 or of PostgreSQL | The restore fails aloud, and the rows are in the dump. Not tried again |
+| Definitions that take over four fifths of the heap are refused | The same dump restores into a node with more `memory` |
+| A backup also holds the log that slots keep, and several workers can each read one page server at `backup_rate` | Both cost only room and speed |
+| The schedule does not prune a folder that is too full for the archive | The alarm is on, and `baton backup prune` works there |
