@@ -372,6 +372,12 @@ void set_limit(std::size_t bytes, unsigned workers) {
 std::size_t share_of_a_worker() { return worker_share.load(std::memory_order_relaxed); }
 std::size_t share_of_the_catalog() { return budget.load() / 5 * 2; }
 
+bool has_plenty() { return spare_room() > budget.load(std::memory_order_relaxed) / 8; }
+
+bool is_nearly_filled_by(std::int64_t bytes) {
+  return room() < budget.load() / 4 && bytes > budget.load() / 4;
+}
+
 Growth::Growth() : before_(held_by_caller()) {}
 std::size_t Growth::bytes() const { return std::max<std::int64_t>(held_by_caller() - before_, 0); }
 

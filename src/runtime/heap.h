@@ -28,7 +28,8 @@ struct Account {
   bool is_refusable = false;
   bool is_helper = false;
   bool is_admitted = false;
-  std::unique_ptr<Claim> claim;  // Once it has had to ask for room.
+  std::unique_ptr<Claim> claim;                     // Once it has had to ask for room.
+  std::shared_ptr<std::atomic<std::int64_t>> kept;  // See heap_kept.h.
 };
 
 namespace detail {

@@ -24,4 +24,10 @@ std::size_t share_of_a_worker();
 // Beyond this much, the catalog alone would soon keep tasks taking turns.
 std::size_t share_of_the_catalog();
 
+// Whether tasks are far from taking turns. Otherwise, what would lie idle is dropped or spilled.
+bool has_plenty();
+
+// Whether little room is left, and so many bytes are a good part of the reason.
+bool is_nearly_filled_by(std::int64_t bytes);
+
 }  // namespace baton::runtime::heap

@@ -47,8 +47,11 @@ std::size_t storage_memory(const Config& config) {
   return working / 100 * 95 - std::min(kSessionsBytes, working / 100 * 25);
 }
 
+// The allocator keeps about a megabyte for each busy thread, which no limit on the heap can see.
 unsigned worker_count(const Config& config) {
-  return config.workers == 0 ? runtime::allowed_cores() : config.workers;
+  constexpr std::uint64_t kMemoryForAWorker = 4 << 20;
+  return std::min<std::uint64_t>(config.workers == 0 ? runtime::allowed_cores() : config.workers,
+                                 std::max<std::uint64_t>(memory_of(config) / kMemoryForAWorker, 1));
 }
 
 // The code of the program and its libraries is locked in memory, and each worker has buffers for

@@ -16,12 +16,15 @@ namespace baton::sql::exec {
 // Records that are written once and then read in order. Many streams can share a file.
 class SpillStream {
  public:
-  explicit SpillStream(std::shared_ptr<SpillFile> file) : file_(std::move(file)) {}
+  static constexpr std::size_t kBlockBytes = 56 << 10;  // Just under a size that a string grows to.
+
+  explicit SpillStream(std::shared_ptr<SpillFile> file, std::size_t block_bytes = kBlockBytes)
+      : file_(std::move(file)), block_bytes_(block_bytes) {}
 
   // Append a record's bytes to this, then call end_record().
   std::string& out() { return block_; }
   void end_record() {
-    if (block_.size() >= kBlockBytes) {
+    if (block_.size() >= block_bytes_) {
       flush();
     }
   }
@@ -38,11 +41,10 @@ class SpillStream {
   }
 
  private:
-  static constexpr std::size_t kBlockBytes = 56 << 10;  // Just under a size that a string grows to.
-
   void flush();
 
   std::shared_ptr<SpillFile> file_;
+  std::size_t block_bytes_;
   std::vector<Extent> blocks_;
   std::size_t blocks_read_ = 0;
   std::string block_;
@@ -51,8 +53,9 @@ class SpillStream {
 
 class SpilledRows final : public RowSource {
  public:
-  SpilledRows(std::shared_ptr<SpillFile> file, std::size_t width)
-      : stream_(std::move(file)), columns_(width) {}
+  SpilledRows(std::shared_ptr<SpillFile> file, std::size_t width,
+              std::size_t block_bytes = SpillStream::kBlockBytes)
+      : stream_(std::move(file), block_bytes), columns_(width) {}
 
   void add(const Batch& batch, std::size_t row);
   void end_writing() { stream_.end_writing(); }

@@ -101,7 +101,7 @@ types::Value read_parameter(const Parameter& parameter, types::Type type, types:
 void note_memory_of(const PreparedPtr& statement, RecentMemory& recent) {
   const char* start = reinterpret_cast<const char*>(statement.get()) - sizeof(void*);
   const char* end = start + sizeof(Prepared);
-  recent.note({&statement, start, start + kCacheLineBytes, start + 2 * kCacheLineBytes,
+  recent.note({start, start + kCacheLineBytes, start + 2 * kCacheLineBytes,
                end - 2 * kCacheLineBytes, end - kCacheLineBytes, end, statement->text().get()});
 }
 
@@ -355,7 +355,7 @@ void Session::prepare(std::string_view name, std::string_view text,
 
 void Session::bind(std::string_view portal_name, std::string_view statement_name,
                    std::span<const Parameter> parameters, std::span<const Format> result_formats) {
-  const PreparedPtr& statement = env_.statements.get(statement_name);
+  const PreparedPtr statement = env_.statements.use(env_, statement_name);
   begin_step(statement->text());
   const std::span<const types::Type> types = statement->parameter_types();
   if (parameters.size() != types.size()) {
@@ -374,6 +374,9 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
   for (std::size_t position = 0; position < types.size(); ++position) {
     portal.parameters.push_back(types::fit_domain(
         read_parameter(parameters[position], types[position], context), types[position], context));
+  }
+  if (!portal_name.empty()) {
+    portal.count_parameters();
   }
   // A named portal may be run much later, and must not see what is done meanwhile. And a reader
   // takes no lock, so only its view keeps the columns that its client is about to be told.
@@ -396,7 +399,7 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
 }
 
 PlannedQueryPtr Session::likely_plan(std::string_view statement_name) const {
-  const PreparedPtr statement = env_.statements.find(statement_name);
+  const auto statement = env_.statements.find(statement_name);
   return statement ? statement->planned() : nullptr;
 }
 
@@ -496,8 +499,10 @@ std::optional<std::string> Session::send_result(Portal& portal, std::uint64_t ma
 }
 
 Description Session::describe_statement(std::string_view name) {
-  Prepared& statement = *env_.statements.get(name);
-  statement.fix_columns();
+  if (name.empty()) {  // A named one's are fixed from the start.
+    env_.statements.use(env_, name)->fix_columns();
+  }
+  const Prepared& statement = env_.statements.get(name);
   if (!env_.replies.gate().has_just_committed()) {
     env_.replies.reopen();
   }
@@ -584,6 +589,7 @@ void Session::begin_idle() {
   start_idle_timeout();
   const TransactionStatus now = status();
   env_.portals.trim();
+  env_.statements.trim();
   foresight_.forget();
   if (text_ && text_->size() > kLongestIdleText) [[unlikely]] {
     text_ = keep_text(std::string_view(*text_).substr(0, kLongestIdleText));

@@ -105,7 +105,7 @@ ColumnsPtr result_columns(Environment& env, const Prepared& statement) {
     return text_columns({"status"});
   }
   if (const auto* execute = tree->as<ast::Execute>()) {
-    const PreparedPtr target = env.statements.find(execute->name);
+    const auto target = env.statements.find(execute->name);
     return target ? target->columns() : nullptr;
   }
   if (const auto* fetch = tree->as<ast::Fetch>(); fetch != nullptr && !fetch->move) {

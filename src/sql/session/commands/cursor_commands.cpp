@@ -112,6 +112,7 @@ void start(Environment& env, Portal& portal, const ast::DeclareCursor& declare) 
   for (const types::Value parameter : portal.parameters) {
     cursor->parameters.push_back(parameter.copy_to(cursor->arena));
   }
+  cursor->count_parameters();
   cursor->start_query(env, query);
   cursor->columns = query->columns();
   cursor->formats = {declare.binary ? Format::kBinary : Format::kText};

@@ -10,7 +10,7 @@ namespace {
 
 // Gives the portal the arguments as its parameters, and returns the query that takes them.
 PreparedPtr bind_arguments(Environment& env, Portal& portal, const ast::Execute& execute) {
-  PreparedPtr query = env.statements.get(execute.name);
+  PreparedPtr query = env.statements.use(env, execute.name);
   if (!query->is_query()) {
     throw unsupported("EXECUTE of a statement that is not a query");
   }

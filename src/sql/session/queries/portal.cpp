@@ -5,7 +5,8 @@
 
 #include <charconv>
 
-#include "runtime/heap.h"
+#include "runtime/heap_sizes.h"
+#include "sql/plan/node.h"
 #include "sql/session/access/put_off_work.h"
 #include "sql/session/access/row_security.h"
 #include "sql/session/environment.h"
@@ -14,9 +15,29 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxNamedPortals = 10'000;
-constexpr std::size_t kFewPortals = 16;
+
+// Its first row takes all of its work, so nobody can tell if the others are stored then.
+bool ends_in_small_sort(const plan::Plan& plan) {
+  constexpr double kMostRows = 1e6;
+  return !plan.is_volatile && plan.root->as<plan::Sort>() != nullptr &&
+         plan.root->estimate.rows <= kMostRows;
+}
 
 }  // namespace
+
+void Portal::count_parameters() {
+  kept_.resize(kept_.bytes() + arena.reserved_bytes() + parameters.size() * sizeof(types::Value));
+  failing_on_error([] { runtime::heap::require_room_to_keep(0); });
+}
+
+void Portal::failing_on_error(absl::FunctionRef<void()> work) {
+  absl::Cleanup on_error = [&] {
+    close();
+    has_failed_ = true;
+  };
+  work();
+  std::move(on_error).Cancel();
+}
 
 void Portal::start_query(Environment& env, const PreparedPtr& query) {
   query_.emplace(env, *query, parameters);
@@ -37,6 +58,9 @@ void Portal::reads_from(Environment& env, const PlannedQueryPtr& planned) {
 
 void Portal::note_query(Environment& env, const PlannedQueryPtr& planned) {
   reads_from(env, planned);
+  if (kept_.bytes() != 0) {  // Its plan, and an execution of about that size.
+    kept_.resize(kept_.bytes() + 2 * planned->plan_bytes);
+  }
   const bound::Command command = query_->plan().statement.command;
   // An insert's tag has an OID in it, which has been zero since PostgreSQL 12.
   tag_ = command == bound::Command::kInsert ? "INSERT 0" : command_name(command);
@@ -71,6 +95,11 @@ void Portal::reauthorize(Environment& env) {
     require_rights(env);
     keep_role(env);
     env.use_catalog(planned_->plan->catalog);  // Stored rows are printed by it too.
+    // A sort would hold its rows and buffers for as long as the client takes.
+    if (query_ && !scrollable_rows && !runtime::heap::has_plenty() &&
+        ends_in_small_sort(*planned_->plan)) [[unlikely]] {
+      failing_on_error([&] { store_rest(env); });
+    }
   }
 }
 
@@ -125,13 +154,9 @@ exec::Batch Portal::next(std::size_t limit) {
   if (state_ != State::kStarted) {
     return {};
   }
-  absl::Cleanup on_error = [&] {
-    close();
-    has_failed_ = true;
-  };
   exec::Batch batch;
-  run_as_opener([&] { batch = query_ ? query_->next(limit) : rows_->next(limit); });
-  std::move(on_error).Cancel();
+  failing_on_error(
+      [&] { run_as_opener([&] { batch = query_ ? query_->next(limit) : rows_->next(limit); }); });
   position_ += batch.rows;
   if (!batch) {
     end_rows();
@@ -240,14 +265,13 @@ const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& stateme
     if (find_open(name) != nullptr) {
       throw SqlError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
     }
-    if (named_.size() >= kFewPortals) {
-      runtime::heap::require_ease();
-    }
+    runtime::heap::Kept kept(sizeof(Portal) + name.size());
     if (named_.size() == kMaxNamedPortals) {
       throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} cursors",
                      kMaxNamedPortals);
     }
     slot = &named_.insert_or_assign(std::string(name), std::make_shared<Portal>()).first->second;
+    (*slot)->kept_ = std::move(kept);
   }
   Portal& portal = **slot;
   portal.close();

@@ -18,6 +18,7 @@
 #include "base/arena.h"
 #include "base/cpu.h"
 #include "catalog/key_queue.h"
+#include "runtime/heap_kept.h"
 #include "sql/session/access/identity.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
@@ -46,6 +47,9 @@ class Portal final : public exec::RowSource {
 
   // Those that it has given, changed or copied.
   std::uint64_t rows_handled() const;
+
+  // For a named one that has been given them. Throws 53200 if sessions keep too much.
+  void count_parameters();
 
   // Starting it is one of these. A query takes `parameters`.
   void start_query(Environment& env, const PreparedPtr& query);
@@ -108,11 +112,13 @@ class Portal final : public exec::RowSource {
   void note_query(Environment& env, const PlannedQueryPtr& planned);
   void keep_role(Environment& env);
   void run_as_opener(absl::FunctionRef<void()> work);
+  void failing_on_error(absl::FunctionRef<void()> work);
   void end_rows();
 
   State state_ = State::kClosed;
   std::uint64_t number_ = 0;  // In order of opening, or of starting if it has started.
   PreparedPtr statement_;
+  runtime::heap::Kept kept_;  // If it has a name.
   std::optional<QueryRun> query_;
   PlannedQueryPtr planned_;  // Outlasts `query_`, as its stored rows do.
   Actor started_as_;

@@ -16,7 +16,6 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxNamedStatements = 100'000;
-constexpr std::size_t kFewNamedStatements = 512;  // More than drivers keep by default.
 
 ast::QueryPtr inner_query(const ast::Statement& statement) {
   if (const auto* cursor = statement.as<ast::DeclareCursor>()) {
@@ -62,13 +61,17 @@ bool is_read_as_parameter(types::Type type) {
   return std::ranges::count(kTypes, type.id) != 0;
 }
 
-// The text has one statement, which is a query.
-ast::QueryPtr parse_lone_query(Environment& env, std::string_view text) {
+ParsedText parse_whole(Environment& env, std::string_view text) {
   ParsedText parsed = parse_within(env.engine.texts, text, env.database_name());
   if (parsed.refusal) {
     throw *std::move(parsed.refusal);
   }
-  return std::get<ast::QueryPtr>(parsed.statements.at(0).node);
+  return parsed;
+}
+
+// The text has one statement, which is a query.
+ast::QueryPtr parse_lone_query(Environment& env, std::string_view text) {
+  return std::get<ast::QueryPtr>(parse_whole(env, text).statements.at(0).node);
 }
 
 // Returns whether there was any that may not be lifted.
@@ -129,8 +132,8 @@ void Prepared::analyze(Environment& env) {
     inner_->analyze(env);
   } else if (declared_) {
     for (const types::TypeId type : *declared_) {
-      unused_parameters_.emplace_back(types::find_type(type) != nullptr ? type
-                                                                        : types::TypeId::kText);
+      unplanned_parameters_.emplace_back(types::find_type(type) != nullptr ? type
+                                                                           : types::TypeId::kText);
     }
   }
 }
@@ -139,7 +142,7 @@ std::span<const types::Type> Prepared::parameter_types() const {
   if (planned_) {
     return planned_->plan->statement.parameters;
   }
-  return inner_ ? inner_->parameter_types() : unused_parameters_;
+  return inner_ ? inner_->parameter_types() : unplanned_parameters_;
 }
 
 const plan::Plan& Prepared::plan_for(Environment& env, const txn::View& view) {
@@ -210,6 +213,51 @@ void Prepared::plan_pattern(Environment& env, const txn::View& view, const Patte
   }
 }
 
+// Once inferred, parameter types stay as they are, since the client goes on sending those.
+std::vector<types::TypeId> Prepared::types_to_plan_with() const {
+  std::vector<types::TypeId> types = declared_.value_or(std::vector<types::TypeId>());
+  if (has_fixed_types_) {
+    types.resize(parameter_types().size());
+    std::ranges::transform(parameter_types(), types.begin(),
+                           [](types::Type type) { return type.declared().id; });
+  }
+  return types;
+}
+
+void Prepared::sleep() {
+  if (planned_) {
+    unplanned_parameters_ = planned_->plan->statement.parameters;
+    columns_asleep_ = planned_->columns;
+    planned_.reset();
+  }
+  if (shares_plans_ && is_query()) {
+    statement_->node = ast::QueryPtr();
+    memory_.reset();
+  }
+}
+
+void Prepared::wake(Environment& env) {
+  if (!is_query() || *statement_->as<ast::QueryPtr>()) [[likely]] {
+    return;
+  }
+  if (const PlannedQueryPtr known = env.plans.find(*text_, types_to_plan_with())) {
+    statement_->node = known->query;
+    return;
+  }
+  ParsedText parsed = parse_whole(env, *text_);
+  statement_ = std::move(parsed.statements.at(0));
+  memory_ = std::move(parsed.memory);
+}
+
+std::size_t Prepared::bytes_asleep() const {
+  constexpr std::size_t kTreeBytesForAByte = 24;
+  const bool keeps_tree = !shares_plans_ || !is_query();
+  return sizeof(Prepared) + text_->size() * (keeps_tree ? kTreeBytesForAByte : 1) +
+         (columns() ? columns()->size() * sizeof(bound::OutputColumn) : 0) +
+         parameter_types().size_bytes() +
+         (inner_ && inner_->planned_ ? inner_->planned_->bytes() : 0);
+}
+
 void Prepared::replan(Environment& env, const txn::View& view) {
   if (const std::unique_ptr<PatternUse> use = std::move(pattern_use_)) {
     if (!use->is_parsed) {  // The spaces keep its errors' offsets right.
@@ -219,13 +267,7 @@ void Prepared::replan(Environment& env, const txn::View& view) {
     replan(env, view);
     return plan_pattern(env, view, *use);
   }
-  // Once inferred, parameter types stay as they are, since the client goes on sending those.
-  std::vector<types::TypeId> types = declared_.value_or(std::vector<types::TypeId>());
-  if (has_fixed_types_) {
-    types.resize(parameter_types().size());
-    std::ranges::transform(parameter_types(), types.begin(),
-                           [](types::Type type) { return type.declared().id; });
-  }
+  std::vector<types::TypeId> types = types_to_plan_with();
   PlannedQueryPtr next = shares_plans_ ? env.plans.find(*text_, types) : nullptr;
   if (!next || !has_path(*next, env) || !suits(*next, env, view)) {
     const runtime::heap::Growth growth;
@@ -236,7 +278,7 @@ void Prepared::replan(Environment& env, const txn::View& view) {
     }
   }
   if (has_fixed_columns_) {
-    require_same_columns(planned_->columns, next->columns);
+    require_same_columns(columns(), next->columns);
   }
   planned_ = std::move(next);
 }
@@ -280,26 +322,58 @@ void require_same_columns(const ColumnsPtr& told, const ColumnsPtr& actual) {
 }
 
 void PreparedStatements::add(std::string_view name, PreparedPtr statement) {
-  if (!name.empty() && named_.size() >= kFewNamedStatements) {
-    runtime::heap::require_ease();
-  }
   if (name.empty()) {
     unnamed_ = std::move(statement);
-  } else if (named_.size() == kMaxNamedStatements) {
+    return;
+  }
+  if (named_.size() == kMaxNamedStatements) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} prepared statements",
                    kMaxNamedStatements);
-  } else if (!named_.emplace(name, std::move(statement)).second) {
+  }
+  if (named_.contains(key_of(name))) {
     throw SqlError(sqlstate::kDuplicatePreparedStatement,
                    "prepared statement \"{}\" already exists", name);
   }
+  statement->kept_ = runtime::heap::Kept(name.size() + statement->bytes_asleep());
+  note_awake(statement);
+  named_.emplace(name, std::move(statement));
 }
 
-PreparedPtr PreparedStatements::find(std::string_view name) const {
+PreparedPtr PreparedStatements::use(Environment& env, std::string_view name) {
+  PreparedPtr statement = entry(name);
+  if (!name.empty()) {
+    note_awake(statement);
+    statement->wake(env);
+  }
+  return statement;
+}
+
+void PreparedStatements::note_awake(const PreparedPtr& statement) {
+  if (!runtime::heap::has_plenty()) [[unlikely]] {
+    trim();
+    if (std::ranges::count(to_trim_, statement, [](const auto& each) { return each.lock(); }) ==
+        0) {
+      to_trim_.push_back(statement);
+    }
+  }
+}
+
+// One that a portal or a caller holds is left for later.
+void PreparedStatements::trim() {
+  std::erase_if(to_trim_, [](const std::weak_ptr<Prepared>& each) {
+    if (each.use_count() == 1 && !runtime::heap::has_plenty()) {
+      each.lock()->sleep();
+    }
+    return each.use_count() <= 1;
+  });
+}
+
+std::shared_ptr<const Prepared> PreparedStatements::find(std::string_view name) const {
   const auto found = named_.find(key_of(name));
   return found != named_.end() ? found->second : nullptr;
 }
 
-const PreparedPtr& PreparedStatements::get(std::string_view name) const {
+const PreparedPtr& PreparedStatements::entry(std::string_view name) const {
   if (name.empty()) {
     if (!unnamed_) {
       throw SqlError(sqlstate::kInvalidSqlStatementName,
@@ -318,8 +392,8 @@ const PreparedPtr& PreparedStatements::get(std::string_view name) const {
 void PreparedStatements::remove(std::string_view name) {
   if (name.empty()) {
     unnamed_.reset();
-  } else {
-    named_.erase(key_of(name));
+  } else if (const auto removed = named_.extract(key_of(name))) {
+    std::erase_if(to_trim_, [&](const auto& each) { return each.lock() == removed.mapped(); });
   }
 }
 

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/heap_kept.h"
 #include "sql/ast/statement.h"
 #include "sql/session/monitoring/statement_log.h"
 #include "sql/session/queries/plan_cache.h"
@@ -56,13 +57,21 @@ class Prepared {
 
   // The rest is for queries. The first is null until one is planned.
   const PlannedQueryPtr& planned() const { return planned_; }
-  ColumnsPtr columns() const { return planned_ ? planned_->columns : nullptr; }
+  ColumnsPtr columns() const { return planned_ ? planned_->columns : columns_asleep_; }
   // Throws 0A000 if a new plan has other columns than the client was told of.
   const plan::Plan& plan_for(Environment& env, const txn::View& view);
 
   StatementLog::EntryPtr log_entry;
 
  private:
+  friend class PreparedStatements;
+  // A query that is asleep has no plan, and no syntax tree if its text can give that again. It
+  // keeps what its client has been told.
+  void sleep();
+  void wake(Environment& env);
+  std::size_t bytes_asleep() const;
+  std::vector<types::TypeId> types_to_plan_with() const;
+
   void plan_under_locks(Environment& env);
   void replan(Environment& env, const txn::View& view);
   void plan_pattern(Environment& env, const txn::View& view, const PatternUse& use) const;
@@ -82,7 +91,9 @@ class Prepared {
   bool has_fixed_columns_ = false;
   std::optional<ast::Statement> statement_;
   DeclaredTypes declared_;
-  std::vector<types::Type> unused_parameters_;  // Declared for a statement with no query.
+  std::vector<types::Type> unplanned_parameters_;  // If it is asleep, or has no query.
+  ColumnsPtr columns_asleep_;
+  runtime::heap::Kept kept_;  // If it has a name.
 };
 
 // Throws 0A000 unless a client that was told of one set of columns can read the other.
@@ -93,15 +104,26 @@ class PreparedStatements {
  public:
   // Throws 42P05 if a name is taken, unless it is the empty one.
   void add(std::string_view name, PreparedPtr statement);
-  PreparedPtr find(std::string_view name) const;
-  // Throws 26000.
-  const PreparedPtr& get(std::string_view name) const;
+  // These two are only for describing it. The second throws 26000.
+  std::shared_ptr<const Prepared> find(std::string_view name) const;
+  const Prepared& get(std::string_view name) const { return *entry(name); }
+  // For running it, which the caller holds it through. Throws 26000.
+  PreparedPtr use(Environment& env, std::string_view name);
+  // Unless the heap has plenty, puts those to sleep that have just been made or used.
+  void trim();
   void remove(std::string_view name);
-  void remove_named() { named_.clear(); }
+  void remove_named() {
+    named_.clear();
+    to_trim_.clear();
+  }
   const auto& named() const { return named_; }
 
  private:
+  const PreparedPtr& entry(std::string_view name) const;
+  void note_awake(const PreparedPtr& statement);
+
   PreparedPtr unnamed_;
+  std::vector<std::weak_ptr<Prepared>> to_trim_;
   absl::flat_hash_map<std::string, PreparedPtr> named_;
 };
 

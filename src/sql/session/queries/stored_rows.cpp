@@ -3,13 +3,20 @@
 #include <algorithm>
 #include <span>
 
+#include "runtime/heap_sizes.h"
 #include "runtime/task.h"
 
 namespace baton::sql {
 namespace {
 
+// An idle reader keeps one block.
+constexpr std::size_t kShortBlockBytes = 7 << 10;
+
 bool has_plenty(const exec::Workspace& workspace, std::size_t bytes) {
   constexpr std::size_t kNotWorthAFile = 128 << 10;
+  if (!runtime::heap::has_plenty()) {
+    return bytes <= 2 * kShortBlockBytes;
+  }
   return bytes <= kNotWorthAFile ||
          workspace.memory_in_use() + bytes <= workspace.memory_bytes() / 8;
 }
@@ -38,8 +45,18 @@ void StoredRows::add(const exec::Batch& batch) {
   if (spill_ == Spill::kNever) {
     memory_.require(bytes);
   } else if (!has_plenty(workspace_, bytes) || !memory_.allows(bytes)) {
-    spilled_.emplace(std::make_shared<exec::SpillFile>(workspace_), columns_.size());
+    spill();
   }
+}
+
+void StoredRows::spill() {
+  spilled_.emplace(std::make_shared<exec::SpillFile>(workspace_), columns_.size(),
+                   runtime::heap::has_plenty() ? exec::SpillStream::kBlockBytes : kShortBlockBytes);
+  add(slice(0, rows_));
+  rows_ = 0;
+  columns_ = std::vector<std::vector<types::Value>>(columns_.size());
+  arena_ = Arena();
+  memory_.release();
 }
 
 void StoredRows::add_all(exec::RowSource& source) {
@@ -64,7 +81,7 @@ void StoredRows::add_texts(std::initializer_list<std::string_view> texts) {
 }
 
 exec::Batch StoredRows::next(std::size_t limit) {
-  if (read_ == rows_ && spilled_) {
+  if (spilled_) {
     return spilled_->next(limit);
   }
   const exec::Batch batch = slice(read_, std::min(limit, rows_ - read_));

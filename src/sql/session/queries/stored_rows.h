@@ -33,6 +33,8 @@ class StoredRows final : public exec::RowSource {
   exec::Batch slice(std::size_t first, std::size_t count);
 
  private:
+  void spill();
+
   exec::Workspace& workspace_;
   Spill spill_;
   exec::Reservation memory_;
@@ -41,7 +43,7 @@ class StoredRows final : public exec::RowSource {
   std::vector<const types::Value*> window_;
   std::size_t rows_ = 0;
   std::size_t read_ = 0;
-  std::optional<exec::SpilledRows> spilled_;  // The rows after those in memory.
+  std::optional<exec::SpilledRows> spilled_;  // All of the rows, or none.
 };
 
 }  // namespace baton::sql

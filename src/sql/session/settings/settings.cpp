@@ -12,9 +12,10 @@ constexpr std::size_t kMaxChangedSettings = 1000;
 constexpr std::size_t kMaxSettingBytes = 64 << 10;
 constexpr std::size_t kUnchargedBytes = 32 << 10;
 
-// Each change copies all of a session's settings, and the copy outlasts its statement.
-void make_room_for_copy(const std::map<std::string, std::string>& settings, std::string_view name,
-                        std::string_view text) {
+// Each change copies all of a session's settings, and the copy outlasts its statement. Returns its
+// size.
+std::size_t make_room_for_copy(const std::map<std::string, std::string>& settings,
+                               std::string_view name, std::string_view text) {
   constexpr std::size_t kEntryBytes = 128;
   std::size_t bytes = name.size() + text.size();
   bool shrinks = false;
@@ -26,6 +27,7 @@ void make_room_for_copy(const std::map<std::string, std::string>& settings, std:
     runtime::heap::require_ease();
     runtime::heap::make_room(bytes);
   }
+  return sizeof(Settings) + bytes;
 }
 
 std::string fold_name(std::string_view name) { return absl::AsciiStrToLower(std::string(name)); }
@@ -60,12 +62,23 @@ SettingsPtr Settings::with(std::string_view name, std::string_view text) const {
   if (definition != nullptr && definition->apply == nullptr) {
     throw SqlError(sqlstate::kCantChangeRuntimeParam, "parameter \"{}\" cannot be changed", name);
   }
-  make_room_for_copy(changed_, fold_name(name), text.substr(0, kMaxSettingBytes));
+  const std::size_t bytes =
+      make_room_for_copy(changed_, fold_name(name), text.substr(0, kMaxSettingBytes));
   auto next = std::make_shared<Settings>(*this);
+  next->kept_.resize(bytes);
   next->changed_[fold_name(name)] = definition != nullptr
                                         ? definition->apply(definition->name, text, next->values_)
                                         : std::string(text);
   ++next->times_set_[fold_name(name)];
+  if (next->changed_.size() > kMaxChangedSettings) {  // Each ended SET LOCAL leaves an empty one.
+    const auto unused = std::ranges::find_if(changed_, [](const auto& each) {
+      return each.second.empty() && is_applications(each.first);
+    });
+    if (unused != changed_.end()) {
+      next->changed_.erase(unused->first);
+      next->times_set_.erase(unused->first);
+    }
+  }
   if (next->changed_.size() > kMaxChangedSettings || name.size() + text.size() > kMaxSettingBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "a session can change at most {} settings, of {} bytes each",

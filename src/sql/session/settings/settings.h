@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "runtime/heap_kept.h"
 #include "sql/ast/statement.h"
 #include "sql/plan/parallelism.h"
 #include "types/datetime/date_style.h"
@@ -100,6 +101,7 @@ class Settings {
   SettingValues values_;
   std::map<std::string, std::string> changed_;  // By name in lower case.
   std::map<std::string, std::uint64_t> times_set_;
+  runtime::heap::Kept kept_;  // Savepoints and cursors keep copies, and are refused for them.
 };
 
 SqlError unknown_setting(std::string_view name);

@@ -8,6 +8,7 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kPayloadLimit = 8000;
+constexpr std::size_t kChannelBytes = 256;  // Here and in the hub.
 constexpr std::size_t kMostChannels = 10'000;
 constexpr std::size_t kMostPendingBytes = 16 << 20;
 
@@ -49,6 +50,11 @@ void Notifications::notify(std::string_view channel, std::string_view payload) {
   own.distinct.insert(own.packed.emplace_back(std::move(packed)));
 }
 
+void Notifications::count_change() {
+  runtime::heap::require_room_to_keep(kChannelBytes);
+  kept_.resize(kept_.bytes() + kChannelBytes);
+}
+
 void Notifications::listen(const std::string& channel) {
   env_.refuse_in_upkeep("execute LISTEN");
   Pending& own = pending();
@@ -56,6 +62,7 @@ void Notifications::listen(const std::string& channel) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "cannot listen on more than {} channels",
                    kMostChannels);
   }
+  count_change();
   if (!listener_) {
     listener_ = std::make_unique<stream::NotificationHub::Listener>(env_.engine.notifications);
   }
@@ -66,6 +73,9 @@ void Notifications::listen(const std::string& channel) {
 void Notifications::unlisten(const std::string& channel) {
   env_.refuse_in_upkeep("execute UNLISTEN");
   if (listener_) {
+    if (pending().changes.size() > kMostChannels) {  // Until then, it may be making room.
+      count_change();
+    }
     pending().changes.push_back({false, channel});
   }
 }
@@ -120,6 +130,7 @@ void Notifications::settle(bool committed) {
       listener_->remove(channel);
     }
   }
+  kept_.resize(channels_.size() * kChannelBytes);
   if (channels_.empty()) {
     listener_.reset();
   }

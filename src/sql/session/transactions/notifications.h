@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/heap_kept.h"
 #include "stream/notification_hub.h"
 
 namespace baton::sql {
@@ -65,12 +66,14 @@ class Notifications {
   };
 
   Pending& pending();
+  void count_change();
   void log_pending();
   void settle(bool committed);
 
   Environment& env_;
   std::unique_ptr<Pending> pending_;
   std::map<std::string, Lsn> channels_;
+  runtime::heap::Kept kept_;  // For those, and pending changes to them.
   std::unique_ptr<stream::NotificationHub::Listener> listener_;
 };
 

@@ -296,7 +296,12 @@ void TransactionBlock::push_savepoint(const std::string& name) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} savepoints",
                    kMaxSavepoints);
   }
-  savepoints_.push_back({name, parts_.mark(), modes_.read_only});
+  constexpr std::size_t kUsualDepth = 3;  // Others' hoards do not fail ordinary transactions.
+  runtime::heap::Kept kept;
+  if (savepoints_.size() >= kUsualDepth) {
+    kept = runtime::heap::Kept(sizeof(Savepoint) + name.size());
+  }
+  savepoints_.push_back({name, parts_.mark(), modes_.read_only, std::move(kept)});
 }
 
 std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepoint(

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/heap_kept.h"
 #include "runtime/task.h"
 #include "sql/ast/statement.h"
 #include "sql/session/transactions/transaction_parts.h"
@@ -92,6 +93,7 @@ class TransactionBlock {
     std::string name;
     TransactionParts::Mark parts;
     bool read_only;
+    runtime::heap::Kept kept;
   };
 
   Modes default_modes() const;
