@@ -5,6 +5,7 @@
 #include "catalog/column_set.h"
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
+#include "runtime/task.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
 #include "sql/ddl/columns.h"
@@ -35,6 +36,16 @@ bool is_partitioned_by(const Table& table, Oid object) {
           std::ranges::any_of(table.partitioning->key.uses, [&](ColumnPosition position) {
             return is_of_type(table.columns[position], object);
           }));
+}
+
+// Those that cannot lose a part and stay.
+std::vector<Oid> views_and_routines_using(const catalog::Catalog& catalog, Oid object) {
+  std::vector<Oid> found = views_using(catalog, object);
+  std::ranges::copy_if(catalog.users_of(object), std::back_inserter(found), [&](Oid user) {
+    const Table* table = catalog.find_table(user);
+    return table == nullptr || !table->view_sql.empty();
+  });
+  return found;
 }
 
 bool needs_extension(const Index& index, std::string_view extension) {
@@ -138,26 +149,54 @@ void Dropper::drop_routine(Oid oid) {
   }
 }
 
-void Dropper::drop_users(Oid object, const std::string& subject) {
-  const CatalogPtr newest = edit_.catalog();
-  const auto uses = [&](const auto& user) {
-    return std::ranges::count(catalog::needs_of(user), object) != 0;
+// Each goes after all that depends on it, so that its own drop has no further to go.
+void Dropper::drop_chains_from(Oid object, const std::string& subject) {
+  struct Link {
+    Oid object;
+    std::string name;
+    std::vector<Oid> users;
+    std::size_t next = 0;
   };
+  std::vector<Link> chain{{object, subject, views_and_routines_using(*edit_.catalog(), object)}};
+  while (chain.size() > 1 || chain.back().next < chain.back().users.size()) {
+    runtime::yield_point();
+    Link& last = chain.back();
+    if (last.next == last.users.size()) {
+      dropping_.erase(last.object);
+      edit_.catalog()->find_table(last.object) != nullptr ? drop_relation(last.object)
+                                                          : drop_routine(last.object);
+      chain.pop_back();
+      continue;
+    }
+    const Oid user = last.users[last.next++];
+    if (dropping_.contains(user)) {
+      continue;
+    }
+    const auto uses = [&](const auto& shape) {
+      return std::ranges::count(catalog::needs_of(shape), last.object) != 0;
+    };
+    std::string name;  // Whoever held its lock may have dropped or replaced it.
+    if (edit_.catalog()->find_table(user) == nullptr) {
+      const std::optional<catalog::Routine> routine = lock_routine(edit_, user);
+      name = routine && uses(*routine) ? describe(*routine) : "";
+    } else if (const std::optional<Table> view = edit_.lock(user)) {
+      name = view_uses(*view, last.object, {}) || uses(*view) ? describe(*view) : "";
+    }
+    if (!name.empty()) {
+      cascade_to(user, name, last.name);
+      dropping_.insert(user);
+      chain.push_back({user, std::move(name), views_and_routines_using(*edit_.catalog(), user)});
+    }
+  }
+}
+
+void Dropper::drop_users(Oid object, const std::string& subject) {
+  drop_chains_from(object, subject);
+  const CatalogPtr newest = edit_.catalog();
   for (const Oid oid : newest->users_of(object)) {
     const Table* table = newest->find_table(oid);
-    if (table == nullptr) {
-      if (const auto routine = lock_routine(edit_, oid); routine && uses(*routine)) {
-        cascade_to(oid, describe(*routine), subject);
-        drop_routine(oid);
-      }
-    } else if (!table->view_sql.empty()) {
-      drop_views(
-          [&](const catalog::Catalog& catalog) {
-            const Table* view = catalog.find_table(oid);
-            return std::vector<Oid>(view != nullptr && uses(*view) ? 1 : 0, oid);
-          },
-          subject);
-    } else if (!dropping_.contains(oid) && !drop_uses_in(oid, object, subject)) {
+    if (table != nullptr && table->view_sql.empty() && !dropping_.contains(oid) &&
+        !drop_uses_in(oid, object, subject)) {
       drop_relation(oid);
     }
   }
@@ -232,7 +271,6 @@ void Dropper::drop_relation(Oid oid) {
     doom(each->oid);
   }
   const std::string subject = describe(*table);
-  drop_views([&](const catalog::Catalog& newest) { return views_using(newest, oid); }, subject);
   drop_users(oid, subject);
   drop_defaults_using(oid, subject);
   drop_keys_to(*table, catalog::kNoOid, subject);

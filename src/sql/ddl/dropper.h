@@ -38,6 +38,8 @@ class Dropper {
   void cascade_to(Oid owner, const std::string& dependent, const std::string& subject);
   std::string describe(const Table& table) const;
 
+  // The views and routines that depend on it, however long their chain.
+  void drop_chains_from(Oid object, const std::string& subject);
   void leave_partition_tree(const Table& table, const std::string& subject);
   // Of an enum, a routine or a relation's row type.
   void drop_users(Oid object, const std::string& subject);
@@ -56,7 +58,7 @@ class Dropper {
 
   Edit& edit_;
   bool cascade_;
-  plan::StackLimit stack_;  // No limit binds a chain of objects that depend on each other.
+  plan::StackLimit stack_;  // For a chain that goes through tables and types.
   absl::flat_hash_set<Oid> doomed_;
   absl::flat_hash_set<Oid> dropping_;  // Tables and routines can use each other in a circle.
 };
