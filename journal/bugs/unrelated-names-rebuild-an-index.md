@@ -6,6 +6,6 @@
 
 **Cause.** Rebuilding too much was thought to cost only time. But a rebuild runs under the session's settings.
 
-**Fix.** `EXECUTE` reaches only names whose start is in the body, and a view's name must come after `FROM` or `TABLE`. A function with a parameter's name still causes a rebuild.
+**Fix.** `EXECUTE` reaches only names whose start is in the body, and a view's name must come after `FROM` or `TABLE`. Later, rebuilds [stopped depending on the session](new-view-spoils-an-index.md).
 
 **Test.** `tests/sql/cases/schema/unrelated_names.case`.

@@ -52,6 +52,30 @@ bool may_name_view(std::string_view body, std::string_view name) {
   return may_name(body, name) && (may_name(body.substr(start), name) || has_word(body, "execute"));
 }
 
+std::string_view after_spaces(std::string_view text) {
+  return text.substr(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+}
+
+// Whether some EXECUTE has more to it than one string.
+bool computes_statements(std::string_view body) {
+  constexpr std::string_view kWord = "execute";
+  for (std::size_t at = body.find(kWord); at != body.npos; at = body.find(kWord, at + 1)) {
+    std::string_view rest = after_spaces(body.substr(at + kWord.size()));
+    while (rest.starts_with('\'') && rest.find('\'', 1) != rest.npos) {
+      rest.remove_prefix(rest.find('\'', 1) + 1);
+    }
+    rest = after_spaces(rest);
+    const auto is_next = [&](std::string_view word) {
+      return rest.starts_with(word) && is_boundary(rest, word.size());
+    };
+    if (is_boundary(body, at - 1) && is_boundary(body, at + kWord.size()) &&
+        !rest.starts_with(';') && !is_next("into") && !is_next("using")) {
+      return true;
+    }
+  }
+  return false;
+}
+
 const Table* find_view(const Catalog& catalog, Oid oid) {
   const Table* table = catalog.find_table(oid);
   return table != nullptr && table->kind == TableKind::kView ? table : nullptr;
@@ -59,7 +83,8 @@ const Table* find_view(const Catalog& catalog, Oid oid) {
 
 }  // namespace
 
-std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects) {
+std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects,
+                                             Reach reach) {
   std::vector<const Routine*> reached;
   std::set<Oid> seen;
   for (std::size_t next = 0; next < objects.size(); ++next, runtime::yield_point()) {
@@ -75,6 +100,13 @@ std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector
       continue;
     }
     const std::string body = absl::AsciiStrToLower(caller->body);
+    if (reach == Reach::kPossible && computes_statements(body)) {
+      reached.clear();
+      for (const Routine& any : catalog.routines()) {
+        reached.push_back(&any);
+      }
+      break;
+    }
     reached.push_back(caller);
     std::ranges::copy(objects_used_by(*caller), std::back_inserter(objects));
     for (const Routine& other : catalog.routines()) {
@@ -92,45 +124,48 @@ std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector
   return reached;
 }
 
-std::vector<const Routine*> callers_of(const Catalog& catalog, std::vector<Oid> changed) {
-  std::vector<std::pair<const Routine*, std::string>> others;
-  for (const Routine& routine : catalog.routines()) {
-    others.emplace_back(&routine, absl::AsciiStrToLower(routine.body));
+Callers::Callers(CatalogPtr catalog) : catalog_(std::move(catalog)) {
+  for (const Routine& routine : catalog_->routines()) {
+    std::string text = absl::AsciiStrToLower(routine.body);
+    const bool may_name_anything = computes_statements(text);
+    bodies_.push_back({routine.oid, std::move(text), may_name_anything});
   }
-  std::vector<const Routine*> found;
-  const auto take = [&](auto calls) {
-    std::erase_if(others, [&](const auto& other) {
-      const bool is_caller = calls(*other.first, other.second);
-      if (is_caller) {
-        changed.push_back(found.emplace_back(other.first)->oid);
+}
+
+std::vector<Oid> Callers::of(std::vector<Meaning> changed) const {
+  std::set<Oid> seen;
+  const auto take = [&](Oid oid) {
+    const Routine* routine = catalog_->find_routine(oid);
+    const Table* view = find_view(*catalog_, oid);
+    if ((routine != nullptr || view != nullptr) && seen.insert(oid).second) {
+      changed.push_back({oid, routine != nullptr ? routine->name : view->name, routine != nullptr});
+    }
+  };
+  std::vector<Oid> found;
+  for (std::size_t next = 0; next < changed.size(); ++next, runtime::yield_point()) {
+    const auto [object, written, is_routine] = Meaning(changed[next]);
+    const std::string name = absl::AsciiStrToLower(written);
+    if (is_routine) {
+      found.push_back(object);
+    }
+    for (const Body& body : bodies_) {
+      if (!seen.contains(body.routine) &&
+          (body.may_name_anything ||
+           (is_routine ? may_name(body.text, name) : may_name_view(body.text, name)))) {
+        take(body.routine);
       }
-      return is_caller;
-    });
-  };
-  std::set<Oid> views;
-  const auto take_view = [&](Oid oid) {
-    if (find_view(catalog, oid) != nullptr && views.insert(oid).second) {
-      changed.push_back(oid);
     }
-  };
-  for (; !changed.empty(); runtime::yield_point()) {
-    const Oid oid = changed.back();
-    changed.pop_back();
-    const Routine* routine = catalog.find_routine(oid);
-    const std::string name =
-        absl::AsciiStrToLower(routine != nullptr ? routine->name : catalog.table(oid).name);
-    take([&](const Routine& other, const std::string& body) {
-      return (routine != nullptr ? may_name(body, name) : may_name_view(body, name)) ||
-             std::ranges::count(objects_used_by(other), oid) != 0;
-    });
-    for (const Oid user : catalog.users_of(oid)) {
-      take_view(user);
-    }
-    for (const Table& reader : catalog.dependents_of(oid)) {
-      take_view(reader.oid);
-    }
+    std::ranges::for_each(catalog_->users_of(object), take);
+    std::ranges::for_each(catalog_->dependents_of(object), take, &Table::oid);
   }
   return found;
+}
+
+bool mentions(const Routine& routine, std::string_view word) {
+  const auto has_it = [wanted = absl::AsciiStrToLower(std::string(word))](const std::string& text) {
+    return has_word(absl::AsciiStrToLower(text), wanted);
+  };
+  return has_it(routine.body) || std::ranges::any_of(routine.settings, has_it);
 }
 
 std::vector<Oid> relations_reached(const Catalog& catalog, const Routine& routine) {
@@ -178,13 +213,14 @@ bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& 
            has_same_rules(*was, *now);
   };
   return std::ranges::all_of(used, keeps_rules) &&
-         hash_of_routines(seen, used) == hash_of_routines(newest, used) &&
+         hash_of_routines(seen, used, Reach::kNamed) ==
+             hash_of_routines(newest, used, Reach::kNamed) &&
          std::ranges::all_of(used, runs_alike);
 }
 
-std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects) {
+std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects, Reach reach) {
   std::size_t hash = 0;
-  for (const Routine* each : routines_reached(catalog, std::move(objects))) {
+  for (const Routine* each : routines_reached(catalog, std::move(objects), reach)) {
     hash += absl::HashOf(each->oid, each->body, each->settings, each->strict);
     for (const RoutineParameter& parameter : each->parameters) {
       hash += absl::HashOf(each->oid, &parameter - each->parameters.data(), parameter.default_sql);

@@ -1,5 +1,6 @@
 // Which routines may call which. Bodies are text, so one may call any whose name it has as a word.
-// That goes for views too. A name that is put together for EXECUTE is known by its start.
+// That goes for views too. A name that is put together for EXECUTE is known by its start, if at
+// all.
 #pragma once
 
 #include <vector>
@@ -8,11 +9,40 @@
 
 namespace baton::catalog {
 
-// All that may call one of these routines or read one of these views.
-std::vector<const Routine*> callers_of(const Catalog& catalog, std::vector<Oid> changed);
+// A routine or relation, under a name that it has, had or will have.
+struct Meaning {
+  Oid object = kNoOid;
+  std::string name;
+  bool is_routine = false;
+};
+
+class Callers {
+ public:
+  explicit Callers(CatalogPtr catalog);
+
+  // The routines among these, and all that may possibly call or read any of them.
+  std::vector<Oid> of(std::vector<Meaning> changed) const;
+
+ private:
+  struct Body {
+    Oid routine;
+    std::string text;  // In lower case.
+    bool may_name_anything;
+  };
+
+  CatalogPtr catalog_;
+  std::vector<Body> bodies_;
+};
+
+// Whether a body that executes a text which is not written out in it counts as calling everything.
+enum class Reach : bool { kNamed, kPossible };
 
 // The routines among `objects`, and all that they may call.
-std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects);
+std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects,
+                                             Reach reach = Reach::kNamed);
+
+// Whether its body or its settings have the word.
+bool mentions(const Routine& routine, std::string_view word);
 
 // The relations that its own body may read.
 std::vector<Oid> relations_reached(const Catalog& catalog, const Routine& routine);
@@ -24,6 +54,7 @@ std::vector<Oid> objects_reached(const Catalog& catalog, std::vector<Oid> object
 bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& newest);
 
 // Of all that decides the results of routines_reached().
-std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects);
+std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects,
+                             Reach reach = Reach::kPossible);
 
 }  // namespace baton::catalog

@@ -42,7 +42,7 @@ constexpr bool names_temporary_schema(std::string_view name) {
 }
 
 // Rises when a stored shape gains a field, and with each release that adds to
-// sql/session/old_releases/corrections.cpp.
+// sql/bind/corrections.cpp.
 inline constexpr std::uint32_t kShapeFormat = 5;
 // The newest that every release which may be in the cluster writes. What it corrected, they all
 // have.
@@ -143,6 +143,8 @@ struct Index {
   Oid inherits = kNoOid;  // In a partition: the index of its parent that it is a part of.
 
   bool excludes_overlaps = false;  // In a kExclusion, the last part has && in place of =.
+  // The previous release may give other keys (sql/bind/corrections.h), and these are this one's.
+  bool has_corrected_keys = false;
 
   // It has an entry for each token of a row (keys.h), and gives no order.
   bool is_inverted() const { return !parts.empty() && parts[0].tokens != types::TokenKind::kNone; }

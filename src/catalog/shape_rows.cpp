@@ -212,6 +212,32 @@ std::string encode(ShapeKind kind, Shape shape, std::uint32_t format = kCommonSh
   return bytes;
 }
 
+// To the previous release, an index with corrected keys looks postponed: it reads none of them, and
+// builds its own once it leads. The true state follows the marks, where that release does not look.
+std::string encode_table(Table table, bool may_be_newest) {
+  std::string corrected;
+  for (Index& index : table.indexes) {
+    if (!index.has_corrected_keys) {
+      continue;
+    }
+    ByteWriter(corrected)
+        .varint(&index - table.indexes.data())
+        .varint(index.readable)
+        .varint(index.fault);
+    if (!may_be_newest && index.has_every_key()) {
+      index.readable = false;
+      index.fault = IndexFault::kPostponed;
+    }
+  }
+  std::string marks;
+  for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
+  const bool is_marked = !corrected.empty() || marks.find_first_not_of('\0') != std::string::npos;
+  // Only the upgrade raises a table's format past the common one.
+  const std::uint32_t format =
+      may_be_newest ? std::max(table.format, kCommonShapeFormat) : kCommonShapeFormat;
+  return encode(ShapeKind::kTable, std::move(table), format) + (is_marked ? marks + corrected : "");
+}
+
 // Columns: last_value, log_cnt, is_called.
 void sequence_row(const VirtualContext& context, RowSink& sink) {
   const CounterState state = context.session.read_sequence(context.table);
@@ -235,6 +261,12 @@ TablePtr decode_table(ShapeReader& in) {
   table->format = static_cast<std::uint32_t>(in.format);
   if (!in.done()) {
     for_each_mark(*table, [&](auto& mark) { get(in, mark); });
+  }
+  while (!in.done()) {
+    Index& index = table->indexes.at(in.varint());
+    index.has_corrected_keys = true;
+    get(in, index.readable);
+    get(in, index.fault);
   }
   table->virtual_rows = table->kind == TableKind::kSequence ? sequence_row : nullptr;
   return table;
@@ -390,6 +422,11 @@ TxnId last_writer_of(txn::Store& store, Oid oid) {
   return stamp.writer;
 }
 
+bool writes_newest_shapes(Session& session) {
+  constexpr ClusterVersion kVersionOfFormat5{5};
+  return session.transaction().store().log().version() >= kVersionOfFormat5;
+}
+
 void write_shape(Session& session, const Schema& schema) {
   replace_pieces(session, schema.oid, encode(ShapeKind::kSchema, schema));
 }
@@ -402,16 +439,7 @@ void write_shape(Session& session, const Table& table) {
   }
   require_none_temporary(dependencies_of(table), table.name);
   require_none_temporary(objects_used_by(table), table.name);
-  std::string marks;
-  for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
-  const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
-  // Only the upgrade raises a table's format past the common one.
-  constexpr ClusterVersion kVersionOfFormat5{5};
-  const bool may_be_newer = session.transaction().store().log().version() >= kVersionOfFormat5;
-  const std::uint32_t format =
-      may_be_newer ? std::max(table.format, kCommonShapeFormat) : kCommonShapeFormat;
-  replace_pieces(session, table.oid,
-                 encode(ShapeKind::kTable, table, format) + (is_marked ? marks : ""));
+  replace_pieces(session, table.oid, encode_table(table, writes_newest_shapes(session)));
 }
 
 void write_shape(Session& session, const Role& role) {

@@ -41,4 +41,7 @@ constexpr std::uint64_t access_key(Oid object) { return std::uint64_t{1} << 32 |
 void write_access(Session& session, const Access& access);
 void erase_access(Session& session, Oid object);
 
+// False while the previous release may have to read them.
+bool writes_newest_shapes(Session& session);
+
 }  // namespace baton::catalog

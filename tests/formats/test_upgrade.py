@@ -51,7 +51,6 @@ def test_what_the_last_upgrade_missed_is_mended(open_folder):
     assert node.rows("SELECT id FROM trades WHERE at = '2010-07-01 09:00Z'") == [(1,)]
     assert node.rows("SELECT conname FROM pg_constraint WHERE NOT convalidated") == [("eight",)]
     assert node.rows("SELECT indexrelid FROM pg_index WHERE NOT indisvalid") == []
-    node.psql("REINDEX TABLE rate")  # Its keys were written under a session's settings.
     node.run(node.program, "check")
 
 
@@ -68,6 +67,14 @@ def test_indexes_that_need_an_applications_settings_are_kept(open_folder, table)
         assert session.execute("SELECT unnest(baton_check(%s::regclass))", [table]).fetchall() == []
         with pytest.raises(psycopg.errors.UniqueViolation):
             session.execute(f"INSERT INTO {table} VALUES (2, 'aB')")
+
+
+def test_an_index_is_rebuilt_with_its_own_schemas_functions(open_folder):
+    with open_folder("0.4.0").connect() as session:
+        session.execute("SET search_path = app")
+        assert session.execute("SELECT unnest(baton_check('quote'))").fetchall() == []
+        assert session.execute("SELECT baton_upgrade_state(indexrelid) FROM pg_index "
+                               "WHERE indrelid = 'quote'::regclass").fetchall() == [(None,)]
 
 
 def test_older_views_come_to_depend_on_the_fields_that_they_read(open_folder):

@@ -57,7 +57,6 @@ def test_nothing_reads_a_waiting_column_by_another_way(standalone, open_on_full_
         assert_refused(node, sql, TOO_EARLY)
     make_room()
     assert node.rows("SELECT id FROM trades WHERE at = '2010-07-01 09:00Z'") == [(1,)]
-    node.psql("REINDEX TABLE rate")  # Its keys were written under a session's settings.
     assert node.rows(FINDINGS) == []
 
 

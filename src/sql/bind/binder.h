@@ -40,7 +40,8 @@ struct Recording {
   bool shows_casts = false;
   std::map<ExprPtr, const ast::Expr*> sources;
   Renaming renaming;
-  bool follows_columns = false;  // A whole row has whichever columns its table comes to have.
+  bool follows_columns = false;     // A whole row has whichever columns its table comes to have.
+  bool needs_this_release = false;  // The previous one would read the text in another way.
 };
 
 struct RecordField {

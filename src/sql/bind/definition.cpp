@@ -177,6 +177,7 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
   Recording recording;
   ViewDefinition view{.columns = record_view(query, context, recording)};
   view.sql = to_sql(query, recording.substitutions);
+  view.needs_this_release = recording.needs_this_release;
   for (const auto& [relation, columns] : recording.uses) {
     if (context.catalog.find_table(relation) != nullptr) {
       view.uses.push_back({relation, {columns.begin(), columns.end()}});

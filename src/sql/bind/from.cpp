@@ -383,8 +383,12 @@ class FromBinder {
       record_field_uses(binder_, row_type, 0, is_alone ? item.alias.columns.size() : SIZE_MAX);
     }
     ColumnMaker maker(binder_);
+    std::vector<std::size_t> composites;  // That a call gives as columns of its own.
     for (std::size_t i = 0; i < columns.size(); ++i) {
       ExprPtr& value = columns[i].expr;
+      if (value->as<bound::ColumnRef>() != nullptr && types::is_row_type(value->type.id)) {
+        composites.push_back(i);
+      }
       value = maker.reference_for(
           i < listed.size() ? coerce(binder_, value, listed[i], CastContext::kAssignment) : value,
           columns[i].name);
@@ -401,7 +405,11 @@ class FromBinder {
       entry.row_type = row_type;
     }
     if (binder_.recording != nullptr) {
-      record_names(functions, item.alias, scope_.entries.back());
+      record_names(functions, item.alias, entry);
+      for (const std::size_t i : composites) {
+        entry.columns[i].was_split = true;
+        binder_.recording->needs_this_release |= calls.size() > 1 || i < item.alias.columns.size();
+      }
     }
     return rel;
   }
@@ -419,8 +427,11 @@ class FromBinder {
     }
     std::string& text = binder_.recording->substitutions[&alias.columns];
     text = " " + types::quote_identifier(entry.name);
-    if (functions.calls.size() > 1) {
-      for (const ScopeColumn& column : entry.columns) {
+    const std::size_t named = functions.calls.size() > 1   ? entry.columns.size()
+                              : alias.column_types.empty() ? alias.columns.size()
+                                                           : 0;
+    if (named != 0) {
+      for (const ScopeColumn& column : std::span(entry.columns).first(named)) {
         text +=
             (&column == entry.columns.data() ? "(" : ", ") + types::quote_identifier(column.name);
       }

@@ -431,6 +431,7 @@ void record_use(Scope& scope, const ScopeColumn& column) {
   if (recording == nullptr || column.source >= scope.entries.size()) {
     return;
   }
+  recording->needs_this_release |= column.was_split;
   const RangeEntry& source = scope.entries[column.source];
   if (source.table == nullptr) {
     const auto field = std::ranges::find(source.columns, column.id, &ScopeColumn::id);

@@ -9,12 +9,13 @@
 #include "catalog/shape_rows.h"
 #include "catalog/triggers.h"
 #include "runtime/task.h"
+#include "sql/bind/corrections.h"
+#include "sql/ddl/changed_meanings.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/nesting.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
 #include "sql/ddl/publications.h"
-#include "sql/ddl/reindex.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/temporary_space.h"
 #include "txn/lock_table.h"
@@ -106,6 +107,17 @@ std::string join_name(std::string_view first, std::string_view second, std::stri
                      second.empty() ? "" : "_", label);
 }
 
+// An index with a new tree has been built by this release.
+void mark_corrected_keys(Table& table, const catalog::Catalog& before) {
+  const Table* old = before.find_table(table.oid);
+  for (Index& index : table.indexes) {
+    if (!table.is_temporary() && !table.partitioning &&
+        (old == nullptr || std::ranges::count(old->indexes, index.tree, &Index::tree) == 0)) {
+      index.has_corrected_keys = differs_in_previous_release(table, index, before);
+    }
+  }
+}
+
 ast::ObjectKind kind_of(const Locked& locked) {
   if (locked.index != catalog::kNoOid) {
     return ast::ObjectKind::kIndex;
@@ -125,6 +137,9 @@ ast::ObjectKind kind_of(const Locked& locked) {
 }
 
 }  // namespace
+
+Edit::Edit(const Context& context, Of of) : context_(context), of_(of) {}
+Edit::~Edit() = default;
 
 BindContext Edit::binding(const catalog::Catalog& catalog) const {
   const catalog::Catalog& newest = **rights_used_.insert(context_.session.newest_catalog()).first;
@@ -481,10 +496,13 @@ void Edit::save(Table& table) {
     const Table* old = before->find_table(table.oid);
     if (old == nullptr || std::tie(old->name, old->schema, old->view_sql) !=
                               std::tie(table.name, table.schema, table.view_sql)) {
-      note_new_meaning(table.name);
-      note_new_meaning(old != nullptr ? old->name : table.name);
+      will_change_meaning(table);
+      if (old != nullptr && old->name != table.name) {
+        will_change_meaning(*old);
+      }
     }
   }
+  mark_corrected_keys(table, *catalog());
   ++table.revision;
   note_saved(table.oid);
   catalog::write_shape(context_.session, table);
@@ -495,9 +513,24 @@ void Edit::save(Table& table) {
   }
 }
 
+ChangedMeanings& Edit::meanings() {
+  if (!meanings_) {
+    meanings_ = std::make_unique<ChangedMeanings>(*this);
+  }
+  return *meanings_;
+}
+
+void Edit::will_change_meaning(const catalog::Routine& routine) {
+  meanings().expect({routine.oid, routine.name, true});
+}
+
+void Edit::will_change_meaning(const Table& relation) {
+  meanings().expect({relation.oid, relation.name, false});
+}
+
 void Edit::finish() {
-  if (!new_meanings_.empty()) {
-    rebuild_indexes_naming(*this, std::exchange(new_meanings_, {}));
+  if (const std::unique_ptr<ChangedMeanings> changed = std::move(meanings_)) {
+    changed->follow();
   }
 }
 
@@ -507,11 +540,13 @@ void Edit::save(const catalog::Schema& schema) {
       old != nullptr && old->name != schema.name) {
     for (const catalog::Routine& routine : before->routines()) {
       if (routine.schema == schema.oid) {
-        note_new_meaning(routine.name);
+        will_change_meaning(routine);
       }
     }
     for (const Oid member : tables_in(*before, schema.oid)) {
-      note_new_meaning(before->table(member).name);
+      if (before->table(member).kind == TableKind::kView) {
+        will_change_meaning(before->table(member));
+      }
     }
   }
   note_saved(schema.oid);
@@ -521,10 +556,10 @@ void Edit::save(const catalog::Schema& schema) {
 void Edit::erase(Oid oid) {
   if (const CatalogPtr before = catalog(); !catalog::is_temporary(oid)) {
     if (const catalog::Routine* routine = before->find_routine(oid)) {
-      note_new_meaning(routine->name);
+      will_change_meaning(*routine);
     } else if (const Table* table = before->find_table(oid);
                table != nullptr && table->kind == TableKind::kView) {
-      note_new_meaning(table->name);
+      will_change_meaning(*table);
     }
   }
   const CatalogPtr before = catalog();
@@ -553,6 +588,13 @@ void Edit::skip_or_throw(bool allowed, SqlError error) const {
   }
   error.message += ", skipping";
   context_.notice(error);
+}
+
+void Edit::require_raised_version(std::string_view feature) const {
+  if (!is_temporary() && !catalog::writes_newest_shapes(context_.session)) {
+    throw unsupported(fmt::format("{} at this cluster version", feature))
+        .with_hint("Raise the cluster's version first.");
+  }
 }
 
 bool Edit::has_fixed_snapshot() const {

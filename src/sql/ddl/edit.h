@@ -48,11 +48,14 @@ struct Outdated : SqlError {
   explicit Outdated(std::string_view name) : SqlError(catalog::outdated_shape(name)) {}
 };
 
+class ChangedMeanings;
+
 class Edit {
  public:
   // A statement that changes only temporary relations takes no lock and writes no log.
   enum class Of : bool { kAnything, kTemporary };
-  explicit Edit(const Context& context, Of of = Of::kAnything) : context_(context), of_(of) {}
+  explicit Edit(const Context& context, Of of = Of::kAnything);
+  ~Edit();
 
   bool is_temporary() const { return of_ == Of::kTemporary; }
   const Context& context() const { return context_; }
@@ -126,8 +129,9 @@ class Edit {
   void save(Table& table);
   void save(const catalog::Schema& schema);
   void erase(Oid oid);
-  // Says that bodies which have this name may now find another routine or view by it, or none.
-  void note_new_meaning(const std::string& name) { new_meanings_.insert(name); }
+  // Call before a routine or view comes, goes, or changes what it gives, with each of its names.
+  void will_change_meaning(const catalog::Routine& routine);
+  void will_change_meaning(const Table& relation);
   // Call as the statement ends. It rebuilds what was computed with the old meanings.
   void finish();
   void note_saved(Oid oid) const {
@@ -149,6 +153,10 @@ class Edit {
   // notice.
   void skip_or_throw(bool allowed, SqlError error) const;
 
+  // For a lasting definition that the previous release would misread. Throws 0A000 while that may
+  // still be in the cluster.
+  void require_raised_version(std::string_view feature) const;
+
   // Whether the transaction reads from a snapshot that was taken before this statement.
   bool has_fixed_snapshot() const;
   // Throws 40001 unless that snapshot has the schema, under its newest name.
@@ -157,6 +165,7 @@ class Edit {
 
  private:
   bool is_by_snapshot() const { return is_temporary() && context_.defines_by_snapshot; }
+  ChangedMeanings& meanings();
   void lock_to_alter(Oid table);
   Oid open_temporary_schema();
   void lock_lineage(Oid table);
@@ -164,7 +173,7 @@ class Edit {
 
   const Context& context_;
   const Of of_;
-  std::set<std::string> new_meanings_;
+  std::unique_ptr<ChangedMeanings> meanings_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
   std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;
   mutable absl::flat_hash_set<CatalogPtr> rights_used_;  // What authority() has pointed into.

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "catalog/named_objects.h"
+#include "catalog/shape_rows.h"
 #include "sql/bind/row_security.h"
 #include "sql/ddl/ownership.h"
+#include "sql/parse/parse.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -20,6 +23,11 @@ void set_policy(Edit& edit, const Table& table, catalog::Policy& policy,
                                    {statement.of_new_rows, &policy.of_new_rows}}) {
     if (expr) {
       *test = define_row_test(expr, table, edit.binding(*newest));
+      if (!catalog::writes_newest_shapes(edit.context().session) &&
+          catalog::names_routine(test->query) &&
+          define_view(*parse_query(test->query), edit.binding(*newest)).needs_this_release) {
+        edit.require_raised_version("a policy that reads a function's composite column");
+      }
       std::ranges::for_each(
           test->uses, [&](const catalog::Dependency& use) { edit.rely_on(use.relation, *newest); });
     }

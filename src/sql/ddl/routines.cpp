@@ -12,7 +12,6 @@
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/ownership.h"
-#include "sql/ddl/reindex.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -152,6 +151,17 @@ void set_routine_options(Edit& edit, Routine& routine, const ast::RoutineOptions
   }
 }
 
+// The previous release tells routines apart only by these.
+std::vector<types::TypeId> base_inputs(const Routine& routine) {
+  std::vector<types::TypeId> types;
+  for (const RoutineParameter& parameter : routine.parameters) {
+    if (parameter.is_input()) {
+      types.push_back(parameter.type.id);
+    }
+  }
+  return types;
+}
+
 // The routine that already has its schema, name and input types, if any.
 const Routine* claim_signature(Edit& edit, const Routine& routine, CatalogPtr& newest) {
   if (routine.name.starts_with(catalog::kRoutineNamePrefix)) {
@@ -162,6 +172,11 @@ const Routine* claim_signature(Edit& edit, const Routine& routine, CatalogPtr& n
   for (const Routine* other : newest->routines_named(routine.name)) {
     if (other->schema == routine.schema && other->input_types() == routine.input_types()) {
       return other;
+    }
+  }
+  for (const Routine* other : newest->routines_named(routine.name)) {
+    if (other->schema == routine.schema && base_inputs(*other) == base_inputs(routine)) {
+      edit.require_raised_version("overloading a function on a domain");
     }
   }
   return nullptr;
@@ -249,6 +264,14 @@ bool gives_same_results(const Routine& a, const Routine& b) {
 
 void save_routine(Edit& edit, Routine& routine) {
   rely_on_objects(edit, catalog::objects_used_by(routine));
+  const CatalogPtr before = edit.catalog();
+  const Routine* old = before->find_routine(routine.oid);
+  if (old == nullptr || !gives_same_results(*old, routine)) {
+    edit.will_change_meaning(routine);
+  }
+  if (old != nullptr && old->name != routine.name) {
+    edit.will_change_meaning(*old);
+  }
   ++routine.revision;
   catalog::write_shape(edit.context().session, routine);
   edit.note_saved(routine.oid);
@@ -315,9 +338,6 @@ void create_routine(Edit& edit, const ast::CreateRoutine& statement, Oid extensi
   if (!routine.aggregation) {
     edit.context().check_body(routine);
   }
-  if (!old || !gives_same_results(*old, routine)) {
-    rebuild_indexes_reaching(edit, routine);
-  }
 }
 
 void alter_routine(Edit& edit, const ast::AlterRoutine& statement) {
@@ -347,12 +367,6 @@ void alter_routine(Edit& edit, const ast::AlterRoutine& statement) {
     }
   }
   save_routine(edit, routine);
-  if (!gives_same_results(*old, routine)) {
-    rebuild_indexes_reaching(edit, routine);
-  }
-  if (old->name != routine.name) {
-    edit.note_new_meaning(old->name);
-  }
 }
 
 void drop_routines(Edit& edit, const ast::DropRoutine& statement) {

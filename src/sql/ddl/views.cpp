@@ -96,6 +96,9 @@ bool view_uses(const Table& view, Oid relation, std::optional<ColumnPosition> co
 void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns) {
   const CatalogPtr newest = edit.catalog();
   ViewDefinition definition = define_view(query, edit.binding(*newest));
+  if (definition.needs_this_release) {
+    edit.require_raised_version("storing a query that reads a function's composite column");
+  }
   for (const catalog::Dependency& use : definition.uses) {
     if (catalog::is_temporary(use.relation) && view.kind == TableKind::kView &&
         !view.is_temporary()) {

@@ -19,6 +19,16 @@ namespace baton::sql::exec {
 std::unique_ptr<catalog::RowExpression> compile(bound::RowExpr expression,
                                                 const types::Context& context);
 
+// Those of a session's settings that can change what an immutable function's body gives.
+struct KeySettings {
+  bool operator==(const KeySettings&) const = default;
+
+  std::string search_path;
+  std::string time_zone;
+  std::string date_style;       // Only its order of fields counts.
+  bool has_odd_output = false;  // For a trial: floats and dates are written as no key has them.
+};
+
 // The session, as upkeep needs it: an index build, a validation, a rewrite, a refresh or a restore.
 class UpkeepHost {
  public:
@@ -30,6 +40,12 @@ class UpkeepHost {
   // Runs users' functions for a key, with the settings for writing numbers and dates that keys
   // have.
   virtual void run_for_key(absl::FunctionRef<void()> work) = 0;
+
+  // For upkeep that no user has asked for, whose notices nobody gets.
+  virtual void run_under(const KeySettings& chosen, absl::FunctionRef<void()> work) = 0;
+  virtual KeySettings session_settings() const = 0;
+  virtual KeySettings server_settings() const = 0;
+  virtual bool has_set(std::string_view name) const = 0;  // Since its login, to any value.
 };
 
 // Binds the SQL text that shapes hold. Its arguments must outlive what it compiles.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/keys.h"
+#include "sql/bind/corrections.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/key_conditions.h"
@@ -52,12 +53,14 @@ class ScanPlanner {
       return make_node(std::move(paths_.front()));
     }
     for (const catalog::Index& index : table_.indexes) {
-      if (index.readable && &index != primary && may_serve(index)) {
+      if (&index != primary && answers_queries(table_, index, planner_.catalog()) &&
+          may_serve(index)) {
         consider(index);
       }
     }
     for (const catalog::Index& index : table_.indexes) {
-      if (index.readable && !request_.filters.empty() && can_skip_through(index)) {
+      if (!request_.filters.empty() && answers_queries(table_, index, planner_.catalog()) &&
+          can_skip_through(index)) {
         consider(index, true);
       }
     }

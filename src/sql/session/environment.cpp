@@ -77,6 +77,13 @@ void require_room(Activities& activities, const catalog::Role& role) {
   }
 }
 
+exec::KeySettings key_settings_in(const Settings& settings) {
+  const auto text = [&](std::string_view name) {
+    return std::string(settings.find(name).value_or(""));
+  };
+  return {text("search_path"), text("TimeZone"), text("DateStyle")};
+}
+
 std::string on_or_off(bool value) { return value ? "on" : "off"; }
 
 }  // namespace
@@ -127,16 +134,50 @@ void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> 
       path && !path->empty() && catalogs.acting_for() == catalog::kNoOid) {
     own = own->with("search_path", *path);
   }
-  run_as(
-      relation,
-      authority().owns(relation) ? own : engine.options.settings->with("search_path", "pg_catalog"),
-      work);
+  if (!authority().owns(relation)) {
+    own = settings_for_others_ ? settings_for_others_
+                               : engine.options.settings->with("search_path", "pg_catalog");
+  }
+  run_as(relation, own, work);
+}
+
+void Environment::run_under(const exec::KeySettings& chosen, absl::FunctionRef<void()> work) {
+  const auto on_top_of = [&](const Settings& base, std::string_view path) {
+    return base.with("search_path", path)
+        ->with("TimeZone", chosen.time_zone)
+        ->with("DateStyle", chosen.date_style)
+        ->with("DateStyle", chosen.has_odd_output ? "SQL" : "ISO")
+        ->with("extra_float_digits", chosen.has_odd_output ? "-15" : "1")
+        ->with("client_min_messages", "error");
+  };
+  const absl::Cleanup end =
+      [this,
+       for_others =
+           std::exchange(settings_for_others_, on_top_of(*engine.options.settings, "pg_catalog")),
+       was_odd = std::exchange(has_odd_output_, chosen.has_odd_output)] {
+        settings_for_others_ = for_others;
+        has_odd_output_ = was_odd;
+      };
+  run_as(catalogs.acting_for(), on_top_of(*settings.current(), chosen.search_path), work);
+}
+
+exec::KeySettings Environment::session_settings() const {
+  return key_settings_in(*settings.current());
+}
+
+exec::KeySettings Environment::server_settings() const {
+  return key_settings_in(*engine.options.settings);
+}
+
+bool Environment::has_set(std::string_view name) const {
+  return settings.current()->was_set_since(settings.at_login(), name);
 }
 
 // The order of a date's fields stays the session's, since it says what the stored texts mean.
 void Environment::run_for_key(absl::FunctionRef<void()> work) {
-  if (functions.extra_float_digits > 0 && functions.date_style.form == types::DateStyle::Form::kIso)
-      [[likely]] {
+  if ((functions.extra_float_digits > 0 &&
+       functions.date_style.form == types::DateStyle::Form::kIso) ||
+      has_odd_output_) [[likely]] {
     return work();
   }
   require_stack_for_call();

@@ -87,6 +87,10 @@ class Environment final : public system::Host,
 
   void run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> work) override;
   void run_for_key(absl::FunctionRef<void()> work) override;
+  void run_under(const exec::KeySettings& chosen, absl::FunctionRef<void()> work) override;
+  exec::KeySettings session_settings() const override;
+  exec::KeySettings server_settings() const override;
+  bool has_set(std::string_view name) const override;
   // As the role, or the object's owner, with these settings. It keeps none that the work changes.
   void run_as(catalog::Oid actor, const SettingsPtr& own_settings, absl::FunctionRef<void()> work);
   // For whatever would outlast run_as_owner() and then act with the session's rights. Throws 42501.
@@ -183,6 +187,9 @@ class Environment final : public system::Host,
   DomainChecks domain_checks_;
   const exec::OtherReplicas* replicas_ = nullptr;
   bool is_in_upkeep_ = false;
+  // In run_under(): the settings for upkeep of another role's table, and whether it is a trial.
+  SettingsPtr settings_for_others_;
+  bool has_odd_output_ = false;
   routines::CompiledCache* compiled_routines_ = nullptr;
 };
 

@@ -1,20 +1,20 @@
 #include "sql/session/old_releases/table_upgrade.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <array>
 
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
 #include "catalog/misfit_index.h"
+#include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
 #include "catalog/postponed.h"
+#include "sql/bind/corrections.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/key_settings.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
-#include "sql/session/old_releases/corrections.h"
 #include "sql/session/old_releases/lost_domains.h"
 #include "sql/session/old_releases/lost_uses.h"
 
@@ -27,17 +27,17 @@ bool is_outdated(const Table& table, const Column& column, const catalog::Catalo
                  std::uint32_t up_to = catalog::kShapeFormat) {
   return !column.dropped &&
          ((column.postponed && column.is_generated()) ||
-          ddl::is_outdated(table, column.generated_sql, column.type, catalog, up_to));
+          sql::is_outdated(table, column.generated_sql, column.type, catalog, up_to));
 }
 
 bool is_outdated(const Table& table, const catalog::Check& check, const catalog::Catalog& catalog,
                  std::uint32_t up_to = catalog::kShapeFormat) {
   return check.postponed ||
          (check.validated &&
-          ddl::is_outdated(table, check.sql, types::TypeId::kBool, catalog, up_to));
+          sql::is_outdated(table, check.sql, types::TypeId::kBool, catalog, up_to));
 }
 
-using ddl::is_outdated;
+using sql::is_outdated;
 
 // Too little room, a parent whose own upgrade waits, or a page that is damaged or out of reach.
 bool may_pass(const SqlError& error) {
@@ -45,11 +45,6 @@ bool may_pass(const SqlError& error) {
   return !error.ends_session && !error.is_raised &&
          std::ranges::any_of(std::array{"53", "55000", "58", "XX"},
                              [&](const char* kind) { return state.starts_with(kind); });
-}
-
-std::uint64_t hash_of(const txn::Entry& entry) {
-  return XXH3_64bits_withSeed(entry.value.data(), entry.value.size(),
-                              XXH3_64bits(entry.key.data(), entry.key.size()));
 }
 
 class TableUpgrade {
@@ -73,8 +68,9 @@ class TableUpgrade {
           (follows_copy ? is_computed(index) : is_outdated(old_, old_.indexes[i], *catalog_))) {
         rebuild(index);
       } else if (index.readable && may_have_keys_of_a_session(old_, index)) {
-        warn_of_other_entries(index);
+        mend_keys_of_a_session(index);
       }
+      index.has_corrected_keys = differs_in_previous_release(table_, index, *catalog_);
     }
     for (catalog::Check& check : table_.checks) {
       if ((check.validated && regenerated) || is_outdated(old_, check, *catalog_)) {
@@ -240,27 +236,6 @@ class TableUpgrade {
     return table_.tree != old_.tree;
   }
 
-  // A correction seldom changes what an index holds, and finding that out takes no room.
-  bool has_right_entries(const Index& index) {
-    const txn::View view = edit_.transaction().newest_view();
-    exec::ShapeCompiler compiler(*catalog_, edit_.context().functions);
-    catalog::IndexEntries entries(table_, index, compiler);
-    std::uint64_t difference = 0;
-    std::string buffer;
-    for (RowCursor rows(view, table_, index.uses); rows.next();) {
-      entries.for_each_entry(rows.decode(), rows.entry().key, rows.arena(), buffer,
-                             [&](const txn::Entry& entry) { difference += hash_of(entry); });
-    }
-    constexpr std::size_t kBatch = 256;
-    txn::Scan scan(view, index.tree, {}, txn::Direction::kForward);
-    for (auto batch = scan.next(kBatch); !batch.empty(); batch = scan.next(kBatch)) {
-      for (const txn::Entry& entry : batch) {
-        difference -= hash_of(entry);
-      }
-    }
-    return difference == 0;
-  }
-
   // Whether new values of generated columns change neither its keys nor those of the rows.
   bool outlasts_regeneration(const Index& index) const {
     const auto is_generated = [&](ColumnPosition at) { return old_.columns[at].is_generated(); };
@@ -270,29 +245,54 @@ class TableUpgrade {
            std::ranges::none_of(index.uses, is_generated);
   }
 
-  // The index may be right under its application's search path, time zone and other settings.
-  // Those are not known here, so a rebuild could ruin it.
-  void warn_of_other_entries(const Index& index) {
+  // Keys that differ for any other reason may be right under settings that are not known here.
+  void mend_keys_of_a_session(Index& index) {
+    bool is_stale = false;
     attempt(fmt::format("index \"{}\"", index.name), "may need REINDEX", [&] {
-      if (!has_right_entries(index)) {
+      KeyTrials trials(edit_, table_, index);
+      const std::vector<KeyTrial> best = trials.best();
+      if (!best.empty() && best.front().is_exact) {
+        return;
+      }
+      is_stale = !best.empty() && trials.writes_floats_or_dates(best.front()) &&
+                 !trials.depends_on_dates(best.front());
+      if (!is_stale) {
         throw SqlError(sqlstate::kDataException,
-                       "its functions give other keys under the server's settings");
+                       "its functions give other keys under all the settings that are known");
       }
     });
+    if (is_stale) {
+      rebuild(index);
+    }
   }
 
+  // A correction seldom changes what an index holds, and finding that out takes no room.
   void rebuild(Index& index) {
     const TreeId old_tree = index.tree;
     const std::string subject = fmt::format("index \"{}\"", index.name);
     Index built = index;
+    KeyTrials trials(edit_, table_, index);
+    KeySettings settings = trials.candidates().front();
     Outcome outcome = attempt(subject, "is no longer valid", [&] {
-      if (index.fault != IndexFault::kNone || !has_right_entries(index)) {
-        build_index(edit_, table_, built);
+      const bool is_whole = index.fault == IndexFault::kNone;
+      if (const auto best =
+              is_whole || catalog::calls_routines(index) ? trials.best() : std::vector<KeyTrial>();
+          !best.empty()) {
+        if (best.front().is_exact && is_whole) {
+          return;
+        }
+        if (!best.front().is_exact && trials.depends_on_dates(best.front())) {
+          throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                         "it needs REINDEX under the TimeZone and DateStyle of its writers");
+        }
+        settings = best.front().settings;
       }
+      run_under(edit_, settings, [&] { build_index(edit_, table_, built); });
     });
     if (outcome == Outcome::kRefused) {
-      outcome = attempt(subject, "is left empty",
-                        [&] { build_index_despite_misfits(edit_, table_, built); });
+      outcome = attempt(subject, "is left empty", [&] {
+        run_under(edit_, settings, [&] { build_index_despite_misfits(edit_, table_, built); });
+      });
     }
     if (outcome == Outcome::kDone) {
       index = std::move(built);

@@ -1,4 +1,4 @@
-#include "sql/session/old_releases/corrections.h"
+#include "sql/bind/corrections.h"
 
 #include <algorithm>
 #include <initializer_list>
@@ -9,7 +9,7 @@
 #include "sql/bound/routine_call.h"
 #include "types/scan.h"
 
-namespace baton::sql::ddl {
+namespace baton::sql {
 namespace {
 
 using bound::Expr;
@@ -129,15 +129,13 @@ bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const Expr& e
              expr.args, [&](const auto& arg) { return is_corrected_since(format, up_to, *arg); });
 }
 
-}  // namespace
-
-bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
-                 const catalog::Catalog& catalog, std::uint32_t up_to) {
-  if (table.format >= up_to || sql.empty()) {
+bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const catalog::Table& table,
+                        std::string_view sql, types::Type type, const catalog::Catalog& catalog) {
+  if (format >= up_to || sql.empty()) {
     return false;
   }
   try {
-    return is_corrected_since(table.format, up_to,
+    return is_corrected_since(format, up_to,
                               *bind_stored_expression(sql, table, type, catalog).expr);
   } catch (const SqlError& error) {
     if (!catalog::is_about_data(error)) {
@@ -147,14 +145,39 @@ bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type 
   }
 }
 
+bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const catalog::Table& table,
+                        const catalog::Index& index, const catalog::Catalog& catalog) {
+  return is_corrected_since(format, up_to, table, index.predicate_sql, TypeId::kBool, catalog) ||
+         std::ranges::any_of(index.parts, [&](const catalog::IndexPart& part) {
+           return part.column ? is_corrected_since(format, up_to, {bound::ColumnRef{}, part.type})
+                              : is_corrected_since(format, up_to, table, part.expression_sql,
+                                                   part.type, catalog);
+         });
+}
+
+}  // namespace
+
+bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
+                 const catalog::Catalog& catalog, std::uint32_t up_to) {
+  return is_corrected_since(table.format, up_to, table, sql, type, catalog);
+}
+
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
                  const catalog::Catalog& catalog, std::uint32_t up_to) {
-  return is_outdated(table, index.predicate_sql, TypeId::kBool, catalog, up_to) ||
-         std::ranges::any_of(index.parts, [&](const catalog::IndexPart& part) {
-           return part.column
-                      ? is_corrected_since(table.format, up_to, {bound::ColumnRef{}, part.type})
-                      : is_outdated(table, part.expression_sql, part.type, catalog, up_to);
-         });
+  return is_corrected_since(table.format, up_to, table, index, catalog);
+}
+
+bool differs_in_previous_release(const catalog::Table& table, const catalog::Index& index,
+                                 const catalog::Catalog& catalog) {
+  return is_corrected_since(catalog::kCommonShapeFormat, catalog::kShapeFormat, table, index,
+                            catalog);
+}
+
+bool answers_queries(const catalog::Table& table, const catalog::Index& index,
+                     const catalog::Catalog& catalog) {
+  return index.readable &&
+         (table.format == catalog::kShapeFormat || index.has_corrected_keys || table.partitioning ||
+          !differs_in_previous_release(table, index, catalog));
 }
 
 bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
@@ -164,4 +187,4 @@ bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Inde
          catalog::calls_routines(index);
 }
 
-}  // namespace baton::sql::ddl
+}  // namespace baton::sql

@@ -7,15 +7,21 @@
 
 #include "catalog/catalog.h"
 
-namespace baton::sql::ddl {
+namespace baton::sql {
 
 // Each counts the corrections after the table's own format, up to and including `up_to`.
 bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
                  const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
                  const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
+// Whether the previous release may give other keys, whatever the table's format.
+bool differs_in_previous_release(const catalog::Table& table, const catalog::Index& index,
+                                 const catalog::Catalog& catalog);
+// Whether a query may read it. One that still has that release's keys waits for the upgrade.
+bool answers_queries(const catalog::Table& table, const catalog::Index& index,
+                     const catalog::Catalog& catalog);
 // Users' functions once computed keys under each writer's settings.
 bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
                                 std::uint32_t up_to = catalog::kShapeFormat);
 
-}  // namespace baton::sql::ddl
+}  // namespace baton::sql

@@ -1,0 +1,14 @@
+# Going back to 0.4.0 left an index stale
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The new program rebuilt an index at cluster version 4. After going back, lookups missed rows. A view of a function's composite column, and a function
+overloaded on a domain, failed there too.
+
+**Cause.** The two releases give other keys for a few expressions, and each trusted the other's.
+
+**Fix.** Until the version is raised, such an index is stored as postponed, with its true state in bytes that 0.4.0 does not read. So 0.4.0 neither reads
+it nor keeps it, and builds its own. The new release's planner likewise skips one without that mark. The two definitions get 0A000 until then.
+Keeping the old results until version 5 lost: they are wrong answers, and the raise itself would have left every such index stale until its rebuild.
+
+**Test.** `tests/e2e/test_going_back.py`.

@@ -1,0 +1,85 @@
+"""Indexes and definitions while release 0.4.0 may still be in the cluster, or come back."""
+
+import psycopg
+import pytest
+from harness import wait_until
+
+TABLE = """CREATE DOMAIN cash AS numeric(8, 2);
+    CREATE FUNCTION third(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql AS 'SELECT $1 / 3';
+    CREATE TABLE t (id int, x cash); CREATE INDEX ON t (third(x));
+    INSERT INTO t SELECT i, i FROM generate_series(1, 3000) i"""
+LOOKUP = "SELECT id FROM {} WHERE third(x) = third(1::cash)"
+
+
+def change_program(cluster, program):
+    cluster.stop()
+    cluster.program = program
+    cluster.start()
+
+
+def assert_right_until_indexed(cluster, lookup):
+    def is_indexed():
+        plan = str(cluster.rows(f"EXPLAIN {lookup}"))
+        assert cluster.rows(lookup) == [(1,)]
+        return "_idx" in plan
+    wait_until(is_indexed, "the index is in use")
+
+
+def test_each_release_reads_only_its_own_keys(start_cluster, build):
+    cluster = start_cluster(program="baton-previous")
+    cluster.psql(TABLE)
+    change_program(cluster, build / "baton")
+    assert_right_until_indexed(cluster, LOOKUP.format("t"))
+    cluster.psql("CREATE TABLE later AS TABLE t; CREATE UNIQUE INDEX ON later (third(x))")
+    for row, program in (2, "baton-previous"), (4, "baton"):
+        change_program(cluster, build / program)
+        for table in "t", "later":
+            assert_right_until_indexed(cluster, LOOKUP.format(table))
+            cluster.psql(f"DELETE FROM {table} WHERE id = {row}")
+            assert cluster.rows(f"SELECT unnest(baton_check('{table}'))") == []
+
+
+def test_what_the_previous_release_would_misread_waits(start_cluster, build, baton):
+    waiting = ["CREATE VIEW whole AS SELECT * FROM priced()",
+               "CREATE VIEW by_place AS SELECT b FROM priced() x(a, b)",
+               "CREATE POLICY p ON t USING (EXISTS (SELECT FROM priced() WHERE p IS NULL))",
+               "CREATE FUNCTION f(cents) RETURNS int LANGUAGE sql AS 'SELECT 2'"]
+    cluster = start_cluster(program="baton-previous")
+    change_program(cluster, build / "baton")
+    cluster.psql("""CREATE TYPE price AS (amount int, currency text); CREATE TABLE t ();
+        CREATE FUNCTION priced() RETURNS TABLE (p price, n int) LANGUAGE sql
+          AS 'SELECT NULL::price, 2';
+        CREATE VIEW part AS SELECT n FROM priced();
+        CREATE DOMAIN cents AS int;
+        CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'""")
+    with cluster.connect() as session:
+        session.execute("CREATE TEMP VIEW own AS SELECT * FROM priced()")
+        for sql in waiting:
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="version"):
+                session.execute(sql)
+    change_program(cluster, build / "baton-previous")
+    assert cluster.rows("SELECT n, f(1) FROM part") == [(2, 1)]
+    change_program(cluster, build / "baton")
+    wait_until(lambda: baton("raise-version", "--dir", cluster.folder).stdout
+               == "the cluster version is 5\n", "the version is raised")
+    change_program(cluster, build / "baton")
+    cluster.psql(";".join(waiting))
+    assert cluster.rows("SELECT *, f(1), f(1::cents) FROM whole, by_place") == [(None, 2, 2, 1, 2)]
+
+
+def test_the_upgrade_guesses_no_time_zone(start_cluster, build):
+    lookup = "SELECT id FROM t WHERE day_of(at) = '2020-01-02' AND rate IN (usual, 0.1, 0.5)"
+    node = start_cluster(replicas=0, program="baton-previous")
+    node.psql("""SET TimeZone = 'Asia/Tokyo';
+        CREATE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql
+          AS 'SELECT $1::date';
+        CREATE TABLE t AS SELECT id, timestamptz '2019-12-31 20:00Z' + id * interval '1 day' AS at,
+          0.1::real AS rate, 0.2::real AS usual FROM generate_series(1, 3000) id;
+        CREATE INDEX by_day ON t (day_of(at)) WHERE rate IN (usual, 0.1, 0.5)""")
+    change_program(node, build / "baton")
+    with node.connect() as session:
+        session.execute("SET TimeZone = 'Asia/Tokyo'; DELETE FROM t WHERE id = 2")
+        assert session.execute(lookup).fetchall() == [(1,)]
+        session.execute("REINDEX TABLE t")
+        assert "by_day" in str(session.execute(f"EXPLAIN {lookup}").fetchall())
+        assert session.execute(lookup).fetchall() == [(1,)]
