@@ -19,4 +19,4 @@ the check reads through caches, so it now says to keep the folder until the new 
 has three copies, and the one with two is `tests/known_issues/test_smaller_page_server.py`, which passed before this
 fix.
 
-**Cost.** That availability, until [a later fix](../one-policy-for-room.md) moved that test to `test_smaller_disk.py`.
+**Cost.** That availability. [A later fix](../one-policy-for-room.md) gave it back, and was undone, since it erased a dropped table's pages ahead of the server's log.

@@ -1,4 +1,4 @@
-# Idle sessions keep old catalogs, past `memory` (open)
+# Idle sessions kept old catalogs, past `memory`
 
 **Found by** a review (a model) of the limit on definitions.
 
@@ -8,7 +8,9 @@ node reached 294 MB, where 141 is promised.
 **Cause.** A session keeps the catalog of its last statement, through `catalog::Session`, `Environment`, `Identity` and the
 plans of its prepared statements. Versions share their tables, but each has its own lookup maps, rights and enums.
 
-**Fix.** None. Refusing schema changes would hold up migrations behind idle connections, and cannot bind a replica. A
+**Fix.** Versions share their maps too, so an old one costs only what has changed since.
+
+**Before that.** Refusing schema changes would hold up migrations behind idle connections, and cannot bind a replica. A
 statement in each session frees its copy, unless a prepared statement's plan has it, and so does `idle_session_timeout`.
 
 One attempt was written and compiled, but time ran out before it was tested, so it is not in the code. The first of a
@@ -20,6 +22,6 @@ each worker, and those of held cursors.
 The attempt showed that DDL which is rolled back does the same harm with no new schema version: 250 sessions that each
 changed a comment, prepared a statement and rolled back also took the node past 300 MB.
 
-**Test.** `tests/known_issues/test_old_catalogs.py`, which is expected to fail.
+**Test.** `tests/e2e/test_old_catalogs.py`.
 
 **Cost.** None.

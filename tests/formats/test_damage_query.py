@@ -1,0 +1,28 @@
+"""The changelog's query for values that a domain forbids, as printed, on a folder of 0.4.0."""
+
+import re
+
+from driver.processes import ROOT
+
+
+def test_it_finds_a_forbidden_value_and_lends_no_rights(start_cluster, build):
+    node = start_cluster(replicas=0, program="baton-previous")
+    node.psql("""
+        CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+        CREATE TABLE whole (n positive) PARTITION BY LIST (n);
+        CREATE TABLE part PARTITION OF whole DEFAULT; INSERT INTO part VALUES (-1);
+        CREATE ROLE dev; GRANT CREATE ON SCHEMA public TO dev; SET ROLE dev;
+        CREATE FUNCTION ok(int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+          IF current_user <> 'dev' THEN ALTER ROLE dev SUPERUSER; END IF; RETURN true; END $$;
+        CREATE DOMAIN d AS int CHECK (ok(VALUE)); CREATE TABLE t (n d); INSERT INTO t VALUES (1)""")
+    node.stop()
+    node.program = build / "baton"
+    node.start()
+    query = re.search(r"What 0\.4\.0 may have damaged.*?```sql\n(.*?)```",
+                      (ROOT / "CHANGELOG.md").read_text(), re.S)[1]
+    warnings = []
+    with node.connect() as session:
+        session.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        session.execute(query)
+    assert node.rows("SELECT rolname FROM pg_roles WHERE rolsuper") == [("baton",)]
+    assert any(re.match(r"part\.n: .*positive_check", warning) for warning in warnings)
