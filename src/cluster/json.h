@@ -16,8 +16,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, epochs, end, losses)
 
 namespace baton::pages {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceRoom, capacity, available)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RoomReport, capacity, available, full, log_limit,
-                                                least_capacity)
+                                                data_device, log_device)
 
 }  // namespace baton::pages
 

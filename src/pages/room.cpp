@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "base/error.h"
+#include "io/devices.h"
 #include "io/long_wait.h"
 #include "io/reserve.h"
 #include "io/waiting_disk.h"
@@ -106,13 +107,18 @@ void Room::measure() {
                  ? kLeastAllowedBytes
                  : excess(available_, kMarginBytes) +
                        std::max(std::min(free, kMarginBytes) / 4, kLeastAllowedBytes);
-  const auto capacity_at = [](const std::filesystem::path& folder) -> std::uint64_t {
+  const auto room_at = [&](const std::filesystem::path& folder) {
     std::error_code error;
-    const std::uint64_t capacity = std::filesystem::space(folder, error).capacity;
-    return error ? 0 : capacity;
+    const std::filesystem::space_info space = std::filesystem::space(folder, error);
+    return error ? DeviceRoom{} : DeviceRoom{space.capacity, excess(space.available, owed)};
   };
-  capacity_ = capacity_at(dir_);
-  least_capacity_ = std::min(capacity_.load(), capacity_at(dir_ / io::kLogFolder));
+  const std::vector<std::filesystem::path> folders = io::devices_of(dir_);
+  const DeviceRoom data = room_at(folders.front());
+  const auto devices =
+      folders.size() > 1 ? std::array{data, room_at(folders.back())} : std::array<DeviceRoom, 2>{};
+  capacity_ = data.capacity;
+  const std::scoped_lock lock(mutex_);
+  devices_ = devices;
 }
 
 bool Room::is_short() const {
@@ -222,8 +228,9 @@ void Room::await() {
 RoomReport Room::report() const {
   const std::uint64_t available = available_;
   const std::uint64_t lead = excess(available, kMarginBytes + 2 * debt()) / 2 + kLeastLeadBytes;
-  return {capacity_, available, !disk_.allows(io::DiskUse::kNewData), applied() + lead,
-          least_capacity_};
+  const bool full = !disk_.allows(io::DiskUse::kNewData);
+  const std::scoped_lock lock(mutex_);
+  return {capacity_, available, full, applied() + lead, devices_.front(), devices_.back()};
 }
 
 void Room::set_peers(Peers kind, std::vector<PeerRoom> peers) {
@@ -259,7 +266,11 @@ std::vector<PeerRoom> Room::peers_to_fit() const {
     for (PeerRoom peer : group(kind).peers) {
       if (!peer.disk.full || group(kind).spare < 0) {
         peer.shards = kind == Peers::kVoters && !keeps_pages_ ? ShardSet::kNone : peer.shards;
-        peer.disk.available = excess(peer.disk.available, rollback_bytes());
+        RoomReport& disk = peer.disk;
+        for (auto* bytes :
+             {&disk.available, &disk.data_device.available, &disk.log_device.available}) {
+          *bytes = excess(*bytes, rollback_bytes());
+        }
         found.push_back(peer);
       }
     }

@@ -143,7 +143,6 @@ class Room {
   std::atomic<std::uint64_t> available_ = 0;
   std::atomic<std::uint64_t> inherited_ = 0;
   std::atomic<std::uint64_t> capacity_ = 0;
-  std::atomic<std::uint64_t> least_capacity_ = 0;
   std::atomic<Deadline> next_look_{};
   std::atomic<bool> stopped_ = false;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> promised_ = 0;
@@ -152,6 +151,7 @@ class Room {
 
   mutable std::mutex mutex_;  // Never held across a wait, so a fiber may take it.
   std::array<Group, 2> groups_;
+  std::array<DeviceRoom, 2> devices_;  // As in RoomReport. Guarded by mutex_.
 };
 
 }  // namespace baton::pages

@@ -8,12 +8,19 @@
 
 namespace baton::pages {
 
+struct DeviceRoom {
+  std::uint64_t capacity = 0;
+  std::uint64_t available = 0;
+};
+
 struct RoomReport {
   std::uint64_t capacity = 0;   // Zero if it does not know.
   std::uint64_t available = 0;  // Free, and not promised.
   bool full = false;
   Lsn log_limit{};  // It has room for the log up to here, and for the pages that this makes.
-  std::uint64_t least_capacity = 0;  // Of its two devices, or zero. `available` is the fuller's.
+  // Zero unless its log has a device of its own. `available` is then the fuller one's.
+  DeviceRoom data_device;
+  DeviceRoom log_device;
 };
 
 struct PeerRoom {

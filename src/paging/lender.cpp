@@ -49,7 +49,7 @@ class Lender::Sender {
                   .with_holes = store.storage().holdings().with_holes()};
     lender_.complete_(report);
     ByteWriter out(channel_.draft());
-    report.write(out);
+    report.write(out, channel_.protocol());
     out.bytes(answers);
     channel_.send_draft(after(kPatience));
   }

@@ -49,8 +49,9 @@ struct Report {
   pages::RoomReport room;
   pages::ShardSet with_holes{};  // As in pages/holdings.h.
 
-  void write(ByteWriter& out) const;
-  static Report read(ByteReader& in);
+  // `protocol` is the channel's.
+  void write(ByteWriter& out, unsigned protocol) const;
+  static Report read(ByteReader& in, unsigned protocol);
 };
 
 struct Answer {

@@ -25,8 +25,8 @@ std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::
   };
   for (const auto& [disk, shards] : room.peers_to_fit()) {
     if (const unsigned share = what == Kept::kLog ? pages::kShards : count(shards); share > 0) {
-      const bool is_on_smaller = what == Kept::kLog && disk.least_capacity != 0;
-      fit(is_on_smaller ? disk.least_capacity : disk.capacity, disk.available, share);
+      const auto [capacity, available] = what == Kept::kLog ? disk.log_device : disk.data_device;
+      capacity != 0 ? fit(capacity, available, share) : fit(disk.capacity, disk.available, share);
     }
   }
   // Without word from any page server, this disk stands in for theirs.

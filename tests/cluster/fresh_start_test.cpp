@@ -58,5 +58,14 @@ TEST(FreshStart, ACopyMustBeMuchSmallerAndFit) {
   EXPECT_FALSE(is_copy_smaller(own, 600 * kMegabyte, {server(0)}));
 }
 
+TEST(FreshStart, ACopyMustFitEachOfTwoDevices) {
+  const Inventory own{.page_bytes = 900 * kMegabyte, .log_bytes = 900 * kMegabyte};
+  const Inventory primary{
+      .leads = true, .page_bytes = 400 * kMegabyte, .log_bytes = 200 * kMegabyte};
+  EXPECT_TRUE(is_copy_smaller(own, 600 * kMegabyte, {primary}, 400 * kMegabyte));
+  EXPECT_FALSE(is_copy_smaller(own, 500 * kMegabyte, {primary}, 9000 * kMegabyte));
+  EXPECT_FALSE(is_copy_smaller(own, 9000 * kMegabyte, {primary}, 300 * kMegabyte));
+}
+
 }  // namespace
 }  // namespace baton::cluster

@@ -6,6 +6,7 @@
 #include <condition_variable>
 
 #include "cluster/peers/call.h"
+#include "io/devices.h"
 #include "io/waiting_disk.h"
 #include "replication/leases.h"
 #include "runtime/restart.h"
@@ -23,22 +24,25 @@ constexpr Duration kShortestWait = 5s;
 
 }  // namespace
 
-bool is_copy_smaller(const Inventory& own, std::uint64_t room,
-                     const std::vector<Inventory>& peers) {
+bool is_copy_smaller(const Inventory& own, std::uint64_t room, const std::vector<Inventory>& peers,
+                     std::optional<std::uint64_t> log_room) {
   if (std::ranges::none_of(peers, &Inventory::leads)) {
     return false;
   }
   std::uint64_t folder = 0;  // Any voter may be the one to send it.
+  std::uint64_t lodged = 0;
   std::uint64_t shards = 0;
   for (const Inventory& peer : peers) {
     if (peer.sound && peer.shards != pages::ShardSet::kNone) {
       shards = std::max(shards, peer.page_bytes / count(peer.shards) * count(own.shards));
     } else if (peer.leads || (peer.sound && !peer.page_server)) {
-      folder = std::max(folder, peer.page_bytes + peer.log_bytes);
+      folder = std::max(folder, peer.page_bytes + (log_room ? 0 : peer.log_bytes));
+      lodged = std::max(lodged, log_room ? peer.log_bytes : 0);
     }
   }
   const std::uint64_t copy = folder + shards;
-  return copy + kMarginBytes <= own.page_bytes + own.log_bytes && copy + 2 * kMarginBytes <= room;
+  return copy + lodged + kMarginBytes <= own.page_bytes + own.log_bytes &&
+         copy + 2 * kMarginBytes <= room && (!log_room || lodged + 2 * kMarginBytes <= *log_room);
 }
 
 // A better log has every commit that this node may have helped to save.
@@ -146,7 +150,13 @@ void FreshStart::consider() {
   const std::vector<Inventory> peers = ask_peers();
   const auto [page_bytes, log_bytes] = pages::measure_folder(folder.dir);
   const Inventory own = take_inventory();
-  if (!is_copy_smaller(own, io::free_bytes_at(folder.dir) + page_bytes + log_bytes, peers) ||
+  const std::vector<std::filesystem::path> devices = io::devices_of(folder.dir);
+  const auto log_room = devices.size() > 1
+                            ? std::optional(io::free_bytes_at(devices.back()) + log_bytes)
+                            : std::nullopt;
+  const std::uint64_t room =
+      io::free_bytes_at(folder.dir) + page_bytes + (log_room ? 0 : log_bytes);
+  if (!is_copy_smaller(own, room, peers, log_room) ||
       !are_shards_on_two_others(own.shards, peers)) {
     return;
   }

@@ -33,8 +33,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inventory, sound, leads, page_server, durable
                                    shards, log_bytes)
 
 // Whether a node that has `own`, and `room` bytes with an empty folder, would do better with a
-// copy.
-bool is_copy_smaller(const Inventory& own, std::uint64_t room, const std::vector<Inventory>& peers);
+// copy. `log_room` is that of a device for the log, if it has one.
+bool is_copy_smaller(const Inventory& own, std::uint64_t room, const std::vector<Inventory>& peers,
+                     std::optional<std::uint64_t> log_room = {});
 bool is_log_on_two_voters(const KnownPast& own, const std::vector<Inventory>& peers);
 bool are_shards_on_two_others(pages::ShardSet own, const std::vector<Inventory>& peers);
 
