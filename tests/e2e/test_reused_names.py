@@ -86,3 +86,17 @@ def test_a_replaced_table_stops_it_until_it_is_copied_or_vouched_for(standalone,
     standalone.psql(f"{REFRESH} WITH (copy_data = false)")
     catch_up(standalone, publisher)
     assert standalone.rows(IDS) == [([2, 3],)]
+
+
+@pytest.mark.parametrize("renaming", [
+    "ALTER TABLE t RENAME TO was; CREATE TABLE t (LIKE was INCLUDING ALL)",
+    "ALTER TABLE t RENAME TO was; ALTER TABLE u RENAME TO t"], ids=["rotated", "shifted"])
+def test_waiting_changes_follow_a_table_that_is_renamed_on_both_sides(standalone, publisher,
+                                                                      renaming):
+    follow(standalone, publisher, TABLE + "CREATE TABLE u (LIKE t INCLUDING ALL);")
+    standalone.psql(f"ALTER SUBSCRIPTION s DISABLE; {renaming}")
+    publisher.psql(f"{FIRST} {renaming}; INSERT INTO t VALUES (2)")
+    standalone.psql(f"""BEGIN; ALTER SUBSCRIPTION s ENABLE;
+                        ALTER TABLE t ADD CONSTRAINT hold CHECK (false); COMMIT;
+                        {REFRESH}; ALTER TABLE t DROP CONSTRAINT hold""")
+    assert_same(standalone, publisher, "t", "was")

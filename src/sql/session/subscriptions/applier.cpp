@@ -133,12 +133,17 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
     }
   }
   if (relation.table.empty()) [[unlikely]] {
-    const catalog::Table& table =
-        SubscriberSession::find_target(*catalog, relation.remote.schema, relation.remote.name);
-    relation.table = {table.oid};
-    relation.is_listed = starts_.contains(table.oid);
+    const catalog::Table* table = commit_ < progress_.listed
+                                      ? sources_.trace(*catalog, relation.remote, commit_)
+                                      : &SubscriberSession::find_target(
+                                            *catalog, relation.remote.schema, relation.remote.name);
+    if (table == nullptr) {
+      return false;
+    }
+    relation.table = {table->oid};
+    relation.is_listed = starts_.contains(table->oid);
     relation.is_admitted = false;
-    relation.start = start_of(table);
+    relation.start = start_of(*table);
   }
   if (!relation.is_listed && commit_ >= progress_.listed) [[unlikely]] {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,

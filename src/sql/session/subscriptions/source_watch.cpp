@@ -13,6 +13,24 @@ const stream::TableSource* SourceWatch::find(Oid table) const {
   return nullptr;
 }
 
+const catalog::Table* SourceWatch::trace(const catalog::Catalog& catalog,
+                                         const stream::input::Relation& remote, Lsn commit) const {
+  const catalog::Table* named = catalog.find_relation(remote.schema, remote.name, {}).table;
+  const stream::TableSource* own = named != nullptr ? find(named->oid) : nullptr;
+  if (own != nullptr && own->remote == remote.oid) {
+    return named;
+  }
+  for (const auto& [oid, source] : saved_) {
+    if (const catalog::Table* table =
+            source.remote == remote.oid ? catalog.find_table(oid) : nullptr) {
+      return table;
+    }
+  }
+  return own != nullptr && commit >= own->since
+             ? nullptr
+             : &SubscriberSession::find_target(catalog, remote.schema, remote.name);
+}
+
 bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& table,
                         const stream::input::Relation& remote, Lsn commit) {
   const stream::TableSource* known = find(table.oid);
@@ -21,7 +39,8 @@ bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& t
   }
   stream::TableSource source = known != nullptr ? *known : stream::TableSource{remote.oid};
   if (source.remote != remote.oid) {
-    throw table_was_replaced(catalog, table);
+    throw table_was_replaced(catalog, table)
+        .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
   }
   for (const stream::input::Relation::Column& column : remote.columns) {
     source.feed(table, column.name);

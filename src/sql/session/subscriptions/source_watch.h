@@ -12,6 +12,10 @@ class SourceWatch {
  public:
   explicit SourceWatch(stream::TableSources saved) : saved_(std::move(saved)) {}
 
+  // For a change from before the tables were last listed, whose name may have moved since. Gives
+  // the table that its rows have gone to, or null if none follows them.
+  const catalog::Table* trace(const catalog::Catalog& catalog,
+                              const stream::input::Relation& remote, Lsn commit) const;
   // Call before a change is applied. Throws 55000 if it is of another table than the last were.
   // Returns whether that settles it for later changes under the same two descriptions.
   bool admit(const catalog::Catalog& catalog, const catalog::Table& table,

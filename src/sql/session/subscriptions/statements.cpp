@@ -111,13 +111,13 @@ class SubscriptionEditor {
   }
 
   // A table that has been replaced on the publisher is copied as a new one is.
-  void record_sources(const Listing& listing, bool copies) {
+  void record_sources(const Listing& listing, const stream::TableHistory& history, bool copies) {
     const stream::TableStarts starts =
         stream::read_table_starts(env_.transaction.newest_view(), subscription_);
     const stream::TableSources sources =
         stream::read_sources(env_.transaction.newest_view(), subscription_);
     for (const auto& [table, source] : sources) {
-      if (!listing.tables.contains(table)) {
+      if (!starts.contains(table) && !history.departures.contains(table)) {
         stream::write_source(env_.transaction, subscription_, table, {});
       }
     }
@@ -130,7 +130,10 @@ class SubscriptionEditor {
         env_.transaction.lock_table(table, txn::TableLock::kWrite);
         if (const catalog::CatalogPtr newest = edit_.catalog();
             newest->find_table(table) != nullptr && ddl::has_rows(edit_, table)) {
-          throw table_was_replaced(*newest, newest->table(table));
+          throw table_was_replaced(*newest, newest->table(table))
+              .with_hint(
+                  "Rename it here as it was there, or empty it. To keep its rows, use copy_data = "
+                  "false.");
         }
         stream::write_table_start(env_.transaction, subscription_, table, stream::kAwaitsCopy);
       }
@@ -139,13 +142,13 @@ class SubscriptionEditor {
   }
 
   void record(Listing listing, stream::Progress progress, bool copies) {
-    record_sources(listing, copies);
     stream::TableHistory history = find_history(env_, subscription_);
     history.known_from = std::min(history.known_from, progress.listed);
     // All of its changes have come, or were of another history.
     std::erase_if(history.departures, [&](const auto& left) {
       return left.second.noticed_at <= progress.passed || left.second.noticed_at > progress.listed;
     });
+    record_sources(listing, history, copies);
     for (const auto& [table, start] :
          stream::read_table_starts(env_.transaction.newest_view(), subscription_)) {
       if (listing.tables.erase(table) == 0) {

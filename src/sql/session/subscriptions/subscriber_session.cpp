@@ -132,12 +132,9 @@ SqlError subscription_changed() {
 }
 
 SqlError table_was_replaced(const catalog::Catalog& catalog, const catalog::Table& table) {
-  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                  "on the publisher, another table has taken the name \"{}.{}\"",
-                  catalog.schema_name(table.schema), table.name)
-      .with_hint(
-          "Empty it here, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION. To keep its rows, "
-          "refresh with copy_data = false.");
+  return {sqlstate::kObjectNotInPrerequisiteState,
+          "on the publisher, another table has taken the name \"{}.{}\"",
+          catalog.schema_name(table.schema), table.name};
 }
 
 bool may_pass_by_itself(const SqlError& error) {
