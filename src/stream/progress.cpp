@@ -83,14 +83,13 @@ Progress read_progress(const txn::View& view, const catalog::Subscription& subsc
     return {};
   }
   ByteReader in(stored);
-  return {in.varint<Lsn>(),
-          in.varint<std::int64_t>(),
-          in.varint<Lsn>(),
-          in.varint<Lsn>(),
-          std::string(in.sized()),
-          in.varint(),
-          in.done() ? Lsn{} : in.varint<Lsn>(),
-          in.done() ? Lsn{} : in.varint<Lsn>()};
+  Progress progress{in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<Lsn>(),
+                    in.varint<Lsn>(), std::string(in.sized()),   in.varint()};
+  for (Lsn* later :
+       {&progress.resend_from, &progress.slot_named_at, &progress.passed_in_lost_log}) {
+    *later = in.done() ? Lsn{} : in.varint<Lsn>();
+  }
+  return progress;
 }
 
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription) {
@@ -128,7 +127,9 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
   out.varint(progress.applied).varint(progress.applied_time).varint(progress.passed);
   out.varint(progress.listed).sized(progress.system).varint(progress.timeline);
   if (can_store_history(transaction)) {
-    out.varint(progress.resend_from).varint(progress.slot_named_at);
+    out.varint(progress.resend_from)
+        .varint(progress.slot_named_at)
+        .varint(progress.passed_in_lost_log);
   }
   replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kPosition), value);
 }

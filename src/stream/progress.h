@@ -42,6 +42,8 @@ struct Progress {
   // The end of our own log when `passed` was made zero, as clients number it. Zero before cluster
   // version 5. Commits that were given up since may have taken changes from the slot.
   Lsn slot_named_at{};
+  // How far it had passed in a log that the publisher then lost. That log may be brought back.
+  Lsn passed_in_lost_log{};
 };
 
 // For each table, the position from which its changes are applied. Its copy has those before.

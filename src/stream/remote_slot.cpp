@@ -55,6 +55,11 @@ SqlError discontinuity(const std::string& message) {
           "the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
 }
 
+// Release 0.4.0 calls itself version 15.
+bool is_old_baton(const Publisher& publisher) {
+  return publisher.is_baton() && publisher.major_version() == 15;
+}
+
 void require_position(Publisher& baton, Lsn position) {
   baton.query(fmt::format("SELECT baton_require_position('{}')", format_position(position)));
 }
@@ -212,6 +217,7 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
     }
     progress.applied = std::min(progress.applied, kept);
     progress.passed = confirmed;
+    progress.passed_in_lost_log = {};
     progress.forget_how_to_resend();
   } else if (system.id != progress.system) {
     throw discontinuity("the publisher is not the system that this subscription has followed");
@@ -226,6 +232,9 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
   } else if (publisher.is_baton() && shared - newest > kHalfARecoverysJump) {
     // Starting the stream would show only that the last transaction was kept, and not a copy's.
     require_position(publisher, newest);
+    if (progress.applied <= confirmed && confirmed <= progress.passed_in_lost_log) {
+      throw LostCommits("the publisher may have been recovered to a history that it had lost");
+    }
   } else if (system.timeline != progress.timeline) {
     progress.passed = std::min(progress.passed, shared);
   }
@@ -236,14 +245,12 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
   }
   progress.system = system.id;
   progress.timeline = system.timeline;
-  // A cluster that has been recovered gives nothing without the position, and checks that itself.
-  const bool was_recovered =
-      publisher.is_baton() && shared - progress.applied > kHalfARecoverysJump;
+  // After a recovery, release 0.4.0 gives nothing but from the end of the last transaction.
+  const bool needs_end = is_old_baton(publisher) && shared - progress.applied > kHalfARecoverysJump;
   // Without its position, the last transaction is reached from the slot's.
   const bool can_resend = progress.resend_from != Lsn{} || progress.listed <= confirmed;
-  return can_resend && confirmed < progress.applied && !was_recovered
-             ? StreamFrom::kBeforeLastApplied
-             : StreamFrom::kAfterLastApplied;
+  return can_resend && confirmed < progress.applied && !needs_end ? StreamFrom::kBeforeLastApplied
+                                                                  : StreamFrom::kAfterLastApplied;
 }
 
 TimelineWatch::TimelineWatch(Publisher& publisher) {
@@ -260,12 +267,11 @@ void TimelineWatch::update(Progress& progress) {
 
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
                   const Progress& progress, StreamFrom from) {
-  const Lsn applied =
-      from == StreamFrom::kBeforeLastApplied ? progress.resend_from : progress.applied;
-  // Release 0.4.0 calls itself version 15.
-  const bool knows_subscribers = publisher.is_baton() && publisher.major_version() > 15;
-  const bool is_old_replica =
-      publisher.is_baton() && !knows_subscribers && is_in_recovery(publisher);
+  const Lsn resend_from =
+      publisher.is_baton() ? Lsn{raw(progress.applied) - 1} : progress.resend_from;
+  const Lsn applied = from == StreamFrom::kBeforeLastApplied ? resend_from : progress.applied;
+  const bool knows_subscribers = publisher.is_baton() && !is_old_baton(publisher);
+  const bool is_old_replica = is_old_baton(publisher) && is_in_recovery(publisher);
   publisher.query(fmt::format(
       "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{}{})",
       in_quotes(subscription.slot), format_position(applied), publication_names(subscription),

@@ -79,6 +79,10 @@ void Applier::take(const input::End& end) {
     progress_.applied = end.position;
     progress_.applied_time = end.time;
     progress_.resend_from = commit_;
+    if (end.position < progress_.passed) [[unlikely]] {
+      progress_.passed_in_lost_log = std::max(progress_.passed_in_lost_log, progress_.passed);
+      progress_.passed = end.position;
+    }
   }
   pass(end.position);
 }
