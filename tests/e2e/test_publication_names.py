@@ -123,6 +123,15 @@ def test_a_publication_that_has_given_its_name_away_is_not_followed(standalone):
         assert take(consumer) + take(consumer) == ["I t id=1", "I t id=2"]
 
 
+def test_a_running_stream_keeps_to_its_publication_through_a_swap_of_names(standalone):
+    publish(standalone).psql("CREATE TABLE u (id int); CREATE PUBLICATION q FOR TABLE u")
+    with stream(standalone) as consumer:
+        standalone.psql("""BEGIN; ALTER PUBLICATION p RENAME TO x; ALTER PUBLICATION q RENAME TO p;
+            ALTER PUBLICATION x RENAME TO q; COMMIT;
+            INSERT INTO u VALUES (1); INSERT INTO t VALUES (2)""")
+        assert take(consumer) == ["I t id=2"]
+
+
 @pytest.mark.parametrize("renaming", ["TABLE books.t RENAME TO u", "SCHEMA books RENAME TO ledger",
                                       "TABLE books.t SET SCHEMA public"])
 def test_renaming_a_root_waits_for_the_writers_of_its_partitions(standalone, renaming):
