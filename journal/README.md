@@ -130,6 +130,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [restore-stages](restore-stages.md) | A restore makes every object first, closed to others, and runs users' functions and gives grants last |
 | [restoring](restoring.md) | A dump stops unless all that it leaves out is named, and a restore records each step so that it can carry on |
 | [point-in-time](point-in-time.md) | A slot keeps the log for the archive |
+| [stream-leads](stream-leads.md) | Suspected faults of streams that were left as they are, and why |
 | [subscriptions](subscriptions.md) | A subscription is a session in the primary, which applies many transactions as one |
 | [incremental-backups](incremental-backups.md) | A backup is one node's log, and layers of pages from any nodes |
 | [backups-to-object-storage](backups-to-object-storage.md) | A backup is the chunks of a copy, in an envelope that compresses and encrypts, in a folder or a bucket |

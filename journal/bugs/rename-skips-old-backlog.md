@@ -8,7 +8,9 @@
 **Cause.** Those changes name their publications but have no OID, so only the name could match.
 
 **Fix.** A publication remembers the name that it had before its first rename, and such changes match that
-too. A rename that 0.2.0 itself made left no trace, so what was logged before it is still skipped.
+too. A rename that 0.2.0 itself made left no trace, so a stream
+[stops](stream-forms-did-not-wait-for-the-version.md) at what was logged before it. Renaming it back gives those changes. Both were
+tried by hand on a folder of 0.2.0.
 
 **Test.** `tests/formats/test_old_backlog.py`.
 

@@ -11,4 +11,5 @@ names, when it started or in any change since. Changes that 0.2.0 logged have on
 
 **Test.** `test_a_stream_follows_its_publication_through_a_rename` in `tests/e2e/test_slots.py`.
 
-**Cost.** If two publications swap names, a stream that was running gets the tables of both.
+**Cost.** If two publications swap names, a stream that was running got the tables of both. That has been
+[fixed](swapped-publication-purges-an-archive.md), and `tests/e2e/test_publication_names.py` has the running stream.

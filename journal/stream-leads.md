@@ -1,0 +1,16 @@
+# Suspected faults of streams that were left as they are
+
+Each was tried or read by a model. Those that were fixed are in [bugs](bugs/README.md).
+
+| Suspicion | What happened | Why it stays |
+|---|---|---|
+| Two consumers get one slot's backlog | Reproduced: pause a replica that has sent a commit, and start a second consumer 7 s later. Both read it | No fix is possible. The first had it in its socket before the fault, and had not confirmed it, so the second must get it too. Only the holder can confirm, so nothing is lost |
+| A slot function gives rows twice if the primary is away, or consumes rows that a lost connection never delivered | Only read | The reply and the slot's move cannot be one step. Either order has one of the two faults, as in PostgreSQL. Peeking and then advancing loses nothing |
+| Statements in a replica trigger fire ordinary triggers | Reproduced: one row here, and none in PostgreSQL 15 | The manual promises that they behave as in any session, and triggers are written to that |
+| A subscriber that declares its key as generated cannot follow | Not reproduced for a Baton subscriber. PostgreSQL 15 stops with an error, as it does with PostgreSQL as the publisher | It refuses the column if it is sent, and an update if it is not. Both ways [were tried](bugs/generated-key-cannot-be-subscribed.md) |
+| A dump during a first copy has a part of a table | Only read | It has exactly its snapshot, in which readers see the same. Refusing it would cost the other tables their dump |
+| Backups show subscriptions' passwords | Not reproduced: the folder and its files are for their owner alone | |
+| `REPLICATION` reads every published change, foreign keys are not checked, and `password_required` is ignored | Only read | PostgreSQL does the same, the last for a superuser's subscription, which all are here |
+
+A subscriber can still differ from its publisher with no error where the publisher was told to send nothing: for a table that is taken out
+of its publication and put back between two refreshes, and for a partition that is attached, detached or dropped under a published root.
