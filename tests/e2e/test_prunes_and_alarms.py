@@ -144,6 +144,23 @@ def test_advancing_every_slot_leaves_the_archive_whole(standalone, baton, tmp_pa
     folder.run("verify")
 
 
+def test_a_backup_waits_for_a_new_archive_to_begin(standalone, baton, tmp_path):
+    folder = Vault(baton, tmp_path / "vault")
+    (obstacle := folder.folder / "log" / "head.new").mkdir(parents=True)
+    standalone.stop()
+    settings = standalone.folder / "node0.toml"
+    settings.write_text(f"archive_dir = '{folder.folder}'\n{settings.read_text()}")
+    standalone.start()
+    with subprocess.Popen([standalone.program, "backup", "take", "--dir", standalone.folder],
+                          stderr=subprocess.PIPE, text=True) as taking:
+        assert "waiting for the archive" in taking.stderr.readline()
+        obstacle.rmdir()
+        assert taking.wait() == 0
+    standalone.psql("CREATE TABLE t ()")
+    folder.wait_for(standalone)
+    folder.run("verify")
+
+
 def in_own_mounts(script, node, folder):
     """The script has the program as $0, and the node's folder as $1."""
     return subprocess.run([*IN_OWN_MOUNTS, "sh", "-ec", script, node.program, node.folder],

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/error.h"
 #include "cli/backup/archive.h"
@@ -26,12 +27,28 @@ Vault::Lock await_turn(const Vault& vault) {
   return vault.begin_change(server::Depot::Waits::kYes);
 }
 
+// A backup that ends before a new archive begins joins no log. But the nodes may not run with these
+// settings yet.
+void await_archive(const Vault& vault) {
+  constexpr Duration kLongestStart = std::chrono::seconds(8);
+  if (vault.sound_head()) {
+    return;
+  }
+  fmt::print(stderr, "waiting for the archive in {} to begin\n", vault.name());
+  for (const Deadline limit = after(kLongestStart); !vault.sound_head() && Clock::now() < limit;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+}
+
 }  // namespace
 
 void take_backup(const server::Config& any_node, const std::string& node,
                  const server::Place& place, bool is_incremental) {
   const Vault vault(place);
   server::require_archive_in_place(any_node, vault, node);  // The lock would make the folder.
+  if (any_node.archive.is_at(vault.name())) {
+    await_archive(vault);
+  }
   const Vault::Lock lock = await_turn(vault);
   server::BackupOrder order{.node = node, .jobs = backup_jobs()};
   if (is_incremental) {
