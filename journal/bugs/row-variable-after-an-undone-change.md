@@ -6,8 +6,8 @@
 
 **Cause.** The variable had followed the drop, and lost that field.
 
-**Fix.** A variable keeps its values from before its last 16 such changes, until it is set. It goes back to the one
-whose columns are the present ones, which also undoes a conversion's rounding.
+**Fix.** A variable keeps the value that it was set to, and each carrying over starts from that. This also undoes a
+conversion's rounding. The first fix kept a list of earlier values, which did no more.
 
 **Test.** `tests/sql/cases/values/rules_of_records.case`.
 

@@ -14,6 +14,8 @@
 
 namespace baton::types {
 
+struct Field;
+
 struct EnumLabel {
   Oid oid = 0;
   std::string text;
@@ -46,6 +48,11 @@ class EnumHost : public Host {
  public:
   // Of a row type (record.h). Nothing if there is none.
   virtual std::optional<RowShape> find_row_shape(TypeId /*id*/) { return std::nullopt; }
+  // Whether a running function may hold records from before or after a change of a table's columns.
+  virtual bool spans_a_schema_change() { return false; }
+  // If so, this rearranges such a record's fields before they become those of `shape` by position.
+  virtual void realign(std::vector<Field>& /*fields*/, TypeId /*row_type*/,
+                       const RowShape& /*shape*/, Context& /*context*/) {}
   // Gives a value of the base type the domain's modifier, and throws unless the domain allows it.
   virtual Value fit_domain(Value value, Type /*type*/, Context& /*context*/) { return value; }
   // Null if there is none. The result lasts until the next call.

@@ -45,9 +45,34 @@ Field& field_of_type(std::span<Field> fields, std::size_t index, TypeId wanted) 
   return fields[index];
 }
 
+namespace {
+
+EnumHost* realigning_host(TypeId type, const Context& context) {
+  EnumHost* host = is_row_type(type) ? dynamic_cast<EnumHost*>(context.host) : nullptr;
+  return host != nullptr && host->spans_a_schema_change() ? host : nullptr;
+}
+
+}  // namespace
+
+std::optional<Value> realigned(const RowShape& given, std::span<const Value> values,
+                               TypeId row_type, const RowShape& shape, Context& context) {
+  EnumHost* host =
+      &given != &shape && !values.empty() ? realigning_host(row_type, context) : nullptr;
+  if (host == nullptr) [[likely]] {
+    return std::nullopt;
+  }
+  std::vector<Field> fields = record_fields(make_record(given, values, *context.arena));
+  host->realign(fields, row_type, shape, context);
+  return has_shape(fields, given) ? std::nullopt
+                                  : std::optional(make_record(fields, *context.arena));
+}
+
 Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Context& context) {
   const RowShape shape = find_row_shape(to, context);
-  const std::vector<Field> fields = record_fields(record);
+  std::vector<Field> fields = record_fields(record);
+  if (EnumHost* host = realigning_host(to, context)) [[unlikely]] {
+    host->realign(fields, to, shape, context);
+  }
   if (fields.size() != shape.size()) {
     throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to a type of {} fields",
                    shape.size())

@@ -26,6 +26,11 @@ Field& field_of_type(std::span<Field> fields, std::size_t index, TypeId wanted);
 // row type with the same names, as a partition's is. Throws 42846 if their numbers differ.
 Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Context& context);
 
+// Call before the values become the fields of a row type by position. If they are a row of its
+// table from the other side of a schema change, this gives a record with each in its new place.
+std::optional<Value> realigned(const RowShape& given, std::span<const Value> values,
+                               TypeId row_type, const RowShape& shape, Context& context);
+
 // These throw 42804 unless two records can be compared.
 void require_as_many_fields(std::size_t left, std::size_t right);
 void require_like_fields(TypeId left, TypeId right, std::size_t index);

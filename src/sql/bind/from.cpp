@@ -333,6 +333,12 @@ class FromBinder {
     return row_type;
   }
 
+  // A record does not say whether its NULL is an outer join's, which any domain can have.
+  ExprPtr as_listed(const ExprPtr& value, Type type) {
+    const ExprPtr checked = coerce(binder_, value, type, CastContext::kAssignment);
+    return type.has_domain() ? if_else(is_null(value), null_constant(type), checked) : checked;
+  }
+
   // unnest(a, b) stands for ROWS FROM (unnest(a), unnest(b)).
   static ast::ExprList split_unnest(const ast::ExprList& calls) {
     ast::ExprList result;
@@ -389,9 +395,8 @@ class FromBinder {
       if (value->as<bound::ColumnRef>() != nullptr && types::is_row_type(value->type.id)) {
         composites.push_back(i);
       }
-      value = maker.reference_for(
-          i < listed.size() ? coerce(binder_, value, listed[i], CastContext::kAssignment) : value,
-          columns[i].name);
+      value = maker.reference_for(i < listed.size() ? as_listed(value, listed[i]) : value,
+                                  columns[i].name);
     }
     if (functions.with_ordinality) {
       expand.ordinality = binder_.new_column(TypeId::kInt8, "ordinality");

@@ -134,6 +134,10 @@ class Environment final : public system::Host,
   types::Value fit_domain(types::Value value, types::Type type, types::Context& context) override {
     return domain_checks_.fit(*this, value, type, context);
   }
+  // routines/row_versions.cpp has these two.
+  bool spans_a_schema_change() override;
+  void realign(std::vector<types::Field>& fields, types::TypeId row_type,
+               const types::RowShape& shape, types::Context& context) override;
   catalog::Session& catalog_session() override { return catalogs; }
   const catalog::SessionFacts& facts() override { return *this; }
   void require_writable(std::string_view command) override { block.require_writable(command); }

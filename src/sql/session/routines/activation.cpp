@@ -190,8 +190,11 @@ void Activation::give(TypedValue given) {
                              context());  // Its domain may refuse it.
       return give_fields(shape, values, false);
     }
-    const ShapePtr found = split_record(given.value, shape, values,
-                                        types::is_row_type(type.id) && given.type.id == type.id);
+    const ShapePtr found =
+        given.shape != nullptr
+            ? split_record(given.value, *given.shape, values, true)
+            : split_record(given.value, shape, values,
+                           types::is_row_type(type.id) && given.type.id == type.id);
     return give_fields(found, values, given.type.domain != type.domain);
   }
   result_ = given.type == type ? given.value
@@ -217,6 +220,13 @@ void Activation::give_row(const ShapePtr& shape, std::span<const Value> values) 
 void Activation::give_fields(const ShapePtr& shape, std::span<const Value> values,
                              bool checks_domain) {
   const ShapePtr& wanted = result_shape();
+  if (const std::optional<Value> record =
+          wanted ? types::realigned(*shape, values, result_type_.type.id, *wanted, context())
+                 : std::nullopt) [[unlikely]] {
+    std::vector<Value> moved;
+    const ShapePtr found = split_record(*record, wanted, moved, true);
+    return give_fields(found, moved, checks_domain);
+  }
   if (!wanted || wanted->size() != values.size()) {
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "returned record type does not match expected record type")

@@ -13,7 +13,7 @@ namespace baton::sql::routines {
     return evaluate_query(id);
   }
   call_.take_from(env_.frame().catalog(env_.catalogs));
-  return *simple;
+  return {simple->value, simple->type, shape_of_record(*compiled_.plans[id])};
 }
 
 [[gnu::noinline]] TypedValue Interpreter::evaluate_query(pl::SqlId id) {
@@ -37,7 +37,7 @@ std::int64_t Interpreter::evaluate_integer(pl::SqlId id, std::string_view what) 
 }
 
 std::optional<std::string> Interpreter::evaluate_text(pl::SqlId id) {
-  const auto [value, type] = evaluate(id);
+  const auto [value, type, unused] = evaluate(id);
   return value.is_null() ? std::nullopt
                          : std::optional(types::to_text(value, type.id, env_.functions));
 }
@@ -81,7 +81,7 @@ void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape
     std::vector<Value> path;
     bool starts_with_index = false;
     for (const pl::SqlId subscript : target.subscripts) {
-      const auto [key, key_type] = evaluate(subscript);
+      const auto [key, key_type, unused] = evaluate(subscript);
       if (key.is_null()) {
         throw SqlError(sqlstate::kNullValueNotAllowed,
                        "jsonb subscript in assignment must not be null");

@@ -6,59 +6,66 @@
 namespace baton::sql::routines {
 namespace {
 
-std::vector<types::Field> follow_columns(std::span<types::Field> fields, const catalog::Table& from,
-                                         const catalog::Table& to, types::Context& context) {
-  std::vector<types::Value> values(from.columns.size());
-  for (std::size_t i = 0; const catalog::ColumnPosition position : from.live_columns()) {
-    values[position] = types::field_of_type(fields, i++, from.columns[position].type.id).value;
-  }
-  std::vector<types::Field> carried;
-  for (const catalog::ColumnPosition position : to.live_columns()) {
-    const catalog::Column& column = to.columns[position];
-    types::Value value;
-    if (position >= from.columns.size()) {
-      if (column.missing_value) {
-        ByteReader in(*column.missing_value);
-        value = types::unpack_value(in);
-      }
-    } else if (const catalog::Column& old = from.columns[position]; old.dropped) {
-      throw catalog::outdated_shape(to.name);
-    } else if (!values[position].is_null()) {
-      if (!types::can_cast(old.type.id, column.type.id, types::CastContext::kAssignment)) {
-        throw types::outdated_record();
-      }
-      value = types::convert_loosely(values[position], old.type, column.type, context);
-    }
-    carried.push_back({column.name, column.type.id, value});
-  }
-  return carried;
+using catalog::ColumnPosition;
+
+// The column of `from` that has the value for this one of `to`.
+std::optional<ColumnPosition> source_of(ColumnPosition position, const catalog::Table& from,
+                                        const catalog::Table& to) {
+  const auto is_in_both = [&](ColumnPosition each) {
+    return from.oid == to.oid && each < std::min(from.columns.size(), to.columns.size()) &&
+           !from.columns[each].dropped && !to.columns[each].dropped;
+  };
+  const std::optional<ColumnPosition> named = from.find_column(to.columns[position].name);
+  return is_in_both(position) && (!named || is_in_both(*named)) ? position : named;
 }
 
 }  // namespace
+
+std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
+                                         const catalog::Table& from, const catalog::Table& to,
+                                         types::Context& context) {
+  const std::vector<ColumnPosition> live = from.live_columns();
+  if (live.size() != fields.size()) {
+    throw types::outdated_record();
+  }
+  std::vector<types::Field> carried;
+  for (const ColumnPosition position : to.live_columns()) {
+    const catalog::Column& column = to.columns[position];
+    types::Value value;
+    if (const std::optional<ColumnPosition> source = source_of(position, from, to)) {
+      const types::Field& field = fields[std::ranges::lower_bound(live, *source) - live.begin()];
+      const types::Type declared = from.columns[*source].type;
+      if (!field.value.is_null()) {
+        if (!types::can_cast(declared.id, column.type.id, types::CastContext::kAssignment)) {
+          throw types::outdated_record();
+        }
+        value = types::convert_loosely(
+            field.value, field.type == declared.id ? declared : field.type, column.type, context);
+      }
+    } else if (from.oid != to.oid || position < from.columns.size()) {
+      throw catalog::outdated_shape(to.name);
+    } else if (column.missing_value) {
+      ByteReader in(*column.missing_value);
+      value = types::unpack_value(in).copy_to(*context.arena);
+    }
+    carried.push_back({context.arena->copy(column.name), column.type.id, value});
+  }
+  return carried;
+}
 
 bool may_hold_rows(types::TypeId type) {
   static const types::TypeId records = types::array_of(types::TypeId::kRecord);
   return types::holds_rows(type) || type == types::TypeId::kRecord || type == records;
 }
 
-bool has_same_columns(types::Value value, types::TypeId type, const catalog::Catalog& from,
-                      const catalog::Catalog& to) {
-  if (value.is_null() || !may_hold_rows(type)) {
-    return true;
+bool is_unchanged(types::TypeId type, const catalog::Catalog& from, const catalog::Catalog& to) {
+  if (!types::holds_rows(type)) {
+    return !may_hold_rows(type);
   }
-  if (types::is_array(type)) {
-    const types::Array array = types::Array::unpack(value);
-    return std::ranges::all_of(array.elements, [&](types::Value element) {
-      return has_same_columns(element, array.element_type, from, to);
-    });
-  }
-  const catalog::Table* was = relation_of_type(type, from);
-  const catalog::Table* now = relation_of_type(type, to);
-  return (was == nullptr || now == nullptr ||
-          (was->live_columns() == now->live_columns() &&
-           row_shape_of(*was) == row_shape_of(*now))) &&
-         std::ranges::all_of(types::record_fields(value), [&](const types::Field& field) {
-           return has_same_columns(field.value, field.type, from, to);
+  const catalog::Table* table = relation_of_type(type, from);
+  return table != nullptr && table == relation_of_type(type, to) &&
+         std::ranges::all_of(table->columns, [&](const catalog::Column& column) {
+           return column.dropped || is_unchanged(column.type.id, from, to);
          });
 }
 

@@ -9,13 +9,18 @@ namespace baton::sql::routines {
 
 bool may_hold_rows(types::TypeId type);
 
-// Each field follows its column, through a change of name or type. Throws 42804 if its type has no
-// cast to the new one, and 40001 if `to` still has a column that `from` has dropped.
+// Whether no value of the type can need carrying over.
+bool is_unchanged(types::TypeId type, const catalog::Catalog& from, const catalog::Catalog& to);
+
+// Each field follows its column, through a change of name or type, or goes to a column that has
+// taken its name in its place. Throws 42804 if its type has no cast to the new one, and 40001 if
+// `to` still has a column that `from` has dropped.
 types::Value carry_over(types::Value value, types::TypeId type, const catalog::Catalog& from,
                         const catalog::Catalog& to, types::Context& context);
 
-// Whether each row in the value has the same columns in both catalogs.
-bool has_same_columns(types::Value value, types::TypeId type, const catalog::Catalog& from,
-                      const catalog::Catalog& to);
+// The same for one row, with a field for each live column of `from`.
+std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
+                                         const catalog::Table& from, const catalog::Table& to,
+                                         types::Context& context);
 
 }  // namespace baton::sql::routines

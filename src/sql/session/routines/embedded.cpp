@@ -16,6 +16,25 @@ namespace baton::sql::routines {
 
 namespace {
 
+// The whole variable, or one field.
+void prepare_to_read(Variable& variable, const std::string* field,
+                     const catalog::CatalogPtr& catalog, const Environment& env) {
+  const auto is_plain = [&](const types::RowField& each) {
+    return each.name == *field && !may_hold_rows(each.type.id);
+  };
+  if (!variable.goes_by(catalog) && (field == nullptr || !variable.shape() ||
+                                     std::ranges::none_of(*variable.shape(), is_plain))) {
+    variable.follow(catalog, env.functions);
+  }
+}
+
+// One use can make a variable follow a change after another has chosen a field by its place.
+bool all_hold(std::span<const EmbeddedPlan::Use> uses, const Surroundings& around) {
+  return std::ranges::all_of(uses, [&](const EmbeddedPlan::Use& use) {
+    return use.still_holds(around.variables[use.variable]);
+  });
+}
+
 class BodyVariables final : public Variables {
  public:
   enum class As : bool { kParameters, kConstants };
@@ -29,7 +48,8 @@ class BodyVariables final : public Variables {
   Use use(std::span<const std::string> path) override {
     const auto [id, parts] = *find(path);
     Variable& variable = around_.variables[id];
-    variable.follow(around_.env.frame().catalog(around_.env.catalogs), around_.env.functions);
+    prepare_to_read(variable, parts < path.size() ? &path[parts] : nullptr,
+                    around_.env.frame().catalog(around_.env.catalogs), around_.env);
     EmbeddedPlan::Use used{id, std::nullopt, variable.present_type(), variable.shape()};
     Use result{parts, variable.present_type(), variable.shape().get()};
     if (parts < path.size()) {
@@ -82,10 +102,11 @@ bool still_holds(EmbeddedPlan& plan, const Surroundings& around,
     return false;
   }
   plan.path_version = env.path_version();
-  return std::ranges::all_of(plan.uses, [&](const EmbeddedPlan::Use& use) {
-    around.variables[use.variable].follow(catalog, env.functions);
-    return use.still_holds(around.variables[use.variable]);
-  });
+  for (const EmbeddedPlan::Use& use : plan.uses) {
+    prepare_to_read(around.variables[use.variable],
+                    use.field ? &(*use.shape)[*use.field].name : nullptr, catalog, env);
+  }
+  return all_hold(plan.uses, around);
 }
 
 BindContext context_for(Environment& env, const catalog::Catalog& catalog, Variables& variables) {
@@ -112,6 +133,9 @@ EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
     const runtime::heap::Refusable refusable;
     return bind_query(*query, context_for(env, *catalog, variables));
   }();
+  if (!all_hold(variables.uses, around)) {
+    return plan_query(around, sql, query, std::move(catalog), view);
+  }
   EmbeddedPlanPtr plan = new_plan(env, catalog, variables, bound);
   plan->shape = bound.returns_rows ? shape_of(bound.output) : nullptr;
   plan->planned = std::make_shared<PlannedQuery>(PlannedQuery{
@@ -149,6 +173,9 @@ EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type
   if (!bound) {
     return nullptr;
   }
+  if (!all_hold(variables.uses, around)) {
+    return plan_simple(around, sql, wanted, catalog);
+  }
   EmbeddedPlanPtr plan = new_plan(around.env, catalog, variables, bound->statement);
   plan->statement = std::move(bound->statement);
   plan->expression.emplace(*bound->expr);
@@ -156,6 +183,9 @@ EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type
   plan->needs_view = around.is_volatile && may_read_through_view(*bound->expr, *catalog);
   plan->is_plain = !takes_privileges(plan->statement) && !plan->read_by && !plan->needs_view &&
                    plan->uses.size() <= kMostPlainUses;
+  plan->is_row_variable = may_hold_rows(plan->type.id) &&
+                          bound->expr->as<bound::Parameter>() != nullptr &&
+                          plan->uses.size() == 1 && !plan->uses[0].field;
   plan->wanted = wanted;
   return plan;
 }

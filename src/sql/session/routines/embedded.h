@@ -11,6 +11,7 @@
 #include "sql/ast/procedural.h"
 #include "sql/exec/scalar_expression.h"
 #include "sql/session/environment.h"
+#include "sql/session/routines/carry_over.h"
 #include "sql/session/routines/variable.h"
 
 namespace baton::sql::routines {
@@ -36,6 +37,8 @@ struct EmbeddedPlan {
       return now.present_type() == type &&
              (now.shape() == shape || (now.shape() && shape && *now.shape() == *shape));
     }
+    // A plain field is read as the variable has it, whatever has become of its column.
+    bool needs_present_columns() const { return !field || may_hold_rows((*shape)[*field].type.id); }
     Value value_in(const Variable& now, Arena& arena) const {
       return field ? now.field(*field) : now.get(arena);
     }
@@ -56,6 +59,7 @@ struct EmbeddedPlan {
   std::optional<exec::ScalarExpression> expression;
   Type type;
   Type wanted;
+  bool is_row_variable = false;  // It is just its one use, which may hold rows.
   bool needs_view = false;
   bool is_plain = false;  // It needs no privilege, no view and no one clock, and has few uses.
   // It is plain, and goes unchecked into a variable. Neither that nor those it uses hold rows.
@@ -87,6 +91,7 @@ struct Surroundings {
 struct TypedValue {
   Value value;
   Type type;
+  const ShapePtr* shape = nullptr;  // Of a record variable, with the domains that its value omits.
 };
 
 // Nothing if it needs a query: if it is more than the SELECT of one plain expression. It may
@@ -108,7 +113,7 @@ inline bool holds_plainly(const Surroundings& around, const EmbeddedPlan* plan,
   for (const EmbeddedPlan::Use& use : plan->uses) {
     const Variable& variable = around.variables[use.variable];
     holds &= variable.present_type() == use.type && variable.shape() == use.shape &&
-             variable.goes_by(plan->catalog);
+             (variable.goes_by(plan->catalog) || !use.needs_present_columns());
   }
   return holds;
 }

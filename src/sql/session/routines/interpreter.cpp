@@ -204,11 +204,27 @@ const Variable* Interpreter::returned_row(pl::SqlId id) const {
   return found && found->variable <= kOldRow ? &variables_[found->variable] : nullptr;
 }
 
+// A variable goes back to the caller's catalog by itself, since it may still have what a schema
+// change has taken from its value.
+void Interpreter::give_value_of(pl::SqlId id) {
+  TypedValue result = evaluate(id, call_.result_type().type);
+  if (const EmbeddedPlan& plan = *compiled_.plans[id];
+      plan.is_row_variable && call_.source() != compiled_.catalog &&
+      variables_[plan.uses[0].variable].first_catalog() == compiled_.catalog.get()) [[unlikely]] {
+    Variable copy;
+    copy.copy_from(variables_[plan.uses[0].variable]);
+    copy.follow(compiled_.catalog, call_.context());
+    result.value = copy.get(call_.scratch).copy_to(call_.scratch);
+    call_.take_from(compiled_.catalog);
+  }
+  call_.give(result);
+}
+
 Interpreter::Flow Interpreter::run(const pl::Return& step) {
   if (step.value != pl::kNone) {
     call_.returned_row = returned_row(step.value);
     if (call_.returned_row == nullptr && !give_plainly(step.value)) {
-      call_.give(evaluate(step.value, call_.result_type().type));
+      give_value_of(step.value);
     }
   } else if (step.is_next) {
     compiled_.outputs.empty() ? call_.give({Value::of_bytes(""), TypeId::kVoid})

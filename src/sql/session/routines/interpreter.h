@@ -20,6 +20,9 @@ class Interpreter {
   Interpreter& operator=(const Interpreter&) = delete;
   ~Interpreter() { env_.running_body = caller_; }
 
+  const Activation& call() const { return call_; }
+  const Interpreter* caller() const { return caller_; }
+
   void run();
   void resume(EmbeddedStatement& last_query, std::size_t rows);
 
@@ -46,6 +49,7 @@ class Interpreter {
   Flow run_with_handlers(const pl::Block& block);
   Flow run(const pl::Choice& choice);
   const Variable* returned_row(pl::SqlId id) const;
+  void give_value_of(pl::SqlId id);
   Flow run(const pl::Return& step);
   bool give_batch(EmbeddedStatement& statement, bool may_be_whole, std::size_t rows);
   void give_rows(EmbeddedStatement& statement, bool may_be_whole);
@@ -64,7 +68,13 @@ class Interpreter {
     }
     const Type type = plan->type;
     call_.take_from(plan->catalog);
-    return {evaluate_plain(around_, plan, call_.context()), type};
+    const ShapePtr* shape = shape_of_record(*plan);
+    return {evaluate_plain(around_, plan, call_.context()), type, shape};
+  }
+  const ShapePtr* shape_of_record(const EmbeddedPlan& plan) const {
+    return plan.is_row_variable && plan.type.id == TypeId::kRecord
+               ? &variables_[plan.uses[0].variable].shape()
+               : nullptr;
   }
   TypedValue evaluate_slowly(pl::SqlId id, Type wanted);
   TypedValue evaluate_query(pl::SqlId id);
@@ -91,7 +101,13 @@ class Interpreter {
     }
     types::Context& context = call_.context();
     variables_[id].take(call_.source(), [&](Variable& variable) {
-      variable.set(given.value, given.type, context);
+      if (given.shape != nullptr && variable.has_fields() && !given.value.is_null()) {
+        std::vector<Value> values;
+        const ShapePtr shape = split_record(given.value, *given.shape, values, true);
+        variable.set_row(shape, values, context);
+      } else {
+        variable.set(given.value, given.type, context);
+      }
     });
   }
   std::size_t field_of(const pl::Target& target) const;

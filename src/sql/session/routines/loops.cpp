@@ -91,7 +91,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
 }
 
 [[gnu::noinline]] void Interpreter::repeat(const pl::OverArray& loop, Round go_round) {
-  const auto [value, type] = evaluate(loop.array);
+  const auto [value, type, unused] = evaluate(loop.array);
   if (value.is_null()) {
     throw SqlError(sqlstate::kNullValueNotAllowed, "FOREACH expression must not be null");
   }

@@ -11,6 +11,15 @@ namespace {
 constexpr SqlState kNoRowsFound{"P0002"};
 constexpr SqlState kTooManyRowsFound{"P0003"};
 
+// Empty unless it could name a variable.
+ast::Names path_of(const ast::Expr& argument) {
+  if (const auto* parameter = argument.as<ast::Parameter>()) {
+    return {fmt::format("${}", parameter->number)};
+  }
+  const auto* name = argument.as<ast::ColumnRef>();
+  return name != nullptr ? name->path : ast::Names();
+}
+
 // Only then does a SQL function of void not give NULL.
 bool ends_in_void(const catalog::Routine& routine, const pl::Program& program, const pl::Run& step,
                   EmbeddedStatement& statement) {
@@ -83,7 +92,7 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
   pl::Program numbered;
   std::vector<Variable> arguments(source.arguments.size());
   for (int i = 0; i < std::ssize(arguments); ++i) {
-    const auto [value, type] = evaluate(source.arguments[i]);
+    const auto [value, type, unused] = evaluate(source.arguments[i]);
     arguments[i].declare(type, call_.source());
     arguments[i].set(value, type, call_.context());
     numbered.names.push_back({fmt::format("${}", i + 1), i, i - 1});
@@ -164,19 +173,18 @@ Value Interpreter::call_procedure(std::optional<EmbeddedStatement>& statement,
   const std::vector<types::Field> fields = types::record_fields(outputs);
   for (std::size_t i = 0; i < places.size(); ++i) {
     const ast::Expr* argument = places[i] < written.size() ? written[places[i]].get() : nullptr;
-    const auto* name = argument != nullptr ? argument->as<ast::ColumnRef>() : nullptr;
+    const ast::Names path = argument != nullptr ? path_of(*argument) : ast::Names();
     const auto has_fields = [&](pl::VariableId each) {
       return variables_[each].shape() != nullptr;
     };
-    const auto found =
-        name != nullptr ? program_.find(sql.names, name->path, has_fields) : std::nullopt;
+    const auto found = program_.find(sql.names, path, has_fields);
     if (!found || program_.variables[found->variable].constant) {
       throw SqlError(sqlstate::kSyntaxError,
                      "procedure parameter \"{}\" is an output parameter but corresponding "
                      "argument is not writable",
                      fields[i].name);
     }
-    set(pl::Target{found->variable, {name->path.begin() + found->parts, name->path.end()}},
+    set(pl::Target{found->variable, {path.begin() + found->parts, path.end()}},
         {fields[i].value, fields[i].type});
   }
   return outputs;

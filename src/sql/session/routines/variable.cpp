@@ -43,36 +43,25 @@ void Variable::copy_from(const Variable& other) {
   std::ranges::for_each(fields_, [](Cell& cell) { cell.set(cell.get()); });
 }
 
-// The value that it had when its types were last as the catalog has them, unless it has been set.
-std::optional<Value> Variable::go_back(TypeId held, Value present, const catalog::Catalog& catalog,
-                                       types::Context& context) {
-  std::string_view later = present.is_null() ? "" : present.as_bytes();
-  for (std::size_t i = earlier_.size(); i-- > 0 && earlier_[i].carried == later;) {
-    later = earlier_[i].value;
-    if (has_same_columns(Value::of_bytes(later), held, *earlier_[i].catalog, catalog)) {
-      const Value value = Value::of_bytes(context.arena->copy(later));
-      earlier_.resize(i);
-      return value;
-    }
-  }
-  return std::nullopt;
-}
-
 void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context context) {
+  if (is_unchanged(type_.id, *catalog_, *catalog)) {
+    catalog_ = (kept_catalog_ = catalog).get();
+    return;
+  }
   Arena scratch;
   context.arena = &scratch;
   const TypeId held =
       relation_of_type(held_row_type_, *catalog) != nullptr ? held_row_type_ : type_.id;
-  const Value present = get(scratch);
-  const std::optional<Value> restored = go_back(held, present, *catalog, context);
-  const Value value =
-      restored ? *restored : carry_over(present, held, *catalog_, *catalog, context);
-  std::vector<Earlier> earlier = std::move(earlier_);
-  if (!restored && !value.identical(present)) {
-    constexpr std::size_t kMostChanges = 16;
-    earlier.erase(earlier.begin(), earlier.end() - std::min(earlier.size(), kMostChanges - 1));
-    earlier.push_back(
-        {catalog_, kept_catalog_, std::string(present.as_bytes()), std::string(value.as_bytes())});
+  Value value = get(scratch);
+  std::shared_ptr<Original> original;
+  if (!value.is_null()) {
+    original = std::make_shared<Original>(
+        original_ && original_->carried == value.as_bytes()
+            ? *original_
+            : Original{catalog_, kept_catalog_, std::string(value.as_bytes())});
+    value =
+        carry_over(Value::of_bytes(original->value), held, *original->catalog, *catalog, context);
+    original->carried = value.as_bytes();
   }
   const ShapePtr shape = shape_;
   declare(type_, catalog);
@@ -87,7 +76,7 @@ void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context conte
   } else {
     whole_.set(value);
   }
-  earlier_ = std::move(earlier);
+  original_ = std::move(original);
 }
 
 void Variable::take_anew(const catalog::CatalogPtr& catalog,
@@ -196,6 +185,13 @@ void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
 
 void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain,
                           types::Context& context) {
+  if (const std::optional<Value> record =
+          shape && shape_ ? types::realigned(*shape, values, type_.id, *shape_, context)
+                          : std::nullopt) [[unlikely]] {
+    std::vector<Value> moved;
+    const ShapePtr found = split_record(*record, shape_, moved, true);
+    return set_fields(found, moved, checks_domain, context);
+  }
   std::size_t growth = 0;
   const Cell fresh;
   for (std::size_t i = 0; i < values.size(); ++i) {
@@ -223,7 +219,7 @@ void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, 
   for (std::size_t i = 0; i < converted.size(); ++i) {
     fields_[i].set_within_room(converted[i]);
   }
-  earlier_.clear();
+  original_.reset();
   is_null_row_ = false;
 }
 

@@ -72,7 +72,7 @@ class Variable {
     held_row_type_ = TypeId::kInvalid;
     catalog_ = declared.catalog;
     whole_.borrow(Value::null());
-    earlier_.clear();
+    original_.reset();
     if (has_fields()) {
       declare_fields(declared.shape);
     }
@@ -94,6 +94,9 @@ class Variable {
   bool is_null() const { return has_fields() ? is_null_row_ : whole_.get().is_null(); }
 
   const catalog::Catalog* catalog() const { return catalog_; }
+  const catalog::Catalog* first_catalog() const {
+    return original_ ? original_->catalog : catalog_;
+  }
   bool goes_by(const catalog::CatalogPtr& catalog) const {
     return catalog_ == nullptr || catalog_ == catalog.get();
   }
@@ -132,16 +135,15 @@ class Variable {
   void set_row(const ShapePtr& shape, std::span<const Value> values, types::Context& context);
 
  private:
-  // Its value before a change of types, which may yet be undone.
-  struct Earlier {
+  // Its value as it was set. Each carrying over starts from that, so that a change which is undone,
+  // or is only a step of a migration, takes nothing away.
+  struct Original {
     const catalog::Catalog* catalog;
     catalog::CatalogPtr kept_catalog;
     std::string value;
-    std::string carried;  // What it became.
+    std::string carried;  // Any other value has been set since.
   };
 
-  std::optional<Value> go_back(TypeId held, Value present, const catalog::Catalog& catalog,
-                               types::Context& context);
   void declare_fields(const ShapePtr& shape);
   Value get_row(Arena& arena) const;
   void convert_and_set(Value value, Type from, types::Context& context);
@@ -159,7 +161,7 @@ class Variable {
   ShapePtr shape_;
   std::vector<Cell> fields_;
   bool is_null_row_ = true;
-  std::vector<Earlier> earlier_;  // The newest is last.
+  std::shared_ptr<const Original> original_;
 };
 
 // The shape and values of a record. `likely` is used if it is that shape. A record names only base
