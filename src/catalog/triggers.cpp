@@ -130,13 +130,19 @@ bool RowTriggers::applies(Candidate& candidate, bool before, const WriteContext&
 }
 
 bool RowTriggers::fire_before(const WriteContext& context) {
-  return std::ranges::all_of(candidates_, [&](Candidate& candidate) {
+  // In NEW, a generated column is unchanged for a condition, and NULL for a function.
+  const auto set_generated = [&](bool as_before) {
     for (std::size_t position = 0; position < width_ && runs_before(kind_); ++position) {
       if (table_.columns[position].is_generated() && !context.keeps_generated) {
-        new_row()[position] = types::Value::null();
+        new_row()[position] = as_before ? rows_[position] : types::Value::null();
       }
     }
-    return !applies(candidate, true, context) ||
+  };
+  return std::ranges::all_of(candidates_, [&](Candidate& candidate) {
+    set_generated(kind_ == kUpdateChange);
+    const bool fires = applies(candidate, true, context);
+    set_generated(false);
+    return !fires ||
            context.session.triggers().run_before(*candidate.trigger, event(), new_row(),
                                                  kind_ == kInsertChange ? inserted_ : changed_);
   });
