@@ -228,13 +228,17 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
     return std::nullopt;
   }
   std::optional<ScopeColumn>& row = found.entry->row;
+  const auto need_whole_row = [&] {
+    std::ranges::for_each(found.entry->columns,
+                          [&](const ScopeColumn& column) { found.owner->need_to_read(column); });
+  };
   if (name == "xmax" && row && row->name == name) {
+    need_whole_row();
     return NamedValue{name, row->merged};
   }
   if (name == "ctid" && row && table->kind == catalog::TableKind::kTable &&
       found.owner->clause.name != "RETURNING") {
-    std::ranges::for_each(found.entry->columns,
-                          [&](const ScopeColumn& column) { found.owner->need_to_read(column); });
+    need_whole_row();
     return NamedValue{name, make_expr(bound::Call{&syntax_functions().version_of_row}, TypeId::kTid,
                                       {use_column(user, *found.owner, *row, offset).expr})};
   }
@@ -243,6 +247,9 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
   }
   if (name != "tableoid") {
     return std::nullopt;
+  }
+  if (!user.binder.binds_a_definition()) {
+    need_whole_row();
   }
   if (table->partitioning) {
     if (!found.entry->row || found.owner->clause.name == "RETURNING") {
