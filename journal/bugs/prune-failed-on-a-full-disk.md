@@ -2,7 +2,7 @@
 
 **Found by** the author (a model) of the prune's mark, before any release had it.
 
-**How it showed.** `prune` removed nothing, just when it was needed most.
+**How it showed.** Only from reading the code: `prune` would have removed nothing, just when it was needed most.
 
 **Cause.** It first made the folder and file of its mark.
 

@@ -97,3 +97,13 @@ def test_postgres_takes_the_restore(standalone, start_postgres, baton, tmp_path,
     standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
     done = baton("restore", "-f", tmp_path / "dump", "-d", publishers.conninfo_of(start_postgres()))
     assert done.returncode == 0, done.stderr
+
+
+def test_a_materialized_view_is_filled_before_a_policy_reads_it(restored):
+    target = restored("""CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
+        CREATE MATERIALIZED VIEW m AS SELECT 1 AS n; CREATE TABLE k AS SELECT 1 AS n;
+        ALTER TABLE k ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON k USING (n IN (TABLE m));
+        GRANT SELECT ON k, m TO app; SET ROLE app; CREATE TABLE t AS SELECT 1 AS n;"""
+                      + function("f(int) RETURNS int", "SELECT $1 + (TABLE k)")
+                      + "CREATE INDEX ON t (f(n))")
+    assert target.rows("SELECT indexrelid FROM pg_index WHERE NOT indisvalid") == []

@@ -21,7 +21,12 @@ void add_words(const std::string& text, std::set<std::string>& words, int levels
 
 class RefreshOrder {
  public:
-  RefreshOrder(const Steps& refreshes, const Steps& objects) {
+  RefreshOrder(const Steps& refreshes, const Steps& objects, const Steps& policies) {
+    for (const Step& step : policies) {
+      if (step.sql.starts_with("CREATE POLICY ")) {  // Whoever reads its table runs it.
+        unvisited_.emplace(qualified_names(step.sql).at(0).name, &step);
+      }
+    }
     for (const Step& step : objects) {
       if (makes_view(step) || makes_routine(step)) {
         unvisited_.emplace(name_made_by(step).name, &step);
@@ -59,7 +64,7 @@ class RefreshOrder {
   // In any schema, if it names none.
   const Step* take(const Object& name) {
     for (auto [each, end] = unvisited_.equal_range(name.name); each != end; ++each) {
-      if (name.schema.empty() || name_made_by(*each->second) == name) {
+      if (name.schema.empty() || qualified_names(each->second->sql).at(0) == name) {
         return unvisited_.extract(each).mapped();
       }
     }
@@ -72,10 +77,11 @@ class RefreshOrder {
 
 }  // namespace
 
-Steps refreshes_needed_by(const Steps& readers, const Steps& refreshes, const Steps& objects) {
+Steps refreshes_needed_by(const Steps& readers, const Steps& refreshes, const Steps& objects,
+                          const Steps& policies) {
   Steps ordered;
   if (!refreshes.empty()) {
-    RefreshOrder order(refreshes, objects);
+    RefreshOrder order(refreshes, objects, policies);
     for (const Step& reader : readers) {
       order.visit_names_in(reader, ordered);
     }

@@ -8,6 +8,7 @@ namespace baton::cli {
 
 // Those of `refreshes` whose views `readers` may read, each after those that it may read itself.
 // Any word of a function's body counts as the name of all `objects` that are called so.
-Steps refreshes_needed_by(const Steps& readers, const Steps& refreshes, const Steps& objects);
+Steps refreshes_needed_by(const Steps& readers, const Steps& refreshes, const Steps& objects,
+                          const Steps& policies);
 
 }  // namespace baton::cli

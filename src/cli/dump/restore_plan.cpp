@@ -51,7 +51,8 @@ class RestorePlanner {
     postpone_computed_indexes();
     close_routines();
     withhold_initial_rights();
-    plan_.refreshes = refreshes_needed_by(plan_.refreshes, plan_.refreshes, plan_.objects);
+    plan_.refreshes = refreshes_needed_by(plan_.refreshes, plan_.refreshes, plan_.objects,
+                                          plan_.defaults_and_policies);
   }
 
  private:
@@ -214,8 +215,8 @@ class RestorePlanner {
         }
       }
     }
-    plan_.refreshes_for_indexes =
-        refreshes_needed_by(with_computed_keys_, plan_.refreshes, plan_.objects);
+    plan_.refreshes_for_indexes = refreshes_needed_by(with_computed_keys_, plan_.refreshes,
+                                                      plan_.objects, plan_.defaults_and_policies);
     std::set<Object> roots;
     for (const auto& [partition, parent] : parents_) {
       roots.insert(root_of(parent));
