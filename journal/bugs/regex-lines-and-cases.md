@@ -8,8 +8,8 @@ letters that are a third form of the pattern's, such as the final sigma or the K
 **Cause.** Both are RE2's rules.
 
 **Fix.** Such a text, or pattern, goes to the stepper, which follows PostgreSQL's rules. An escape or a range
-in the pattern that names such a letter still folds as in RE2, for a text without one.
+in the pattern that names such a letter was missed at first, and now counts too.
 
-**Test.** `tests/sql/cases/types/regex_lines_and_cases.case`.
+**Test.** `tests/sql/cases/types/regex_lines_and_cases.case` and `odd_cases_and_styles.case`.
 
 **Cost.** Those searches use the slower matcher, and `~*` looks through its text once more. Not measured.

@@ -5,6 +5,7 @@
 
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
+#include "catalog/routine_reach.h"
 #include "sql/bind/definition.h"
 #include "sql/bound/routine_call.h"
 #include "types/scan.h"
@@ -95,11 +96,50 @@ bool may_take_a_domains_modifier(const Expr& expr) {
              });
 }
 
+// An index reaches it through a user's IMMUTABLE function.
+bool may_remove_accents(const Expr& expr, const catalog::Catalog& catalog) {
+  constexpr std::string_view kName = "baton_unaccent";
+  const catalog::Oid routine = bound::called_routine(expr);
+  return routine == catalog::kNoOid
+             ? calls(expr, kName, TypeId::kText)
+             : std::ranges::any_of(catalog::routines_reached(catalog, {routine}),
+                                   [&](const catalog::Routine* each) {
+                                     return each->body.find(kName) != std::string::npos;
+                                   });
+}
+
+// By its number or in a range, which once took other cases.
+bool may_match_an_odd_letter(const Expr& expr) {
+  const types::Function* function = function_of(expr);
+  const auto may_name_one = [](const bound::ExprPtr& arg) {
+    const auto* pattern = arg->as<bound::Constant>();
+    if (pattern == nullptr || !pattern->value.has_bytes()) {
+      return pattern == nullptr && gives(*arg, TypeId::kText);
+    }
+    const std::string_view text = pattern->value.as_bytes();
+    return std::ranges::any_of(text, [](char byte) { return (byte & 0x80) != 0; }) ||
+           std::ranges::any_of(std::array{"\\u", "\\U", "\\x"}, [&](const char* escape) {
+             return text.find(escape) != std::string_view::npos;
+           });
+  };
+  return function != nullptr && expr.args.size() > 1 &&
+         (function->name.starts_with("regexp_") ||
+          std::ranges::count(std::array{"~", "~*", "!~", "!~*", "substring"}, function->name) !=
+              0) &&
+         may_name_one(expr.args[1]);
+}
+
+bool shows_a_types_oid(const Expr& expr) {
+  return (types::is_integer(expr.type.id) || expr.type.id == TypeId::kOid) &&
+         expr.args.size() == 1 && expr.args[0]->type.id == TypeId::kRegType;
+}
+
 struct Correction {
   // The first catalog::kShapeFormat under which all that is stored has it. A release that writes a
   // shape and leaves its indexes as they were does not count, so those of 0.2.0 have 3.
   std::uint32_t format;
   bool (*concerns)(const Expr& part);  // An indexed column counts as an expression too.
+  bool (*reaches)(const Expr& part, const catalog::Catalog& catalog) = nullptr;  // In its place.
 };
 
 constexpr Correction kCorrections[] = {
@@ -114,19 +154,25 @@ constexpr Correction kCorrections[] = {
     {5, may_compare_records},
     {5, may_take_a_domains_modifier},
     {5, may_list_columns_and_constants},
+    {5, may_match_an_odd_letter},
+    {5, shows_a_types_oid},
+    {5, nullptr, may_remove_accents},
 };
 
 static_assert(std::ranges::max(kCorrections, {}, &Correction::format).format <=
               catalog::kShapeFormat);
 
-bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const Expr& expr) {
+bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const Expr& expr,
+                        const catalog::Catalog& catalog) {
   return std::ranges::any_of(kCorrections,
                              [&](const Correction& each) {
                                return format < each.format && each.format <= up_to &&
-                                      each.concerns(expr);
+                                      (each.concerns != nullptr ? each.concerns(expr)
+                                                                : each.reaches(expr, catalog));
                              }) ||
-         std::ranges::any_of(
-             expr.args, [&](const auto& arg) { return is_corrected_since(format, up_to, *arg); });
+         std::ranges::any_of(expr.args, [&](const auto& arg) {
+           return is_corrected_since(format, up_to, *arg, catalog);
+         });
 }
 
 bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const catalog::Table& table,
@@ -136,7 +182,7 @@ bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const catalog
   }
   try {
     return is_corrected_since(format, up_to,
-                              *bind_stored_expression(sql, table, type, catalog).expr);
+                              *bind_stored_expression(sql, table, type, catalog).expr, catalog);
   } catch (const SqlError& error) {
     if (!catalog::is_about_data(error)) {
       throw;
@@ -149,9 +195,10 @@ bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const catalog
                         const catalog::Index& index, const catalog::Catalog& catalog) {
   return is_corrected_since(format, up_to, table, index.predicate_sql, TypeId::kBool, catalog) ||
          std::ranges::any_of(index.parts, [&](const catalog::IndexPart& part) {
-           return part.column ? is_corrected_since(format, up_to, {bound::ColumnRef{}, part.type})
-                              : is_corrected_since(format, up_to, table, part.expression_sql,
-                                                   part.type, catalog);
+           return part.column
+                      ? is_corrected_since(format, up_to, {bound::ColumnRef{}, part.type}, catalog)
+                      : is_corrected_since(format, up_to, table, part.expression_sql, part.type,
+                                           catalog);
          });
 }
 

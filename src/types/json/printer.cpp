@@ -120,7 +120,8 @@ std::string scalar_text(Value value, TypeId type, const Context& context) {
   if (type == TypeId::kBool) {
     return value.as_bool() ? "true" : "false";
   }
-  if (context.date_style.form != DateStyle::Form::kIso) {
+  if (context.date_style.form != DateStyle::Form::kIso &&
+      type_info(type).category == Category::kDateTime) {
     Context iso = context;
     iso.date_style = {};
     return scalar_text(value, type, iso);

@@ -316,7 +316,7 @@ Regex::Regex(Text pattern, Text flags) {
   source_ = to_re2_syntax(pattern);
   names_classes_ = names_classes(source_);
   negates_within_lines_ = !options_.dot_nl() && source_.find("[^") != Text::npos;
-  folds_odd_case_ = !options_.case_sensitive() && has_odd_case(source_);
+  folds_odd_case_ = !options_.case_sensitive() && names_odd_case(source_);
   whole_ = compile(source_);
   syntax_ = parse(source_);
   if (syntax_.preference == Preference::kShortest) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <charconv>
 #include <cwctype>
 #include <ranges>
 
@@ -267,6 +268,30 @@ bool has_odd_case(Text text) {
       return true;
     }
   }
+}
+
+bool names_odd_case(Text source) {
+  char32_t last = 0;
+  char32_t before_last = 0;
+  while (!source.empty()) {
+    std::uint32_t code = 0;
+    if (const std::size_t end = source.starts_with("\\x{") ? source.find('}') : Text::npos;
+        end != Text::npos) {
+      std::from_chars(&source[3], &source[end], code, 16);
+      source.remove_prefix(end + 1);
+    } else {
+      code = utf8::decode(utf8::take_character(source));
+    }
+    if (code >= 0x80) {
+      const auto odd = std::ranges::lower_bound(
+          odd_letters(), std::min<char32_t>(last == '-' ? before_last : code, code));
+      if (odd != odd_letters().end() && *odd <= code) {
+        return true;
+      }
+    }
+    before_last = std::exchange(last, code);
+  }
+  return false;
 }
 
 Stepper::Stepper(Text source, const RE2::Options& options) : options_(options) {

@@ -25,6 +25,8 @@ bool has_simple_classes(std::string_view text);
 
 // Whether it has a letter whose other case does not lead back to it, such as the final sigma.
 bool has_odd_case(std::string_view text);
+// The same for a pattern in RE2's syntax, which can also name one by its number or in a range.
+bool names_odd_case(std::string_view source);
 
 // Thread-safe. Only find() yields.
 class Stepper {
