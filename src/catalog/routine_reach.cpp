@@ -76,6 +76,14 @@ bool computes_statements(std::string_view body) {
   return false;
 }
 
+std::size_t hash_of(const Routine& routine) {
+  std::size_t hash = absl::HashOf(routine.oid, routine.body, routine.settings, routine.strict);
+  for (const RoutineParameter& parameter : routine.parameters) {
+    hash = absl::HashOf(hash, parameter.default_sql);
+  }
+  return hash;
+}
+
 const Table* find_view(const Catalog& catalog, Oid oid) {
   const Table* table = catalog.find_table(oid);
   return table != nullptr && table->kind == TableKind::kView ? table : nullptr;
@@ -143,15 +151,15 @@ std::vector<Oid> Callers::of(std::vector<Meaning> changed) const {
   };
   std::vector<Oid> found;
   for (std::size_t next = 0; next < changed.size(); ++next, runtime::yield_point()) {
-    const auto [object, written, is_routine] = Meaning(changed[next]);
+    const auto [object, written, is_named_anywhere] = Meaning(changed[next]);
     const std::string name = absl::AsciiStrToLower(written);
-    if (is_routine) {
+    if (catalog_->find_routine(object) != nullptr) {
       found.push_back(object);
     }
     for (const Body& body : bodies_) {
       if (!seen.contains(body.routine) &&
           (body.may_name_anything ||
-           (is_routine ? may_name(body.text, name) : may_name_view(body.text, name)))) {
+           (is_named_anywhere ? may_name(body.text, name) : may_name_view(body.text, name)))) {
         take(body.routine);
       }
     }
@@ -212,7 +220,21 @@ bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& 
     return was == nullptr || now == nullptr || was->kind != TableKind::kDomain ||
            has_same_rules(*was, *now);
   };
-  return std::ranges::all_of(used, keeps_rules) &&
+  // A computed name could find any routine, but none whose name is new.
+  const auto is_unchanged = [&](const Routine* was) {
+    const auto same_named = newest.routines_named(was->name);
+    const auto is_same = [](const Routine* a, const Routine* b) {
+      return a == b || hash_of(*a) == hash_of(*b);
+    };
+    return std::ranges::equal(seen.routines_named(was->name), same_named, is_same) &&
+           runs_alike(was->oid);
+  };
+  const auto possible = routines_reached(seen, used, Reach::kPossible);
+  const auto is_outdated = [&](const Routine* each) {
+    return !std::ranges::binary_search(used, each->oid) && !is_temporary(each->oid) &&
+           !is_unchanged(each);
+  };
+  return std::ranges::none_of(possible, is_outdated) && std::ranges::all_of(used, keeps_rules) &&
          hash_of_routines(seen, used, Reach::kNamed) ==
              hash_of_routines(newest, used, Reach::kNamed) &&
          std::ranges::all_of(used, runs_alike);
@@ -221,10 +243,7 @@ bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& 
 std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects, Reach reach) {
   std::size_t hash = 0;
   for (const Routine* each : routines_reached(catalog, std::move(objects), reach)) {
-    hash += absl::HashOf(each->oid, each->body, each->settings, each->strict);
-    for (const RoutineParameter& parameter : each->parameters) {
-      hash += absl::HashOf(each->oid, &parameter - each->parameters.data(), parameter.default_sql);
-    }
+    hash += hash_of(*each);
   }
   return hash;
 }

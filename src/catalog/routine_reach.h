@@ -13,7 +13,7 @@ namespace baton::catalog {
 struct Meaning {
   Oid object = kNoOid;
   std::string name;
-  bool is_routine = false;
+  bool is_named_anywhere = false;  // As a routine or a type is. A view is named only after FROM.
 };
 
 class Callers {

@@ -19,7 +19,7 @@ using enum types::TypeId;
 
 Definitions definitions(const Call& call, bool pretty) {
   Host& host = host_of(call);
-  return {host.statement_catalog(), host.facts().search_path(), pretty};
+  return {host.catalog_of_names(), host.facts().search_path(), pretty};
 }
 
 Text type_name(Row row) {
@@ -47,7 +47,7 @@ Text type_name(Row row) {
 
 // Part 0 is the whole statement.
 Text index_definition(const Call& call, Oid oid, std::int64_t part, bool pretty) {
-  const catalog::Relation relation = host_of(call).statement_catalog().find_relation(oid);
+  const catalog::Relation relation = host_of(call).catalog_of_names().find_relation(oid);
   if (relation.index == nullptr) {
     return std::nullopt;
   }
@@ -61,25 +61,18 @@ Text index_definition(const Call& call, Oid oid, std::int64_t part, bool pretty)
 }
 
 Text constraint_definition(const Call& call, Oid oid, bool pretty) {
-  const auto constraint = find_constraint(host_of(call).statement_catalog(), oid);
+  const auto constraint = find_constraint(host_of(call).catalog_of_names(), oid);
   return constraint ? Text(definitions(call, pretty).constraint(*constraint)) : std::nullopt;
 }
 
 Text view_definition(const Call& call, Oid oid) {
-  const catalog::Table* view = host_of(call).statement_catalog().find_table(oid);
+  const catalog::Table* view = host_of(call).catalog_of_names().find_table(oid);
   return view != nullptr && !view->view_sql.empty() ? Text(definitions(call, false).view(*view))
                                                     : std::nullopt;
 }
 
-Text bound_definition(const Call& call, Oid oid) {
-  const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
-  return table != nullptr && table->partition_of != catalog::kNoOid
-             ? Text(definitions(call, false).partition_bound(*table, call.context))
-             : std::nullopt;
-}
-
 Text comment_on(const Call& call, Oid oid, int column) {
-  const std::string_view text = find_comment(host_of(call).statement_catalog(), oid, column);
+  const std::string_view text = find_comment(host_of(call).catalog_of_names(), oid, column);
   return text.empty() ? std::nullopt : Text(text);
 }
 
@@ -115,15 +108,14 @@ void add_definition_functions(types::Registry& registry) {
   registry.function("format_type", {kOid, kInt4}, kText, [](Row row) { return type_name(row); })
       .stable();
   add_with_pretty(registry, "pg_get_expr", {kNodeTree, kOid}, [](Row row, bool pretty) {
-    const Oid partition = marked_partition(row[0].as_bytes());
-    return partition != catalog::kNoOid
-               ? bound_definition(row.call, partition)
-               : Text(definitions(row.call, pretty).expression(row[0].as_bytes()));
+    const Text bound =
+        marked_bound(row[0].as_bytes(), host_of(row.call).statement_catalog(), row.call.context);
+    return bound ? bound : Text(definitions(row.call, pretty).expression(row[0].as_bytes()));
   });
   registry
       .function("pg_get_partition_constraintdef", {kOid}, kText,
                 [](const Call& call, Oid oid) {
-                  const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
+                  const catalog::Table* table = host_of(call).catalog_of_names().find_table(oid);
                   return table != nullptr
                              ? definitions(call, false).partition_constraint(*table, call.context)
                              : std::nullopt;

@@ -19,10 +19,13 @@ std::vector<catalog::IndexPart> listed_parts(catalog::Relation index);
 // As pg_index.indexprs has them.
 std::string index_expressions(const catalog::Index& index);
 
-// What pg_class.relpartbound holds, which is empty for any other table than a partition. The second
-// gives the partition back, or no OID for any other text.
-std::string bound_mark(const catalog::Table& table);
-catalog::Oid marked_partition(std::string_view text);
+// What pg_class.relpartbound holds, which is empty for any other table than a partition. It has the
+// bound as text, for when the partition has come to have another.
+std::string bound_mark(const catalog::Table& table, const catalog::Catalog& catalog,
+                       types::Host* host);
+// Nothing for any other text.
+std::optional<std::string> marked_bound(std::string_view mark, const catalog::Catalog& catalog,
+                                        const types::Context& printing);
 
 class Definitions {
  public:

@@ -31,7 +31,7 @@ using enum types::TypeId;
 
 std::optional<bool> is_visible(const Call& call, Oid oid) {
   Host& host = host_of(call);
-  const catalog::Catalog& catalog = host.statement_catalog();
+  const catalog::Catalog& catalog = host.catalog_of_names();
   const Relation relation = catalog.find_relation(oid);
   if (!relation) {
     return std::nullopt;
@@ -62,7 +62,7 @@ void add_lookups(Registry& registry) {
       .function("pg_type_is_visible", {kOid}, kBool,
                 [](const Call& call, Oid oid) {
                   Host& host = host_of(call);
-                  const catalog::Catalog& catalog = host.statement_catalog();
+                  const catalog::Catalog& catalog = host.catalog_of_names();
                   const TypeId id = types::type_with_oid(oid);
                   if (types::holds_rows(id)) {
                     return is_visible(call, types::object_of(id)).value_or(true);
@@ -95,7 +95,7 @@ void add_lookups(Registry& registry) {
   registry
       .function("pg_get_userbyid", {kOid}, kName,
                 [](const Call& call, Oid oid) {
-                  const auto* found = host_of(call).statement_catalog().rights().find(oid);
+                  const auto* found = host_of(call).catalog_of_names().rights().find(oid);
                   return found ? found->role().name : fmt::format("unknown (OID={})", oid);
                 })
       .stable();
@@ -107,7 +107,7 @@ void add_lookups(Registry& registry) {
   registry
       .function("pg_relation_is_publishable", {kRegClass}, kBool,
                 [](const Call& call, Oid oid) {
-                  const catalog::Table* table = host_of(call).statement_catalog().find_table(oid);
+                  const catalog::Table* table = host_of(call).catalog_of_names().find_table(oid);
                   return table != nullptr && table->is_publishable();
                 })
       .stable();
@@ -159,7 +159,8 @@ std::optional<std::int64_t> size_of(const Call& call, Oid oid, unsigned parts) {
     return relation ? std::optional(std::llround(bytes_of(view, relation, parts))) : std::nullopt;
   };
   Host& host = host_of(call);
-  if (host.running_view() != nullptr) {
+  if (host.running_view() != nullptr && (host.statement_catalog().find_relation(oid) ||
+                                         !host.catalog_of_names().find_relation(oid))) {
     return measure(*host.running_view(), host.statement_catalog());
   }
   const txn::View view = host.catalog_session().transaction().newest_view();
@@ -175,7 +176,7 @@ void add_size(Registry& registry, std::string_view name) {
 }
 
 std::optional<std::string> upgrade_state(const Call& call, Oid oid) {
-  const catalog::Relation relation = host_of(call).statement_catalog().find_relation(oid);
+  const catalog::Relation relation = host_of(call).catalog_of_names().find_relation(oid);
   if (!relation) {
     return std::nullopt;
   }

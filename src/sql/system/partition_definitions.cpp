@@ -12,6 +12,7 @@ namespace baton::sql::system {
 namespace {
 
 constexpr std::string_view kBoundMarkPrefix = "{PARTITIONBOUNDSPEC :relid ";
+constexpr std::string_view kBoundMarkText = " :text ";
 
 std::string bound_text(const catalog::BoundValue& bound, types::TypeId type,
                        const types::Context& printing) {
@@ -145,13 +146,26 @@ class KeyTests {
 
 }  // namespace
 
-std::string bound_mark(const catalog::Table& table) {
-  return table.partition_of != catalog::kNoOid ? fmt::format("{}{}}}", kBoundMarkPrefix, table.oid)
-                                               : "";
+std::string bound_mark(const catalog::Table& table, const catalog::Catalog& catalog,
+                       types::Host* host) {
+  return table.partition_of != catalog::kNoOid
+             ? fmt::format("{}{}{}{}}}", kBoundMarkPrefix, table.oid, kBoundMarkText,
+                           Definitions(catalog, {}).partition_bound(table, {.host = host}))
+             : "";
 }
 
-catalog::Oid marked_partition(std::string_view text) {
-  return catalog::stored_oid(text, kBoundMarkPrefix);
+std::optional<std::string> marked_bound(std::string_view mark, const catalog::Catalog& catalog,
+                                        const types::Context& printing) {
+  const std::size_t label = mark.find(kBoundMarkText);
+  if (!mark.starts_with(kBoundMarkPrefix) || label == mark.npos || !mark.ends_with('}')) {
+    return std::nullopt;
+  }
+  if (const catalog::Table* table = catalog.find_table(catalog::stored_oid(mark, kBoundMarkPrefix));
+      table != nullptr && bound_mark(*table, catalog, printing.host) == mark) {
+    return Definitions(catalog, {}).partition_bound(*table, printing);
+  }
+  mark.remove_suffix(1);
+  return std::string(mark.substr(label + kBoundMarkText.size()));
 }
 
 std::string Definitions::partition_bound(const catalog::Table& partition,

@@ -26,7 +26,7 @@ Relation whole_of(const catalog::Catalog& catalog, Relation part) {
 
 // Empty unless it is partitioned, or a partition.
 Relation in_tree(const types::Call& call, Oid oid) {
-  const catalog::Catalog& catalog = host_of(call).statement_catalog();
+  const catalog::Catalog& catalog = host_of(call).catalog_of_names();
   const Relation found = catalog.find_relation(oid);
   return found && (found.table->partitioning || whole_of(catalog, found)) ? found : Relation();
 }
@@ -34,14 +34,14 @@ Relation in_tree(const types::Call& call, Oid oid) {
 std::vector<Oid> ancestors_of(const types::Call& call, Oid oid) {
   std::vector<Oid> lineage;
   for (Relation each = in_tree(call, oid); each;
-       each = whole_of(host_of(call).statement_catalog(), each)) {
+       each = whole_of(host_of(call).catalog_of_names(), each)) {
     lineage.push_back(each.oid());
   }
   return lineage;
 }
 
 void list_tree(types::Row row, types::RowList& list) {
-  const catalog::Catalog& catalog = host_of(row.call).statement_catalog();
+  const catalog::Catalog& catalog = host_of(row.call).catalog_of_names();
   const Relation top = in_tree(row.call, row[0].as_int());
   if (!top) {
     return;
@@ -63,14 +63,14 @@ void list_tree(types::Row row, types::RowList& list) {
 
 std::optional<std::string> key_definition(const types::Call& call, Oid oid) {
   Host& host = host_of(call);
-  const Table* table = host.statement_catalog().find_table(oid);
+  const Table* table = host.catalog_of_names().find_table(oid);
   if (table == nullptr || !table->partitioning) {
     return std::nullopt;
   }
   std::vector<std::string> parts;
   for (const catalog::IndexPart& part : table->partitioning->key.parts) {
     parts.push_back(
-        Definitions(host.statement_catalog(), host.facts().search_path()).index_part(*table, part));
+        Definitions(host.catalog_of_names(), host.facts().search_path()).index_part(*table, part));
   }
   const char strategy = raw(table->partitioning->strategy);
   return fmt::format("{} ({})", strategy == 'r' ? "RANGE" : (strategy == 'l' ? "LIST" : "HASH"),

@@ -68,12 +68,15 @@ class Inquiry {
   Inquiry(Row row, std::size_t object_arguments)
       : row_(row),
         host_(host_of(row.call)),
-        rights_(host_.facts().authority().rights()),
+        newest_(&host_.catalog_of_names() != &host_.statement_catalog()
+                    ? host_.catalog_session().newest_catalog()
+                    : nullptr),
+        rights_(newest_ ? newest_->rights() : host_.facts().authority().rights()),
         first_(row.size() - object_arguments - 1) {}
 
   const Authority& role() const {
     if (first_ == 0) {
-      return host_.facts().authority();
+      return rights_.acting(host_.facts().authority().role().oid);
     }
     const Authority* found =
         is_name(0) ? nullptr : rights_.find(static_cast<Oid>(row_[0].as_int()));
@@ -95,7 +98,7 @@ class Inquiry {
                                       : std::string(name));
   }
 
-  const Table* table() const { return host_.statement_catalog().find_table(object(kRegClass)); }
+  const Table* table() const { return host_.catalog_of_names().find_table(object(kRegClass)); }
 
   std::optional<catalog::ColumnPosition> column(const Table& table) const {
     const Value given = row_[first_ + 1];
@@ -157,14 +160,14 @@ class Inquiry {
 
   std::optional<bool> about_schema() const {
     const Oid schema = object(kRegNamespace);
-    return host_.statement_catalog().find_schema(schema) != nullptr
+    return host_.catalog_of_names().find_schema(schema) != nullptr
                ? std::optional(has_any(on(schema, Securable::kSchema), privileges()))
                : std::nullopt;
   }
 
   std::optional<bool> about_function() const {
     const Oid routine = object(kRegProcedure);
-    return host_.statement_catalog().find_routine(routine) != nullptr
+    return host_.catalog_of_names().find_routine(routine) != nullptr
                ? std::optional(has_any(on(routine, Securable::kRoutine), privileges()))
                : std::nullopt;
   }
@@ -204,6 +207,7 @@ class Inquiry {
 
   Row row_;
   Host& host_;
+  const catalog::CatalogPtr newest_;  // Only if a function has changed the statement's.
   const catalog::Rights& rights_;
   std::size_t first_;
 };
@@ -259,7 +263,7 @@ Value default_privileges(const Call& call, char kind, Oid owner) {
   if (found == kDefaults.end()) {
     throw SqlError(sqlstate::kInvalidParameterValue, "unrecognized object type abbreviation");
   }
-  const std::string role = acl_name(host_of(call).statement_catalog().rights(), owner);
+  const std::string role = acl_name(host_of(call).catalog_of_names().rights(), owner);
   std::vector<Value> items;
   const auto grant = [&](std::string_view to, std::string_view privileges) {
     if (!privileges.empty()) {
@@ -273,7 +277,7 @@ Value default_privileges(const Call& call, char kind, Oid owner) {
 }
 
 void explode_acl(Row row, types::RowList& list) {
-  const catalog::Rights& rights = host_of(row.call).statement_catalog().rights();
+  const catalog::Rights& rights = host_of(row.call).catalog_of_names().rights();
   for (const Value item : types::Array::unpack(row[0]).elements) {
     if (item.is_null()) {
       throw SqlError(sqlstate::kNullValueNotAllowed, "ACL arrays must not contain null values");

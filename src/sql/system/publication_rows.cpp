@@ -36,7 +36,7 @@ bool is_streamed(const catalog::Catalog& catalog, const Table& table, const List
 
 // A partition is left out if one of the publications gives its changes as a table's above it.
 void list_tables(const types::Call& call, std::span<const Value> names, types::RowList& rows) {
-  const catalog::Catalog& catalog = host_of(call).statement_catalog();
+  const catalog::Catalog& catalog = host_of(call).catalog_of_names();
   std::set<types::Oid> publications;
   for (const Value name : names) {
     if (!name.is_null()) {
@@ -119,7 +119,7 @@ void add_publication_functions(types::Registry& registry) {
   registry
       .function("pg_get_replica_identity_index", {kRegClass}, kRegClass,
                 [](const types::Call& call, types::Oid oid) -> std::optional<types::Oid> {
-                  const Table* table = host_of(call).statement_catalog().find_table(oid);
+                  const Table* table = host_of(call).catalog_of_names().find_table(oid);
                   const catalog::Index* index = table ? catalog::identity_index(*table) : nullptr;
                   return index ? std::optional(index->oid) : std::nullopt;
                 })

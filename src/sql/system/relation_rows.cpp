@@ -188,7 +188,10 @@ void pg_class_rows(const VirtualContext& context, RowSink& sink) {
     start_class(rows, context, {table}, table->tree)
         .set({{"relam", stored && !table->partitioning ? kHeapMethod : 0},
               {"relispartition", table->partition_of != catalog::kNoOid},
-              {"relpartbound", RowBuilder::text_or_null(context.arena.copy(bound_mark(*table)))},
+              {"relpartbound",
+               RowBuilder::text_or_null(context.arena.copy(bound_mark(
+                   *table, context.catalog,
+                   const_cast<types::Host*>(dynamic_cast<const types::Host*>(&context.facts)))))},
               {"reltype", has_row_type(*table) ? types::row_type_of(table->oid) : TypeId::kInvalid},
               {"relhasindex", !table->indexes.empty()},
               {"relkind", kind_letter(*table)},

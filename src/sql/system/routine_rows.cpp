@@ -56,7 +56,7 @@ void add_routine_function(types::Registry& registry, std::string_view name, Desc
       .function(name, {types::TypeId::kOid}, types::TypeId::kText,
                 [](const types::Call& call, types::Oid oid) -> std::optional<std::string> {
                   Host& host = host_of(call);
-                  const catalog::Catalog& catalog = host.statement_catalog();
+                  const catalog::Catalog& catalog = host.catalog_of_names();
                   const catalog::Routine* routine = catalog.find_routine(oid);
                   if (routine == nullptr) {
                     return std::nullopt;
@@ -68,7 +68,7 @@ void add_routine_function(types::Registry& registry, std::string_view name, Desc
 
 std::optional<std::string> describe_rule(const types::Call& call, types::Oid oid, bool pretty) {
   Host& host = host_of(call);
-  for (const catalog::TablePtr& table : host.statement_catalog().tables()) {
+  for (const catalog::TablePtr& table : host.catalog_of_names().tables()) {
     if (const auto rule = std::ranges::find(table->rules, oid, &catalog::Rule::oid);
         rule != table->rules.end()) {
       return fmt::format(
@@ -77,7 +77,7 @@ std::optional<std::string> describe_rule(const types::Call& call, types::Oid oid
           rule->ignored == catalog::kUpdateChange   ? "UPDATE"
           : rule->ignored == catalog::kInsertChange ? "INSERT"
                                                     : "DELETE",
-          regclass_name({table.get()}, host.statement_catalog(),
+          regclass_name({table.get()}, host.catalog_of_names(),
                         pretty ? host.facts().search_path() : catalog::SearchPath()));
     }
   }
@@ -86,7 +86,7 @@ std::optional<std::string> describe_rule(const types::Call& call, types::Oid oid
 
 std::optional<std::string> describe_trigger(types::Row row) {
   Host& host = host_of(row.call);
-  const catalog::Catalog& catalog = host.statement_catalog();
+  const catalog::Catalog& catalog = host.catalog_of_names();
   const catalog::Table* table =
       row.has_null() ? nullptr : catalog.table_with_trigger(row[0].as_int());
   if (table == nullptr) {
@@ -383,9 +383,9 @@ void add_routine_functions(types::Registry& registry) {
       .function("pg_function_is_visible", {kOid}, kBool,
                 [](const types::Call& call, types::Oid oid) {
                   Host& host = host_of(call);
-                  const catalog::Routine* routine = host.statement_catalog().find_routine(oid);
+                  const catalog::Routine* routine = host.catalog_of_names().find_routine(oid);
                   return routine == nullptr ||
-                         is_visible(*routine, host.statement_catalog(), host.facts().search_path());
+                         is_visible(*routine, host.catalog_of_names(), host.facts().search_path());
                 })
       .stable();
 }

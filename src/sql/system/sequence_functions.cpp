@@ -75,7 +75,7 @@ std::int64_t set_value(const Call& call, Oid oid, std::int64_t value, bool calle
 std::optional<std::string> serial_sequence(Host& host, std::string_view table_name,
                                            std::string_view column_name) {
   const Oid oid = host.object_oid(kRegClass, table_name);
-  const catalog::Catalog& catalog = host.statement_catalog();
+  const catalog::Catalog& catalog = host.catalog_of_names();
   const Table* table = catalog.find_table(oid);
   const auto column = table != nullptr ? table->find_column(column_name) : std::nullopt;
   if (!column) {
