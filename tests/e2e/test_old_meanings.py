@@ -112,6 +112,23 @@ def test_a_recursive_view_may_start_with_a_domain(carried_over):
         assert node.rows("TABLE v") == [(2, 2), (1, 2), (None, 1)]
 
 
+def test_a_corrected_partition_key_hides_no_row(carried_over):
+    key = "(rate IN (usual, 0.1, 0.5))"
+    query = f"SELECT id FROM t WHERE {key} = true ORDER BY id"
+    node = next(carried_over(f"""
+        CREATE TABLE t (id int, rate real, usual real) PARTITION BY LIST ({key});
+        CREATE TABLE usual PARTITION OF t FOR VALUES IN (true);
+        CREATE TABLE odd PARTITION OF t FOR VALUES IN (false);
+        INSERT INTO t VALUES (1, 0.1, 0.2), (2, 0.5, 0.2)"""))
+    assert node.rows(query) == [(1,), (2,)]
+    assert "no longer fit their partitions" in (node.folder / "node0.log").read_text()
+    node.psql("UPDATE t SET rate = rate")
+    node.stop()
+    node.start()
+    assert node.rows(query) == [(1,), (2,)]
+    assert "odd" not in str(node.rows(f"EXPLAIN {query}"))
+
+
 def test_a_polymorphic_index_takes_its_domains_scale(carried_over):
     node = next(carried_over("""CREATE DOMAIN cash AS numeric(8, 2);
         CREATE FUNCTION third(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql

@@ -227,6 +227,10 @@ bool answers_queries(const catalog::Table& table, const catalog::Index& index,
           !differs_in_previous_release(table, index, catalog));
 }
 
+bool has_rows_in_place(const catalog::Table& table, const catalog::Catalog& catalog) {
+  return !table.partitioning || !is_outdated(table, table.partitioning->key, catalog);
+}
+
 bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
                                 std::uint32_t up_to) {
   constexpr std::uint32_t kFormatOfFixedSettings = 5;

@@ -20,6 +20,8 @@ bool differs_in_previous_release(const catalog::Table& table, const catalog::Ind
 // Whether a query may read it. One that still has that release's keys waits for the upgrade.
 bool answers_queries(const catalog::Table& table, const catalog::Index& index,
                      const catalog::Catalog& catalog);
+// Whether a partitioned table's rows are known to lie where this release's key would put them.
+bool has_rows_in_place(const catalog::Table& table, const catalog::Catalog& catalog);
 // Users' functions once computed keys under each writer's settings.
 bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
                                 std::uint32_t up_to = catalog::kShapeFormat);

@@ -5,6 +5,7 @@
 #include "catalog/keys.h"
 #include "catalog/partitions.h"
 #include "runtime/task.h"
+#include "sql/bind/corrections.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/key_conditions.h"
 
@@ -123,9 +124,9 @@ const bound::Scan& Planner::scan_of_partition(const bound::Scan& parent, Oid par
                    .alias = catalog().table(partition).name,
                    .row = parent.row};
   for (const catalog::Column& column : scan.table->columns) {
-    scan.columns.push_back(column.dropped
-                               ? statement().add_column(column.type)
-                               : parent.columns[*parent.table->find_column(column.name)]);
+    const auto position = column.dropped ? std::nullopt : parent.table->find_column(column.name);
+    scan.columns.push_back(position ? parent.columns[*position]
+                                    : statement().add_column(column.type));
   }
   return *plan_.rewritten.emplace_back(make_rel(std::move(scan)))->as<bound::Scan>();
 }
@@ -133,7 +134,7 @@ const bound::Scan& Planner::scan_of_partition(const bound::Scan& parent, Oid par
 NodePtr Planner::plan_partitions(const bound::Scan& scan, Request request) {
   stack_.check();
   const catalog::Table& table = *scan.table;
-  Conditions unused = request.filters;
+  Conditions unused = has_rows_in_place(table, catalog()) ? request.filters : Conditions();
   TableScan keys = *KeyMatcher(*this, scan, table.partitioning->key).match(unused, false);
   std::vector<Oid> partitions = catalog::partitions_of(table);
   if (const std::optional<std::vector<Oid>> selected = select_by_constants(keys)) {
@@ -168,8 +169,23 @@ NodePtr Planner::plan_partitions(const bound::Scan& scan, Request request) {
   }
   std::vector<PartitionPlan> plans;
   bool any_streams = false;
+  const std::vector<catalog::ColumnPosition> live = table.live_columns();
   for (const Oid partition : partitions) {
-    plans.push_back({partition, plan_op(scan_of_partition(scan, partition), request)});
+    const bound::Scan& part = scan_of_partition(scan, partition);
+    // A function that ADD COLUMN calls can read a partition that has yet to get the column.
+    bound::Compute filled;
+    for (const ColumnSet present(part.columns); const catalog::ColumnPosition position : live) {
+      if (const ColumnId column = scan.columns[position]; !present.contains(column)) {
+        filled.input = make_rel(part);
+        filled.columns.push_back(
+            {column, make_expr(bound::Constant{}, statement().reference(column)->type)});
+      }
+    }
+    plans.push_back(
+        {partition,
+         filled.input
+             ? plan(RelPtr(plan_.rewritten.emplace_back(make_rel(std::move(filled)))), request)
+             : plan_op(part, request)});
     any_streams |= !request.order.empty() && is_sorted_by(*plans.back().node, request.order);
     runtime::yield_point();
   }

@@ -12,6 +12,7 @@
 #include "sql/bind/corrections.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/key_settings.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/row_expression.h"
@@ -314,6 +315,22 @@ class TableUpgrade {
   std::vector<ColumnPosition> postponed_;
 };
 
+// Moving a row would fire its triggers and change what subscribers have, so that is left to users.
+bool confirm_partitions(Edit& edit, const Table& table) {
+  if (std::ranges::any_of(KeyTrials(edit, table, table.partitioning->key).candidates(),
+                          [&](const KeySettings& each) {
+                            return works_under(edit, each,
+                                               [&] { validate_partitions(edit, table); });
+                          })) {
+    return true;
+  }
+  edit.context().warning(SqlError(
+      sqlstate::kWarning,
+      R"(in table "{}"."{}", some rows no longer fit their partitions, so queries read them all)",
+      edit.catalog()->schema_name(table.schema), table.name));
+  return false;
+}
+
 }  // namespace
 
 std::vector<Oid> outdated_tables(const catalog::Catalog& catalog, std::uint32_t up_to) {
@@ -346,7 +363,9 @@ void upgrade_table(Oid table, const Context& context) {
       take_domains_of_table(edit, *locked);
     }
     if (locked->kind != TableKind::kTable || locked->partitioning) {  // It has no rows of its own.
-      locked->format = catalog::kShapeFormat;
+      if (has_rows_in_place(*locked, *edit.catalog()) || confirm_partitions(edit, *locked)) {
+        locked->format = catalog::kShapeFormat;
+      }
       return edit.save(*locked);
     }
     // Or else a copy that cannot succeed would take their room each time.

@@ -4,6 +4,7 @@
 
 #include "catalog/postponed.h"
 #include "io/waiting_disk.h"
+#include "sql/bind/corrections.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
@@ -74,7 +75,7 @@ void mend_previous_release(Engine& engine, bool& has_mended) {
   const catalog::CatalogPtr catalog = published_catalog(engine);
   const std::vector<catalog::Oid> outdated = ddl::outdated_tables(*catalog, catalog::kShapeFormat);
   const auto differs = [&](const catalog::Table& table) {
-    return std::ranges::binary_search(outdated, table.oid) ||
+    return std::ranges::binary_search(outdated, table.oid) || !has_rows_in_place(table, *catalog) ||
            ddl::differs_in_domains(table, *catalog) ||
            ddl::with_all_uses(table, *catalog).has_value();
   };
