@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/stored_texts.h"
 #include "types/scan.h"
 
 namespace baton::catalog {
@@ -19,6 +20,14 @@ void add_objects(std::vector<Oid>& uses, std::string_view sql, types::Type type 
 std::vector<Oid> both_lists(std::vector<Oid> first, const std::vector<Oid>& second) {
   first.insert(first.end(), second.begin(), second.end());
   return first;
+}
+
+std::vector<Oid> relations_in_all(const std::vector<StoredText>& texts) {
+  std::vector<Oid> named;
+  for (const StoredText& text : texts) {
+    named = both_lists(std::move(named), relations_in(*text.sql));
+  }
+  return named;
 }
 
 // Gives the text that follows each opening quote of that kind.
@@ -88,49 +97,18 @@ std::vector<Oid> objects_used_by(const Policy& policy) {
 }
 
 std::vector<Oid> objects_used_by(const Table& table) {
-  std::vector<Oid> uses = objects_in(table.view_sql);
+  std::vector<Oid> uses;
+  for (const StoredText& text : stored_texts(table)) {
+    add_objects(uses, *text.sql, text.type);
+  }
   for (const ColumnPosition position : table.live_columns()) {
-    add_objects(uses, table.columns[position].default_sql, table.columns[position].type);
-    add_objects(uses, table.columns[position].generated_sql);
-  }
-  for (const Check& check : table.checks) {
-    add_objects(uses, check.sql);
-  }
-  for (const Index& index : table.indexes) {
-    std::ranges::copy(objects_used_by(index), std::back_inserter(uses));
-  }
-  if (table.partitioning) {
-    std::ranges::copy(objects_used_by(table.partitioning->key), std::back_inserter(uses));
+    add_objects(uses, "", table.columns[position].type);
   }
   for (const Policy& policy : table.row_security.policies) {
     std::ranges::copy(objects_used_by(policy), std::back_inserter(uses));
   }
-  for (const Trigger& trigger : table.triggers) {
-    std::ranges::copy(objects_used_by(trigger), std::back_inserter(uses));
-  }
+  std::ranges::transform(table.triggers, std::back_inserter(uses), &Trigger::routine);
   return uses;
-}
-
-std::vector<std::string_view> stored_texts(const Table& table) {
-  std::vector<std::string_view> texts{table.view_sql};
-  const auto add = [&](const auto& items, auto text) {
-    std::ranges::transform(items, std::back_inserter(texts), text);
-  };
-  add(table.columns, &Column::default_sql);
-  add(table.columns, &Column::generated_sql);
-  add(table.checks, &Check::sql);
-  add(table.triggers, &Trigger::when_sql);
-  add(table.indexes, &Index::predicate_sql);
-  for (const Index& index : table.indexes) {
-    add(index.parts, &IndexPart::expression_sql);
-  }
-  if (table.partitioning) {
-    add(table.partitioning->key.parts, &IndexPart::expression_sql);
-  }
-  for (const Policy& policy : table.row_security.policies) {
-    texts.insert(texts.end(), {policy.of_old_rows.query, policy.of_new_rows.query});
-  }
-  return texts;
 }
 
 std::vector<Oid> objects_used_by(const Routine& routine) {
@@ -159,11 +137,7 @@ std::vector<Oid> relations_in(std::string_view sql) {
 }
 
 std::vector<Oid> relations_named_by(const Routine& routine) {
-  std::vector<Oid> named;
-  for (const RoutineParameter& parameter : routine.parameters) {
-    named = both_lists(std::move(named), relations_in(parameter.default_sql));
-  }
-  return named;
+  return relations_in_all(stored_texts(routine));
 }
 
 std::vector<Oid> needs_of(std::string_view sql) {
@@ -171,11 +145,7 @@ std::vector<Oid> needs_of(std::string_view sql) {
 }
 
 std::vector<Oid> needs_of(const Index& index) {
-  std::vector<Oid> needs = both_lists(objects_used_by(index), relations_in(index.predicate_sql));
-  for (const IndexPart& part : index.parts) {
-    needs = both_lists(std::move(needs), relations_in(part.expression_sql));
-  }
-  return needs;
+  return both_lists(objects_used_by(index), relations_in_all(stored_texts(index)));
 }
 
 std::vector<Oid> needs_of(const Trigger& trigger) {
@@ -183,20 +153,11 @@ std::vector<Oid> needs_of(const Trigger& trigger) {
 }
 
 std::vector<Oid> needs_of(const Table& table) {
-  std::vector<Oid> needs = objects_used_by(table);
-  for (const Column& column : table.columns) {
-    needs = both_lists(std::move(needs), relations_in(column.generated_sql));
-  }
-  for (const Check& check : table.checks) {
-    needs = both_lists(std::move(needs), relations_in(check.sql));
-  }
-  for (const Index& index : table.indexes) {
-    needs = both_lists(std::move(needs), needs_of(index));
-  }
-  for (const Trigger& trigger : table.triggers) {
-    needs = both_lists(std::move(needs), needs_of(trigger));
-  }
-  return needs;
+  std::vector<StoredText> texts = stored_texts(table);
+  std::erase_if(texts, [](const StoredText& text) {
+    return text.is_query() || text.kind == StoredText::Kind::kDefault;
+  });
+  return both_lists(objects_used_by(table), relations_in_all(texts));
 }
 
 std::vector<Oid> needs_of(const Routine& routine) {

@@ -32,8 +32,6 @@ std::vector<Oid> needs_of(const Trigger& trigger);
 std::vector<Oid> needs_of(const Table& table);
 std::vector<Oid> needs_of(const Routine& routine);
 
-std::vector<std::string_view> stored_texts(const Table& table);
-
 bool names_routine(std::string_view sql);
 // Whether computing its entries can run a user's function.
 bool calls_routines(const Index& index);

@@ -9,6 +9,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "catalog/routine_reach.h"
+#include "catalog/stored_texts.h"
 
 namespace baton::catalog {
 namespace {
@@ -32,17 +33,8 @@ bool has_what_it_names(const Catalog& snapshot, const Table& seen, const Table& 
 
 std::string expressions_of(const Table& table) {
   std::string sql;
-  for (const Column& column : table.columns) {
-    sql += column.default_sql + " " + column.generated_sql + " ";
-  }
-  for (const Check& check : table.checks) {
-    sql += check.sql + " ";
-  }
-  for (const Index& index : table.indexes) {
-    sql += index.predicate_sql + " ";
-    for (const IndexPart& part : index.parts) {
-      sql += part.expression_sql + " ";
-    }
+  for (const StoredText& text : stored_texts(table)) {
+    sql += *text.sql + " ";
   }
   return sql;
 }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "sql/bind/bind.h"
 #include "sql/bind/definition.h"
+#include "sql/bind/text_uses.h"
 #include "sql/bind/variables.h"
 #include "sql/parse/print.h"
 #include "types/cast.h"
@@ -31,6 +32,7 @@ using ExprList = std::vector<ExprPtr>;
 struct Recording {
   Substitutions substitutions;
   std::map<catalog::Oid, std::set<catalog::ColumnPosition>> uses;
+  TextUses fields;
   // The literals that were read as constants, by the expression that stood for each.
   std::map<ExprPtr, const ast::Expr*> literals;
   bool for_view = false;

@@ -11,6 +11,7 @@
 #include "sql/bind/containers.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
+#include "sql/bind/field_uses.h"
 #include "sql/bind/object_literals.h"
 #include "sql/bind/routine_names.h"
 #include "sql/bind/syntax_functions.h"
@@ -205,6 +206,7 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     return read_enum(binder, literal, text, type);
   }
   if (types::holds_rows(type.id)) {  // Its fields are read by the catalog that it runs with.
+    record_filled_row(binder, type.id);
     const ExprPtr kept = fix_row_literal(binder, literal, type);
     return apply_cast(*types::find_cast(kept->type, type, CastContext::kExplicit), kept, type);
   }
@@ -388,6 +390,9 @@ ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   if (types::is_row_type(from.id) && types::is_row_type(to.id) && from.id != to.id &&
       !is_of_partition && !binder.binds_a_definition()) {
     return nullptr;
+  }
+  if (from.id != to.id && !is_of_partition) {
+    record_filled_row(binder, to.id);
   }
   const auto plan = types::find_cast(from, to, is_of_partition ? CastContext::kExplicit : how);
   return plan ? apply_cast(*plan, settle_fields(binder, expr, to, false), to) : nullptr;

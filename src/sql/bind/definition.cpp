@@ -1,11 +1,13 @@
 #include "sql/bind/definition.h"
 
+#include "catalog/misfit_index.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/query.h"
 #include "sql/bind/routine_call.h"
+#include "sql/bind/trigger_condition.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql {
@@ -146,6 +148,33 @@ bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table
                   type.base(), types::CastContext::kAssignment);
   });
   return {std::move(value), std::move(binder.statement.arena)};
+}
+
+std::optional<TextUses> uses_of(const catalog::StoredText& text, const catalog::Table& holder,
+                                const catalog::Catalog& catalog) try {
+  const types::Context any_session;
+  Recording recording;
+  if (text.is_query()) {
+    record_view(*parse_query(*text.sql), {catalog, {}, any_session}, recording);
+  } else if (text.kind == catalog::StoredText::Kind::kTrigger) {
+    return define_trigger_condition(*parse_expression(*text.sql), holder,
+                                    {catalog, {}, any_session})
+        .fields;
+  } else {
+    Binder binder({catalog, {}, any_session});
+    binder.recording = &recording;
+    const ast::ExprPtr syntax = parse_expression(*text.sql);
+    const ExprPtr value = bind_over_row(binder, *syntax, holder, "stored expressions");
+    if (types::holds_rows(text.type.id)) {
+      coerce(binder, value, text.type.base(), types::CastContext::kAssignment);
+    }
+  }
+  return std::move(recording.fields);
+} catch (const SqlError& error) {
+  if (!catalog::is_about_data(error)) {
+    throw;
+  }
+  return std::nullopt;
 }
 
 std::string show_casts(std::string_view sql, const catalog::Table& table, types::Type type,

@@ -1,20 +1,31 @@
 #include "sql/bind/field_uses.h"
 
+#include "sql/bind/routine_names.h"
+
 namespace baton::sql::binding {
 
 void record_field_uses(const Binder& binder, TypeId type, std::size_t first, std::size_t count) {
-  if (binder.recording == nullptr || !binder.recording->for_view || !types::is_row_type(type)) {
+  if (binder.recording == nullptr || !types::is_row_type(type)) {
     return;
   }
   const catalog::Table* relation = binder.catalog.find_table(types::object_of(type));
-  // A type that is in use cannot change at all. A view's columns keep their types, and it may read
-  // rows of its own type.
-  if (relation == nullptr || relation->is_type() || !relation->view_sql.empty()) {
+  if (relation == nullptr || relation->is_type()) {  // A type that is in use cannot change at all.
     return;
   }
   const std::vector<catalog::ColumnPosition> live = relation->live_columns();
   for (std::size_t i = first; i < live.size() && i - first < count; ++i) {
-    binder.recording->uses[relation->oid].insert(live[i]);
+    binder.recording->fields[relation->oid].read.insert(live[i]);
+    // A view may read rows of its own type, which would look like a cycle.
+    if (binder.recording->for_view && relation->view_sql.empty()) {
+      binder.recording->uses[relation->oid].insert(live[i]);
+    }
+  }
+}
+
+void record_filled_row(const Binder& binder, TypeId type) {
+  const catalog::Table* relation = relation_of_type(type, binder.catalog);
+  if (binder.recording != nullptr && relation != nullptr && !relation->is_type()) {
+    binder.recording->fields[relation->oid].fills_all = true;
   }
 }
 

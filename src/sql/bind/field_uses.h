@@ -9,5 +9,7 @@ namespace baton::sql::binding {
 // Notes the use of `count` fields, from `first` on. Does nothing for any other type.
 void record_field_uses(const Binder& binder, TypeId type, std::size_t first = 0,
                        std::size_t count = SIZE_MAX);
+// Notes that a row, or an array of rows, is made from values in order.
+void record_filled_row(const Binder& binder, TypeId type);
 
 }  // namespace baton::sql::binding

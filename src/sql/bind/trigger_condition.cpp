@@ -26,7 +26,8 @@ ConditionDefinition define_trigger_condition(const ast::Expr& expr, const catalo
   const bound::ExprPtr value = bind_over_both_rows(binder, {ast::ExprPtr(), &expr}, table);
   const std::set<catalog::ColumnPosition>& named = recording.uses[table.oid];
   ConditionDefinition definition{to_sql(expr, recording.substitutions),
-                                 {named.begin(), named.end()}};
+                                 {named.begin(), named.end()},
+                                 std::move(recording.fields)};
   for (const bound::ColumnId id : free_columns(*value).list()) {
     (raw(id) < table.columns.size() ? definition.reads_old : definition.reads_new) = true;
     definition.reads_new_generated |= raw(id) >= table.columns.size() &&

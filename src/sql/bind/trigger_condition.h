@@ -2,12 +2,14 @@
 #pragma once
 
 #include "sql/bind/definition.h"
+#include "sql/bind/text_uses.h"
 
 namespace baton::sql {
 
 struct ConditionDefinition {
   std::string sql;
   std::vector<catalog::ColumnPosition> columns;  // That it names.
+  TextUses fields;
   bool reads_old = false;
   bool reads_new = false;
   bool reads_new_generated = false;

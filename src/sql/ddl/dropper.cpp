@@ -32,7 +32,7 @@ bool is_of_type(const Column& column, Oid type) {
 
 bool is_partitioned_by(const Table& table, Oid object) {
   return table.partitioning &&
-         (std::ranges::count(catalog::objects_used_by(table.partitioning->key), object) != 0 ||
+         (std::ranges::count(catalog::needs_of(table.partitioning->key), object) != 0 ||
           std::ranges::any_of(table.partitioning->key.uses, [&](ColumnPosition position) {
             return is_of_type(table.columns[position], object);
           }));
@@ -203,17 +203,24 @@ void Dropper::drop_users(Oid object, const std::string& subject) {
 }
 
 // Its large frame must not be part of a chain of drops.
-[[gnu::noinline]] bool Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject) {
+[[gnu::noinline]] bool Dropper::drop_uses_in(Oid table, Oid object, const std::string& subject,
+                                             const TextSet& texts) {
   const std::optional<Table> before = edit_.lock(table);
   if (!before) {
     return true;
   }
-  if (is_partitioned_by(*before, object)) {
+  const auto has_text = [&](const Index& index) {
+    return std::ranges::any_of(catalog::stored_texts(index), [&](const catalog::StoredText& text) {
+      return texts.contains(*text.sql);
+    });
+  };
+  if (object != catalog::kNoOid ? is_partitioned_by(*before, object)
+                                : before->partitioning && has_text(before->partitioning->key)) {
     cascade_to(table, describe(*before), subject);
     return false;
   }
-  const auto depends = [&](const std::vector<Oid>& uses, const std::string& part) {
-    const bool found = std::ranges::count(uses, object) != 0;
+  const auto depends = [&](const std::vector<Oid>& uses, bool has_one, const std::string& part) {
+    const bool found = object != catalog::kNoOid ? std::ranges::count(uses, object) != 0 : has_one;
     if (found) {
       cascade_to(table, fmt::format("{} of {}", part, describe(*before)), subject);
     }
@@ -221,7 +228,10 @@ void Dropper::drop_users(Oid object, const std::string& subject) {
   };
   if (Table shape = *before;
       std::erase_if(shape.row_security.policies, [&](const catalog::Policy& policy) {
-        return depends(catalog::objects_used_by(policy), "policy " + policy.name);
+        return depends(
+            catalog::objects_used_by(policy),
+            texts.contains(policy.of_old_rows.query) || texts.contains(policy.of_new_rows.query),
+            "policy " + policy.name);
       }) != 0) {
     edit_.save(shape);
   }
@@ -230,7 +240,8 @@ void Dropper::drop_users(Oid object, const std::string& subject) {
     std::vector<Oid> uses = catalog::needs_of(column.generated_sql);
     uses.insert(uses.end(),
                 {types::object_of(column.type.id), types::object_of(column.type.domain)});
-    if (!column.dropped && depends(uses, "column " + column.name)) {
+    if (!column.dropped &&
+        depends(uses, texts.contains(column.generated_sql), "column " + column.name)) {
       if (before->kind == TableKind::kDomain) {
         return false;
       }
@@ -238,25 +249,47 @@ void Dropper::drop_users(Oid object, const std::string& subject) {
     }
   }
   for (const Table left = *edit_.lock(table); const Index& index : left.indexes) {
-    if (depends(catalog::needs_of(index), "index " + index.name)) {
+    if (depends(catalog::needs_of(index), has_text(index), "index " + index.name)) {
       remove_index(table, index.oid, subject);
     }
   }
   Table shape = *edit_.lock(table);
   std::erase_if(shape.triggers, [&](const catalog::Trigger& trigger) {
-    return depends(catalog::needs_of(trigger), "trigger " + trigger.name);
+    return depends(catalog::needs_of(trigger), texts.contains(trigger.when_sql),
+                   "trigger " + trigger.name);
   });
   std::erase_if(shape.checks, [&](const catalog::Check& check) {
-    return depends(catalog::needs_of(check.sql), "constraint " + check.name);
+    return depends(catalog::needs_of(check.sql), texts.contains(check.sql),
+                   "constraint " + check.name);
   });
   for (Column& column : shape.columns) {
-    if (depends(catalog::objects_in(column.default_sql),
+    if (depends(catalog::objects_in(column.default_sql), texts.contains(column.default_sql),
                 "default value for column " + column.name)) {
       clear_default(column);
     }
   }
   edit_.save(shape);
   return true;
+}
+
+void Dropper::drop_field_users(Oid relation, ColumnPosition position, const std::string& subject) {
+  for (auto& [oid, texts] : texts_using_field(*edit_.catalog(), relation, position)) {
+    if (const std::optional<Table> table = edit_.lock(oid); !table) {
+      if (const std::optional<catalog::Routine> routine = lock_routine(edit_, oid)) {
+        cascade_to(oid, describe(*routine), subject);
+        drop_routine(oid);
+      }
+    } else if (texts.contains(table->view_sql)) {
+      cascade_to(oid, describe(*table), subject);
+      drop_relation(oid);
+    } else if (dropping_.insert(oid).second) {  // Its own columns may use each other's fields.
+      const bool stays = drop_uses_in(oid, catalog::kNoOid, subject, texts);
+      dropping_.erase(oid);
+      if (!stays) {
+        drop_relation(oid);
+      }
+    }
+  }
 }
 
 void Dropper::drop_relation(Oid oid) {
@@ -489,6 +522,15 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
              subject);
   drop_policies_reading(
       table, [&](const Table& test) { return view_uses(test, table, position); }, subject);
+  drop_field_users(table, position, subject);
+  if (edit_.catalog()->find_table(table) == nullptr) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "cannot drop {}, which its partition key uses", subject);
+  }
+  before = edit_.lock(table).value();
+  if (before.columns[position].dropped) {
+    return;
+  }
   for (const ForeignKey& key : before.foreign_keys) {
     if (catalog::contains(key.columns, position)) {
       drop_foreign_key(table, key.oid);

@@ -9,7 +9,7 @@
 
 #include <string>
 
-#include "sql/ddl/edit.h"
+#include "sql/ddl/field_users.h"
 #include "sql/plan/stack_limit.h"
 
 namespace baton::sql::ddl {
@@ -43,8 +43,9 @@ class Dropper {
   void leave_partition_tree(const Table& table, const std::string& subject);
   // Of an enum, a routine or a relation's row type.
   void drop_users(Oid object, const std::string& subject);
-  // False if the whole relation has to go.
-  bool drop_uses_in(Oid table, Oid object, const std::string& subject);
+  // Also the parts that have one of the texts. False if the whole relation has to go.
+  bool drop_uses_in(Oid table, Oid object, const std::string& subject, const TextSet& texts = {});
+  void drop_field_users(Oid relation, ColumnPosition position, const std::string& subject);
   std::string describe(const catalog::Routine& routine) const;
   void drop_views(Edit::Listing views, const std::string& subject);
   // `depends` is asked of each of their tests_as_views().

@@ -12,6 +12,7 @@
 #include "sql/bind/corrections.h"
 #include "sql/ddl/changed_meanings.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/field_users.h"
 #include "sql/ddl/nesting.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
@@ -488,6 +489,7 @@ void Edit::save(Table& table) {
   rely_on_objects(*this, table);
   keep_streams_right(*this, table);
   require_policies_hold(*catalog(), table);
+  require_fields_hold(*catalog(), table);
   if (table.revision == 0) {
     create_access(*this, table);
   }
@@ -526,6 +528,10 @@ void Edit::will_change_meaning(const catalog::Routine& routine) {
 
 void Edit::will_change_meaning(const Table& relation) {
   meanings().expect({relation.oid, relation.name, false});
+}
+
+void Edit::will_rename_field(const Table& relation) {
+  meanings().expect({relation.oid, relation.name, true});
 }
 
 void Edit::finish() {
@@ -574,6 +580,8 @@ ExpressionDefinition Edit::define(const ast::Expr& expr, ExpressionUse use, cons
   for (const Oid relation : definition.relations) {
     rely_on(relation, *newest);
   }
+  rely_on_fields(*this, {catalog::StoredText::Kind::kDefault, &definition.sql, definition.type},
+                 table, *newest);
   return definition;
 }
 

@@ -132,6 +132,7 @@ class Edit {
   // Call before a routine or view comes, goes, or changes what it gives, with each of its names.
   void will_change_meaning(const catalog::Routine& routine);
   void will_change_meaning(const Table& relation);
+  void will_rename_field(const Table& relation);  // A body may take that from a row by name.
   // Call as the statement ends. It rebuilds what was computed with the old meanings.
   void finish();
   void note_saved(Oid oid) const {

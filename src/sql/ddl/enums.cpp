@@ -6,6 +6,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/routine_reach.h"
 #include "catalog/shape_rows.h"
+#include "catalog/stored_texts.h"
 #include "sql/bind/enum_names.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/dropper.h"
@@ -130,7 +131,8 @@ void add_label(Edit& edit, EnumType& type, const ast::AlterEnum& statement) {
 // A composite literal is stored as it was written. This errs towards finding the label in one.
 void require_in_no_literal(const catalog::Catalog& catalog, Oid type, std::string_view label) {
   const std::string_view unescaped = label.substr(0, label.find_first_of("'\"\\"));
-  const auto may_have_it = [&](std::string_view sql) {
+  const auto may_have_it = [&](const catalog::StoredText& text) {
+    const std::string& sql = *text.sql;
     return sql.find(unescaped, sql.find('(', sql.find('\''))) != std::string_view::npos;
   };
   for (const Oid oid : catalog.users_of(type)) {
@@ -138,8 +140,8 @@ void require_in_no_literal(const catalog::Catalog& catalog, Oid type, std::strin
     const catalog::Routine* routine = catalog.find_routine(oid);
     if (catalog.find_table(type) != nullptr &&
         ((user != nullptr && std::ranges::any_of(catalog::stored_texts(*user), may_have_it)) ||
-         (routine != nullptr && std::ranges::any_of(routine->parameters, may_have_it,
-                                                    &catalog::RoutineParameter::default_sql)))) {
+         (routine != nullptr &&
+          std::ranges::any_of(catalog::stored_texts(*routine), may_have_it)))) {
       throw unsupported("renaming a label that a stored composite literal may have")
           .with_hint("Write that value as ROW(...) first.");
     }

@@ -2,6 +2,7 @@
 
 #include "catalog/change_recorder.h"
 #include "catalog/partitions.h"
+#include "catalog/stored_texts.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
@@ -106,32 +107,19 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
   }
   require_free_name(edit, table, to);
   const Renaming renaming{.relation = table.oid, .column = position, .name = to};
+  edit.will_rename_field(table);
   rename_in_triggers(edit, table, renaming);
   std::vector<Table> views = renamed_views(edit, views_using(*edit.catalog(), table.oid), renaming);
   const CatalogPtr before = edit.catalog();
   for (Table& view : views) {
     edit.save(view);
   }
-  const auto update = [&](std::string& sql) {
-    if (!sql.empty()) {
-      sql = to_sql(*parse_expression(sql),
-                   [&](const std::string& name) { return name == from ? to : name; });
+  for (const catalog::StoredText& text : catalog::stored_texts(table)) {
+    if (!text.is_query() && text.kind != catalog::StoredText::Kind::kTrigger) {
+      const_cast<std::string&>(*text.sql) =
+          to_sql(*parse_expression(*text.sql),
+                 [&](const std::string& name) { return name == from ? to : name; });
     }
-  };
-  for (Column& column : table.columns) {
-    update(column.generated_sql);
-  }
-  for (catalog::Check& check : table.checks) {
-    update(check.sql);
-  }
-  for (Index& index : table.indexes) {
-    update(index.predicate_sql);
-    for (catalog::IndexPart& part : index.parts) {
-      update(part.expression_sql);
-    }
-  }
-  for (std::size_t i = 0; table.partitioning && i < table.partitioning->key.parts.size(); ++i) {
-    update(table.partitioning->key.parts[i].expression_sql);
   }
   table.columns[*position].name = to;
   save_new_column_names(edit, table, *before, renaming);

@@ -3,6 +3,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "catalog/routine_reach.h"
+#include "sql/bind/text_uses.h"
 #include "sql/ddl/edit.h"
 
 namespace baton::sql::ddl {
@@ -42,7 +43,37 @@ std::size_t hash_of_fields(types::Type type, const catalog::Catalog& catalog) {
   return hash;
 }
 
+// Most texts need not be bound to know that they take no field.
+bool may_get_rows(const catalog::StoredText& text, const catalog::Catalog& catalog) {
+  const auto is_relation = [&](Oid oid) { return catalog.find_table(oid) != nullptr; };
+  return types::holds_rows(text.type.id) ||
+         std::ranges::any_of(catalog::objects_in(*text.sql), [&](Oid oid) {
+           const catalog::Routine* routine = catalog.find_routine(oid);
+           return routine != nullptr
+                      ? std::ranges::any_of(catalog::objects_used_by(*routine), is_relation)
+                      : is_relation(oid);
+         });
+}
+
+void visit_fields(const Table& table, const catalog::Catalog& catalog, MeaningVisitor visit) {
+  for (const catalog::StoredText& text : catalog::stored_texts(table)) {
+    if (!may_get_rows(text, catalog)) {
+      continue;
+    }
+    for (const auto& [oid, fields] : uses_of(text, table, catalog).value_or(TextUses())) {
+      const Table& relation = catalog.table(oid);
+      std::size_t meaning = fields.fills_all ? absl::HashOf(relation.live_columns()) : 0;
+      for (const ColumnPosition at : fields.read) {
+        meaning =
+            absl::HashOf(meaning, at, relation.columns[at].name, relation.columns[at].type.id);
+      }
+      visit(absl::HashOf(*text.sql, std::string(text.part), oid), meaning, kMakeAgain);
+    }
+  }
+}
+
 void visit_meanings(const Table& table, const catalog::Catalog& catalog, MeaningVisitor visit) {
+  visit_fields(table, catalog, visit);
   visit_names(table.view_sql, table.view_uses, catalog, visit);
   for (const catalog::Policy& policy : table.row_security.policies) {
     visit_names(policy.of_old_rows.query, policy.of_old_rows.uses, catalog, visit);

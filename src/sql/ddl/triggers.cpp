@@ -7,6 +7,7 @@
 #include "catalog/partitions.h"
 #include "sql/bind/routine_names.h"
 #include "sql/bind/trigger_condition.h"
+#include "sql/ddl/field_users.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/parse/parse.h"
 #include "types/absent.h"
@@ -82,6 +83,7 @@ void check_transition_tables(const Trigger& trigger) {
 void define_condition(Edit& edit, const Table& table, Trigger& trigger, const ast::Expr& when) {
   const CatalogPtr newest = edit.catalog();
   ConditionDefinition condition = define_trigger_condition(when, table, edit.binding(*newest));
+  rely_on_fields(edit, {catalog::StoredText::Kind::kTrigger, &condition.sql}, table, *newest);
   if (!trigger.for_each_row && (condition.reads_old || condition.reads_new)) {
     throw bad_trigger("statement trigger's WHEN condition cannot reference column values");
   }
