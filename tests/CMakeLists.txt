@@ -21,6 +21,7 @@ endforeach()
 # SQL cases run through a real server and client.
 target_link_libraries(sql_test PRIVATE baton_pgwire PkgConfig::libpq)
 target_link_libraries(pgwire_test PRIVATE PkgConfig::libpq)
+target_sources(paging_test PRIVATE txn/harness.cpp)
 target_sources(cli_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/allocator.cpp)
 
 # The program as the next release, with one more cluster version. It costs only a link.

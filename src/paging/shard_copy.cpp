@@ -18,6 +18,7 @@ namespace {
 
 constexpr std::size_t kPagesInFlight = 96;
 constexpr Duration kLongestCheckpointWait = std::chrono::seconds(30);
+constexpr Duration kReplayWaitStep = std::chrono::milliseconds(100);
 
 void require_room(const pages::Room& room) {
   if (!has_room_to_copy(room.report())) {
@@ -146,6 +147,14 @@ void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<
       holdings.release(left, store.log());
     }
   };
+  // Replay may be within a record whose new page it has passed over. The copy would not hear of
+  // that page from a map that is older than the record.
+  for (const Lsn begun = store.log().saved();
+       !store.wait_published(begun, after(kReplayWaitStep));) {
+    if (give_up()) {
+      return;
+    }
+  }
   Copier copier(store, shards, give_up);
   if (copier.fill() && store.storage().checkpoint_now(after(kLongestCheckpointWait))) {
     holdings.mark_held(copier.whole());

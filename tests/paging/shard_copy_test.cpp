@@ -1,0 +1,96 @@
+#include "paging/shard_copy.h"
+
+#include "tree/page_map.h"
+#include "txn/core.h"
+#include "txn/harness.h"
+#include "txn/lender.h"
+
+namespace baton::txn {
+namespace {
+
+// Two page servers, of which the one that is behind answers whenever it can.
+struct TwoLenders final : pages::PageSource {
+  void ask(std::span<const std::shared_ptr<pages::Loan>> loans) override {
+    for (const auto& loan : loans) {
+      (loan->needed.position <= reached ? behind : level).ask({&loan, 1});
+    }
+  }
+  Lsn oldest_needed_log() const override { return level.oldest_needed_log(); }
+  Lsn pace_limit() const override { return level.pace_limit(); }
+
+  Lender behind;
+  Lender level;
+  Lsn reached{};
+};
+
+struct HasTwoLenders {
+  TwoLenders source_;  // In a base, to outlive the stores.
+};
+
+// The replica is a third with no shards. Its replay stops after that page of a split.
+class ShardCopy : protected HasTwoLenders,
+                  public StoreTest,
+                  public testing::WithParamInterface<int> {
+ protected:
+  static constexpr std::size_t kPadding = 500;
+
+  void SetUp() override {
+    start();
+    fill(0, 1000, kPadding);
+    StoreOptions options = options_;
+    options.storage.dir = dir_.path() / "behind";
+    behind_.emplace(options);
+    std::string bytes;
+    const Lsn saved = primary().log().saved();
+    for (log::Log& log = behind_->log(); log.appended() < saved; bytes.clear()) {
+      primary().log().read_bytes(log.appended(), saved, 1 << 20, bytes);
+      log.append_bytes(log.appended(), bytes);
+    }
+    behind_->log().follow_saved(saved);
+    ASSERT_TRUE(behind_->wait_published(saved, kNever));
+
+    options_.storage.keeping = pages::Keeping::kShards;
+    options_.storage.peers = &source_;
+    source_.behind.lend_from(&*behind_);
+    source_.level.lend_from(&primary());
+    source_.reached = saved;
+    catch_up();
+    ASSERT_TRUE(replica().storage().checkpoint_now(kNever));
+    replica().storage().holdings().release(pages::ShardSet::kAll, replica().log());
+    restart_replica();
+  }
+
+  std::optional<Store> behind_;
+};
+
+TEST_P(ShardCopy, MissesNoPageOfASplitThatIsBeingReplayed) {
+  // Replay leaves the first page that is not cached until last, and that is to be the map.
+  ASSERT_TRUE(Client(replica(), tree_).get(key_of(0, kPadding)));
+  const tree::VersionStore& versions = replica().core().forest.versions;
+  for (auto number = versions.begin(); number < versions.end(); ++number) {
+    replica().storage().pool().read(tree::version_page_id(number));
+  }
+  Client writer(primary(), tree_);
+  for (int extra = 0; extra < 10; ++extra) {
+    ASSERT_TRUE(writer.put_new(key_of(0, kPadding) + std::to_string(extra), "extra"));
+  }
+  writer.commit();
+  Gate within_split("replay.after_page_latch", GetParam());
+  ship_log();
+  within_split.wait_until_reached();
+  auto copying = in_background(
+      [this] { paging::copy_shards(replica(), pages::ShardSet::kAll, [] { return false; }); });
+  EXPECT_EQ(copying.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+  within_split.resume();
+  copying.get();
+  catch_up();
+  for (const PageId page : tree::pages_in_use(primary().storage().pool().write(PageId{}))) {
+    const Lsn copied = replica().storage().pool().write(page).lsn();
+    EXPECT_EQ(copied, primary().storage().pool().write(page).lsn()) << raw(page);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachPage, ShardCopy, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace baton::txn
