@@ -368,6 +368,18 @@ TEST_P(Failover, TwoEmptyDisksNeedAnOperator) {
   EXPECT_EQ(world.primary(), &n2);
 }
 
+TEST_P(Failover, AnOperatorsWordDoesNotOutlastALongPause) {
+  restart(n0, Records{});
+  restart(n1, Records{});
+  restart(n2);
+  EXPECT_FALSE(resumes_within(5s));
+  world.saved.resize(std::min(world.saved.size(), n2.log.size()));
+  world.kill(spare);
+  n0.process->protocol.vouch({"n2"});
+  n0.paused_until = world.now + 60s;
+  EXPECT_FALSE(resumes_within(80s));
+}
+
 TEST_P(Failover, ThreeOldDisksAreRefused) {
   const Records old = world.saved;
   world.run_for(3s);

@@ -321,14 +321,14 @@ bool Protocol::are_all_full(const Names& voters) const {
 
 void Protocol::vouch(Names disks) {
   vouched_ = std::move(disks);
-  vouched_at_ = awake_;
+  vouched_at_ = last_step_;
 }
 
 Orders Protocol::step(const Facts& facts, Deadline now) {
   const Duration elapsed = now - std::exchange(last_step_, now);
   awake_ += std::min(elapsed, kLongestStep);
   steady_ += std::min(elapsed, kLongestSteadyStep);
-  if (tenure_ || awake_ - vouched_at_ > kVouchLifetime) {
+  if (tenure_ || now - vouched_at_ > kVouchLifetime) {
     vouched_.clear();
   }
   if (std::exchange(was_connected_, facts.connected) && !facts.connected) {

@@ -121,7 +121,7 @@ class Protocol {
   Promise promise_;
   Duration abstain_until_{};
   Names vouched_;
-  Duration vouched_at_{};
+  Deadline vouched_at_{};  // On the real clock, so that the word does not outlast a pause.
   Inquiry inquiry_;
   Tip witnessed_;  // The furthest saved log on a member that is not a voter.
 
