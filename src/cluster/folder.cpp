@@ -27,6 +27,7 @@ constexpr log::FileFormat kIdentityCopyFormat{"BATONIDN", 1};
 constexpr const char* kContactFile = "contact";
 constexpr const char* kDamageFile = "damaged";
 constexpr const char* kStrandedFile = "stranded";
+constexpr const char* kRescuedFile = "rescued";
 constexpr const char* kDisownedFile = "disowned";
 constexpr const char* kMisfitFile = "misfit";
 constexpr const char* kRestoringFile = "restoring";
@@ -99,6 +100,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   }
   damaged_ = fs::exists(dir_ / kDamageFile);
   stranded_ = fs::exists(dir_ / kStrandedFile);
+  rescued_ = fs::exists(dir_ / kRescuedFile);
   disowned_ = fs::exists(dir_ / kDisownedFile);
   misfit_ = fs::exists(dir_ / kMisfitFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
@@ -152,6 +154,8 @@ void Folder::bind(const std::string& cluster_id) {
 void Folder::set_damaged(bool damaged) { set_mark(kDamageFile, damaged_, damaged); }
 
 void Folder::set_stranded(bool stranded) { set_mark(kStrandedFile, stranded_, stranded); }
+
+void Folder::set_rescued(bool rescued) { set_lasting_mark(kRescuedFile, rescued_, rescued); }
 
 void Folder::set_disowned(bool disowned) { set_lasting_mark(kDisownedFile, disowned_, disowned); }
 

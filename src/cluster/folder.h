@@ -39,6 +39,10 @@ class Folder {
   // may be gone by the next start. Thread-safe.
   bool stranded() const { return stranded_; }
   void set_stranded(bool stranded);
+  // A rescue has added to its log, so that may look whole to an election though it is not. Throws
+  // SqlError if the mark cannot be stored. Thread-safe.
+  bool rescued() const { return rescued_; }
+  void set_rescued(bool rescued);
   // Its pages do not agree with its log, so it is not opened until a copy has replaced it. Throws
   // SqlError if the mark cannot be stored. Thread-safe.
   bool disowned() const { return disowned_; }
@@ -65,6 +69,7 @@ class Folder {
   bool has_mended_identity_ = false;
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> stranded_ = false;
+  std::atomic<bool> rescued_ = false;
   std::atomic<bool> disowned_ = false;
   std::atomic<bool> misfit_ = false;
 };

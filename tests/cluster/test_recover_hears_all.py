@@ -180,3 +180,38 @@ def test_a_new_record_remembers_a_replica_that_is_down(only_on_node3):
     start(cluster, 3)
     assert command.wait() == 0
     assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_a_crash_just_after_a_fetch_hides_no_loss(start_cluster):
+    """Two old disks reach etcd's note, so once one has the replica's log nothing else tells."""
+    invoice = "SELECT max(nextval('invoices')) FROM generate_series(1, 1000)"
+    cluster = start_cluster(replicas=3, memory="64MB")
+    cluster.psql("CREATE SEQUENCE invoices")
+    make_durable_everywhere(cluster)
+    etcd = Etcd(cluster)
+    note = etcd.get("note")
+    with paused(cluster.status()[1]["pid"]):
+        shutil.copytree(cluster.folder / "node1", cluster.folder / "image")
+    cluster.kill(2)
+    cluster.psql("CREATE TABLE fetched ()")
+    make_durable_everywhere(cluster)
+    cluster.psql("CHECKPOINT", 3)
+    cluster.kill(3)
+    lost = cluster.rows(invoice)
+    cluster.kill(0, 1)
+    wipe(cluster, 0, 1)
+    (cluster.folder / "image").rename(cluster.folder / "node1")
+    etcd.put("note", note)
+    start(cluster, 3)
+    wait_until(lambda: cluster.status()[3]["saved"], "the replica has opened its log")
+    with Detour(cluster) as detour:
+        voters = [cluster.start_node(node) for node in range(3)]
+        says(cluster, 2, "detail", "every voter's log ends before")
+        command = begin_recover(cluster, "node2")
+        wait_until(lambda: detour.held, "an election is proposed")
+        for process in (*voters, command):
+            process.kill()
+            process.wait()
+    start(cluster, 0, 1, 2)
+    assert cluster.rows("TABLE fetched") == []
+    assert cluster.rows(invoice) > lost

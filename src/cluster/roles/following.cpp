@@ -83,10 +83,8 @@ void Following::run_errand() {
   try {
     call(role_state_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
       receive_donation(keeper_, own, errand->donor, errand->may_copy, channel, [&] {
-        role_state_.update([&]() REQUIRES_ROLE_LOCK {
-          role_state_.distrust();
-          role_state_.rescued = true;
-        });
+        folder_.set_rescued(true);
+        role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.distrust(); });
       });
     });
   } catch (const std::exception& error) {
@@ -278,9 +276,9 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
   replication::Relay& relay = keeper_.relay();
   spdlog::info("following {} in epoch {}", from, raw(role_state_.duty.epoch));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {
+    keeper_.forget_rescue();
     role_state_.update([&]() REQUIRES_ROLE_LOCK {
       role_state_.trusted = true;
-      role_state_.rescued = false;
       keeper_.set_readable_at(place.appended);
     });
   });

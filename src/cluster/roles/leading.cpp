@@ -41,7 +41,7 @@ void Leading::lead(const Duty& duty) {
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     version = version_;
     least_id = TxnId{is_remade_ ? id_lead_ << txn::kEraBits : 0};
-    past = vouched_epoch_ == duty.epoch || role_state_.rescued ? log::Log::Past::kInDoubt : past;
+    past = vouched_epoch_ == duty.epoch || keeper_.is_rescued() ? log::Log::Past::kInDoubt : past;
   });
   log.raise_version(version);
   const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
@@ -59,7 +59,6 @@ void Leading::lead(const Duty& duty) {
     keeper_.store()->core().order.set_noted_lead(id_lead_);
     role_state_.duty = duty;
     role_state_.trusted = true;
-    role_state_.rescued = false;
   });
   const Confirmer confirmer(keeper_.store()->core().read_lease, peers_, duty.epoch, [&] {
     const RoleLock lock(role_state_);
@@ -71,6 +70,7 @@ void Leading::lead(const Duty& duty) {
       return;
     }
   }
+  keeper_.forget_rescue();
   while (keeper_.is_on_probation()) {
     if (role_state_.wait_for_change(duty, 20ms)) {
       return;

@@ -79,8 +79,6 @@ class RoleState {
   // In effect. Until the store has opened it is one that is never ordered, or the node would vote
   // with an empty log.
   Duty duty;
-  // Its log has been added to by a rescue, so it may look whole to an election though it is not.
-  bool rescued GUARDED_BY_ROLE_LOCK = false;
 
  private:
   friend class RoleLock;

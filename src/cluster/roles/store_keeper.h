@@ -60,6 +60,13 @@ class StoreKeeper {
   }
   // As in Folder. Such a node answers no queries, and lends nothing.
   void set_stranded(bool stranded);
+  bool is_rescued() const { return folder_.rescued(); }
+  // Once its log has a primary's, or the saved start of its own epoch.
+  void forget_rescue() {
+    if (is_rescued()) {
+      folder_.set_rescued(false);
+    }
+  }
   txn::Store* store() const { return store_.get(); }
   replication::Follower& follower() const { return *follower_; }
   // Nothing is known of the folder then, since open() has not been tried.
