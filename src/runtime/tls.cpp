@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstring>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
@@ -71,6 +72,25 @@ SslContext load_identity(const TlsFiles& files) {
               SSL_CTX_check_private_key(context.get()) == 1,
           files.key);
   return context;
+}
+
+// The files are renewed one at a time, and do not fit each other in between.
+SslContext load_for_calls(const TlsFiles& files) {
+  static std::mutex mutex;
+  static auto& last_usable = *new std::map<std::array<std::filesystem::path, 3>, SslContext>;
+  const std::array names{files.certificate, files.key, files.authority};
+  try {
+    const SslContext context = load_identity(files);
+    require(SSL_CTX_load_verify_file(context.get(), files.authority.c_str()) == 1, files.authority);
+    const std::scoped_lock lock(mutex);
+    return last_usable[names] = context;
+  } catch (const SqlError&) {
+    const std::scoped_lock lock(mutex);
+    if (!last_usable.contains(names)) {
+      throw;
+    }
+    return last_usable.at(names);
+  }
 }
 
 }  // namespace
@@ -168,8 +188,7 @@ std::unique_ptr<TlsSession> TlsSession::with_shared_secret(Role role, std::strin
 
 std::unique_ptr<TlsSession> TlsSession::with_server(const std::string& host,
                                                     const TlsFiles& files) {
-  const SslContext context = load_identity(files);
-  require(SSL_CTX_load_verify_file(context.get(), files.authority.c_str()) == 1, files.authority);
+  const SslContext context = load_for_calls(files);
   auto session = std::make_unique<TlsSession>(*context, Role::kClient);
   SSL* ssl = session->ssl_.get();
   SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);

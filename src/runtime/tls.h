@@ -33,7 +33,7 @@ class TlsSession {
   // are fresh, so a secret that leaks later does not open recorded traffic.
   static std::unique_ptr<TlsSession> with_shared_secret(Role role, std::string_view secret);
   // A client that shows its own certificate, and wants one for `host` by the authority. It reads
-  // the files each time, and throws SqlError (F0000) if they cannot be used.
+  // the files each time, or else keeps the last that worked. With none it throws SqlError (F0000).
   static std::unique_ptr<TlsSession> with_server(const std::string& host, const TlsFiles& files);
 
   TlsSession(ssl_ctx_st& context, Role role);
