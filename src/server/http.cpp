@@ -74,26 +74,33 @@ HttpServer::HttpServer(const runtime::Address& address, const runtime::TlsIdenti
 
 HttpServer::~HttpServer() { listener_.shutdown(); }
 
+// A health check asks at once, so callers who say nothing cannot keep it out.
+void HttpServer::make_room() {
+  const std::size_t most = std::min(kMaxCallers, runtime::most_unknown_callers());
+  while (!callers_.empty() && callers_.size() >= most) {
+    callers_.front().shutdown();
+    runtime::sleep_for(std::chrono::microseconds(100));
+  }
+}
+
 void HttpServer::accept_callers() {
   while (std::optional<runtime::Socket> socket = listener_.accept(kNever)) {
     runtime::yield_if_due();
-    if (callers_ >= std::min(kMaxCallers, runtime::most_unknown_callers())) {
-      continue;
-    }
-    ++callers_;
+    make_room();
+    const auto caller = callers_.insert(callers_.end(), std::move(*socket));
     try {
-      scheduler_.spawn([this, caller = std::move(*socket)]() mutable {
-        serve(std::move(caller));
-        --callers_;
+      scheduler_.spawn([this, caller] {
+        serve(*caller);
+        callers_.erase(caller);
       });
     } catch (const std::system_error& error) {
-      --callers_;
+      callers_.erase(caller);
       spdlog::warn("dropped an HTTP connection: {}", error.what());
     }
   }
 }
 
-void HttpServer::serve(runtime::Socket socket) const {
+void HttpServer::serve(runtime::Socket& socket) const {
   const Deadline deadline = after(kCallLimit);
   try {
     if (tls_ != nullptr) {

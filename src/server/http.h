@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <string>
 
 #include "runtime/scheduler.h"
@@ -37,11 +38,12 @@ class HttpServer {
 
  private:
   void accept_callers();
-  void serve(runtime::Socket socket) const;
+  void make_room();
+  void serve(runtime::Socket& socket) const;
 
   const runtime::TlsIdentity* const tls_;
   const Handler handler_;
-  std::size_t callers_ = 0;  // Used by the fibers alone.
+  std::list<runtime::Socket> callers_;  // Oldest first. Used by the fibers alone.
   runtime::Listener listener_;
   runtime::Scheduler scheduler_{1};  // Waits for its fibers, which use the members above.
 };

@@ -10,6 +10,7 @@ import pytest
 from driver.cluster import Cluster
 from driver.processes import free_ports
 from harness import wait_until
+from test_monitoring import fetch
 
 LIMIT = 1024
 
@@ -82,3 +83,11 @@ def test_queries_that_spill_fail_before_the_node_does(start_cluster, stack):
     for session in sorters:
         session.close()
     open_new_files(first)
+
+
+def test_silent_callers_keep_no_health_check_out(start_cluster, stack):
+    port = free_ports(1)
+    start_cluster(replicas=0, options=[f"--http-port={port}"])
+    for _ in range(LIMIT):
+        stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+    assert fetch(port, "/health/primary")[0] == 200
