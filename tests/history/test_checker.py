@@ -287,9 +287,39 @@ def lose_a_slot(story):
 
 
 @breaks()
-def lose_a_slot_in_a_recovery(story):
+def refuse_a_consumer_with_no_position_after_a_recovery(story):
     story.visits[1].sqlstate = "55000"
     story.history.faults.append(Fault("recover", 50, 51))
+
+
+@breaks("errors_are_the_documented_ones")
+def refuse_it_again_once_it_has_named_one(story):
+    story.visits[1].sqlstate = "55000"
+    story.history.faults.append(Fault("recover", 25, 26))
+
+
+@breaks("errors_are_the_documented_ones")
+def refuse_a_position_that_a_recovery_kept(story):
+    story.visits[2].sqlstate = "55000"
+    story.history.faults.append(Fault("recover", 45, 46))
+
+
+@breaks()
+def refuse_the_last_position_if_an_epoch_may_be_lost(story):
+    story.visits[2].sqlstate = "55000"
+    story.history.faults.append(Fault("recover", 45, 46, passed_over_an_epoch=True))
+
+
+@breaks("errors_are_the_documented_ones")
+def refuse_a_much_earlier_one_too(story):
+    story.visits[0].sqlstate = "55000"
+    story.history.faults.append(Fault("recover", 45, 46, passed_over_an_epoch=True))
+
+
+@breaks("slots_wait_for_a_position_after_a_recovery")
+def go_on_past_a_recovery_with_no_position(story):
+    story.visits[0].position = 0
+    story.history.faults.append(Fault("recover", 25, 26))
 
 
 @breaks("errors_are_the_documented_ones")
@@ -497,6 +527,16 @@ def repeat_a_commit_before_the_position_asked_for(story):
 @breaks("nodes_end_equal")
 def change_one_nodes_row(story):
     story.replica.entries[0][3] += 1
+
+
+@breaks("nodes_end_equal")
+def change_a_row_that_no_client_reads(story):
+    story.history.finals[0].tables, story.replica.tables = {"t": "2 17"}, {"t": "2 18"}
+
+
+@breaks("nodes_end_equal")
+def keep_a_table_on_one_node(story):
+    story.replica.tables = {"t": "0 "}
 
 
 @breaks("the_cluster_stays_up")

@@ -96,6 +96,15 @@ def test_a_ledger_of_triggers_and_partitions_holds_through_faults(build, tmp_pat
         assert counts[wanted] > 0, wanted
 
 
+def test_nodes_end_equal_after_faults_within_faults(build, tmp_path):
+    out, faults = tmp_path / "history", "broken_replay,broken_recover"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=11", "--once", "--stream",
+        f"--faults={faults}", f"--nodes={NODES}", f"--port={free_ports(ports_needed(NODES))}")
+    counts = checker.tally(records.load(out))
+    for wanted in ["tables compared", "fault broken_replay", "fault recover"]:
+        assert counts[wanted] > 0, wanted
+
+
 @pytest.mark.skipif(not can_cut_links_and_power(), reason="it needs root and loop devices")
 @pytest.mark.parametrize("seed, mode, faults", [
     (8, [], "isolate_primary,power_loss_everywhere,cut_one_way_primary,fail_disk_primary,"

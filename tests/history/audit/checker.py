@@ -200,6 +200,8 @@ def errors_are_the_documented_ones(evidence: Evidence) -> Iterator[str]:
             continue
         if op.sqlstate == "57P01" and evidence.may_be_shut_out(op):
             continue
+        if op.sqlstate == "55000" and stream_checks.may_be_refused(evidence, op):
+            continue
         if (op.sqlstate not in ALLOWED_ERRORS[op.kind] | ALLOWED_ERRORS_BY_FORM.get(op.form, set())
                 and op.sqlstate not in evidence.errors_from_faults(op)):
             yield f"{name(op)} failed with {op.sqlstate} {op.message!r}"
@@ -337,6 +339,8 @@ def nodes_end_equal(evidence: Evidence) -> Iterator[str]:
     for one, other in pairwise(evidence.history.finals):
         if one.entries != other.entries:
             yield f"nodes {one.node} and {other.node} have different entries"
+        for table in sorted({table for table, _ in one.tables.items() ^ other.tables.items()}):
+            yield f"nodes {one.node} and {other.node} have different rows in {table}"
 
 
 CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
@@ -389,6 +393,7 @@ def tally(history: History) -> Counter[str]:
     for _, granted in steady_peeks(history.operations):
         counts["peeks with a grant" if granted else "peeks after a revocation"] += 1
     counts["bytes queued beside cold pages"] = sum(final.queued_bytes for final in history.finals)
+    counts["tables compared"] = sum(len(final.tables) for final in history.finals[1:])
     if history.finals:
         kept = {txn for _, _, txn, _ in history.finals[0].entries}
         counts["write unknown, and kept"] = sum(

@@ -113,7 +113,8 @@ class Writer(Client):
         form = self.chance.choice([self.in_one_message, self.in_a_pipeline, self.after_locking,
                                    self.from_its_snapshot, self.past_a_savepoint, self.in_vain,
                                    self.by_merge, self.by_copy, self.under_a_deferred_key,
-                                   self.against_a_deferred_key, self.by_function])
+                                   self.against_a_deferred_key, self.by_function,
+                                   self.by_procedure])
         lanes = self.chance.sample(range(1, model.LANES), self.chance.randint(1, 3))
         self.write(form, sorted(lanes))
 
@@ -160,6 +161,10 @@ class Writer(Client):
         self.commit(session, operation, *(statement for lane in operation.lanes
                                           for statement in statements.call(lane, operation.txn)))
 
+    def by_procedure(self, session: Session, operation: Operation) -> None:
+        self.commit(session, operation, statements.pay(operation.lanes, operation.txn),
+                    cancel_after=self.chance.choice([None, 0, 0.001, 0.005, 0.1]))
+
     def by_copy(self, session: Session, operation: Operation) -> None:
         send(session, operation, "BEGIN", statements.OWN_ID)
         for lane in operation.lanes:
@@ -185,10 +190,11 @@ class Writer(Client):
         session.ask(self.chance.choice(["ROLLBACK", break_check]))
 
     def commit(self, session: Session, operation: Operation, *last: str,
-               pipelined: bool = False) -> None:
+               pipelined: bool = False, cancel_after: float | None = None) -> None:
         """The last statement's reply is the acknowledgement. Any error before it is a refusal."""
         try:
-            replies = send(session, operation, *last, pipelined=pipelined)
+            replies = send(session, operation, *last, pipelined=pipelined,
+                           cancel_after=cancel_after)
         except Failure as failure:
             if len(failure.replies) == len(last):
                 operation.outcome = "ok"
@@ -206,11 +212,12 @@ def advance_all(operation: Operation, counts: dict[int, int] | None = None) -> l
             in statements.advance(lane, operation.txn, counts[lane] + 1 if counts else None)]
 
 
-def send(session: Session, operation: Operation, *sql: str, pipelined: bool = False) -> list[Reply]:
+def send(session: Session, operation: Operation, *sql: str, pipelined: bool = False,
+         cancel_after: float | None = None) -> list[Reply]:
     """Notes the rows and sequence values that come back, even if an error follows them."""
     replies: list[Reply] = []
     try:
-        replies = session.ask(*sql, pipelined=pipelined)
+        replies = session.ask(*sql, pipelined=pipelined, cancel_after=cancel_after)
     except Failure as failure:
         replies = failure.replies
         raise

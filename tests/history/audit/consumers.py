@@ -74,7 +74,7 @@ class Consumer(Client):
             except (ValueError, KeyError) as error:
                 raise Failure(repr(error), MALFORMED) from error
             except Failure as failure:
-                if failure.sqlstate == SLOT_LOST:
+                if failure.sqlstate == SLOT_LOST and op.position:  # Otherwise it must name one.
                     self.subscription = ""
                 raise
 

@@ -1,6 +1,6 @@
 """A history, arranged for the checks."""
 
-import math
+from collections import defaultdict
 
 from .ledger import Ledger
 from .records import History, Operation, Why
@@ -16,6 +16,10 @@ class Evidence:
         self.writes = {op.txn: op for op in self.operations if op.kind == "write"}
         self.subscribed_at = {op.subscription: op.start for op in self.operations
                               if op.form == "first_snapshot" and op.subscription}
+        self.visits: dict[str, list[Operation]] = defaultdict(list)  # By subscription.
+        for op in self.operations:
+            if op.form == "follow":
+                self.visits[op.subscription].append(op)
         self.ledgers = {final.node: Ledger(final, self.writes) for final in history.finals}
         self.ledger = self.ledgers[history.finals[0].node]
         self.all_sightings = [(op, view) for op in self.operations for view in op.views]
@@ -52,13 +56,8 @@ class Evidence:
         return op.on_primary or self.saw_turn(op, "stopped or led")
 
     def errors_from_faults(self, op: Operation) -> set[str]:
-        lost_slot = op.kind == "stream" and any(
-            fault.name == "recover" and fault.start <= op.end
-            and self.subscribed_at.get(op.subscription, math.inf) <= fault.end
-            for fault in self.history.faults)
-        return ({"55000"} if lost_slot else set()) | {
-            sqlstate for fault in self.history.faults for sqlstate in fault.may_cause
-            if fault.start <= op.end and op.start <= fault.end}
+        return {sqlstate for fault in self.history.faults for sqlstate in fault.may_cause
+                if fault.start <= op.end and op.start <= fault.end}
 
 
 def name(op: Operation) -> str:

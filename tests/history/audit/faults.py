@@ -13,9 +13,11 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+from . import statements
 from .disks import LoopDisks
 from .lab import ETCD, FILE_KINDS, PATIENCE_SECONDS, WAYS_OF_DAMAGE, Lab, Status
 from .network import Namespaces
+from .recorder import on_primary
 from .records import Fault, Incident
 
 ROLES = ["primary", "sync", "replica"]
@@ -26,6 +28,7 @@ SHARDS = 64
 SHARDS_REBUILT_SECONDS = 10
 NODES_WITHOUT_A_RELAY = 5
 LOG_IN_MEMORY_BYTES = 2 << 20  # With up to 64 MB for a node.
+COPY_BEGINS = "replacing this node's data with a copy from "
 DISK_FULL = "53100"
 PAGE_AWAY = "58030"
 
@@ -40,12 +43,18 @@ def has_every_copy(status: list[Status], wanted: int) -> bool:
             and not any(node["shards_to_copy"] for node in status))
 
 
+def needs_recovery(status: list[Status]) -> bool:
+    return any("disks are empty or old" in node["detail"] for node in status)
+
+
 class Nemesis:
     def __init__(self, lab: Lab, seed: int):
         self.lab = lab
         self.chance = random.Random(seed)
         self.roles: dict[str, list[str]] = {}
         self.may_cause: set[str] = set()  # By the fault in hand.
+        self.epoch = 0  # When the cluster was last whole.
+        self.recovery_began = 0.0
         has_relay = len(lab.nodes) - len(lab.servers) > NODES_WITHOUT_A_RELAY
         roles = ROLES + ["relay"] * has_relay + ["pages"] * bool(lab.servers)
         self.faults: dict[str, Callable[[], None]] = {
@@ -55,7 +64,8 @@ class Nemesis:
         whole = [self.kill_all, self.kill_all_and_empty_a_disk, self.kill_all_and_age_a_disk,
                  self.lose_unsaved_tail, self.pause_both_syncs, self.lose_etcd_member,
                  self.lose_etcd, self.second_failure, self.replace_voter, self.switchover,
-                 self.broken_switchover, self.rolling_restart, self.lapse_lease]
+                 self.broken_switchover, self.rolling_restart, self.lapse_lease,
+                 self.broken_start, self.broken_replay, self.broken_copy, self.broken_recover]
         if isinstance(lab.network, Namespaces):
             self.faults |= {f"{fault.__name__}_{role}": partial(fault, role) for role in roles
                             for fault in (self.isolate, self.cut_one_way)}
@@ -113,11 +123,19 @@ class Nemesis:
                         self.lab.save_stacks(node["name"], self.lab.running[node["name"]].pid)
                 raise Stuck("the cluster did not become whole: " + "; ".join(
                     f"{node['name']} is {node['role']} ({node['detail']})" for node in status))
-            if intact and any("disks are empty or old" in node["detail"] for node in status):
-                now = time.monotonic()
-                self.operate("recover", "--trust", ",".join(intact))
-                self.lab.journal.add(Fault("recover", now, time.monotonic()))
+            if intact and needs_recovery(status):
+                self.operate(*self.begin_recovery(intact))
             time.sleep(0.1)
+        epoch, self.epoch = self.epoch, status[0]["epoch"]
+        if self.recovery_began:
+            self.lab.journal.add(Fault("recover", self.recovery_began, time.monotonic(),
+                                       passed_over_an_epoch=self.epoch > epoch + 1))
+            self.recovery_began = 0
+
+    def begin_recovery(self, intact: list[str]) -> list[str]:
+        """Returns the command. However many it takes to open the cluster, they are one recovery."""
+        self.recovery_began = self.recovery_began or time.monotonic()
+        return ["recover", "--trust", ",".join(intact)]
 
     def learn_roles(self, status: list[Status]) -> None:
         self.roles = {role: [node["name"] for node in status if node["role"] == role]
@@ -283,6 +301,59 @@ class Nemesis:
             with self.killed_or_paused(victim):
                 self.linger(0, 3)
 
+    def watch_for(self, words: str, *names: str) -> Callable[[], str]:
+        """Gives a function that waits until one of them has logged that again, and names it."""
+        before = {name: self.lab.count_in_log(name, words) for name in names}
+
+        def speakers() -> list[str]:
+            return [name for name in names if self.lab.count_in_log(name, words) > before[name]]
+
+        def await_one() -> str:
+            self.wait_for(lambda: bool(speakers()), f"none of {names} said {words!r}", 0.002)
+            return speakers()[0]
+        return await_one
+
+    def broken_start(self) -> None:
+        """A voter fails again while the whole cluster is starting."""
+        with self.killed(*self.lab.nodes):
+            victim = self.one("primary", "sync")
+        self.linger(0, 1.2)
+        with self.killed_or_paused(victim):
+            self.linger(0, 4)
+
+    def broken_replay(self) -> None:
+        """The winner of an election stalls with much log to replay, and comes back deposed."""
+        on_primary([self.lab.endpoint(name) for name in self.voters()], *statements.MUCH_LOG)
+        with self.killed(*self.lab.nodes):
+            await_winner = self.watch_for(" follows from position", *self.voters())
+        winner = await_winner()
+        self.linger(0.05, 0.1)
+        with self.paused(winner):
+            self.linger(SILENCE_SECONDS + 2, SILENCE_SECONDS + 3)
+
+    def broken_copy(self) -> None:
+        with self.killed(name := self.one("sync", "replica")):
+            (self.lab.disks.data(name) / "damaged").touch()  # An empty one might only take log.
+            await_copy = self.watch_for(COPY_BEGINS, name)
+        source = self.lab.log_of(await_copy()).rpartition(COPY_BEGINS)[2].split()[0]
+        with self.killed_or_paused(self.chance.choice([name, source])):
+            self.linger(0, 4)
+
+    def broken_recover(self) -> None:
+        """Only the primary's disk is left. A voter fails during the command, and so may that."""
+        intact, syncs, victim = self.roles["primary"], self.roles["sync"], self.one(*ROLES[:2])
+        with self.killed(*self.voters()):
+            for name in syncs:
+                self.lab.empty_disk(name)
+        self.wait_for(lambda: needs_recovery(self.lab.status()), "nobody asked for an operator")
+        with self.lab.started(*self.begin_recovery(intact)) as command:
+            self.linger(0, self.chance.choice([0.2, 1]))
+            with self.killed_or_paused(victim):
+                if self.chance.random() < 0.5:
+                    command.kill()
+                self.linger(0, 4)
+        self.wait_until_whole(intact)
+
     def rolling_restart(self) -> None:
         for name in self.chance.sample(self.lab.nodes, len(self.lab.nodes)):
             self.lab.end(name, gently=True)
@@ -377,12 +448,12 @@ class Nemesis:
     def status_of(self, name: str) -> Status:
         return self.lab.status()[self.lab.nodes.index(name)]
 
-    def wait_for(self, condition: Callable[[], bool], complaint: str) -> None:
+    def wait_for(self, condition: Callable[[], bool], complaint: str, pause: float = 0.1) -> None:
         deadline = time.monotonic() + PATIENCE_SECONDS
         while not condition():
             if time.monotonic() > deadline:
                 raise Stuck(complaint)
-            time.sleep(0.1)
+            time.sleep(pause)
 
     def lapse_lease(self) -> None:
         name = self.one("replica")

@@ -181,26 +181,34 @@ def recording(load: Load) -> Iterator[None]:
         raise RuntimeError("a client crashed, so the history is not whole")
 
 
-def read_final(host: str, node: int, lsn: str) -> Final:
+def read_final(host: str, node: int, lsn: str, token: str) -> Final:
     with caught_up(host, lsn) as session:
-        session.ask(clients.BEGIN_READ)
+        session.ask("SET baton.max_replicas_per_query = 0")  # Or its peers would answer for it.
+        session.ask(clients.BEGIN_READ, f"SET TRANSACTION SNAPSHOT '{token}'")
         entries = session.ask(statements.ENTRIES)[0].rows
         return Final(node, sorted([int(value) for value in row] for row in entries),
                      clients.read_view(session, with_scans=True),
                      int(session.row(statements.ENTRIES_BY_INDEX)[0]),
                      [int(total) for total in session.row(statements.BOOKS)],
-                     int(session.row(statements.QUEUED_BYTES)[0]))
+                     int(session.row(statements.QUEUED_BYTES)[0]),
+                     {table: " ".join(session.row(statements.digest(table)))
+                      for table, in session.ask(statements.TABLES)[0].rows})
 
 
 def record_finals(load: Load, journal: Journal, gone: list[int]) -> None:
+    """All read one snapshot, since a session whose client has left may yet commit to some table."""
     hosts = {node: host for node, host in enumerate(load.hosts) if node not in gone}
+    in_turn = itertools.cycle(hosts.values())
     try:
         lsn = on_primary(list(hosts.values()), *statements.SEAL)
+        exporter = retry(lambda: caught_up(next(in_turn), lsn))
+        token = exporter.ask(clients.BEGIN_READ, "SELECT pg_export_snapshot()")[1].rows[0][0]
     except Failure as failure:
         journal.add(Incident(f"after the run, {failure}"))
         return
-    for node, host in hosts.items():
-        try:
-            journal.add(retry(lambda: read_final(host, node, lsn)))
-        except Failure as failure:
-            journal.add(Incident(f"after the run, node {node} gave no answer: {failure}"))
+    with exporter:
+        for node, host in hosts.items():
+            try:
+                journal.add(retry(lambda: read_final(host, node, lsn, token)))
+            except Failure as failure:
+                journal.add(Incident(f"after the run, node {node} gave no answer: {failure}"))

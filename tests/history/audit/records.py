@@ -88,6 +88,7 @@ class Final:
     entries_by_index: int
     books: list[int]  # pgbench's four totals.
     queued_bytes: int = 0  # Of changes to pages that were not in memory, since it last started.
+    tables: dict[str, str] = field(default_factory=dict)  # A digest of all the rows of each.
 
 
 @dataclass
@@ -97,6 +98,7 @@ class Fault:
     end: float
     may_end_snapshots: bool = False  # By a lapsed lease, or the retention limit.
     may_cause: list[str] = field(default_factory=list)  # SQLSTATEs that the manual gives for it.
+    passed_over_an_epoch: bool = False  # Of a recovery, which then doubts the last commits.
 
 
 @dataclass

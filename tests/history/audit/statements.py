@@ -17,7 +17,7 @@ def fill_shaped(txn: int) -> str:
 
 CREATE = [
     "DROP TABLE IF EXISTS audit_lanes, audit_entries, audit_queue, audit_shaped, audit_bulk",
-    "DROP TABLE IF EXISTS audit_receipts, audit_orders",
+    "DROP TABLE IF EXISTS audit_receipts, audit_orders, audit_ballast",
     "DROP SEQUENCE IF EXISTS audit_serial",
     "CREATE SEQUENCE audit_serial",
     """CREATE TABLE audit_lanes (lane int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0),
@@ -40,6 +40,8 @@ CREATE = [
       f"FOR VALUES WITH (MODULUS 3, REMAINDER {n})" for n in range(3)),
     """CREATE TABLE audit_receipts (txn bigint PRIMARY KEY
                                     REFERENCES audit_orders DEFERRABLE INITIALLY DEFERRED)""",
+    "CREATE TABLE audit_ballast (id int PRIMARY KEY, n int)",
+    "INSERT INTO audit_ballast SELECT generate_series(1, 50000), 0",
 ]
 PUBLISH = ["DROP PUBLICATION IF EXISTS audit", "CREATE PUBLICATION audit FOR ALL TABLES"]
 
@@ -81,10 +83,18 @@ TOTALS = {
                           (SELECT count(*) FROM audit_orders),
                           (SELECT count(*) FROM audit_receipts JOIN audit_orders USING (txn))""",
     "pgbench": BOOKS}
+TABLES = """SELECT oid::regclass FROM pg_class
+            WHERE relkind IN ('r', 'm') AND relnamespace = 'public'::regnamespace"""
+MUCH_LOG = [*["BEGIN", "UPDATE audit_ballast SET n = n + 1", "ROLLBACK"] * 6,
+            "UPDATE audit_ballast SET n = n + 1 WHERE id % 100 = 0"]
 QUEUED_BYTES = "SELECT value FROM baton_counters WHERE name = 'change_bytes_queued'"
 OWN_ID = "SELECT pg_current_xact_id() AS xid"
 COPY_QUEUE = "COPY audit_queue FROM STDIN"
 NEXT_SERIAL = "SELECT nextval('audit_serial') AS serial"
+
+
+def digest(table: str) -> str:
+    return f"SELECT count(*), sum(hashtextextended(whole::text, 0)) FROM {table} whole"
 
 
 def lock(lane: int) -> str:
@@ -118,7 +128,7 @@ def advance(lane: int, txn: int, count: int | None = None) -> list[str]:
 
 
 def routines() -> list[str]:
-    """With these, `call` does what `advance` does, after a try that it undoes."""
+    """With these, `call` does what `advance` does, after a try that it undoes. So does `pay`."""
     lane, txn = 111, 222
 
     def body(*steps: str) -> str:
@@ -142,7 +152,23 @@ def routines() -> list[str]:
                 RETURN QUERY {body(count_up(lane, txn))};
                 INSERT INTO audit_calls VALUES (its_lane);
                 PERFORM pg_notify('audit', its_txn::text);
+            END $$""",
+        f"""CREATE OR REPLACE PROCEDURE audit_pay(lanes int[], its_txn bigint)
+            LANGUAGE plpgsql AS $$ DECLARE its_lane int; unused record;
+            BEGIN
+                UPDATE audit_lanes SET n = n + 1, txn = -its_txn WHERE lane = lanes[1];
+                ROLLBACK;
+                FOREACH its_lane IN ARRAY lanes LOOP
+                    {body(count_up(lane, txn))} INTO unused;
+                    {body(enter(lane))} INTO unused;
+                    INSERT INTO audit_calls VALUES (its_lane);
+                END LOOP;
+                COMMIT;
             END $$"""]
+
+
+def pay(lanes: list[int], txn: int) -> str:
+    return f"CALL audit_pay(ARRAY{lanes}, {txn})"
 
 
 def call(lane: int, txn: int) -> list[str]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import select
+import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -85,9 +86,20 @@ class Session:
     def row(self, statement: str) -> list[str]:
         return self.ask(statement)[0].rows[0]
 
-    def ask(self, *statements: str, pipelined: bool = False) -> list[Reply]:
+    def ask(self, *statements: str, pipelined: bool = False,
+            cancel_after: float | None = None) -> list[Reply]:
         """Send them as one simple query, or as one pipeline of extended ones."""
-        return self.exchange(lambda: self.send(statements, pipelined), pipelined)
+        def send() -> None:
+            self.send(statements, pipelined)
+            if cancel_after is not None:
+                self.cancel_unless_answered(cancel_after)
+        return self.exchange(send, pipelined)
+
+    def cancel_unless_answered(self, seconds: float) -> None:
+        """The request may reach a later statement instead."""
+        if not self.take_input(seconds):
+            request = self.connection.get_cancel()
+            threading.Thread(target=send_cancel, args=[request], daemon=True).start()
 
     def copy_in(self, statement: str, rows: list[list[str]]) -> None:
         """The values must need no escapes."""
@@ -177,6 +189,12 @@ class Session:
         with as_failure():
             self.connection.put_copy_data(message)
             self.connection.flush()
+
+
+def send_cancel(request: pq.abc.PGcancel) -> None:
+    """It waits for as long as the node is frozen."""
+    with contextlib.suppress(OperationalError):
+        request.cancel()
 
 
 @contextlib.contextmanager
