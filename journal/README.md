@@ -69,6 +69,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [leases-and-firewalls](leases-and-firewalls.md) | A new primary always waits out the old one's lease, which is short |
 | [positions-after-a-loss](positions-after-a-loss.md) | After `baton recover`, the positions that clients see jump ahead |
 | [ids-after-a-lost-skip](ids-after-a-lost-skip.md) | etcd, or else the calendar, bounds the transaction IDs that a lost log gave |
+| [limits-after-a-loss](limits-after-a-loss.md) | Which of the limits after a loss no program can remove, and why |
 | [replication-stream](replication-stream.md) | Senders to the synchronous replicas woke at every event, until batches were spaced |
 | [replay](replay.md) | Replay is one thread that is fed ahead, since a parallel one was no faster |
 | [relay-tree](relay-tree.md) | The primary chooses every replica's parent, and alone keeps their leases |

@@ -1,0 +1,43 @@
+# What cannot be known after a loss
+
+The manual has limits that read like bugs. Each was looked at again for a fix. Those below have none, or none that is not worse. They are
+argued from the code, and were not run again unless a test is named.
+
+## No fix is possible
+
+Most have one cause. Two pasts leave the same bytes on every machine that can be reached, so whatever the program does is wrong for one of them.
+
+| Limit | The two pasts |
+|---|---|
+| Voters and etcd are all put back with their memory | They were put back, or they were only paused. With etcd intact, asking it before each reply would close the last second, but commits must go on without etcd |
+| The cluster opens on an old log while all that know better are down | A member that is down has later commits, or is gone for good. Waiting for it would let any dead replica keep a restarted cluster shut. It keeps its commits when it returns |
+| Two voters lose their disks; every copy of a page is lost; a standalone node loses its disk | The bytes are gone. Only more copies help |
+| Damage to the very last write before a crash | It was damaged, or never finished |
+| A killed `baton recover` still opens the cluster | The voters cannot tell it from a slow one, and any proposal may be on its way. The word [ends after 30 s](bugs/frozen-voter-kept-the-operators-word.md) |
+| A sequence repeats a value after a loss | The lost history drew one value, or all of them. Only refusing `nextval` for good is right for both |
+| A restore that finds no note meets another's sequence values, epoch or transaction IDs | The other restore took place, or did not. A clock can order them only if it is right, and only in a range as wide as an ID's |
+| A pooler answers a saved commit with an error | The pooler writes that error, after the node has died |
+| A node that is cut off takes an old superuser's password | The password has changed since, or has not. One that lacks only etcd could learn it from its peers, and does not |
+| Wrong passwords from an address hold up that user's right ones from there | A login is a guess or is not, and only the verdict tells. Behind a proxy, all clients have one address |
+
+## A fix is possible, and was not made
+
+| Limit | What it would take |
+|---|---|
+| Restores in quick succession take IDs ahead of the calendar, so one with no note can be below them | Passing a noted restore by seconds, not by an era. But the era also covers that restore's own skips, which leave no note. So IDs would go back though the notes are there |
+| A deposed primary whose clocks all stood still gives the count of a change by key | A round trip to a voter under the row's lock, in every interactive payment. The count is of a change that can never commit |
+| A replica that is too far behind to compare logs is copied over, though it may have another history | Setting aside the data of every replica that was long away, which needs twice its room |
+| An old primary had a million unsaved transactions | A longer skip, which [broke the stream's 32-bit IDs](bugs/lost-payment-called-committed.md) |
+| A deployment from before the second authority lets any of its certificates write to etcd; a member cannot be expelled | New keys on every machine, which only the operator can install |
+
+## Suspicions
+
+| Suspicion | Outcome |
+|---|---|
+| A restart after `recover`'s fetch hides the loss | [Reproduced, and fixed](bugs/restart-after-a-fetch-hid-a-loss.md) |
+| A shard's copy misses a page | [Reproduced, and fixed](bugs/shard-copy-missed-a-splits-page.md) |
+| With `log_dir`, a replica gives its folder up for a copy that does not fit | [Reproduced by a tester, and fixed](bugs/small-log-device-ends-snapshots.md) |
+| A node that skipped log aborts at every start | [Reproduced, and fixed](bugs/unchecked-node-was-trusted.md) |
+| A fault during `recover` loses commits | Not in the history checker's `broken_recover` |
+| A machine whose folder was copied to its successor takes the name back | By the code it does. It then counts as an old disk, and catches up before it votes or answers |
+| A replica with a full disk is given a vote | By the code it can be, if it still holds the log's end. It is replaced once it stops keeping up, and no commit is lost |
