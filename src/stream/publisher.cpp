@@ -24,7 +24,7 @@ namespace {
 constexpr const char* kPrepareSession = R"(
     SET search_path = ''; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET TimeZone = 'UTC';
-    SET standard_conforming_strings = on; SET row_security = off;
+    SET standard_conforming_strings = on; SET row_security = off; SET client_min_messages = warning;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
       'lock_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout',
       'idle_session_timeout');
@@ -101,6 +101,14 @@ bool server_answers(const Publisher::Route& route) {
   });
 }
 
+// Where earlier versions fail, PostgreSQL 18 only warns, and leaves the publication's changes out.
+void note_missing_publication(void* found, const PGresult* notice) {
+  if (readable_message(PQresultErrorField(notice, PG_DIAG_SOURCE_FUNCTION)) == "LoadPublications") {
+    *static_cast<std::string*>(found) =
+        readable_message(PQresultErrorField(notice, PG_DIAG_MESSAGE_PRIMARY));
+  }
+}
+
 using ConnectionOptions = std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
 
 std::string option_named(const ConnectionOptions& options, std::string_view keyword) {
@@ -164,7 +172,7 @@ Publisher::Route Publisher::route_for_copies() const {
 Publisher::Publisher(Route route)
     : route_(std::move(route)), connection_(connect_by(route_)), received_(nullptr, PQfreemem) {
   PQsetnonblocking(connection_.get(), 1);
-  PQsetNoticeProcessor(connection_.get(), [](void* /*unused*/, const char* /*notice*/) {}, nullptr);
+  PQsetNoticeReceiver(connection_.get(), note_missing_publication, missing_publication_.get());
   if (major_version() < 15) {
     throw unsupported("a publisher older than PostgreSQL 15");
   }
@@ -248,6 +256,7 @@ std::vector<Publisher::Row> Publisher::query(const std::string& sql, std::size_t
   if (std::exchange(has_failed_, false)) {
     next_result();  // The end of that query.
   }
+  missing_publication_->clear();
   if (PQsendQuery(connection_.get(), sql.c_str()) == 0) {
     throw_lost();
   }
@@ -291,6 +300,10 @@ std::optional<std::string_view> Publisher::receive(Deadline deadline) {
       received_.reset(bytes);
       return result;
     });
+    if (!missing_publication_->empty()) [[unlikely]] {
+      throw SqlError(sqlstate::kUndefinedObject, "the publisher says: {}", *missing_publication_)
+          .with_detail("The publication did not exist when a waiting change was made.");
+    }
     if (size > 0) {
       if (std::cmp_greater_equal(size, runtime::heap::kLargeBytes)) [[unlikely]] {
         received_bytes_.emplace(size);

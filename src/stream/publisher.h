@@ -64,6 +64,8 @@ class Publisher {
   [[noreturn]] void throw_lost() const;
 
   Route route_;
+  // The server's warning. libpq has its address.
+  std::unique_ptr<std::string> missing_publication_ = std::make_unique<std::string>();
   std::shared_ptr<pg_conn> connection_;
   runtime::heap::ForeignBuffer input_;  // libpq grows it as soon as it has a message's length.
   std::unique_ptr<char, void (*)(void*)> received_;

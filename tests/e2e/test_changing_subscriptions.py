@@ -143,6 +143,17 @@ def test_a_write_after_a_rename_and_a_drop_is_not_skipped(standalone):
     assert sent == 1
 
 
+def test_a_change_that_postgresql_had_no_publication_for_stops_it(standalone, start_postgres):
+    """Version 18 only warns of it."""
+    source = start_postgres()
+    follow(standalone, source)
+    source.psql(f"""INSERT INTO t VALUES (0); DROP PUBLICATION p; INSERT INTO t VALUES (1);
+                    {PUBLISH} INSERT INTO t VALUES (2)""")
+    assert error_or_arrival(standalone)
+    await_error(standalone, "42704")
+    assert standalone.rows(IDS) == [([0],)]
+
+
 def test_two_publications_can_be_made_again(standalone, start_cluster):
     source = start_cluster(replicas=0)
     both = "CREATE PUBLICATION p FOR TABLE t; CREATE PUBLICATION q;"
