@@ -32,7 +32,7 @@ Cell cell_outside_key(const Slot& slot, std::string_view row) {
 
 void record_alteration(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
                        std::uint8_t kind, std::string_view rest) {
-  if (!table.listings.empty() && can_record_ddl(transaction)) {
+  if (published_kinds(table) != 0 && can_record_ddl(transaction)) {
     const txn::ChangeShapePtr shape = StreamShape::describe(catalog, table);
     std::string change;
     ByteWriter(change).fixed(kind).fixed(shape->id).bytes(rest);

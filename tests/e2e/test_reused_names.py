@@ -73,6 +73,14 @@ def test_new_values_that_cannot_be_computed_again_stop_it(standalone, start_clus
     assert_same(standalone, source, "t")
 
 
+def test_that_stop_names_the_partition_if_its_root_is_not_published(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, f"""{TWO_NOTES} PARTITION BY LIST (id);
+                                   CREATE TABLE leaf PARTITION OF t DEFAULT;""", FIRST)
+    source.psql("ALTER TABLE t ADD c float8 DEFAULT random()")
+    assert 'changed values in "public.leaf"' in await_error(standalone, "55000")[1]
+
+
 def test_a_replaced_table_stops_it_until_it_is_copied_or_vouched_for(standalone, publisher):
     follow(standalone, publisher, first=FIRST)
     publisher.psql(f"DROP TABLE t; {TABLE} INSERT INTO t VALUES (2)")
