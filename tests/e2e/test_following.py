@@ -183,3 +183,16 @@ def test_a_pipeline_cannot_bring_a_subscription_back_without_its_slot(standalone
         session.execute("DROP SUBSCRIPTION s")
         session.execute("DROP TABLE missing")
     assert standalone.rows("SELECT subname FROM pg_subscription") == []
+
+
+def test_a_trigger_can_tell_that_a_subscription_has_fired_it(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, TABLE + """
+        CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+          new.note = current_setting('session_replication_role'); RETURN new; END$$;
+        CREATE TRIGGER sign BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION sign();
+        ALTER TABLE t ENABLE ALWAYS TRIGGER sign;""", "INSERT INTO t VALUES (1);")
+    source.psql("INSERT INTO t VALUES (2)")
+    standalone.psql("INSERT INTO t VALUES (3)")
+    catch_up(standalone, source)
+    assert standalone.psql("SELECT note FROM t ORDER BY id") == "replica\nreplica\norigin\n"

@@ -93,6 +93,12 @@ SettingsPtr Settings::with(AssumedRoles roles) const {
   return next;
 }
 
+SettingsPtr Settings::for_subscription() const {
+  auto next = std::make_shared<Settings>(*this);
+  next->changed_["session_replication_role"] = "replica";
+  return next;
+}
+
 SettingsPtr Settings::for_replication() const {
   auto next = std::make_shared<Settings>(*this);
   for (const char* name : {"server_version", "server_version_num"}) {

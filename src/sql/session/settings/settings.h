@@ -89,6 +89,8 @@ class Settings {
   // It reports version 16, since PostgreSQL's subscriber keeps `origin = none` from an older
   // server.
   SettingsPtr for_replication() const;
+  // A trigger can tell by it that a subscription has made the change.
+  SettingsPtr for_subscription() const;
   // Nothing if there is no such setting.
   std::optional<std::string_view> find(std::string_view name) const;
 

@@ -35,6 +35,8 @@ SubscriberSession::SubscriberSession(Engine& engine, catalog::Subscription subsc
     : subscription_(std::move(subscription)),
       pid_(engine.subscribers->new_pid()),
       env_(engine, client_, subscriber_login(pid_, subscription_.name)) {
+  env_.settings.change([](const Settings& settings) { return settings.for_subscription(); }, false);
+  env_.settings.end_transaction(true);
   describe("connecting to the publisher");
 }
 
