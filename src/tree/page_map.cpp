@@ -66,14 +66,12 @@ PageChange::Page take(PageChange& change, pages::WriteGuard map, std::uint64_t p
   return change.add_fresh(PageId{page});
 }
 
-// After a start nothing is known, and the maps of a large folder are not read one by one.
-void fetch_maps(Forest& forest, std::uint64_t first_group) {
-  constexpr std::uint64_t kMostMapsAtOnce = 64;
-  if (first_group > 1 && !forest.pool.is_cached(PageId{first_group * kGroupPages})) {
-    std::vector<PageId> maps(std::min({first_group, kMostMapsAtOnce, forest.pool.capacity() / 16}));
-    std::ranges::generate(maps, [&] { return PageId{first_group++ * kGroupPages}; });
-    forest.pool.fetch(maps);
+PageId require_cached(Forest& forest, PageId map, bool in_search = false) {
+  // The first look is quick, but may miss the page every time.
+  if (!forest.pool.is_cached(map) && !forest.pool.write_if_cached(map)) {
+    throw MapIsAbsent{map, in_search};
   }
+  return map;
 }
 
 template <typename Find>
@@ -83,10 +81,7 @@ PageChange::Page take_lowest(Forest& forest, PageChange& change, FullGroups& ful
   for (std::uint64_t group = hint / kGroupPages;; ++group) {
     group = full.first_open_from(group);
     const std::uint64_t first = group * kGroupPages;
-    if (first > hint) {
-      fetch_maps(forest, group);
-    }
-    pages::WriteGuard map = forest.pool.write(PageId{first});
+    pages::WriteGuard map = forest.pool.write(require_cached(forest, PageId{first}, first > hint));
     std::optional<std::uint64_t> page = find(map, std::max(first, hint));
     page = page || hint <= first ? page : find(map, first);
     if (page) {
@@ -106,13 +101,24 @@ void note_free(FullGroups& full, std::uint64_t page) {
 
 }  // namespace
 
+// After a start nothing is known, and the maps of a large folder are not read one by one.
+void read_map(Forest& forest, const MapIsAbsent& absent) {
+  constexpr std::uint64_t kMostMapsAtOnce = 64;
+  if (std::uint64_t group = raw(absent.map) / kGroupPages; absent.in_search && group > 1) {
+    std::vector<PageId> maps(std::min({group, kMostMapsAtOnce, forest.pool.capacity() / 16}));
+    std::ranges::generate(maps, [&] { return PageId{group++ * kGroupPages}; });
+    forest.pool.fetch(maps);
+  }
+  forest.pool.read(absent.map);
+}
+
 PageChange::Page allocate_page(Forest& forest, PageChange& change) {
   return take_lowest(forest, change, forest.without_free_page, find_free);
 }
 
 PageChange::Page allocate_after(Forest& forest, PageChange& change, PageId before) {
   {
-    pages::WriteGuard map = forest.pool.write(map_of(raw(before)));
+    pages::WriteGuard map = forest.pool.write(require_cached(forest, map_of(raw(before))));
     const std::uint64_t next =
         raw(before) + std::countr_one(run_around(map, raw(before)) >> raw(before) % kRunPages);
     if (next / kRunPages == raw(before) / kRunPages) {
@@ -122,7 +128,9 @@ PageChange::Page allocate_after(Forest& forest, PageChange& change, PageId befor
   return take_lowest(forest, change, forest.without_free_run, find_free_run);
 }
 
-void prepare_to_free(PageChange& change, PageId page) { change.latch(map_of(raw(page))); }
+void prepare_to_free(Forest& forest, PageChange& change, PageId page) {
+  change.latch(require_cached(forest, map_of(raw(page))));
+}
 
 void free_page(Forest& forest, PageChange& change, PageId page) {
   const PageChange::Page map = change.latch(map_of(raw(page)));

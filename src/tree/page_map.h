@@ -9,6 +9,26 @@
 
 namespace baton::tree {
 
+// A map that is not in memory is not waited for under latches. Allocating and preparing to
+// free throw this instead, before any edit, and must be done inside with_maps().
+struct MapIsAbsent {
+  PageId map{};
+  bool in_search = false;  // The next maps may be wanted too.
+};
+void read_map(Forest& forest, const MapIsAbsent& absent);
+
+// Runs `attempt` again after reading each map that it lacks. That read can be interrupted.
+template <typename Attempt>
+auto with_maps(Forest& forest, const Attempt& attempt) {
+  for (MapIsAbsent absent;; read_map(forest, absent)) {
+    try {
+      return attempt();
+    } catch (const MapIsAbsent& thrown) {
+      absent = thrown;
+    }
+  }
+}
+
 // Adds the lowest free page to the change, fresh.
 PageChange::Page allocate_page(Forest& forest, PageChange& change);
 // The same, but the next free page in a run of 64, or the first of an unused run. Leaves that are
@@ -17,7 +37,7 @@ PageChange::Page allocate_after(Forest& forest, PageChange& change, PageId befor
 
 // Reading the map can fail, so latch it before the change's first edit. One change may free pages
 // of one group only.
-void prepare_to_free(PageChange& change, PageId page);
+void prepare_to_free(Forest& forest, PageChange& change, PageId page);
 void free_page(Forest& forest, PageChange& change, PageId page);
 bool in_same_group(PageId a, PageId b);
 

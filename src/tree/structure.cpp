@@ -89,7 +89,8 @@ void copy_right_half(const NodeView& node, std::string_view key, Node& right) {
 // Gives the node that covers `key` a new right neighbour, growing the tree above it as needed.
 // `fill` is shown the latched node, and returns the neighbour or none if that is no longer wanted.
 template <typename Fill>
-void add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level, const Fill& fill) {
+void try_add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level,
+                       const Fill& fill) {
   while (const std::optional<Path> path = descend(forest, tree, {key}, level)) {
     std::size_t parent_needs = 0;
     {
@@ -129,6 +130,11 @@ void add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level,
   }
 }
 
+template <typename Fill>
+void add_neighbour(Forest& forest, TreeId tree, std::string_view key, int level, const Fill& fill) {
+  with_maps(forest, [&] { try_add_neighbour(forest, tree, key, level, fill); });
+}
+
 struct Size {
   std::size_t entry_bytes;
   int count;
@@ -159,7 +165,7 @@ bool merge_pair(Forest& forest, PageChange& change, Page parent, int left_slot, 
   const Page emptied = keep_left ? right : left;
   const NodeView source = change.node(emptied);
   const int first = keep_left ? change.node(left).count() : 0;
-  prepare_to_free(change, change.id(emptied));
+  prepare_to_free(forest, change, change.id(emptied));
   change.refence(kept, fences);
   for (int slot = 0; slot < source.count(); ++slot) {
     change.insert(kept, first + slot, source.key(slot), source.payload(slot));
@@ -208,7 +214,7 @@ Merge shrink_root(Forest& forest, const Path& path) {
   if (!root || !child) {
     return Merge::kRetry;
   }
-  prepare_to_free(change, change.id(*child));
+  prepare_to_free(forest, change, change.id(*child));
   change.set_node(*root, change.node(*child));
   free_node(forest, change, *child);
   change.commit();
@@ -319,7 +325,7 @@ void merge_if_thin(Forest& forest, TreeId tree, std::string_view key) {
   // Merging inner nodes gives their children new neighbours, so each success starts at the bottom.
   int highest_touched = 0;
   for (int level = 0; level <= highest_touched;) {
-    switch (merge_once(forest, tree, key, level)) {
+    switch (with_maps(forest, [&] { return merge_once(forest, tree, key, level); })) {
       case Merge::kDone:
         highest_touched = std::max(highest_touched, level + 1);
         level = 0;

@@ -63,12 +63,15 @@ std::string grave_value(TreeId tree, std::uint64_t bytes) {
 }
 
 TreeId plant_with_grave(tree::Forest& forest, TxnId writer, std::string_view key) {
-  LatchedEntry grave = *LatchedEntry::find(forest, kGraveyardTree, key, grave_value({}, 0).size());
-  tree::PageChange change(forest);
-  const TreeId planted = tree::plant(change, tree::allocate_page(forest, change));
-  std::move(grave).put(change, {.writer = writer}, grave_value(planted, 0));
-  change.commit();
-  return planted;
+  return tree::with_maps(forest, [&] {
+    LatchedEntry grave =
+        *LatchedEntry::find(forest, kGraveyardTree, key, grave_value({}, 0).size());
+    tree::PageChange change(forest);
+    const TreeId planted = tree::plant(change, tree::allocate_page(forest, change));
+    std::move(grave).put(change, {.writer = writer}, grave_value(planted, 0));
+    change.commit();
+    return planted;
+  });
 }
 
 std::string counter_grave_value(std::string_view counter) {
@@ -136,12 +139,14 @@ void free_dead_trees(tree::Forest& forest, TxnId floor, std::span<const TxnId> s
       continue;
     }
     tree::free_below_root(forest, grave.tree);
-    tree::PageChange change(forest);
-    LatchedEntry entry = LatchedEntry::find(forest, kGraveyardTree, grave.key).value();
-    tree::prepare_to_free(change, tree::root_of(grave.tree));
-    std::move(entry).remove(change);
-    tree::free_page(forest, change, tree::root_of(grave.tree));
-    change.commit();
+    tree::with_maps(forest, [&] {
+      tree::PageChange change(forest);
+      LatchedEntry entry = LatchedEntry::find(forest, kGraveyardTree, grave.key).value();
+      tree::prepare_to_free(forest, change, tree::root_of(grave.tree));
+      std::move(entry).remove(change);
+      tree::free_page(forest, change, tree::root_of(grave.tree));
+      change.commit();
+    });
     tree::merge_if_thin(forest, kGraveyardTree, grave.key);
   }
 }

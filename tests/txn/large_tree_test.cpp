@@ -11,12 +11,14 @@ class LargeTreeTest : public StoreTest {
   tree::Forest& forest() { return primary().core().forest; }
 
   PageId allocate() {
-    tree::PageChange change(forest());
-    const tree::PageChange::Page page = tree::allocate_page(forest(), change);
-    const PageId id = change.id(page);
-    change.clear(page);
-    change.commit();
-    return id;
+    return tree::with_maps(forest(), [&] {
+      tree::PageChange change(forest());
+      const tree::PageChange::Page page = tree::allocate_page(forest(), change);
+      const PageId id = change.id(page);
+      change.clear(page);
+      change.commit();
+      return id;
+    });
   }
   void release(PageId page) {
     tree::PageChange change(forest());
