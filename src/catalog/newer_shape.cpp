@@ -97,10 +97,14 @@ bool keeps_keys(const Table& seen, const Table& newest) {
          seen.referenced_by == newest.referenced_by;
 }
 
-bool keeps_partitions(const Table& seen, const Table& newest) {
-  return seen.partition_of == newest.partition_of &&
-         (!seen.partitioning ||
-          seen.partitioning->membership_changes == newest.partitioning->membership_changes);
+bool keeps_place(const Table& seen, const Table& newest) {
+  const auto is_same = [](const BoundValue& a, const BoundValue& b) {
+    return a.kind == b.kind && a.packed == b.packed;
+  };
+  return seen.partition_of == newest.partition_of && seen.bound.modulus == newest.bound.modulus &&
+         seen.bound.remainder == newest.bound.remainder &&
+         std::ranges::equal(seen.bound.from, newest.bound.from, is_same) &&
+         std::ranges::equal(seen.bound.to, newest.bound.to, is_same);
 }
 
 void hide_newer_rules(const Table& seen, Table& adapted) {
@@ -137,7 +141,7 @@ bool keeps_contents(const Table& seen, const Catalog& newest) {
 TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid table) {
   const Table& seen = snapshot.table(table);
   const Table* now = newest.find_table(table);
-  if (now == nullptr || seen.kind != TableKind::kTable || !keeps_partitions(seen, *now) ||
+  if (now == nullptr || seen.kind != TableKind::kTable || !keeps_place(seen, *now) ||
       seen.tree != now->tree || !keeps_names(snapshot, newest, seen) ||
       !keeps_columns(seen, *now) || !keeps_keys(seen, *now) ||
       !has_what_it_names(snapshot, seen, *now) || !has_its_labels(snapshot, newest, *now) ||
@@ -147,6 +151,7 @@ TablePtr adapt_newer_shape(const Catalog& snapshot, const Catalog& newest, Oid t
   }
   auto adapted = std::make_shared<Table>(*now);
   adapted->revision = seen.revision;
+  adapted->partitioning = seen.partitioning;
   hide_newer_rules(seen, *adapted);
   return adapted;
 }

@@ -7,8 +7,8 @@
 namespace baton::catalog {
 
 // The newest shape of a table, fit to take its place in `snapshot`. Null if it is gone, if the rows
-// have moved, if a name, a type, a key or its list of partitions has changed, or if it names what
-// the snapshot lacks.
+// have moved, if a name, a type, a key or its bounds have changed, or if it names what the snapshot
+// lacks. Its list of partitions stays the snapshot's.
 //
 // An index that the snapshot lacks is kept but not read, since it has no entries for old versions.
 // Nor are plans told of a newer CHECK or NOT NULL, which old versions need not obey.

@@ -28,6 +28,12 @@ bool has_same_definition(const Table& table, const Catalog& newest) {
   return now != nullptr && own_revision(*now) == own_revision(table);
 }
 
+bool has_same_partitions(const Table& table, const Catalog& newest) {
+  const Table* now = newest.find_table(table.oid);
+  return now != nullptr && (!table.partitioning || table.partitioning->membership_changes ==
+                                                       now->partitioning->membership_changes);
+}
+
 }  // namespace
 
 SqlError outdated_shape(std::string_view relation) {
@@ -176,6 +182,12 @@ bool Session::is_newest_in_tree(const Catalog& catalog, const Table& table,
   const std::vector<const Table*> lineage = lineage_of(catalog, table);
   if (transaction_.isolation() == txn::Isolation::kRepeatableRead) {
     return std::ranges::all_of(lineage, [&](const Table* each) {
+      // A default partition's adopted revision may also stand for narrower bounds.
+      if (each->partition_of != kNoOid && each->bound.is_default() &&
+          adopted_.contains(each->oid) &&
+          !has_same_partitions(catalog.table(each->partition_of), newest)) {
+        return false;
+      }
       return is_newest(*each, newest) || has_same_definition(*each, newest);
     });
   }
@@ -190,7 +202,8 @@ void Session::require_same_partition(const Catalog& catalog, const Table& table)
     return;
   }
   const Catalog& newest = *newest_catalog();
-  if (!is_newest(table, newest) || !is_newest_in_tree(catalog, table, newest)) {
+  if (!is_newest(table, newest) || !has_same_partitions(table, newest) ||
+      !is_newest_in_tree(catalog, table, newest)) {
     throw outdated_shape(table.name);
   }
 }
