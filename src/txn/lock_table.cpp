@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstDeadlockCheck = 200ms;
 constexpr Duration kLaterDeadlockChecks = 1s;
+constexpr Duration kChecksOfOneThatGivesWay = 10ms;
 // So many turns ahead is time enough to read a few pages, and too little to lose them again.
 constexpr std::size_t kTurnsOfNotice = 32;
 constexpr std::uint32_t kGrantsBetweenNotices = 8;
@@ -420,7 +421,8 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
     static constexpr runtime::WaitEvent kWait{"Lock", "AnyLock"};
     runtime::note_wait(kWait, Clock::now() - began);
   };
-  Deadline deadlock_check = began + kFirstDeadlockCheck;
+  Deadline deadlock_check =
+      began + (locker.gives_way ? kChecksOfOneThatGivesWay : kFirstDeadlockCheck);
   Courtesy courtesy;
   while (true) {
     const Deadline courtesy_step = limits.considerate ? courtesy.next_step() : kNever;
@@ -446,7 +448,7 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
         throw SqlError(sqlstate::kDeadlockDetected, "deadlock detected")
             .with_hint("Retry the transaction. Locking rows in one order avoids deadlocks.");
       }
-      deadlock_check = now + kLaterDeadlockChecks;
+      deadlock_check = now + (locker.gives_way ? kChecksOfOneThatGivesWay : kLaterDeadlockChecks);
     }
   }
   std::move(on_error).Cancel();
@@ -507,7 +509,8 @@ bool LockTable::is_deadlocked(Locker& locker) {
   for (std::vector<const Locker*> pending{&locker}; !pending.empty();) {
     const Locker& waiter = *pending.back();
     pending.pop_back();
-    if (const Lock* awaited = waiter.awaited) {
+    const bool will_give_way = which == Blockers::kHolders && waiter.gives_way && !locker.gives_way;
+    if (const Lock* awaited = waiter.awaited; awaited != nullptr && !will_give_way) {
       awaited->for_each_blocker(waiter, which, [&](const Locker& blocker) {
         if (reached.insert(&blocker).second) {
           pending.push_back(&blocker);

@@ -60,6 +60,8 @@ struct Locker : boost::intrusive::list_base_hook<> {
   // Runs shortly before its turn in a long queue, so that it will hold the lock only briefly.
   std::function<void()> before_turn;
   std::atomic<bool> turn_is_near = false;
+  // It looks for a deadlock sooner and more often than others, who leave the error to it.
+  std::atomic<bool> gives_way = false;
 
   // The rest is guarded by the shard of `awaited`.
   std::atomic<Lock*> awaited = nullptr;

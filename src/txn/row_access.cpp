@@ -187,7 +187,7 @@ void await_release(LockTable& locks, Locker& locker, const LockName& name, Deadl
 }
 
 // This is no wait for the row's lock, so those who hold or want only that are not in the way.
-void RowAccess::outwait_writers(std::size_t value_bytes) {
+void RowAccess::outwait_writers(std::optional<std::size_t> value_bytes) {
   TxnId awaited{};
   Deadline deadline = kNever;
   while (has_open_writer()) {
@@ -203,6 +203,11 @@ void RowAccess::outwait_writers(std::size_t value_bytes) {
     }
     latch(value_bytes);
   }
+}
+
+void RowAccess::await_no_writer() {
+  latch(std::nullopt);
+  outwait_writers(std::nullopt);
 }
 
 void RowAccess::refuse_if_repeatable(std::string_view what) const {

@@ -33,6 +33,7 @@ class RowAccess {
   Outcome update(std::string_view value, LockMode mode, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
   Outcome lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest);
+  void await_no_writer();
   // After kMoved.
   const std::optional<tree::Stamp>& move() const { return move_; }
 
@@ -52,7 +53,7 @@ class RowAccess {
   // that will queue, it enters those in the lock table.
   bool is_held_elsewhere(LockMode mode, bool will_queue);
   // Under the latch. Returns with it too, once no other open writer's stamp is on the entry.
-  void outwait_writers(std::size_t value_bytes);
+  void outwait_writers(std::optional<std::size_t> value_bytes);
   // Under the latch, with no such stamp there.
   bool insert_now(std::string_view value);
   bool has_open_writer() const;

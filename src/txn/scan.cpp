@@ -200,6 +200,8 @@ void Scan::collect(std::size_t limit) {
     *out = {leaf.key(slot), tree::value_of(payload)};
     if (stamp.writer < xmin || sees(stamp)) [[likely]] {
       out += stamp.deleted() ? 0 : 1;
+    } else if (shows_unseen_) {
+      out++->value = {&kUnseen, 1};
     } else if (stamp.previous != tree::VersionAddress{}) {
       walks_.push_back({static_cast<std::size_t>(out++ - entries_.data()), stamp});
     }

@@ -32,6 +32,10 @@ class Scan {
   void accept(tree::ColumnRun& columns) { columns_ = forward() ? &columns : nullptr; }
   // Says that what it reads will not then be changed, so a primary need not cache it either.
   void only_read() { only_reads_ = true; }
+  // Has it give each entry whose newest version the view does not see, even a new or deleted one,
+  // as a mere key in place of any older version.
+  void show_unseen_changes() { shows_unseen_ = true; }
+  static bool is_unseen_change(const Entry& entry) { return entry.value.data() == &kUnseen; }
 
   // Starts again on another range, keeping its buffers.
   void restart(const KeyRange& range);
@@ -65,6 +69,8 @@ class Scan {
     std::size_t entry;
     tree::Stamp stamp;
   };
+
+  static constexpr char kUnseen = 0;  // Only its address counts.
 
   bool forward() const { return direction_ == Direction::kForward; }
   bool is_at_pause() const { return pause_ && lower_ >= *pause_ && !(upper_ && lower_ >= *upper_); }
@@ -106,6 +112,7 @@ class Scan {
   std::unique_ptr<tree::ScanLoans> loans_;
   bool is_excerpt_ = false;  // The current leaf is, and so the path is an earlier one's.
   bool only_reads_ = false;
+  bool shows_unseen_ = false;
   int slot_ = 0;  // The next to look at.
   int slots_left_ = 0;
 

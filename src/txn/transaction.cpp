@@ -1,5 +1,7 @@
 #include "txn/transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <limits>
 
 #include "base/check.h"
@@ -361,13 +363,24 @@ bool Transaction::lock_advisory(const AdvisoryLock& lock, AdvisoryScope scope, W
 }
 
 bool Transaction::lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy) {
+  return lock_table_until(table, mode, policy, lock_deadline());
+}
+
+void Transaction::lock_exclusively(std::uint64_t table, Deadline deadline, InDeadlock in_deadlock) {
+  self_.locker.gives_way = in_deadlock == InDeadlock::kThisFails;
+  const absl::Cleanup reset = [this] { self_.locker.gives_way = false; };
+  lock_table_until(table, TableLock::kExclusive, WaitPolicy::kWait, deadline);
+}
+
+bool Transaction::lock_table_until(std::uint64_t table, TableLock mode, WaitPolicy policy,
+                                   Deadline deadline) {
   if (is_private_table(table)) [[unlikely]] {
     return true;
   }
   require_primary();
   reads_appended_ = true;
-  const bool granted = core_.participants.lock_table(self_, table, mode,
-                                                     policy == WaitPolicy::kWait, lock_deadline());
+  const bool granted =
+      core_.participants.lock_table(self_, table, mode, policy == WaitPolicy::kWait, deadline);
   if (granted && bars_writers(mode)) {
     depend_on(core_.order.last_ending());  // Writers leave no trace of the lock that they shared.
   }

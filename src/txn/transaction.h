@@ -143,6 +143,11 @@ class Transaction {
   Outcome lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
                WaitPolicy policy, Basis basis, std::string& newest);
 
+  // Waits until the entry has no other open writer. It takes no lock.
+  void outwait_writers(TreeId tree, std::string_view key);
+  // Calls under one name run one after another. `brief` must wait for no transaction.
+  void run_alone(const LockName& name, absl::FunctionRef<void()> brief);
+
   // A lock's number is what this gives once it has been added.
   std::size_t row_lock_count() const { return row_locks_.size(); }
   // Says that the statement which took that lock has changed its row, as strongly.
@@ -155,6 +160,10 @@ class Transaction {
 
   // Held to the end. `table` is any number that names it. Returns false only for kNoWait.
   bool lock_table(std::uint64_t table, TableLock mode, WaitPolicy policy = WaitPolicy::kWait);
+  // As that, in kExclusive, with a deadline in place of the lock timeout.
+  enum class InDeadlock : bool { kAnyoneFails, kThisFails };
+  void lock_exclusively(std::uint64_t table, Deadline deadline, InDeadlock in_deadlock);
+  std::size_t table_lock_count() const { return self_.tables.size(); }
   // A reader takes no lock, but waits for one in kAccessExclusive. The first is cheap, and false
   // nearly always. The second returns whether it had to wait.
   bool may_be_barred_from_reading() const;
@@ -208,6 +217,7 @@ class Transaction {
   bool has_written() const { return self_.first_version_page != Participant::kNoVersions; }
   void secure_id();
   std::string next_grave_key();
+  bool lock_table_until(std::uint64_t table, TableLock mode, WaitPolicy policy, Deadline deadline);
   // Waits until the writer that was entered under this name ends, or rolls back to a savepoint.
   void await_writer(const LockName& name);
   void note_version(TreeId tree, UndoList::Shelf shelf, tree::VersionAddress address);

@@ -1,4 +1,6 @@
 // The members of Transaction that change data.
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error.h"
 #include "tree/descent.h"
 #include "tree/structure.h"
@@ -90,6 +92,27 @@ Outcome Transaction::follow(const View& view, TreeId tree, std::string& key, Loc
     }
     move = access.move();
   }
+}
+
+void Transaction::outwait_writers(TreeId tree, std::string_view key) {
+  RowAccess(*this, newest_view(), tree, key).await_no_writer();
+}
+
+void Transaction::run_alone(const LockName& name, absl::FunctionRef<void()> brief) {
+  if (is_private(name.tree)) {
+    return brief();
+  }
+  Grant grant;
+  if (core_.locks.request(self_.locker,
+                          {.name = name, .mode = LockMode::kUpdate, .outlasts_others = true},
+                          grant) == LockTable::Result::kQueued) {
+    core_.locks.wait(self_.locker, grant, {});
+  }
+  const absl::Cleanup release = [&] {
+    runtime::WakeBatch wakes;
+    core_.locks.release(self_.locker, grant, wakes);
+  };
+  brief();
 }
 
 // A grave is logged before its transaction's first version, so a crash between the two lets the ID
