@@ -1,75 +1,110 @@
 #include "catalog/exclusion.h"
 
-#include "catalog/row_reader.h"
+#include "catalog/keys.h"
+#include "runtime/task.h"
 #include "txn/scan.h"
 #include "types/range.h"
 
 namespace baton::catalog {
+namespace {
 
-std::optional<Exclusion::Claim> Exclusion::claim_of(std::span<const types::Value> row) {
-  const std::span<const types::Value> parts = entries_.parts_of(row, arena_);
-  if (std::ranges::any_of(parts, &types::Value::is_null) ||
-      (index_.excludes_overlaps && types::Range::unpack(parts.back()).is_empty)) {
+// Release 0.4.0 locked a prefix by a tombstone whose key begins so. After a failover its writer may
+// still be being undone.
+constexpr std::string_view kOldPrefixLock = "\xFF the lock of a prefix";
+// Passing more open changes than this for each row would soon take longer than waiting for them.
+constexpr int kMostEntriesPassed = 1000;
+
+}  // namespace
+
+std::optional<Exclusion::Claim> Exclusion::claim_of(std::string_view key) {
+  std::string_view rest = key;
+  std::string_view last_part;
+  for (const IndexPart& part : index_.parts) {
+    last_part = rest;
+    key_column(part).skip(rest);
+    if (part.nullable && last_part.size() - rest.size() == 1) {
+      return std::nullopt;
+    }
+  }
+  if (!index_.excludes_overlaps) {
+    return Claim{std::string(key.data(), rest.data())};
+  }
+  const std::string_view prefix(key.data(), last_part.data());
+  // A range is in a key as the bytes of its sort_key(): each end's value, and then one byte.
+  const IndexPart& part = index_.parts.back();
+  arena_.reset();
+  const types::Value ends =
+      types::KeyColumn(types::TypeId::kBytea, {part.nullable, part.descending, part.nulls_first})
+          .take(last_part, arena_);
+  std::string_view upper = ends.as_bytes();
+  if (upper.empty()) {
     return std::nullopt;
   }
-  Claim claim{.range = index_.excludes_overlaps ? parts.back().copy_to(arena_) : types::Value()};
-  append_key(index_, parts.first(parts.size() - (index_.excludes_overlaps ? 1 : 0)), claim.prefix);
-  return claim;
+  types::KeyColumn(types::bound_type_of(part.type), {}).skip(upper);
+  upper.remove_prefix(1);
+  return Claim{std::string(prefix), std::string(ends.as_bytes().data(), upper.data()),
+               std::string(upper)};
 }
 
-std::optional<Exclusion::Claim> Exclusion::claim_of(const txn::View& view,
-                                                    const txn::Entry& entry) {
-  const std::string_view key = row_key_of(index_, entry);
-  std::string stored;
-  if (!view.read(table_.tree, key, stored)) {
-    throw SqlError(sqlstate::kIndexCorrupted, "index \"{}\" has an entry for a missing row",
-                   index_.name);
-  }
-  std::vector<types::Value> row(table_.columns.size());
-  RowReader(table_, index_.uses).read_row({key, stored}, view, arena_, row);
-  return claim_of(row);
+SqlError Exclusion::violation() const {
+  SqlError error(sqlstate::kExclusionViolation,
+                 "conflicting key value violates exclusion constraint \"{}\"", index_.name);
+  error.table = table_.name;
+  error.constraint = index_.name;
+  return error;
 }
 
-// It leaves a tombstone, whose stamp is the lock.
-void Exclusion::lock(const std::optional<Claim>& claim) {
-  if (claim) {
-    std::string key = "\xFF the lock of a prefix";
-    append_number(types::hash_bytes(claim->prefix), key);
-    transaction_.insert(transaction_.newest_view(), index_.tree, key, {});
-    std::string unused;
-    transaction_.erase(transaction_.newest_view(), index_.tree, key, txn::Basis::kNewest, unused);
+std::optional<std::string> Exclusion::find_rival(const txn::View& view, std::string_view key,
+                                                 const Claim& claim, txn::Direction direction) {
+  txn::KeyRange range{claim.prefix, key};
+  std::string end = claim.prefix;
+  if (direction == txn::Direction::kForward) {
+    range = skip_past(end) ? txn::KeyRange{key, end} : txn::KeyRange{key};
   }
-}
-
-void Exclusion::require_apart(const std::optional<Claim>& one,
-                              const std::optional<Claim>& other) const {
-  if (one && other && one->prefix == other->prefix &&
-      (!index_.excludes_overlaps ||
-       types::Range::unpack(one->range).overlaps(types::Range::unpack(other->range)))) {
-    SqlError error(SqlState{"23P01"}, "conflicting key value violates exclusion constraint \"{}\"",
-                   index_.name);
-    error.table = table_.name;
-    error.constraint = index_.name;
-    throw SqlError(error);
-  }
-}
-
-void Exclusion::admit(std::span<const types::Value> row) {
-  const std::optional<Claim> claim = claim_of(row);
-  if (!claim) {
-    return;
-  }
-  lock(claim);
-  std::string key;
-  append_key(index_, entries_.parts_of(row, arena_), key);
-  const txn::View view = transaction_.newest_view();
-  for (const auto& [range, direction] :
-       {std::pair(txn::KeyRange{key}, txn::Direction::kForward),
-        {txn::KeyRange{claim->prefix, key}, txn::Direction::kBackward}}) {
-    txn::Scan scan(view, index_.tree, range, direction);
-    for (const txn::Entry& neighbour : scan.next(1)) {
-      require_apart(claim, claim_of(view, neighbour));
+  txn::Scan scan(view, index_.tree, range, direction);
+  scan.show_unseen_changes();
+  int passed = 0;
+  for (std::span<const txn::Entry> found; !(found = scan.next(1)).empty();) {
+    const txn::Entry& entry = found.front();
+    const bool is_settled = !txn::Scan::is_unseen_change(entry);
+    if (!is_settled && (++passed > kMostEntriesPassed || entry.key.starts_with(kOldPrefixLock))) {
+      return std::string(entry.key);
     }
+    const std::optional<Claim> other = claim_of(entry.key);
+    if (other && claim.conflicts_with(*other)) {
+      if (is_settled) {
+        throw violation();
+      }
+      return std::string(entry.key);
+    }
+    if (!other || is_settled || claim.precedes(*other)) {
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+void Exclusion::admit(std::string_view key, absl::FunctionRef<void()> insert) {
+  const std::optional<Claim> claim = claim_of(key);
+  if (!claim) {
+    return insert();
+  }
+  for (;; runtime::yield_point()) {
+    std::optional<std::string> rival;
+    transaction_.run_alone({index_.tree, claim->prefix}, [&] {
+      const txn::View view = transaction_.newest_view();
+      rival = find_rival(view, key, *claim, txn::Direction::kForward);
+      if (!rival) {
+        rival = find_rival(view, key, *claim, txn::Direction::kBackward);
+      }
+      if (!rival) {
+        insert();
+      }
+    });
+    if (!rival) {
+      return;
+    }
+    transaction_.outwait_writers(index_.tree, *rival);
   }
 }
 
@@ -78,14 +113,13 @@ void Exclusion::validate() {
   const txn::View view = transaction_.newest_view();
   txn::Scan scan(view, index_.tree, {}, txn::Direction::kForward);
   std::optional<Claim> previous;
-  Arena of_previous;
   for (std::span<const txn::Entry> batch; !(batch = scan.next(kEntriesAtOnce)).empty();) {
     for (const txn::Entry& entry : batch) {
-      std::optional<Claim> claim = claim_of(view, entry);
-      require_apart(previous, claim);
+      std::optional<Claim> claim = claim_of(entry.key);
+      if (previous && claim && previous->conflicts_with(*claim)) {
+        throw violation();
+      }
       previous = std::move(claim);
-      std::swap(arena_, of_previous);
-      arena_.reset();
     }
   }
 }

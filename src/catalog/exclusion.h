@@ -1,48 +1,54 @@
 // An exclusion constraint: no two rows have equal leading parts and, if it has one, a last part
-// whose ranges overlap.
+// whose ranges overlap. Its index is an ordinary one, so one prefix's ranges are in order.
 //
-// Its index is an ordinary one. The ranges under one prefix are disjoint and in order, so a new one
-// can only overlap its two neighbours. Whoever adds or removes an entry first locks its prefix
-// until the transaction ends, so the newest view has all those neighbours, for good.
+// Invariant: an entry that is there, or that a rollback could bring back, overlaps no other such
+// entry, unless one open transaction wrote both. So a new range need only be compared with its
+// neighbours, as far as the first on each side that no other transaction can still change. The
+// prefix is locked only from that look until the entry is in.
 #pragma once
 
-#include "catalog/index_entries.h"
+#include <absl/functional/function_ref.h>
+
+#include "catalog/shape.h"
 #include "txn/transaction.h"
 
 namespace baton::catalog {
 
 class Exclusion {
  public:
-  Exclusion(txn::Transaction& transaction, const Table& table, IndexEntries& entries, Arena& arena)
-      : transaction_(transaction),
-        table_(table),
-        entries_(entries),
-        index_(entries.index()),
-        arena_(arena) {}
+  Exclusion(txn::Transaction& transaction, const Table& table, const Index& index)
+      : transaction_(transaction), table_(table), index_(index) {}
 
-  // Call one of these before adding or removing the row's entry. The first throws 23P01.
-  void admit(std::span<const types::Value> row);
-  void release(std::span<const types::Value> row) { lock(claim_of(row)); }
+  // Calls `insert` once an entry with this key conflicts with nothing. It waits for those who have
+  // added or removed one that would. Throws 23P01.
+  void admit(std::string_view key, absl::FunctionRef<void()> insert);
   // For a new tree. Throws 23P01.
   void validate();
 
  private:
+  // The ends of its range compare as bytes. Both are empty if the constraint has no range.
   struct Claim {
+    bool precedes(const Claim& other) const { return !upper.empty() && upper <= other.lower; }
+    bool conflicts_with(const Claim& other) const {
+      return prefix == other.prefix && !precedes(other) && !other.precedes(*this);
+    }
+
     std::string prefix;
-    types::Value range;
+    std::string lower;
+    std::string upper;
   };
 
-  // Nothing for a row with a NULL or an empty range, which conflicts with none.
-  std::optional<Claim> claim_of(std::span<const types::Value> row);
-  std::optional<Claim> claim_of(const txn::View& view, const txn::Entry& entry);
-  void lock(const std::optional<Claim>& claim);
-  void require_apart(const std::optional<Claim>& one, const std::optional<Claim>& other) const;
+  // Nothing for a key with a NULL or an empty range, which conflicts with none.
+  std::optional<Claim> claim_of(std::string_view key);
+  // The key of a conflicting entry whose writer has not finished, on one side of `key`.
+  std::optional<std::string> find_rival(const txn::View& view, std::string_view key,
+                                        const Claim& claim, txn::Direction direction);
+  SqlError violation() const;
 
   txn::Transaction& transaction_;
   const Table& table_;
-  IndexEntries& entries_;
   const Index& index_;
-  Arena& arena_;
+  Arena arena_;
 };
 
 }  // namespace baton::catalog

@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "catalog/deferrable_key.h"
-#include "catalog/exclusion.h"
 #include "catalog/misfit_index.h"
 #include "catalog/postponed.h"
 #include "catalog/table_writer_impl.h"
@@ -156,9 +155,6 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
                                     const txn::Entry& entry) {
   txn::Transaction& transaction = context.transaction();
   const Index& shape = index.index();
-  if (shape.is_exclusion()) [[unlikely]] {
-    Exclusion(transaction, table_, index, context.arena).release(before_);
-  }
   if (shape.is_deferrable() && DeferrableKey(context, table_, shape).erase_aside(entry)) {
     return;
   }

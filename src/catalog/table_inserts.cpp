@@ -67,11 +67,18 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
                                      const txn::Entry& entry) {
   const Index& shape = index.index();
   txn::Transaction& transaction = context.transaction();
+  bool is_in = false;
+  const auto insert = [&] {
+    is_in = shape.has_every_key()
+                ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
+                : UnfinishedIndex(transaction, table_, index).put(entry);
+  };
   if (shape.is_exclusion()) [[unlikely]] {
-    Exclusion(transaction, table_, index, context.arena).admit(row);
+    Exclusion(transaction, table_, shape).admit(entry.key, insert);
+  } else {
+    insert();
   }
-  if (shape.has_every_key() ? transaction.insert(context.view, shape.tree, entry.key, entry.value)
-                            : UnfinishedIndex(transaction, table_, index).put(entry)) [[likely]] {
+  if (is_in) [[likely]] {
     return;
   }
   if (shape.is_deferrable()) {

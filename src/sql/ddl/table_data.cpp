@@ -516,8 +516,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   // Giving back that much memory would hold up the worker's other sessions.
   runtime::run_blocking([&] { sorters.clear(); });
   if (index.is_exclusion()) {
-    Arena arena;
-    catalog::Exclusion(edit.transaction(), table, samples, arena).validate();
+    catalog::Exclusion(edit.transaction(), table, index).validate();
   }
 }
 

@@ -25,7 +25,7 @@ void change_filling(SubscriberSession& session, absl::FunctionRef<void(std::vect
 }
 
 // Emptying the table must undo all that its ranges have done, which rules out consumers and users'
-// code. An exclusion constraint's locks last as long as a range, so ranges would deadlock.
+// code. Under an exclusion constraint, ranges whose rows conflict would wait for each other.
 bool can_be_split(const catalog::CatalogPtr& catalog, Oid oid) {
   const catalog::CatalogPtr adapted = for_replica_writes(catalog, oid);
   const catalog::Table& table = adapted->table(oid);
