@@ -15,7 +15,7 @@ Letting the 20 ms grow was considered and dropped: the change would hold the par
 deadlock with a writer on its way down. A first attempt only limited the swaps. It passed the tests, but by the code had that same
 risk for 20 ms.
 
-A publication of several tables uses the same loop. Its `lock_timeout` now fires, but it can still starve: writers take unrelated
-tables in any order, so no order is safe to insist on.
+A publication of several tables could still starve, since no order of unrelated tables is safe to insist on. [A later
+fix](waiting-change-stops-all-writers.md) lets the patience grow after all, which became safe once a change gave way in a deadlock.
 
-**Test.** `tests/e2e/test_bounded_waits.py`. What is left is in `tests/known_issues/test_waits.py`.
+**Test.** `tests/e2e/test_bounded_waits.py`.

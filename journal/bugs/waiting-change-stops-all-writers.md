@@ -6,7 +6,15 @@
 
 **Cause.** It kept the parent's lock while it waited for the next.
 
-**Fix.** In part. It gives the locks of a partition's ancestors back while it waits. A wait for a table that a foreign key links,
-or for a table's own partitions, still keeps the first lock: by then the statement has done work that it would have to repeat.
+**Fix.** The whole statement is undone when it would wait long for one table while it holds another. It outwaits that table's
+writers with no lock, and runs again. Every exclusive lock on a relation goes through `CourteousLocker`, so this covers foreign keys, a
+table's own partitions, domains and lists of tables. It waits at least as long as its work has taken, since that is done again. A table
+that is busy twice gets a patience that fits its writers, which also ended the starving of a publication of several tables.
 
-**Test.** `tests/e2e/test_bounded_waits.py`. What is left is in `tests/known_issues/test_waits.py`.
+A first fix gave back only the locks of a partition's ancestors. Keeping the outwaited table's lock for the next try was rejected,
+since a rewrite of a child would then stop the writers of its parent.
+
+**Cost.** A statement can run more than once, and so skip values of a sequence that a new default calls. One that has called a routine
+keeps its locks, because queued triggers and settings are not undone with the rows.
+
+**Test.** `tests/e2e/test_changes_give_way.py` and `test_bounded_waits.py`.

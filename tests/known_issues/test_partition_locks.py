@@ -1,7 +1,7 @@
 """What is done to one partition does not get in the way of another's users."""
 
 from expected import bug, known_issue
-from psycopg.errors import LockNotAvailable, SerializationFailure
+from psycopg.errors import LockNotAvailable
 
 TABLE = """CREATE TABLE p (k int, n int) PARTITION BY LIST (k);
     CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);"""
@@ -15,15 +15,3 @@ def test_siblings_are_locked_apart(standalone):
         first.execute("BEGIN; LOCK TABLE p1")
         with bug(LockNotAvailable):
             second.execute("BEGIN; LOCK TABLE p2 NOWAIT")
-
-
-@known_issue("A write gets 40001 if its table has got both an index and a partition since its "
-             "snapshot")
-def test_an_old_snapshot_writes_after_a_new_index_and_partition(standalone):
-    standalone.psql(TABLE)
-    with standalone.connect() as writer:
-        writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        standalone.psql("CREATE INDEX ON p (n);" + SIBLING)
-        with bug(SerializationFailure):
-            writer.execute("INSERT INTO p VALUES (1, 7); COMMIT")
-    assert standalone.rows("SELECT k FROM p WHERE n = 7") == [(1,)]

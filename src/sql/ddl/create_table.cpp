@@ -210,8 +210,7 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
     }
   }
   if (parent) {
-    attach_partition(edit, {edit.catalog()->schema_name(parent->schema), parent->name}, table->oid,
-                     statement.partition_of->bound);
+    attach_new_partition(edit, parent->oid, table->oid, statement.partition_of->bound);
   } else if (table->partitioning) {
     inherit_listings(edit, table->oid);
   }

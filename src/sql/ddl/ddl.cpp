@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl.h"
 
+#include <absl/hash/hash.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -62,6 +63,7 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
   const CatalogMemory room(edit.context(), CatalogMemory::For::kObjects);
   if (runs_own_transactions(statement) && std::holds_alternative<ast::CreateIndex>(statement)) {
     room.require();  // Afterwards it will have committed.
+    edit.keep_work();
   }
   std::optional<std::uint64_t> rows;
   std::visit(Overloaded{
@@ -113,16 +115,43 @@ std::string run(Edit& edit, const ast::Ddl& statement) {
   return rows ? fmt::format("SELECT {}", *rows) : command_name(statement);
 }
 
+// Keeps a statement that runs again from saying the same again.
+class Notices {
+ public:
+  void start_again() { next_ = 0; }
+  bool is_new(const SqlError& notice) {
+    const std::size_t hash = absl::HashOf(notice.message);
+    const bool was_given = next_ < given_.size() && given_[next_] == hash;
+    given_.resize(std::max(given_.size(), next_ + 1));
+    given_[next_++] = hash;
+    return !was_given;
+  }
+
+ private:
+  std::vector<std::size_t> given_;
+  std::size_t next_ = 0;
+};
+
 }  // namespace
 
 std::string execute(const ast::Ddl& statement, const Context& context) try {
+  Notices notices;
+  Context terse = context;
+  terse.notice = [&](const SqlError& notice) {
+    if (notices.is_new(notice)) {
+      context.notice(notice);
+    }
+  };
   txn::Transaction& transaction = context.session.transaction();
   for (const txn::Savepoint start = transaction.savepoint();;) {
-    Edit edit(context,
-              is_temporary(statement, context) ? Edit::Of::kTemporary : Edit::Of::kAnything);
+    Edit edit(terse, is_temporary(statement, context) ? Edit::Of::kTemporary : Edit::Of::kAnything);
     try {
-      std::string completed = run(edit, statement);
-      edit.finish();
+      std::string completed;
+      edit.run_step([&] {
+        notices.start_again();
+        completed = run(edit, statement);
+        edit.finish();
+      });
       edit.confirm_names();
       return completed;
     } catch (const Outdated&) {

@@ -49,6 +49,8 @@ struct Context {
   std::vector<catalog::Oid>* saved = nullptr;
   // If set, it gets each relation as it is locked to be changed.
   std::vector<catalog::Oid>* altered = nullptr;
+  // If set, it rises whenever the statement calls a routine.
+  const std::uint64_t* calls_made = nullptr;
   // A change of temporary objects goes by the snapshot's shapes, and so does the host's catalog.
   bool defines_by_snapshot = false;
 };

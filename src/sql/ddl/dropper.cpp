@@ -382,11 +382,19 @@ void Dropper::drop_defaults_using(Oid relation, const std::string& subject) {
 }
 
 void Dropper::drop_keys_to(const Table& parent, Oid index, const std::string& subject) {
+  const auto is_affected = [&](const ForeignKey& key) {
+    return key.parent == parent.oid && key.inherits == catalog::kNoOid &&
+           (index == catalog::kNoOid || key.parent_index == index);
+  };
+  // No key to the parent comes or goes without the parent's lock.
+  const CatalogPtr newest = edit_.catalog();
   for (const Oid oid : parent.referenced_by) {
+    if (std::ranges::none_of(newest->table(oid).foreign_keys, is_affected)) {
+      continue;
+    }
     const Table child = *edit_.lock(oid);
     for (const ForeignKey& key : child.foreign_keys) {
-      if (key.parent == parent.oid && key.inherits == catalog::kNoOid &&
-          (index == catalog::kNoOid || key.parent_index == index)) {
+      if (is_affected(key)) {
         cascade_to(oid, fmt::format("constraint {} on {}", key.name, describe(child)), subject);
         drop_foreign_key(oid, key.oid);
       }

@@ -1,5 +1,6 @@
 #include "sql/ddl/edit.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/hash/hash.h>
 
 #include <algorithm>
@@ -8,7 +9,6 @@
 #include "catalog/partitions.h"
 #include "catalog/shape_rows.h"
 #include "catalog/triggers.h"
-#include "runtime/task.h"
 #include "sql/bind/corrections.h"
 #include "sql/ddl/changed_meanings.h"
 #include "sql/ddl/enums.h"
@@ -19,7 +19,6 @@
 #include "sql/ddl/publications.h"
 #include "sql/ddl/temporary.h"
 #include "sql/exec/temporary_space.h"
-#include "txn/lock_table.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -29,65 +28,20 @@ using txn::TableLock;
 // Locks on names lie above every OID.
 constexpr std::uint64_t kNameLockBit = std::uint64_t{1} << 63;
 
-constexpr Duration kWaitWhileHolding = std::chrono::milliseconds(20);
-
-SqlError gave_way() { return {sqlstate::kLockNotAvailable, "gave way to a writer"}; }
-
-// Locks several tables, and gives them back rather than wait long for the next. One lock_timeout
-// covers all of its tries.
-class CourteousLocker {
+// Remembers how long a list of the context is, if there is one.
+class ListMark {
  public:
-  CourteousLocker(txn::Transaction& transaction, absl::FunctionRef<void(Oid)> lock)
-      : transaction_(transaction), lock_(lock), start_(transaction.savepoint()) {
-    if (const Deadline deadline = transaction.lock_deadline(); deadline != kNever) {
-      lock_timeout_.start(deadline - Clock::now());
+  explicit ListMark(std::vector<Oid>* list)
+      : list_(list), size_(list != nullptr ? list->size() : 0) {}
+  void restore() const {
+    if (list_ != nullptr) {
+      list_->resize(size_);
     }
-  }
-
-  // Does not end while slow writers keep coming to two of them.
-  void lock_in_any_order(std::span<Oid> tables) {
-    while (const std::optional<std::ptrdiff_t> busy = lock_or_give_way(tables)) {
-      std::rotate(tables.begin(), tables.begin() + *busy, tables.begin() + *busy + 1);
-    }
-  }
-
-  // For tables that a writer's statement takes in this same order. If slow writers keep coming, it
-  // stops giving way.
-  void lock_in_order(std::span<const Oid> tables) {
-    for (std::size_t tries = 0; tries < tables.size(); ++tries) {
-      const std::optional<std::ptrdiff_t> busy = lock_or_give_way(tables);
-      if (!busy) {
-        return;
-      }
-      lock_(tables.begin()[*busy]);  // Outwaits its open writers.
-      transaction_.rollback_to(start_);
-    }
-    std::ranges::for_each(tables, lock_);
   }
 
  private:
-  // Returns the place of the table that was busy, if any. Then it holds none.
-  std::optional<std::ptrdiff_t> lock_or_give_way(std::span<const Oid> tables) {
-    for (auto next = tables.begin(); next != tables.end(); ++next) {
-      runtime::Timeout patience(gave_way);
-      patience.start(next == tables.begin() ? std::nullopt : std::optional(kWaitWhileHolding));
-      try {
-        lock_(*next);
-      } catch (const SqlError& error) {
-        if (error.message != gave_way().message) {
-          throw;
-        }
-        transaction_.rollback_to(start_);
-        return next - tables.begin();
-      }
-    }
-    return std::nullopt;
-  }
-
-  txn::Transaction& transaction_;
-  const absl::FunctionRef<void(Oid)> lock_;
-  const txn::Savepoint start_;
-  runtime::Timeout lock_timeout_{txn::lock_timed_out};
+  std::vector<Oid>* list_;
+  std::size_t size_;
 };
 
 std::string_view clip(std::string_view name, std::size_t bytes) {
@@ -202,6 +156,30 @@ void Edit::require_create_in(Oid schema) const {
   }
 }
 
+void Edit::run_step(absl::FunctionRef<void()> step, IfNoOrderWorks last_resort) {
+  CourteousLocker locker(context_, last_resort);
+  const absl::Cleanup leave = [this, outer = std::exchange(locker_, &locker)] { locker_ = outer; };
+  const bool had_meanings = meanings_ != nullptr;
+  const std::tuple before{claimed_, resolved_};
+  const ListMark saved(context_.saved);
+  const ListMark altered(context_.altered);
+  locker.run([&] {
+    if (!had_meanings) {
+      meanings_.reset();
+    }
+    std::tie(claimed_, resolved_) = before;
+    saved.restore();
+    altered.restore();
+    step();
+  });
+}
+
+void Edit::keep_work() {
+  if (locker_ != nullptr) {
+    locker_->keep_work();
+  }
+}
+
 std::optional<Locked> Edit::try_lock(const ast::QualifiedName& name, Demand demand) {
   for (Oid locked = catalog::kNoOid;;) {
     const CatalogPtr newest = catalog();
@@ -241,7 +219,7 @@ Table Edit::lock_table(const ast::QualifiedName& name, Demand demand) {
 }
 
 void Edit::lock_to_alter(Oid table) {
-  transaction().lock_table(table, TableLock::kExclusive);
+  locker_->lock(table);
   if (context_.altered != nullptr && std::ranges::count(*context_.altered, table) == 0) {
     context_.altered->push_back(table);
   }
@@ -249,6 +227,9 @@ void Edit::lock_to_alter(Oid table) {
 
 // During a wait it may be attached to another table.
 void Edit::lock_lineage(Oid table) {
+  if (locker_ == nullptr || !locker_->can_repeat()) {
+    return run_step([&] { lock_lineage(table); });
+  }
   for (std::vector<Oid> locked;;) {
     const CatalogPtr newest = catalog();
     std::vector<Oid> lineage{table};
@@ -261,8 +242,9 @@ void Edit::lock_lineage(Oid table) {
       return;
     }
     locked = lineage;
-    const auto lock_one = [this](Oid each) { lock_to_alter(each); };
-    CourteousLocker(transaction(), lock_one).lock_in_order(lineage);
+    for (const Oid each : lineage) {
+      lock_to_alter(each);
+    }
   }
 }
 
@@ -302,8 +284,8 @@ std::vector<Oid> Edit::lock_listed(Listing list) {
 void Edit::lock_together(std::vector<Oid>& tables) {
   std::ranges::sort(tables);
   tables.erase(std::unique(tables.begin(), tables.end()), tables.end());
-  const auto lock_one = [this](Oid each) { lock_to_alter(each); };
-  CourteousLocker(transaction(), lock_one).lock_in_any_order(tables);
+  run_step([&] { std::ranges::for_each(tables, [this](Oid each) { lock_to_alter(each); }); },
+           IfNoOrderWorks::kPersist);
 }
 
 void Edit::require_no_deferred_checks(const Table& table, std::string_view command) const {

@@ -21,6 +21,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/bind/definition.h"
+#include "sql/ddl/courteous_locker.h"
 #include "sql/ddl/ddl.h"
 
 namespace baton::sql::ddl {
@@ -78,6 +79,13 @@ class Edit {
   void require(Demand demand, catalog::Relation relation, const catalog::Catalog& catalog) const;
   void require_create_in(Oid schema) const;
 
+  // Runs the step, perhaps several times, as courteous_locker.h says. Inside another step, it keeps
+  // what that one has done and locked so far.
+  using IfNoOrderWorks = CourteousLocker::IfNoOrderWorks;
+  void run_step(absl::FunctionRef<void()> step, IfNoOrderWorks last_resort = IfNoOrderWorks::kFail);
+  // Call before doing what a rollback of the transaction alone would not undo.
+  void keep_work();
+
   // Locks what the name means once the lock is granted. Throws 42501 for a system table.
   std::optional<Locked> try_lock(const ast::QualifiedName& name,
                                  Demand demand = Demand::kOwnership);
@@ -97,8 +105,7 @@ class Edit {
   using Listing = absl::FunctionRef<std::vector<Oid>(const catalog::Catalog&)>;
   std::vector<Oid> lock_listed(Listing list);
 
-  // Sorts and locks the tables. It never waits long for one while it holds another, so a writer
-  // that takes them in a different order is neither held up nor deadlocked.
+  // Sorts and locks the tables, in a step that writers cannot make fail.
   void lock_together(std::vector<Oid>& tables);
 
   // Throws 55006 if this transaction has deferred checks of its changes to the table.
@@ -174,6 +181,7 @@ class Edit {
 
   const Context& context_;
   const Of of_;
+  CourteousLocker* locker_ = nullptr;  // Of the innermost step.
   std::unique_ptr<ChangedMeanings> meanings_;
   absl::flat_hash_set<std::pair<Oid, std::string>> claimed_;
   std::vector<std::pair<ast::QualifiedName, Oid>> resolved_;

@@ -173,15 +173,17 @@ void list_partition(const catalog::Catalog& catalog, Partitioning& partitioning,
   }
 }
 
-// Whether all the rows under `member` belong there, by the bounds that `parent` is to have.
-bool rows_belong(Edit& edit, const txn::View& view, const Table& parent, Oid member) {
+// Whether all the rows under `member` belong there, by the bounds that `parent` is to have, and
+// those that the tables above it have in `tree`.
+bool rows_belong(Edit& edit, const txn::View& view, const catalog::Catalog& tree,
+                 const Table& parent, Oid member) {
   const CatalogPtr newest = edit.catalog();
   exec::ShapeCompiler compiler(*newest, edit.context().functions);
   for (const Table* holder : catalog::family_of(*newest, newest->table(member))) {
     Table attached = *holder;  // So that the keys run as they will once it has inherited them.
     attached.partition_of = parent.oid;
     catalog::PartitionFinder finder(parent, attached, &compiler);
-    catalog::PartitionCheck above(*newest, parent, attached, compiler);
+    catalog::PartitionCheck above(tree, parent, attached, compiler);
     std::vector<ColumnPosition> read(finder.columns().begin(), finder.columns().end());
     catalog::merge_columns(read, above.columns());
     for (RowCursor rows(view, *holder, read); rows.next();) {
@@ -199,18 +201,18 @@ bool attaches_as_it_was(Edit& edit) {
 }
 
 // Its own queries will rely on the bounds, so they must hold in a fixed snapshot too.
-bool rows_belong(Edit& edit, const Table& parent, Oid member) {
+bool rows_belong(Edit& edit, const catalog::Catalog& tree, const Table& parent, Oid member) {
   hold_routines_of(edit, parent.partitioning->key);
   if (attaches_as_it_was(edit)) {
     return true;
   }
   txn::Transaction& transaction = edit.transaction();
-  if (!rows_belong(edit, transaction.newest_view(), parent, member)) {
+  if (!rows_belong(edit, transaction.newest_view(), tree, parent, member)) {
     return false;
   }
   if (edit.has_fixed_snapshot() &&
-      !rows_belong(edit, transaction.begin_statement(txn::Transaction::Intent::kWrite), parent,
-                   member)) {
+      !rows_belong(edit, transaction.begin_statement(txn::Transaction::Intent::kWrite), tree,
+                   parent, member)) {
     throw rows_changed(edit.catalog()->table(member));
   }
   return true;
@@ -256,12 +258,30 @@ void require_no_children(Edit& edit, const Table& leaving) {
   }
 }
 
-void require_rows_belong(Edit& edit, const Table& parent, const Table& partition) {
-  if (!rows_belong(edit, parent, partition.oid)) {
+void require_rows_belong(Edit& edit, const catalog::Catalog& tree, const Table& parent,
+                         const Table& partition) {
+  if (!rows_belong(edit, tree, parent, partition.oid)) {
     throw SqlError(sqlstate::kCheckViolation,
                    "partition constraint of relation \"{}\" is violated by some row",
                    partition.name);
   }
+}
+
+// All that decides which rows belong in the partition, at every level, in a form only to compare.
+std::string bounds_of(const catalog::Catalog& catalog, const Table& parent,
+                      const Table& partition) {
+  std::string bounds;
+  const Table* below = &partition;
+  for (const Table* above : catalog::lineage_of(catalog, parent)) {
+    ByteWriter(bounds).varint(above->oid);
+    for (const PartitionSlot& slot : above->partitioning->slots) {
+      if (slot.table == below->oid || below->bound.is_default()) {
+        ByteWriter(bounds).varint(slot.table).sized(slot.from).sized(slot.to);
+      }
+    }
+    below = above;
+  }
+  return bounds;
 }
 
 // Their writers learn from the new revisions that other rows belong in them now.
@@ -276,7 +296,7 @@ void revise_family(Edit& edit, Oid top) {
 void narrow_default(Edit& edit, const Table& parent) {
   const Oid fallback = parent.partitioning->default_partition;
   edit.lock_family(fallback);
-  if (!rows_belong(edit, parent, fallback)) {
+  if (!rows_belong(edit, *edit.catalog(), parent, fallback)) {
     throw SqlError(
         sqlstate::kCheckViolation,
         "updated partition constraint for default partition \"{}\" would be violated by some row",
@@ -304,6 +324,39 @@ void require_attachable(const catalog::Catalog& catalog, const Table& parent,
   require_like_parent(parent, partition);
 }
 
+// The parent as it will be. Sets the partition's bound.
+Table with_partition(Edit& edit, Table parent, Table& partition, const ast::PartitionBound& bound) {
+  require_partitioned(parent);
+  const CatalogPtr newest = edit.catalog();
+  if (parent.is_temporary() != partition.is_temporary()) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   R"(cannot attach "{}" to "{}", since only one of them is temporary)",
+                   partition.name, parent.name);
+  }
+  require_attachable(*newest, attaches_as_it_was(edit) ? without_not_null(parent) : parent,
+                     partition);
+  std::ranges::for_each(partition.triggers, require_fit_for_partitions);
+  partition.bound = define_bound(edit, parent, bound);
+  list_partition(*newest, *parent.partitioning, partition);
+  return parent;
+}
+
+// `checked` is what bounds_of() gave, if the rows have been found to lie within those.
+void link_partition(Edit& edit, Table locked, Table partition, const ast::PartitionBound& bound,
+                    const std::optional<std::string>& checked) {
+  Table parent = with_partition(edit, std::move(locked), partition, bound);
+  if (const CatalogPtr newest = edit.catalog(); checked != bounds_of(*newest, parent, partition)) {
+    require_rows_belong(edit, *newest, parent, partition);
+  }
+  if (bound.strategy && parent.partitioning->default_partition != catalog::kNoOid) {
+    narrow_default(edit, parent);
+  }
+  partition.partition_of = parent.oid;
+  edit.save(partition);
+  edit.save(parent);
+  inherit(edit, partition.oid);
+}
+
 // Once it is detached, a partition's upkeep has its own owner's rights. Whoever can change a
 // function or domain that it has inherited would get those.
 void refuse_to_leave_code_with_another(const Edit& edit, Table partition) {
@@ -323,7 +376,7 @@ void validate_partitions(Edit& edit, const Table& table) {
   edit.lock_family(table.oid);
   const CatalogPtr newest = edit.catalog();
   for (const Oid partition : catalog::partitions_of(table)) {
-    require_rows_belong(edit, table, newest->table(partition));
+    require_rows_belong(edit, *newest, table, newest->table(partition));
   }
   revise_family(edit, table.oid);
 }
@@ -398,50 +451,30 @@ void require_outside_partition_key(const Table& table, ColumnPosition column,
   }
 }
 
-// The parent's lock stops its writers. So the new rows are read before that is taken, unless what
-// is right for them depends on other bounds.
+// The parent's lock stops its writers. So the new rows are read before that is taken, unless they
+// are a default partition's, and read again only if a bound has changed meanwhile.
 void attach_partition(Edit& edit, const ast::QualifiedName& parent_name, Oid oid,
                       const ast::PartitionBound& bound) {
   edit.lock_family(oid);
   Table partition = edit.lock(oid).value();
   edit.require_no_deferred_checks(partition, "ATTACH PARTITION");
-  const auto with_partition = [&](Table parent) {
-    require_partitioned(parent);
-    const CatalogPtr newest = edit.catalog();
-    if (parent.is_temporary() != partition.is_temporary()) {
-      throw SqlError(sqlstate::kWrongObjectType,
-                     R"(cannot attach "{}" to "{}", since only one of them is temporary)",
-                     partition.name, parent.name);
-    }
-    require_attachable(*newest, attaches_as_it_was(edit) ? without_not_null(parent) : parent,
-                       partition);
-    std::ranges::for_each(partition.triggers, require_fit_for_partitions);
-    partition.bound = define_bound(edit, parent, bound);
-    list_partition(*edit.catalog(), *parent.partitioning, partition);
-    return parent;
-  };
   const CatalogPtr before = edit.catalog();
   const Table& seen = edit.resolve_table(*before, parent_name);
   edit.require(Demand::kOwnership, {&seen}, *before);
-  std::vector<PartitionSlot> checked;
-  if (bound.strategy && seen.partition_of == catalog::kNoOid) {
-    require_rows_belong(edit, with_partition(seen), partition);
-    checked = catalog::slots_for(*seen.partitioning, partition.bound, oid);
+  std::optional<std::string> checked;
+  if (bound.strategy) {
+    const Table parent = with_partition(edit, seen, partition, bound);
+    checked = bounds_of(*before, parent, partition);
+    require_rows_belong(edit, *before, parent, partition);
   }
-  Table parent = with_partition(edit.lock_table(parent_name));
-  if (checked.empty() || parent.oid != seen.oid || parent.partition_of != catalog::kNoOid ||
-      !std::ranges::equal(
-          checked, catalog::slots_for(*parent.partitioning, partition.bound, oid),
-          [](const auto& a, const auto& b) { return a.from == b.from && a.to == b.to; })) {
-    require_rows_belong(edit, parent, partition);
-  }
-  if (bound.strategy && parent.partitioning->default_partition != catalog::kNoOid) {
-    narrow_default(edit, parent);
-  }
-  partition.partition_of = parent.oid;
-  edit.save(partition);
-  edit.save(parent);
-  inherit(edit, oid);
+  edit.run_step([&] {  // So that a wait does not cost the check.
+    link_partition(edit, edit.lock_table(parent_name), partition, bound, checked);
+  });
+}
+
+void attach_new_partition(Edit& edit, Oid parent, Oid partition, const ast::PartitionBound& bound) {
+  Table locked = edit.lock(parent).value();
+  link_partition(edit, std::move(locked), edit.lock(partition).value(), bound, std::nullopt);
 }
 
 void unlist_partition(Edit& edit, const Table& partition) {

@@ -18,6 +18,7 @@ void require_outside_partition_key(const Table& table, ColumnPosition column,
 // These work from the saved catalog, and save what they change.
 void attach_partition(Edit& edit, const ast::QualifiedName& parent, Oid partition,
                       const ast::PartitionBound& bound);
+void attach_new_partition(Edit& edit, Oid parent, Oid partition, const ast::PartitionBound& bound);
 void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName& partition);
 // Takes it out of its parent's list, and leaves its own shape as it is.
 void unlist_partition(Edit& edit, const Table& partition);

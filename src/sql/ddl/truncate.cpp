@@ -81,6 +81,7 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
   catalog::Session& session = edit.context().session;
   for (const Table& table : tables) {
     if (!table.triggers.empty()) {
+      edit.keep_work();
       begin_statement_triggers(session.triggers(), table, catalog::kTruncateChange, {},
                                edit.context().functions);
     }

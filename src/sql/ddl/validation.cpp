@@ -108,6 +108,11 @@ bool try_validate_beside_writers(Edit& edit, const ast::AlterTable& statement) {
                      : validate_foreign_key(edit, *table, *key);
     schedule_point("ddl.validation.scanned");
   }
+  edit.run_step([&] {  // So that a wait does not cost the scans.
+    for (const Rule& rule : rules) {
+      edit.lock(rule.table->oid);
+    }
+  });
   for (const auto& [table, check, key] : rules) {
     Table shape = edit.lock(table->oid).value();
     if (check != nullptr) {

@@ -218,6 +218,7 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
     context.parameter_types.push_back(type.id);
   }
   context.saved = &event.saved;
+  context.calls_made = &env.frame().calls_made;
   std::vector<catalog::Oid> altered;
   env.frame().altered_tables = context.altered = &altered;
   env.frame().changes_types = changes_column_types(ddl);

@@ -52,6 +52,7 @@ class [[nodiscard]] StatementFrame {
   explicit StatementFrame(StatementFrame*& innermost)
       : innermost_(innermost), outer_(std::exchange(innermost, this)) {
     if (outer_ != nullptr) {
+      ++outer_->calls_made;
       view_ = outer_->view_;
       catalog_ = outer_->catalog_;
       later_catalog_ = outer_->later_catalog_;
@@ -128,7 +129,8 @@ class [[nodiscard]] StatementFrame {
   SchemaChange schema_change = SchemaChange::kNone;
   // Of that change, or of the one that this frame runs inside. See ddl::Context.
   const std::vector<catalog::Oid>* altered_tables = nullptr;
-  bool changes_types = false;  // Then the shapes of those tables may not fit their rows yet.
+  std::uint64_t calls_made = 0;  // How many frames have been opened just inside this one.
+  bool changes_types = false;    // Then the shapes of those tables may not fit their rows yet.
   bool defines_by_snapshot = false;
   bool has_finished_rows = false;  // Only its AFTER STATEMENT triggers are left.
   bool is_in_definer = false;      // It is a SECURITY DEFINER routine's, or lies inside one.

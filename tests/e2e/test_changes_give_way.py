@@ -1,0 +1,157 @@
+"""A schema change that waits holds up nobody that it need not, and still gets its turn."""
+
+import contextlib
+
+import pytest
+from waiting import outcome, send, slow_writers, until_waiting
+
+SCHEMA = """
+    CREATE DOMAIN cents AS int;
+    CREATE TABLE account (id int PRIMARY KEY, balance cents);
+    CREATE INDEX rich ON account (balance);
+    CREATE TABLE note (id int, account int);
+    CREATE TABLE entry (id int, account int REFERENCES account, amount cents)
+        PARTITION BY LIST (id);
+    CREATE TABLE entry_1 PARTITION OF entry FOR VALUES IN (1);
+    CREATE TABLE entry_2 PARTITION OF entry FOR VALUES IN (2);
+    INSERT INTO account VALUES (1); INSERT INTO entry VALUES (1, 1)"""
+NEW_KEY = "ALTER TABLE note ADD FOREIGN KEY (account) REFERENCES account"
+WRITE = {"account": "UPDATE account SET balance = 1", "note": "INSERT INTO note VALUES (1)",
+         "entry": "UPDATE entry SET amount = 1 WHERE id = 2",
+         "entry_1": "UPDATE entry_1 SET amount = 1"}
+
+
+@pytest.fixture
+def sessions(standalone):
+    standalone.psql(SCHEMA)
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(contextlib.closing(standalone.connect())) for _ in range(3)]
+
+
+def run(session, sql):
+    send(session, sql)
+    return outcome(session)
+
+
+@pytest.mark.parametrize("change, busy, other", [
+    (NEW_KEY + " NOT VALID", "account", "note"),
+    ("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1;" + NEW_KEY, "account", "note"),
+    ("CREATE TABLE entry_3 PARTITION OF entry FOR VALUES IN (3)", "account", "entry"),
+    ("DROP TABLE entry_1", "account", "entry"),
+    ("CREATE INDEX ON entry (account)", "entry_1", "entry"),
+    ("TRUNCATE note, entry", "entry", "note")])
+def test_a_change_that_waits_for_one_table_lets_writers_of_another_pass(
+        sessions, change, busy, other):
+    changer, slow, writer = sessions
+    slow.execute("BEGIN;" + WRITE[busy])
+    send(changer, change)
+    until_waiting(writer)
+    assert run(writer, WRITE[other]) is None
+    slow.execute("COMMIT")
+    assert outcome(changer) is None
+
+
+@pytest.mark.parametrize("change, first, second", [
+    (NEW_KEY, "account", "note"),
+    ("ALTER TABLE account ALTER balance TYPE bigint", "entry", "account"),
+    ("ALTER DOMAIN cents ADD CHECK (VALUE > 0) NOT VALID", "entry", "account")])
+def test_a_writer_that_takes_the_tables_in_another_order_is_not_deadlocked(
+        sessions, change, first, second):
+    changer, writer, watcher = sessions
+    writer.execute("BEGIN;" + WRITE[first])
+    send(changer, change)
+    until_waiting(watcher)
+    assert run(writer, WRITE[second] + "; COMMIT") is None
+    assert outcome(changer) is None
+
+
+def test_dropping_a_plain_index_does_not_wait_for_writers_of_children(sessions):
+    changer, writer, _ = sessions
+    writer.execute("BEGIN;" + WRITE["entry"])
+    assert run(changer, "DROP INDEX rich") is None
+
+
+def test_a_key_that_gave_way_checks_the_rows_that_passed(sessions):
+    changer, slow, writer = sessions
+    slow.execute("BEGIN;" + WRITE["account"])
+    send(changer, NEW_KEY)
+    until_waiting(writer)
+    assert run(writer, "INSERT INTO note VALUES (1, 404)") is None
+    slow.execute("COMMIT")
+    assert outcome(changer) == "23503"
+
+
+def test_a_change_that_gave_way_gives_each_notice_once(sessions):
+    changer, slow, writer = sessions
+    notices = []
+    changer.add_notice_handler(notices.append)
+    slow.execute("BEGIN;" + WRITE["entry"])
+    send(changer, "DROP TABLE IF EXISTS absent, note, entry")
+    until_waiting(writer)
+    assert run(writer, WRITE["note"]) is None
+    slow.execute("COMMIT")
+    assert (outcome(changer), len(notices)) == (None, 1)
+
+
+def test_a_change_that_has_called_a_function_does_not_call_it_again(sessions):
+    changer, slow, watcher = sessions
+    calls = []
+    changer.add_notice_handler(calls.append)
+    changer.execute("""CREATE FUNCTION loud() RETURNS trigger LANGUAGE plpgsql AS $$
+                       BEGIN RAISE NOTICE 'called'; RETURN NULL; END $$;
+                       CREATE TABLE job (id serial);
+                       CREATE TRIGGER loud BEFORE TRUNCATE ON job EXECUTE FUNCTION loud()""")
+    slow.execute("BEGIN; SELECT nextval('job_id_seq')")
+    send(changer, "TRUNCATE job RESTART IDENTITY")
+    until_waiting(watcher)
+    slow.execute("SELECT pg_sleep(0.2); COMMIT")
+    assert (outcome(changer), len(calls)) == (None, 1)
+
+
+def test_a_publication_gets_its_turn_among_slow_writers(standalone):
+    standalone.psql("CREATE TABLE a (n int); CREATE TABLE b (n int)")
+    # They hold their tables between requests too, so a pause of the disk or client leaves no gap.
+    writes = [f"ROLLBACK; BEGIN; INSERT INTO {table} VALUES (1)" for table in "ab"]
+    with contextlib.closing(standalone.connect()) as changer, slow_writers(standalone, *writes):
+        assert run(changer, "CREATE PUBLICATION both_tables FOR TABLE a, b") is None
+
+
+@pytest.mark.parametrize("bound, meanwhile, expected", [
+    ("FOR VALUES IN (1)", "INSERT INTO sale VALUES (2, 1)", None),
+    ("DEFAULT", "CREATE TABLE sale_3 PARTITION OF sale FOR VALUES IN (3)", None),
+    ("DEFAULT", "CREATE TABLE sale_3 PARTITION OF sale FOR VALUES IN (1)", "23514"),
+    ("FOR VALUES IN (1)", """ALTER TABLE sale DETACH PARTITION sale_1;
+                             ALTER TABLE sale ATTACH PARTITION sale_1 FOR VALUES IN (3)""",
+     "23514")], ids=["write", "other sibling", "sibling takes the rows", "moved"])
+def test_others_go_on_while_a_lower_partition_is_checked(sessions, bound, meanwhile, expected):
+    changer, gate, other = sessions
+    gate.execute(f"""
+        CREATE FUNCTION gated(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+        BEGIN PERFORM pg_advisory_xact_lock(1); RETURN n; END $$;
+        CREATE TABLE sale (region int, n int) PARTITION BY LIST (region);
+        CREATE TABLE sale_1 PARTITION OF sale {bound} PARTITION BY RANGE (gated(n));
+        CREATE TABLE sale_2 PARTITION OF sale FOR VALUES IN (2);
+        CREATE TABLE loaded AS SELECT 1 AS region, 1 AS n; SELECT pg_advisory_lock(1)""")
+    send(changer, "ALTER TABLE sale_1 ATTACH PARTITION loaded FOR VALUES FROM (0) TO (9)")
+    until_waiting(other)
+    assert run(other, meanwhile) is None
+    gate.execute("SELECT pg_advisory_unlock(1)")
+    assert outcome(changer) == expected
+
+
+@pytest.mark.parametrize("fallback, write, expected", [
+    (False, "INSERT INTO p VALUES (1, 7)", None), (True, "INSERT INTO p VALUES (1, 7)", None),
+    (False, "INSERT INTO p VALUES (2, 7)", "40001"), (True, "INSERT INTO p VALUES (2, 7)", "40001"),
+    (True, "INSERT INTO rest VALUES (2, 7)", "40001"),
+    (True, "INSERT INTO p VALUES (1, 7); UPDATE p SET k = 2", "40001")])
+def test_an_old_snapshot_writes_after_a_new_index_and_partition(
+        sessions, fallback, write, expected):
+    changer, writer, _ = sessions
+    changer.execute("""CREATE TABLE p (k int, n int) PARTITION BY LIST (k);
+                       CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);"""
+                    + fallback * "CREATE TABLE rest PARTITION OF p DEFAULT")
+    writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    changer.execute("CREATE INDEX ON p (n); CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2)")
+    assert run(writer, write + "; COMMIT") == expected
+    found = changer.execute("SELECT k, baton_check('p1') FROM p WHERE n = 7").fetchall()
+    assert found == ([] if expected else [(1, [])])
