@@ -10,4 +10,6 @@
 At first one with a subquery, or with arithmetic on the outer value, was hashed again, and so could fail for other rows. Those are now
 grouped too. The grouped run has subqueries of its own, since an error would leave shared ones half run.
 
+A try with 200,000 rows then showed that grouping was quadratic again once its keys outgrew memory. They now go to a file.
+
 **Test.** `tests/e2e/test_exists_for_all_rows.py` and `tests/sql/cases/query/exists_skips_other_rows.case`.

@@ -13,3 +13,13 @@ def test_an_exists_whose_condition_can_fail_reads_its_table_once(standalone, mat
     plan = standalone.psql(f"""EXPLAIN ANALYZE SELECT count(*) FROM a
         WHERE id = 1 OR EXISTS (SELECT FROM b WHERE b.a = {match})""")
     assert max(map(int, re.findall(r"loops=(\d+)", plan))) < 100, plan
+
+
+def test_it_reads_its_table_once_though_the_keys_outgrow_memory(standalone):
+    standalone.psql("""CREATE TABLE a AS SELECT generate_series(1, 300000) AS id;
+        CREATE TABLE b AS SELECT 2 * id AS a, '1' AS amount FROM a; ANALYZE""")
+    query = """SELECT count(*) FROM a WHERE id <= 1000 AND (
+        id = 1 OR EXISTS (SELECT FROM b WHERE b.a = a.id AND amount::int > 0))"""
+    assert standalone.rows(query) == [(501,)]
+    plan = standalone.psql(f"EXPLAIN ANALYZE {query}")
+    assert max(map(int, re.findall(r"loops=(\d+)", plan))) < 500, plan

@@ -1,8 +1,12 @@
 #include "sql/exec/grouped_answers.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <numeric>
 
 #include "catalog/misfit_index.h"
+#include "runtime/task.h"
 
 namespace baton::sql::exec {
 
@@ -10,12 +14,16 @@ bool GroupedAnswers::is_ready(std::size_t done, std::size_t coming) {
   runs_ += static_cast<double>(done);
   if (!was_tried_ && runs_ + static_cast<double>(coming) > std::max(1.0, plan_.after_runs)) {
     was_tried_ = true;
-    if (!fill()) {
+    absl::Cleanup forget = [&] {
       table_.reset();
+      spilled_.reset();
       memory_.release();
+    };
+    if (fill()) {
+      std::move(forget).Cancel();
     }
   }
-  return table_.has_value();
+  return table_ || spilled_;
 }
 
 bool GroupedAnswers::fill() {
@@ -31,18 +39,28 @@ bool GroupedAnswers::fill() {
   const OperatorPtr groups =
       make_operator(state_.parallel.root_of(state_.plan->subqueries.at(plan_.query)), own);
   Picker keys(groups->layout(), plan_.keys);
-  const std::size_t result = position_of(groups->layout(), result_);
-  KeyTable table(state_.types_of(plan_.keys), sizeof(Value));
+  const std::size_t result = result_ ? position_of(groups->layout(), *result_) : 0;
+  table_.emplace(state_.types_of(plan_.keys), sizeof(Value));
   try {
     groups->open();
     while (const Batch batch = groups->next(kBatchRows)) {
-      char* const* places = table.find_or_add(keys.all(batch));
-      for (std::size_t row = 0; row < batch.rows; ++row) {
-        new (places[row]) Value(batch.columns[result][row].copy_to(table.arena()));
+      if (spilled_) {
+        spilled_->add(keys.all(batch));
+        continue;
       }
-      if (!memory_.allows(table.bytes())) {
-        return false;
+      char* const* places = table_->find_or_add(keys.all(batch));
+      for (std::size_t row = 0; row < batch.rows && result_; ++row) {
+        new (places[row]) Value(batch.columns[result][row].copy_to(table_->arena()));
       }
+      if (!memory_.allows(table_->bytes())) {
+        if (result_) {
+          return false;
+        }
+        spill();
+      }
+    }
+    if (spilled_) {
+      spilled_->finish();
     }
   } catch (const SqlError& error) {
     const bool lacks_room = error.state.code.starts_with("53") && !error.ends_session;
@@ -52,11 +70,33 @@ bool GroupedAnswers::fill() {
     return false;
   }
   state_.work_left = own.work_left;
-  table_.emplace(std::move(table));
   return true;
 }
 
+void GroupedAnswers::spill() {
+  spilled_.emplace(state_.workspace(), state_.types_of(plan_.keys));
+  std::vector<const Value*> columns(plan_.keys.size());
+  for (std::size_t group = 0; group < table_->size(); ++group) {
+    std::iota(columns.begin(), columns.end(), table_->key_of(table_->group(group)));
+    spilled_->add({1, columns.data()});
+    if (group % kBatchRows == 0) {
+      runtime::yield_point();
+    }
+  }
+  table_.reset();
+  memory_.release();
+}
+
 void GroupedAnswers::look_up(const Batch& operands, const Value** out) {
+  if (spilled_) {
+    static const Value any_answer;
+    std::vector<Value> found(operands.rows);
+    std::vector<RowIndex> unanswered;
+    spilled_->test(operands, found.data(), true, unanswered);
+    std::ranges::transform(found, out,
+                           [](Value is) { return is.is_true() ? &any_answer : nullptr; });
+    return;
+  }
   char* const* groups = table_->find(operands);
   for (std::size_t row = 0; row < operands.rows; ++row) {
     const bool has_null = std::any_of(operands.columns, operands.columns + plan_.keys.size(),

@@ -1,19 +1,23 @@
 // A correlated aggregate's results for every value of its keys, from one grouped run.
 //
 // That run reads rows which no single run may ask for, so their errors must not show. After one, or
-// when memory is refused, it has no answers and the single runs go on.
+// when memory is refused, it has no answers and the single runs go on. The keys of an EXISTS go to
+// a file instead.
 #pragma once
 
 #include <optional>
 
 #include "sql/exec/key_table.h"
 #include "sql/exec/operator.h"
+#include "sql/exec/spilled_set.h"
 
 namespace baton::sql::exec {
 
 class GroupedAnswers {
  public:
-  GroupedAnswers(const plan::SubqueryPlan::Grouped& plan, ColumnId result, State& state)
+  // An EXISTS has no `result`.
+  GroupedAnswers(const plan::SubqueryPlan::Grouped& plan, std::optional<ColumnId> result,
+                 State& state)
       : plan_(plan), result_(result), state_(state), memory_(state.workspace()) {}
 
   // Whether it has the answers, or has found them worth getting now. `done` is the number of single
@@ -28,14 +32,16 @@ class GroupedAnswers {
 
  private:
   bool fill();
+  void spill();
 
   const plan::SubqueryPlan::Grouped& plan_;
-  const ColumnId result_;
+  const std::optional<ColumnId> result_;
   State& state_;
   Reservation memory_;
   double runs_ = 0;
   bool was_tried_ = false;
   std::optional<KeyTable> table_;
+  std::optional<SpilledSet> spilled_;  // In its place.
 };
 
 }  // namespace baton::sql::exec

@@ -306,8 +306,8 @@ class GroupedValue final : public Evaluator {
     State& owner = state_.team != nullptr ? state_.team->owner : state_;
     std::shared_ptr<GroupedAnswers>& answers = owner.grouped_answers[plan.grouped->query];
     if (!answers) {
-      const ColumnId kept =
-          is_exists_ ? plan.grouped->keys.front() : expr.as<bound::Subquery>()->result;
+      const auto kept =
+          is_exists_ ? std::nullopt : std::optional(expr.as<bound::Subquery>()->result);
       answers = std::make_shared<GroupedAnswers>(*plan.grouped, kept, owner);
     }
     answers_ = answers.get();
