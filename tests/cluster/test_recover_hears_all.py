@@ -11,6 +11,7 @@ from etcd_faults import Detour, Etcd, says
 from harness import is_running, paused, wait_until
 from lost_disks import begin_recover, make_durable_everywhere, recover, start, wipe
 from relay import Relay
+from test_zones import restart_with
 
 VOTERS = "node0,node1,node2"
 
@@ -186,6 +187,8 @@ def test_a_crash_just_after_a_fetch_hides_no_loss(start_cluster):
     """Two old disks reach etcd's note, so once one has the replica's log nothing else tells."""
     invoice = "SELECT max(nextval('invoices')) FROM generate_series(1, 1000)"
     cluster = start_cluster(replicas=3, memory="64MB")
+    restart_with(cluster, "", "", "", "never_votes = true")
+    wait_until(lambda: cluster.switch_over(0), "node0 leads")
     cluster.psql("CREATE SEQUENCE invoices")
     make_durable_everywhere(cluster)
     etcd = Etcd(cluster)
