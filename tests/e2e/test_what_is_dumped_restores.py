@@ -10,6 +10,8 @@ import psycopg
 import pytest
 from relay import Relay
 from test_dump_fidelity import SEEDS, assert_same
+from test_dump_misfits import restore
+from test_unfinished_restores import FILLER, interrupt_restore
 
 OWNERS = ["ann", "bob", "eve"]
 # A function that fails, or that runs with a superuser's rights, gives another number.
@@ -110,6 +112,13 @@ def lean_on(session, functions):
                         f"ALTER TABLE oldest ADD CHECK ({name}(n) > 0)")
 
 
+def assert_restored(source, target, functions):
+    assert_same(source, target)
+    probe = "SET ROLE staff; SELECT " + ", ".join(f"{name}(1)" for name in functions)
+    assert target.psql(probe) == source.psql(probe)
+    target.run(target.program, "check")
+
+
 def abilities(session, relations):
     """The rows that each role can really read, and the writes that it can make."""
     found = set()
@@ -166,7 +175,18 @@ def test_what_is_dumped_restores(standalone, start_cluster, baton, tmp_path, see
                      env=target.environment())
     assert done.returncode == 0 and "warning" not in done.stderr, done.stderr
     assert len(moments) >= 15 and set().union(*moments) - allowed == set()
-    assert_same(standalone, target)
-    probe = "SET ROLE staff; SELECT " + ", ".join(f"{name}(1)" for name in functions)
-    assert target.psql(probe) == standalone.psql(probe)
-    target.run(target.program, "check")
+    assert_restored(standalone, target, functions)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_it_restores_in_parallel_over_a_killed_restore(
+        standalone, start_cluster, baton, tmp_path, seed):
+    standalone.psql(FILLER)
+    with standalone.connect() as session:
+        _, functions = grow(session, seed, 30)
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    interrupt_restore(target := start_cluster(replicas=0), tmp_path / "dump")
+    assert set(target.rows(RIGHTS)) <= set(standalone.rows(RIGHTS))
+    said = restore(baton, target, tmp_path / "dump")
+    assert "warning" not in said, said
+    assert_restored(standalone, target, functions)
