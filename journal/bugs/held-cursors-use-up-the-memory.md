@@ -9,6 +9,8 @@
 **Fix.** Stored rows spill whole, and in short blocks if the heap is filling. Then a cursor whose plan ends in a sort also stores its rows at its
 next fetch, and lets its execution go. Its first row has cost all of its work already, so that does not show.
 
-**Left.** A cursor over a hash join or a grouping keeps its memory, since running it to its end could take any time or fail early.
+**Missed at first.** A cursor over a hash join or a grouping keeps its memory, since running it to its end could take any time or fail early.
+A second tester stopped a node of 256 MB with 39 of those. What they hold is now counted when their session goes idle, and once that nearly
+fills the heap, another such cursor is refused at its first fetch (`test_idle_cursors_over_hashes_leave_room`).
 
 **Test.** `test_idle_held_cursors_leave_room` and `test_idle_cursors_over_sorts_leave_room` in `tests/e2e/test_what_sessions_keep.py`.

@@ -142,6 +142,35 @@ def test_idle_cursors_over_sorts_leave_room(start_cluster, open_sessions):
         assert session.execute("FETCH ALL c").fetchall() == rest
 
 
+@pytest.mark.parametrize("query", ["SELECT v, count(*) FROM t GROUP BY v",
+                                   "SELECT * FROM t a JOIN t b USING (v)"])
+def test_idle_cursors_over_hashes_leave_room(start_cluster, open_sessions, query):
+    node = start_cluster(replicas=0, memory="64MB")
+    node.psql("""CREATE TABLE t AS SELECT n, repeat(md5(n::text), 3) AS v
+                 FROM generate_series(1, 9000) n""")
+    other, *sessions = open_sessions(node, 200)
+    with pytest.raises(OutOfMemory, match="between their statements"):
+        for session in sessions:
+            session.execute(f"""SET statement_timeout = '60s';
+                                BEGIN; DECLARE c CURSOR FOR {query}; FETCH c""")
+    assert other.execute("SELECT count(DISTINCT v) FROM t").fetchall() == [(9000,)]
+    assert len(sessions[0].execute("FETCH ALL c").fetchall()) == 8999
+
+
+@pytest.mark.parametrize("each", [5, 30])
+def test_leaked_cursors_are_refused_before_others_writes(start_cluster, open_sessions, each):
+    node = start_cluster(replicas=0, memory="64MB")
+    node.psql("CREATE TABLE t AS SELECT n, md5(n::text) FROM generate_series(1, 20000) n")
+    other, *sessions = open_sessions(node, 3000 // each)
+    with pytest.raises(OutOfMemory):
+        for session in sessions:
+            for n in range(each):
+                session.execute(f"""DECLARE c{n} SCROLL CURSOR WITH HOLD
+                                    FOR SELECT * FROM t WHERE n < 300""")
+    other.execute("UPDATE t SET md5 = 'a' WHERE n = 1")
+    assert other.execute("SELECT count(DISTINCT md5) FROM t").fetchall() == [(20000,)]
+
+
 @pytest.mark.long
 def test_each_workers_memory_is_counted(start_cluster, open_sessions):
     node = start_cluster(replicas=0, memory="64MB")

@@ -5,7 +5,7 @@
 
 #include <charconv>
 
-#include "runtime/heap_sizes.h"
+#include "runtime/heap.h"
 #include "sql/plan/node.h"
 #include "sql/session/access/put_off_work.h"
 #include "sql/session/access/row_security.h"
@@ -15,11 +15,14 @@ namespace baton::sql {
 namespace {
 
 constexpr std::size_t kMaxNamedPortals = 10'000;
+constexpr std::size_t kFewPortals = 16;
 
 // Its first row takes all of its work, so nobody can tell if the others are stored then.
 bool ends_in_small_sort(const plan::Plan& plan) {
   constexpr double kMostRows = 1e6;
-  return !plan.is_volatile && plan.root->as<plan::Sort>() != nullptr &&
+  const plan::Node& last =
+      plan.root->as<plan::Limit>() != nullptr ? plan.root->input() : *plan.root;
+  return !plan.is_volatile && last.as<plan::Sort>() != nullptr &&
          plan.root->estimate.rows <= kMostRows;
 }
 
@@ -95,11 +98,20 @@ void Portal::reauthorize(Environment& env) {
     require_rights(env);
     keep_role(env);
     env.use_catalog(planned_->plan->catalog);  // Stored rows are printed by it too.
-    // A sort would hold its rows and buffers for as long as the client takes.
-    if (query_ && !scrollable_rows && !runtime::heap::has_plenty() &&
-        ends_in_small_sort(*planned_->plan)) [[unlikely]] {
-      failing_on_error([&] { store_rest(env); });
+    if (query_ && !runtime::heap::has_plenty()) [[unlikely]] {
+      economize(env);
     }
+  }
+}
+
+// What a query gathers before its first row, it would hold for as long as the client takes.
+void Portal::economize(Environment& env) {
+  constexpr double kGatheringCost = 10'000;
+  if (!scrollable_rows && ends_in_small_sort(*planned_->plan)) {
+    failing_on_error([&] { store_rest(env); });
+  } else if (position_ == 0 && kept_.bytes() != 0 &&
+             planned_->plan->root->estimate.startup > kGatheringCost) {
+    runtime::heap::require_room_to_keep(runtime::heap::kLargeBytes);
   }
 }
 
@@ -185,7 +197,9 @@ void Portal::make_scrollable(Environment& env) {
   keep_role(env);
   scrollable_rows = std::make_unique<StoredRows>(env.engine.workspace, columns->size());
   if (!planned_ || !planned_->plan->is_volatile) {
+    const runtime::heap::Growth growth;
     keep_rows(SIZE_MAX);
+    failing_on_error([&] { runtime::heap::require_room_to_keep(growth.bytes()); });
   }
 }
 
@@ -265,6 +279,9 @@ const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& stateme
     if (find_open(name) != nullptr) {
       throw SqlError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
     }
+    if (named_.size() >= kFewPortals) {  // Their rows are counted only once the session is idle.
+      runtime::heap::require_ease();
+    }
     runtime::heap::Kept kept(sizeof(Portal) + name.size());
     if (named_.size() == kMaxNamedPortals) {
       throw SqlError(sqlstate::kProgramLimitExceeded, "cannot have more than {} cursors",
@@ -272,6 +289,9 @@ const PortalPtr& Portals::open(std::string_view name, const PreparedPtr& stateme
     }
     slot = &named_.insert_or_assign(std::string(name), std::make_shared<Portal>()).first->second;
     (*slot)->kept_ = std::move(kept);
+    if (!growth_) {
+      growth_.emplace();
+    }
   }
   Portal& portal = **slot;
   portal.close();
@@ -362,6 +382,15 @@ void Portals::forget_closed() {
 }
 
 void Portals::trim() {
+  if (growth_) [[unlikely]] {
+    const bool holds_rows = std::ranges::any_of(named_, [](const auto& entry) {
+      return entry.second->state() == Portal::State::kStarted || entry.second->scrollable_rows;
+    });
+    kept_by_queries_.resize(holds_rows ? growth_->bytes() : 0);
+    if (!holds_rows) {
+      growth_.reset();
+    }
+  }
   if (unnamed_->state() == Portal::State::kClosed) {
     unnamed_->statement_.reset();
     unnamed_->arena.reset();

@@ -19,6 +19,7 @@
 #include "base/cpu.h"
 #include "catalog/key_queue.h"
 #include "runtime/heap_kept.h"
+#include "runtime/heap_sizes.h"
 #include "sql/session/access/identity.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
@@ -113,6 +114,7 @@ class Portal final : public exec::RowSource {
   void keep_role(Environment& env);
   void run_as_opener(absl::FunctionRef<void()> work);
   void failing_on_error(absl::FunctionRef<void()> work);
+  void economize(Environment& env);
   void end_rows();
 
   State state_ = State::kClosed;
@@ -163,7 +165,7 @@ class Portals {
   std::vector<absl::FunctionRef<void()>> loops;
   void end_transaction(bool /*committed*/) { opened_before_transaction_ = opened_; }
 
-  // Lets go of what the unnamed portal last held.
+  // Lets go of what the unnamed portal last held, and counts what the others will keep while idle.
   void trim();
   void prefetch() const {
     prefetch_bytes(reinterpret_cast<const char*>(unnamed_.get()), sizeof(Portal));
@@ -178,6 +180,8 @@ class Portals {
   std::map<std::string, PortalPtr, std::less<>> named_;
   std::uint64_t opened_ = 0;
   std::uint64_t opened_before_transaction_ = 0;
+  std::optional<runtime::heap::Growth> growth_;  // Since the oldest unfinished one was opened.
+  runtime::heap::Kept kept_by_queries_;
 };
 
 }  // namespace baton::sql
