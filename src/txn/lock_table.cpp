@@ -429,6 +429,9 @@ void LockTable::wait(Locker& locker, const Grant& grant, const Limits& limits) {
     task.park_until(std::min({limits.deadline, deadlock_check, courtesy_step}));
     if (locker.turn_is_near.exchange(false)) {
       runtime::note_holding_locks(true);  // Or its reads could outlast the notice.
+      runtime::Timeout timeout(lock_timed_out);
+      timeout.start(limits.deadline != kNever ? std::optional(limits.deadline - Clock::now())
+                                              : std::nullopt);
       locker.before_turn();
     }
     if (claim(locker, grant)) {

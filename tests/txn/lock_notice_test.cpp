@@ -51,5 +51,27 @@ TEST(LockNotice, ComesShortlyBeforeTheTurnOfThoseFarBackInAQueue) {
   }
 }
 
+TEST(LockNotice, ItsReadsObeyTheLockTimeout) {
+  LockTable locks;
+  Locker holder;
+  Locker waiter;
+  bool has_read = false;
+  waiter.before_turn = [&] {
+    runtime::sleep_for(std::chrono::seconds(30), runtime::Interruptible::kYes);
+    has_read = true;
+  };
+  const LockTable::Request request{{TreeId{7}, "row"}, LockMode::kUpdate};
+  Grant held;
+  Grant awaited;
+  ASSERT_EQ(locks.request(holder, request, held), LockTable::Result::kGranted);
+  ASSERT_EQ(locks.request(waiter, request, awaited), LockTable::Result::kQueued);
+  waiter.turn_is_near = true;
+  runtime::Task::current().unpark();
+  EXPECT_THROW(locks.wait(waiter, awaited, {after(std::chrono::milliseconds(50))}), SqlError);
+  EXPECT_FALSE(has_read);
+  runtime::WakeBatch wakes;
+  locks.release(holder, held, wakes);
+}
+
 }  // namespace
 }  // namespace baton::txn
