@@ -76,9 +76,11 @@ VersionStore::Reservation VersionStore::reserve(Shelf shelf, unsigned lane_numbe
   std::unique_lock lock(lane.mutex);
   const std::size_t bytes = sizeof(Length) + version_bytes;
   // Getting the page can fail, so it comes first: a gap in a page would hide the versions after it.
+  // One that has been evicted is not read back, since the caller has a leaf latched.
   std::optional<pages::WriteGuard> page;
   if (lane.page && lane.summary.used_bytes + bytes <= kPageBytes &&
-      growth() - lane.growth_at_opening <= longest_span) {
+      growth() - lane.growth_at_opening <= longest_span &&
+      pool_.is_cached(version_page_id(*lane.page))) {
     try {
       page.emplace(pool_.write(version_page_id(*lane.page)));
     } catch (const SqlError& error) {  // This writer needs nothing of what that page had.

@@ -556,7 +556,10 @@ void Session::fail(const SqlError& error) {
   runtime::Task::current().resume_interrupts();
   log_if_slow(env_, idle_);
   env_.statement_timeout.stop();
-  env_.block.fail();
+  // The disk that held the statement up must not hold its error back too.
+  constexpr Duration kRollbackAfterCancel = std::chrono::seconds(1);
+  env_.block.fail(error.state == sqlstate::kQueryCanceled ? std::optional(kRollbackAfterCancel)
+                                                          : std::nullopt);
   env_.slots.discard_progress();
 }
 

@@ -114,10 +114,14 @@ void TransactionBlock::commit() {
   ended(true);
 }
 
-void TransactionBlock::rollback() {
+void TransactionBlock::rollback(std::optional<Duration> limit) {
   if (active_) {
     env_.portals.close_uncommitted();
+    runtime::Timeout impatience(
+        [] { return SqlError(sqlstate::kQueryCanceled, "a rollback waited too long for a page"); });
+    impatience.start(limit);
     env_.transaction.rollback();
+    impatience.stop();
     ended(false);
   }
 }
@@ -171,11 +175,11 @@ bool TransactionBlock::Subtransaction::roll_back() {
 }
 
 // Locks are given up at once, not when the client gets round to ROLLBACK.
-void TransactionBlock::fail() {
+void TransactionBlock::fail(std::optional<Duration> limit) {
   if (status_ != TransactionStatus::kIdle && !savepoints_.empty()) {
     undo_to_last_savepoint();
   } else {
-    rollback();
+    rollback(limit);
   }
   if (status_ == TransactionStatus::kInBlock) {
     status_ = TransactionStatus::kFailed;

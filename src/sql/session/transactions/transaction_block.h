@@ -69,7 +69,8 @@ class TransactionBlock {
   bool is_one_statement() const { return status_ == TransactionStatus::kIdle && !in_script_; }
   // For a procedure's COMMIT and ROLLBACK. It starts the next.
   void end_inside_procedure(bool commits, bool chain);
-  void fail();
+  // With a limit, a whole rollback that then still waits for a page goes on in the background.
+  void fail(std::optional<Duration> limit = std::nullopt);
   // A new transaction_timeout counts from now.
   void follow_settings();
 
@@ -99,7 +100,7 @@ class TransactionBlock {
   Modes default_modes() const;
   void start(Modes modes);
   void commit();
-  void rollback();
+  void rollback(std::optional<Duration> limit = std::nullopt);
   void ended(bool committed);
   std::string_view end_block(const ast::Transaction& statement);
   bool is_serializable_writer(const ast::TransactionModes& changes) const;
