@@ -201,7 +201,6 @@ def test_a_function_fetches_its_rows_before_its_first_lock(cluster):
         payer.execute("SELECT pay(1, 2)")
         holder.execute("INSERT INTO filler SELECT repeat(md5(n::text), 30) "
                        "FROM generate_series(1, 50000) n")
-        payer.execute("SELECT pay(1, 2)")  # Reads back the pages that tell the table's size.
         holder.execute("BEGIN")
         holder.execute(update % 1)
         payer.pgconn.send_query(f"SELECT pay(1, {ACCOUNTS // 2})".encode())

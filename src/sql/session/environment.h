@@ -20,6 +20,7 @@
 #include "sql/session/queries/domain_checks.h"
 #include "sql/session/queries/portal.h"
 #include "sql/session/queries/prepared.h"
+#include "sql/session/queries/size_watch.h"
 #include "sql/session/queries/statement_frame.h"
 #include "sql/session/replies/held_replies.h"
 #include "sql/session/routines/triggers.h"
@@ -163,6 +164,7 @@ class Environment final : public system::Host,
   HeldReplies replies;
   txn::Transaction transaction;
   catalog::Session catalogs;
+  SizeWatch sizes{transaction};
   Identity identity;
   Activity activity;
   types::Context functions;

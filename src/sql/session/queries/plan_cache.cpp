@@ -24,15 +24,6 @@ std::unique_ptr<exec::Execution> PlannedQuery::borrow_execution() {
   return execution;
 }
 
-bool PlannedQuery::is_outgrown(std::int64_t now, const txn::View& view) {
-  constexpr std::int64_t kSizeCheckMicroseconds = 1'000'000;
-  if (!outgrown && std::abs(now - sizes_checked) >= kSizeCheckMicroseconds) {
-    sizes_checked = now;
-    outgrown = plan::is_outgrown(*plan, view);
-  }
-  return outgrown;
-}
-
 void PlannedQuery::give_back(std::unique_ptr<exec::Execution> execution) {
   if (spare_executions.size() < kMaxSpareExecutions) {
     spare_executions.push_back(std::move(execution));

@@ -29,9 +29,6 @@ struct PlannedQuery {
   std::unique_ptr<exec::Execution> borrow_execution();
   void give_back(std::unique_ptr<exec::Execution> execution);
 
-  // Looks at the tables' sizes about once a second.
-  bool is_outgrown(std::int64_t now, const txn::View& view);
-
   std::size_t bytes() const { return plan_bytes + execution_bytes * spare_executions.size(); }
 
   plan::PlanPtr plan;

@@ -32,9 +32,9 @@ ast::QueryPtr inner_query(const ast::Statement& statement) {
   return query != nullptr ? *query : nullptr;
 }
 
-bool suits(PlannedQuery& planned, Environment& env, const txn::View& view) {
-  return planned.plan->catalog == env.catalogs.catalog(view) &&
-         !planned.is_outgrown(env.functions.statement_start, view);
+bool suits(const PlannedQueryPtr& planned, Environment& env, const txn::View& view) {
+  return planned->plan->catalog == env.catalogs.catalog(view) &&
+         !env.sizes.is_outgrown(planned, env.functions.statement_start, view);
 }
 
 bool has_path(const PlannedQuery& planned, const Environment& env) {
@@ -146,7 +146,7 @@ std::span<const types::Type> Prepared::parameter_types() const {
 }
 
 const plan::Plan& Prepared::plan_for(Environment& env, const txn::View& view) {
-  if (!planned_ || !suits(*planned_, env, view) ||
+  if (!planned_ || !suits(planned_, env, view) ||
       (path_version_ != env.path_version() && !has_path(*planned_, env))) {
     replan(env, view);
   }
@@ -269,7 +269,7 @@ void Prepared::replan(Environment& env, const txn::View& view) {
   }
   std::vector<types::TypeId> types = types_to_plan_with();
   PlannedQueryPtr next = shares_plans_ ? env.plans.find(*text_, types) : nullptr;
-  if (!next || !has_path(*next, env) || !suits(*next, env, view)) {
+  if (!next || !has_path(*next, env) || !suits(next, env, view)) {
     const runtime::heap::Growth growth;
     next = make_planned(env, view, std::move(types));
     next->plan_bytes = growth.bytes();

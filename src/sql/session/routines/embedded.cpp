@@ -293,7 +293,7 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
   const auto plan_in = [&](const catalog::CatalogPtr& catalog,
                            const txn::View& view) -> const plan::Plan& {
     if (!plan_ || !still_holds(*plan_, around, catalog) ||
-        plan_->planned->is_outgrown(env.functions.statement_start, view)) {
+        env.sizes.is_outgrown(plan_->planned, env.functions.statement_start, view)) {
       kept = plan_ = plan_query(around, sql, query, catalog, view);
     }
     const plan::Plan& plan = *plan_->planned->plan;
