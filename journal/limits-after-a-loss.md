@@ -39,5 +39,6 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | With `log_dir`, a replica gives its folder up for a copy that does not fit | [Reproduced by a tester, and fixed](bugs/small-log-device-ends-snapshots.md) |
 | A node that skipped log aborts at every start | [Reproduced, and fixed](bugs/unchecked-node-was-trusted.md) |
 | A fault during `recover` loses commits | Not in the history checker's `broken_recover` |
+| A procedure that commits, and then times out, loses or keeps an advisory lock wrongly | Not in six orders of locking, unlocking and committing |
 | A machine whose folder was copied to its successor takes the name back | By the code it does. It then counts as an old disk, and catches up before it votes or answers |
 | A replica with a full disk is given a vote | By the code it can be, if it still holds the log's end. It is replaced once it stops keeping up, and no commit is lost |
