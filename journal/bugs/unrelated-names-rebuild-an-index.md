@@ -7,5 +7,6 @@
 **Cause.** Rebuilding too much was thought to cost only time. But a rebuild runs under the session's settings.
 
 **Fix.** `EXECUTE` reaches only names whose start is in the body, and a view's name must come after `FROM` or `TABLE`. Later, rebuilds [stopped depending on the session](new-view-spoils-an-index.md).
+That change again took the bare word for a computed statement, and any role's new view locked the table. Comments and strings are now skipped, and neither a view nor a function in a closed schema counts.
 
-**Test.** `tests/sql/cases/schema/unrelated_names.case`.
+**Test.** `tests/sql/cases/schema/unrelated_names.case` and `unrelated_changes.case`.

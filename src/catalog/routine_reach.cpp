@@ -52,26 +52,50 @@ bool may_name_view(std::string_view body, std::string_view name) {
   return may_name(body, name) && (may_name(body.substr(start), name) || has_word(body, "execute"));
 }
 
-std::string_view after_spaces(std::string_view text) {
-  return text.substr(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+// Takes a word, a quoted text, a comment or one character from the front.
+std::string_view take_piece(std::string_view& text) {
+  const auto through = [&](std::string_view end, std::size_t from) {
+    const std::size_t at = text.find(end, from);
+    return at == text.npos ? text.size() : at + end.size();
+  };
+  std::size_t size = 1;
+  while ((text[0] == '$' || !is_boundary(text, 0)) && !is_boundary(text, size)) {
+    ++size;
+  }
+  if (text.starts_with("--") || text.starts_with("/*")) {
+    size = through(text[0] == '-' ? "\n" : "*/", 2);
+  } else if (text[0] == '\'' || text[0] == '"') {
+    size = through(text.substr(0, 1), 1);
+  } else if (text.starts_with("e'")) {
+    for (size = 2; size < text.size() && (text[size] != '\'' || text.substr(size, 2) == "''");) {
+      size += text[size] == '\\' || text[size] == '\'' ? 2 : 1;
+    }
+    size = std::min(size + 1, text.size());
+  } else if (text[0] == '$' && text.substr(size).starts_with('$')) {
+    size = through(text.substr(0, size + 1), size + 1);
+  }
+  const std::string_view piece = text.substr(0, size);
+  text.remove_prefix(size);
+  return piece;
 }
 
-// Whether some EXECUTE has more to it than one string.
-bool computes_statements(std::string_view body) {
-  constexpr std::string_view kWord = "execute";
-  for (std::size_t at = body.find(kWord); at != body.npos; at = body.find(kWord, at + 1)) {
-    std::string_view rest = after_spaces(body.substr(at + kWord.size()));
-    while (rest.starts_with('\'') && rest.find('\'', 1) != rest.npos) {
-      rest.remove_prefix(rest.find('\'', 1) + 1);
+// Whether some EXECUTE has more to it than one string. The body is in lower case.
+bool computes_statements(const Routine& routine, std::string_view body) {
+  if (routine.language != Routine::Language::kPlpgsql || !has_word(body, "execute")) {
+    return false;
+  }
+  for (bool is_in_command = false; !body.empty();) {
+    const std::string_view piece = take_piece(body);
+    const bool is_constant = piece.ends_with('\'') || piece.ends_with('$') ||
+                             piece.starts_with("--") || piece.starts_with("/*") ||
+                             absl::ascii_isspace(piece[0]);
+    if (is_constant) {
+      continue;
     }
-    rest = after_spaces(rest);
-    const auto is_next = [&](std::string_view word) {
-      return rest.starts_with(word) && is_boundary(rest, word.size());
-    };
-    if (is_boundary(body, at - 1) && is_boundary(body, at + kWord.size()) &&
-        !rest.starts_with(';') && !is_next("into") && !is_next("using")) {
+    if (is_in_command && piece != ";" && piece != "into" && piece != "using" && piece != "loop") {
       return true;
     }
+    is_in_command = piece == "execute";
   }
   return false;
 }
@@ -108,7 +132,7 @@ std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector
       continue;
     }
     const std::string body = absl::AsciiStrToLower(caller->body);
-    if (reach == Reach::kPossible && computes_statements(body)) {
+    if (reach == Reach::kPossible && computes_statements(*caller, body)) {
       reached.clear();
       for (const Routine& any : catalog.routines()) {
         reached.push_back(&any);
@@ -135,12 +159,12 @@ std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector
 Callers::Callers(CatalogPtr catalog) : catalog_(std::move(catalog)) {
   for (const Routine& routine : catalog_->routines()) {
     std::string text = absl::AsciiStrToLower(routine.body);
-    const bool may_name_anything = computes_statements(text);
+    const bool may_name_anything = computes_statements(routine, text);
     bodies_.push_back({routine.oid, std::move(text), may_name_anything});
   }
 }
 
-std::vector<Oid> Callers::of(std::vector<Meaning> changed) const {
+std::vector<Oid> Callers::of(std::vector<Meaning> changed, Reach reach) const {
   std::set<Oid> seen;
   const auto take = [&](Oid oid) {
     const Routine* routine = catalog_->find_routine(oid);
@@ -158,7 +182,7 @@ std::vector<Oid> Callers::of(std::vector<Meaning> changed) const {
     }
     for (const Body& body : bodies_) {
       if (!seen.contains(body.routine) &&
-          (body.may_name_anything ||
+          ((body.may_name_anything && reach == Reach::kPossible) ||
            (is_named_anywhere ? may_name(body.text, name) : may_name_view(body.text, name)))) {
         take(body.routine);
       }

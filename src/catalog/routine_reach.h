@@ -16,12 +16,15 @@ struct Meaning {
   bool is_named_anywhere = false;  // As a routine or a type is. A view is named only after FROM.
 };
 
+// Whether a body that executes a text which is not written out in it counts as calling everything.
+enum class Reach : bool { kNamed, kPossible };
+
 class Callers {
  public:
   explicit Callers(CatalogPtr catalog);
 
-  // The routines among these, and all that may possibly call or read any of them.
-  std::vector<Oid> of(std::vector<Meaning> changed) const;
+  // The routines among these, and all that may call or read any of them.
+  std::vector<Oid> of(std::vector<Meaning> changed, Reach reach) const;
 
  private:
   struct Body {
@@ -33,9 +36,6 @@ class Callers {
   CatalogPtr catalog_;
   std::vector<Body> bodies_;
 };
-
-// Whether a body that executes a text which is not written out in it counts as calling everything.
-enum class Reach : bool { kNamed, kPossible };
 
 // The routines among `objects`, and all that they may call.
 std::vector<const Routine*> routines_reached(const Catalog& catalog, std::vector<Oid> objects,

@@ -24,6 +24,16 @@ bool has_computed_keys(const catalog::Catalog& catalog) {
   });
 }
 
+// A superuser can use any schema, so for one only what is open to all counts.
+bool is_open_to_owner(Oid schema, const Table& table, const catalog::Catalog& catalog) {
+  const catalog::Rights& rights = catalog.rights();
+  const catalog::Authority* owner = rights.find(rights.access(table.oid).owner);
+  const catalog::Authority& role =
+      owner == nullptr || owner->is_superuser() ? rights.everyone() : *owner;
+  return schema == table.schema ||
+         (role.held(schema, catalog::Securable::kSchema) & catalog::kUsage) != 0;
+}
+
 // False, with the step undone, if a body names something that is gone. A migration may be about to
 // make that again, which is another change.
 bool unless_broken(Edit& edit, const KeySettings& settings, absl::FunctionRef<void()> step) {
@@ -60,28 +70,42 @@ ChangedMeanings::ChangedMeanings(Edit& edit) : edit_(edit) {
   }
 }
 
+// Whether its keys could find a changed routine by a name that they compute. What a role does in a
+// schema that is closed to the table's owner must not hold up the table's writers.
+bool ChangedMeanings::may_compute_a_name(const Table& table) const {
+  const CatalogPtr newest = edit_.catalog();
+  return std::ranges::any_of(schemas_, [&](Oid schema) {
+    return edit_.authority(*newest).owns(table.oid) || is_open_to_owner(schema, table, *newest);
+  });
+}
+
 // Locking a routine waits for any index on it that is being made.
-void ChangedMeanings::for_each_key(const std::vector<Oid>& routines, KeyVisitor of_index,
-                                   KeyVisitor of_partitions) {
+void ChangedMeanings::for_each_key(const catalog::Callers& callers,
+                                   const std::vector<catalog::Meaning>& changed,
+                                   KeyVisitor of_index, KeyVisitor of_partitions) {
+  const std::vector<Oid> named = callers.of(changed, catalog::Reach::kNamed);
+  const std::vector<Oid> possible =
+      schemas_.empty() ? named : callers.of(changed, catalog::Reach::kPossible);
   const CatalogPtr before = edit_.catalog();
-  for (const Oid oid : routines) {
+  for (const Oid oid : named) {
     if (const catalog::Routine* routine = before->find_routine(oid);
         routine != nullptr && (routine->volatility == 'i' || !before->users_of(oid).empty()) &&
         (!edit_.is_temporary() || catalog::is_temporary(oid))) {
       lock_routine(edit_, oid);
     }
   }
-  const auto is_reached = [&](const Index& index) {
+  const auto is_reached = [&](const Table& table, const Index& index) {
     const std::vector<Oid> uses = catalog::objects_used_by(index);
-    return std::ranges::find_first_of(uses, routines) != uses.end();
+    return std::ranges::find_first_of(uses, may_compute_a_name(table) ? possible : named) !=
+           uses.end();
   };
   std::set<Oid> tables;
   const CatalogPtr newest = edit_.catalog();
-  for (const Oid routine : routines) {
+  for (const Oid routine : possible) {
     for (const Oid user : newest->users_of(routine)) {
       const Table* table = newest->find_table(user);
       if (table != nullptr && (!edit_.is_temporary() || table->is_temporary()) &&
-          any_key(*table, is_reached)) {
+          any_key(*table, std::bind_front(is_reached, std::cref(*table)))) {
         tables.insert(user);
       }
     }
@@ -89,11 +113,11 @@ void ChangedMeanings::for_each_key(const std::vector<Oid>& routines, KeyVisitor 
   for (const Oid oid : tables) {
     const Table table = edit_.lock(oid).value_or(Table());
     for (const Index& index : table.indexes) {
-      if (is_reached(index)) {
+      if (is_reached(table, index)) {
         of_index(table, index);
       }
     }
-    if (table.partitioning && is_reached(table.partitioning->key)) {
+    if (table.partitioning && is_reached(table, table.partitioning->key)) {
       of_partitions(table, table.partitioning->key);
     }
   }
@@ -119,11 +143,16 @@ void ChangedMeanings::expect(const catalog::Meaning& meaning) {
       }
     }
   };
-  for_each_key(callers_->of({meaning}), try_index, try_partitions);
+  for_each_key(*callers_, {meaning}, try_index, try_partitions);
+}
+
+void ChangedMeanings::expect(const catalog::Routine& routine) {
+  schemas_.insert(routine.schema);
+  expect(catalog::Meaning{routine.oid, routine.name, true});
 }
 
 void ChangedMeanings::follow() {
-  for_each_key(catalog::Callers(edit_.catalog()).of(meanings_),
+  for_each_key(catalog::Callers(edit_.catalog()), meanings_,
                std::bind_front(&ChangedMeanings::follow_in_index, this),
                std::bind_front(&ChangedMeanings::follow_in_partitions, this));
 }
@@ -139,12 +168,8 @@ bool ChangedMeanings::is_surely_reached(const Table& table, const Index& key) co
       return (caller->schema == saved->schema && std::ranges::count(direct, caller->oid) != 0) ||
              (caller != saved && catalog::mentions(*caller, newest->schema_name(saved->schema)));
     };
-    const catalog::Rights& rights = newest->rights();
-    const catalog::Authority* owner = rights.find(rights.access(table.oid).owner);
-    const bool may_be_in_use = saved->revision > 1 && owner != nullptr &&
-                               ((owner->is_superuser() ? rights.everyone() : *owner)
-                                    .held(saved->schema, catalog::Securable::kSchema) &
-                                catalog::kUsage) != 0;
+    const bool may_be_in_use =
+        saved->revision > 1 && is_open_to_owner(saved->schema, table, *newest);
     return std::ranges::count(meanings_, saved->oid, &catalog::Meaning::object) != 0 &&
            (may_be_in_use || saved->schema == catalog::kPublicSchema ||
             saved->schema == table.schema || std::ranges::any_of(reached, looks_there));

@@ -504,16 +504,14 @@ ChangedMeanings& Edit::meanings() {
   return *meanings_;
 }
 
-void Edit::will_change_meaning(const catalog::Routine& routine) {
-  meanings().expect({routine.oid, routine.name, true});
-}
+void Edit::will_change_meaning(const catalog::Routine& routine) { meanings().expect(routine); }
 
 void Edit::will_change_meaning(const Table& relation) {
-  meanings().expect({relation.oid, relation.name, false});
+  meanings().expect(catalog::Meaning{relation.oid, relation.name, false});
 }
 
 void Edit::will_rename_field(const Table& relation) {
-  meanings().expect({relation.oid, relation.name, true});
+  meanings().expect(catalog::Meaning{relation.oid, relation.name, true});
 }
 
 void Edit::finish() {
