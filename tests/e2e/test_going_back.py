@@ -40,7 +40,7 @@ def test_each_release_reads_only_its_own_keys(start_cluster, build):
 
 
 def test_what_the_previous_release_would_misread_waits(start_cluster, build, baton):
-    waiting = ["CREATE VIEW whole AS SELECT * FROM priced()",
+    waiting = ["CREATE VIEW whole AS SELECT p, n FROM priced()",
                "CREATE VIEW by_place AS SELECT b FROM priced() x(a, b)",
                "CREATE POLICY p ON t USING (EXISTS (SELECT FROM priced() WHERE p IS NULL))",
                "CREATE FUNCTION f(cents) RETURNS int LANGUAGE sql AS 'SELECT 2'"]
@@ -49,7 +49,7 @@ def test_what_the_previous_release_would_misread_waits(start_cluster, build, bat
     cluster.psql("""CREATE TYPE price AS (amount int, currency text); CREATE TABLE t ();
         CREATE FUNCTION priced() RETURNS TABLE (p price, n int) LANGUAGE sql
           AS 'SELECT NULL::price, 2';
-        CREATE VIEW part AS SELECT n FROM priced();
+        CREATE VIEW part AS SELECT n FROM priced(); CREATE VIEW star AS SELECT * FROM priced();
         CREATE DOMAIN cents AS int;
         CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'""")
     with cluster.connect() as session:
@@ -57,7 +57,9 @@ def test_what_the_previous_release_would_misread_waits(start_cluster, build, bat
         for sql in waiting:
             with pytest.raises(psycopg.errors.FeatureNotSupported, match="version"):
                 session.execute(sql)
+    assert cluster.rows("TABLE star") == [(None, None, 2)]
     change_program(cluster, build / "baton-previous")
+    assert cluster.rows("TABLE star") == [(None, None, 2)]
     assert cluster.rows("SELECT n, f(1) FROM part") == [(2, 1)]
     change_program(cluster, build / "baton")
     wait_until(lambda: baton("raise-version", "--dir", cluster.folder).stdout

@@ -43,6 +43,7 @@ struct Recording {
   std::map<ExprPtr, const ast::Expr*> sources;
   Renaming renaming;
   bool follows_columns = false;     // A whole row has whichever columns its table comes to have.
+  bool splits_stars = false;        // split_stars.h
   bool needs_this_release = false;  // The previous one would read the text in another way.
 };
 

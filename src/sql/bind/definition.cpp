@@ -7,6 +7,7 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/query.h"
 #include "sql/bind/routine_call.h"
+#include "sql/bind/split_stars.h"
 #include "sql/bind/trigger_condition.h"
 #include "sql/parse/parse.h"
 
@@ -220,6 +221,19 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
     throw unsupported("a view whose query cannot be written without *").with_detail(error.message);
   }
   return view;
+}
+
+std::optional<ViewDefinition> define_view_with_split_stars(const ast::Query& query,
+                                                           const BindContext& context) try {
+  Recording recording{.splits_stars = true};
+  record_view(query, context, recording);
+  ViewDefinition view = define_view(*parse_query(to_sql(query, recording.substitutions)), context);
+  return view.needs_this_release ? std::nullopt : std::optional(std::move(view));
+} catch (const SqlError& error) {
+  if (!catalog::is_about_data(error)) {
+    throw;
+  }
+  return std::nullopt;
 }
 
 bound::Statement bind_materialized_view(const catalog::Table& view, const BindContext& context) {

@@ -214,6 +214,7 @@ std::optional<NamedValue> split_field(Scope& user, const FoundEntry& found, std:
   for (ScopeColumn& column : found.entry->columns) {
     const std::vector<RecordField>* fields = binder.fields_of(binder.statement.type_of(column.id));
     if (fields != nullptr && std::ranges::count(*fields, name, &RecordField::name) != 0) {
+      const Override as_before(column.was_split, false);
       return {
           {name, select_field(binder, use_column(user, *found.owner, column, offset).expr, name)}};
     }
@@ -301,6 +302,25 @@ NamedValue bind_unqualified(Scope& scope, const ast::Expr& expr, const std::stri
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
 }
 
+// A view keeps the fields that a row has now. Any other text needs them to stay the same.
+void record_star(Scope& scope, const ast::Expr& star, TypeId type,
+                 std::span<const NamedValue> fields) {
+  Recording* recording = scope.binder.recording;
+  if (recording == nullptr || recording->follows_columns || !types::is_row_type(type)) {
+    return;
+  }
+  record_filled_row(scope.binder, type);
+  if (recording->for_view && !fields.empty()) {
+    const std::string row =
+        to_sql(*star.as<ast::FieldSelection>()->argument, recording->substitutions);
+    std::vector<std::string> selections;
+    for (const NamedValue& field : fields) {
+      selections.push_back(fmt::format("({}).{}", row, quote_identifier(field.name)));
+    }
+    recording->substitutions[&star] = fmt::to_string(fmt::join(selections, ", "));
+  }
+}
+
 std::vector<NamedValue> expand_entries(Scope& scope, const ast::Expr& star,
                                        std::span<const std::string> path) {
   refuse_row_in_stored_expression(scope);
@@ -309,7 +329,13 @@ std::vector<NamedValue> expand_entries(Scope& scope, const ast::Expr& star,
   const auto expand = [&](Scope& owner, RangeEntry& entry) {
     for (ScopeColumn& column : entry.columns) {
       values.push_back(use_column(scope, owner, column, star.offset));
-      if (records_view(scope)) {
+      if (records_view(scope) && column.was_split && scope.binder.recording->splits_stars) {
+        for (const RecordField& field : *scope.binder.fields_of(values.back().expr->type)) {
+          stored_names.push_back(fmt::format("{}.{}",
+                                             quote_identifier(owner.entries[column.source].name),
+                                             quote_identifier(field.name)));
+        }
+      } else if (records_view(scope)) {
         stored_names.push_back(stored_name(scope, owner, column));
       }
     }
@@ -423,6 +449,7 @@ std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr
       for (std::size_t i = 0; entry != nullptr && i < fields.size(); ++i) {
         fields[i].name = entry->columns[i].name;
       }
+      record_star(scope, expr, row->type.id, fields);
       return fields;
     }
     return std::nullopt;

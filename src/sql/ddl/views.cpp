@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "catalog/column_set.h"
+#include "catalog/shape_rows.h"
+#include "sql/bind/split_stars.h"
 #include "sql/ddl/columns.h"
 
 namespace baton::sql::ddl {
@@ -96,8 +98,18 @@ bool view_uses(const Table& view, Oid relation, std::optional<ColumnPosition> co
 void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns) {
   const CatalogPtr newest = edit.catalog();
   ViewDefinition definition = define_view(query, edit.binding(*newest));
-  if (definition.needs_this_release) {
-    edit.require_raised_version("storing a query that reads a function's composite column");
+  if (definition.needs_this_release && !edit.is_temporary() &&
+      !catalog::writes_newest_shapes(edit.context().session)) {
+    if (auto split = define_view_with_split_stars(query, edit.binding(*newest))) {
+      definition = *std::move(split);
+      edit.context().warning(
+          SqlError(sqlstate::kWarning,
+                   "in view \"{}\", * gives the fields of a function's composite column", view.name)
+              .with_hint("For the column itself, make the view again once the cluster's version is "
+                         "raised."));
+    } else {
+      edit.require_raised_version("storing a query that reads a function's composite column");
+    }
   }
   for (const catalog::Dependency& use : definition.uses) {
     if (catalog::is_temporary(use.relation) && view.kind == TableKind::kView &&
