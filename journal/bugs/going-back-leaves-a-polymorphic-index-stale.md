@@ -12,4 +12,4 @@ it nor keeps it, and builds its own. The new release's planner likewise skips on
 So until then a view's star gives the composite's fields, as in 0.4.0, with a warning.
 Keeping the old results until version 5 lost: they are wrong answers, and the raise itself would have left every such index stale until its rebuild.
 
-**Test.** `tests/e2e/test_going_back.py`.
+**Test.** `tests/e2e/test_definitions_across_releases.py`.

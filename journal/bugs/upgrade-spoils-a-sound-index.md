@@ -11,4 +11,4 @@ other keys, which left stale those that 0.4.0 wrote with few float digits.
 If none fits and the keys depend on the time zone, the index waits unused for `REINDEX`. An index that no correction concerns is rebuilt only if its keys
 change with the way that floats or dates are written, and not with the zone.
 
-**Test.** `tests/formats/test_upgrade.py` and `tests/e2e/test_going_back.py`.
+**Test.** `tests/formats/test_upgrade.py` and `tests/e2e/test_definitions_across_releases.py`.
