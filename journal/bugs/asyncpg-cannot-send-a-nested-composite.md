@@ -11,6 +11,9 @@ integer.
 was rejected: their numbers are in stored records, arrays, shapes and `regtype` columns, and in the log. So a `regtype`
 keeps the old number, and its casts and codecs translate.
 
+That made the cast to `oid` a real one, so no index served a `regtype` until the type got comparisons of its own. An `oid`
+column that holds a row type's number from before the upgrade no longer joins to `pg_type`, as after a restore.
+
 **Test.** `tests/e2e/test_binary_composites.py` and `tests/sql/cases/values/rules_of_records.case`.
 
 **Left.** A type that is made after 67 million OIDs have been used can have a high one again. So can any in PostgreSQL,

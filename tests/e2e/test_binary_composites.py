@@ -34,3 +34,11 @@ def test_binary_copy_names_a_fields_domain(standalone):
     field_type, length, value, trailer = ending.unpack(data[-ending.size:])
     assert (length, value, trailer) == (4, 7, -1)
     assert standalone.rows(f"SELECT {field_type}::regtype::text") == [("cents",)]
+
+
+def test_an_index_finds_a_regtype(standalone):
+    standalone.psql("""CREATE TABLE t (r regtype PRIMARY KEY);
+        INSERT INTO t SELECT generate_series(1, 5000); INSERT INTO t VALUES ('t')""")
+    query = "SELECT r::text FROM t WHERE r = 't'::regtype"
+    assert "Index" in standalone.psql(f"EXPLAIN {query}")
+    assert standalone.rows(query) == [("t",)]

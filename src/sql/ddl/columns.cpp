@@ -67,8 +67,11 @@ void require_free_name(const Edit& edit, const Table& table, std::string_view co
   }
 }
 
-ColumnPosition append_column(const Edit& edit, Table& table, const std::string& name, Type type) {
-  require_free_name(edit, table, name);
+ColumnPosition append_column(const Edit& edit, Table& table, const std::string& name, Type type,
+                             bool is_copy) {
+  if (!is_copy) {
+    require_free_name(edit, table, name);
+  }
   if (table.find_column(name)) {
     throw has_storage(table)
         ? duplicate_column(table, name)
@@ -83,10 +86,12 @@ ColumnPosition append_column(const Edit& edit, Table& table, const std::string& 
   return table.columns.size() - 1;
 }
 
-ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition) {
+ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition,
+                             bool is_copy) {
   const std::optional<TypeId> serial = serial_type(definition.type);
-  const ColumnPosition position = append_column(
-      edit, table, definition.name, serial ? *serial : resolve_type(edit, definition.type));
+  const ColumnPosition position =
+      append_column(edit, table, definition.name,
+                    serial ? *serial : resolve_type(edit, definition.type), is_copy);
   if (int{serial.has_value()} + int{definition.identity.has_value()} +
           int{definition.default_value || definition.generated} >
       1) {

@@ -12,10 +12,11 @@ std::string next_value_sql(Oid sequence);
 
 // Throws 42701 if the name is taken.
 ColumnPosition append_column(const Edit& edit, Table& table, const std::string& name,
-                             types::Type type);
+                             types::Type type, bool is_copy = false);
 
 // With its default or identity, but without its constraints or generation.
-ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition);
+ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefinition& definition,
+                             bool is_copy = false);
 
 // A null expression drops the default.
 void set_default(Edit& edit, Table& table, ColumnPosition position, const ast::Expr* expr);
@@ -24,7 +25,8 @@ void add_identity(Edit& edit, Table& table, ColumnPosition position, const ast::
 
 void clear_default(Column& column);
 
-// Throws 42701 for the name of a system column. A dump of an earlier release may have one.
+// Throws 42701 for the name of a system column. A dump of an earlier release may have one, and so
+// may a copy of another table's column.
 void require_free_name(const Edit& edit, const Table& table, std::string_view column);
 
 }  // namespace baton::sql::ddl

@@ -178,7 +178,9 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
     edit.save(*table);
   }
   for (const ast::ColumnDefinition& column : expanded.table.columns) {
-    define_column(edit, *table, column);
+    define_column(edit, *table, column,
+                  parent || std::ranges::count(statement.columns, column.name,
+                                               &ast::ColumnDefinition::name) == 0);
   }
   for (const ast::ColumnDefinition& column : expanded.table.columns) {
     if (column.generated) {

@@ -384,6 +384,9 @@ void Environment::set(std::string_view name, std::optional<std::string_view> tex
     assume(name, text, local);
   } else {
     require_may_set(name);
+    if (name == "plpgsql.extra_errors" && text && !text->empty() && *text != "none") {
+      throw unsupported("plpgsql.extra_errors");
+    }
     settings.set(name, text, local);
   }
 }

@@ -108,7 +108,7 @@ void add_comparisons(Registry& registry) {
   add_family<PaddedOrder>(registry, {kBpchar});
   add_family<AnyOrder>(registry, {kFloat4, kFloat8});
   for (const TypeId type :
-       {kBool, kChar, kOid, kXid, kXid8, kDate, kTime, kTimestamp, kTimestampTz}) {
+       {kBool, kChar, kOid, kRegType, kXid, kXid8, kDate, kTime, kTimestamp, kTimestampTz}) {
     add_family<IntegerOrder>(registry, {type});
   }
   for (const TypeId type : {kBytea, kUuid, kAclItem, kAnyEnum, kInet, kBit, kVarbit, kTid}) {
