@@ -17,4 +17,5 @@ that a SECURITY DEFINER function had returned got 42501. It now keeps the owner:
 
 **Three kinds that the first fix missed.** A stable function's cursor gets a copy of its caller's view. A trigger's cursor
 shares the rows of its transition tables, and reads those even when another trigger fetches. A change keeps copies of its
-variables and search path, and starts at its first FETCH. See `cursors_run_as_fetched.case`.
+variables and search path, and starts at its first FETCH. At first it read its literals in the zone of the fetch.
+See `cursors_run_as_fetched.case`.

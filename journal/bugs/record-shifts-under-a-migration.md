@@ -14,6 +14,9 @@ fields would shift.
 
 Matching by name alone was rejected, since PostgreSQL goes by position and some programs rely on that.
 
+The first try also gave that 40001 to a function that had altered the table itself, which no retry could mend. A call now
+remembers which tables it has altered.
+
 **Test.** `tests/sql/cases/values/records_across_migrations.case`.
 
 **Left.** A row that is kept as text has no names to go by. And a row follows a drop before it is assigned to a variable

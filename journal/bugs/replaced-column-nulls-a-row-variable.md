@@ -15,4 +15,7 @@ between them.
 The first try read a wrong field when one statement used both a field and the whole row, since the second use moved the
 fields. An existing test caught that. Such a statement is now bound again.
 
+It also went by the name even if the variable had a value for the new column itself, and so stored dollars as cents. That
+value now stays if the function made the change. If another session did, two different values get 40001.
+
 **Test.** `tests/sql/cases/values/records_across_migrations.case`.

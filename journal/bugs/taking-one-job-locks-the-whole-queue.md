@@ -15,6 +15,8 @@ A set-returning function in SQL hands its last query to the select list that cal
 activation, so the caller has its own role and settings in between.
 
 The first try did that always. Then `INSERT INTO t SELECT rows_of_t()` never ended, since the function met the new rows.
-PostgreSQL 15 never ends either, but 0.4.0 did. So inside a write, a query still runs whole if that cannot show.
+PostgreSQL 15 never ends either, but 0.4.0 did. A tester then found that idle cursors kept such a query's memory, that
+two sets in one list mixed their statements, and that a `SET` clause overruled its own body. So now only a query with
+locks or volatile calls is left unread, and its first row is made within the call.
 
 **Test.** `tests/sql/cases/query/taking_one_job.case` and `tests/sql/cases/routines/sets_in_select_lists.case`.

@@ -111,11 +111,6 @@ class [[nodiscard]] StatementFrame {
 
   // Of the statements that this frame's run inside.
   SchemaChange outer_change() const { return outer_change_; }
-  bool is_inside_a_write() const {
-    return outer_ != nullptr &&
-           ((outer_->written_tables_ != nullptr && !outer_->written_tables_->empty()) ||
-            outer_->is_inside_a_write());
-  }
   bool is_being_written(catalog::Oid table, bool counts_finished) const {
     for (const StatementFrame* frame = outer_; frame != nullptr; frame = frame->outer_) {
       if (frame->written_tables_ != nullptr && (counts_finished || !frame->has_finished_rows) &&

@@ -2,24 +2,45 @@
 
 #include "catalog/session.h"
 #include "sql/bind/routine_names.h"
+#include "sql/session/routines/interpreter.h"
 
 namespace baton::sql::routines {
 namespace {
 
 using catalog::ColumnPosition;
 
-// The column of `from` that has the value for this one of `to`.
+// The column of `from` that has the value for this one of `to`: itself, or one whose name it took.
 std::optional<ColumnPosition> source_of(ColumnPosition position, const catalog::Table& from,
-                                        const catalog::Table& to) {
+                                        const catalog::Table& to,
+                                        absl::FunctionRef<types::Value(ColumnPosition)> value_of,
+                                        bool is_own) {
   const auto is_in_both = [&](ColumnPosition each) {
     return from.oid == to.oid && each < std::min(from.columns.size(), to.columns.size()) &&
            !from.columns[each].dropped && !to.columns[each].dropped;
   };
+  const auto itself = is_in_both(position) ? std::optional(position) : std::nullopt;
   const std::optional<ColumnPosition> named = from.find_column(to.columns[position].name);
-  return is_in_both(position) && (!named || is_in_both(*named)) ? position : named;
+  if (!named || (is_in_both(*named) && (itself || is_own))) {
+    return itself;
+  }
+  if (itself && !value_of(position).is_null()) {
+    // It may be the converted value, or only a default that has been filled in since.
+    if (!is_own && !value_of(position).identical(value_of(*named))) {
+      throw catalog::outdated_shape(to.name);
+    }
+    return itself;
+  }
+  const bool fits = types::can_cast(from.columns[*named].type.id, to.columns[position].type.id,
+                                    types::CastContext::kAssignment);
+  return fits || !is_own ? named : itself;
 }
 
 }  // namespace
+
+bool is_own_change(const catalog::Table& table, const types::Context& context) {
+  const Interpreter* body = context.host_as<Environment>().running_body;
+  return body != nullptr && body->altered_tables().contains(table.name);
+}
 
 std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
                                          const catalog::Table& from, const catalog::Table& to,
@@ -28,12 +49,18 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
   if (live.size() != fields.size()) {
     throw types::outdated_record();
   }
+  const auto field_of = [&](ColumnPosition each) -> const types::Field& {
+    return fields[std::ranges::lower_bound(live, each) - live.begin()];
+  };
+  const auto value_of = [&](ColumnPosition each) { return field_of(each).value; };
+  const bool is_own = is_own_change(to, context);
   std::vector<types::Field> carried;
   for (const ColumnPosition position : to.live_columns()) {
     const catalog::Column& column = to.columns[position];
     types::Value value;
-    if (const std::optional<ColumnPosition> source = source_of(position, from, to)) {
-      const types::Field& field = fields[std::ranges::lower_bound(live, *source) - live.begin()];
+    if (const std::optional<ColumnPosition> source =
+            source_of(position, from, to, value_of, is_own)) {
+      const types::Field& field = field_of(*source);
       const types::Type declared = from.columns[*source].type;
       if (!field.value.is_null()) {
         if (!types::can_cast(declared.id, column.type.id, types::CastContext::kAssignment)) {

@@ -9,6 +9,9 @@ namespace baton::sql::routines {
 
 bool may_hold_rows(types::TypeId type);
 
+// Whether the running function has altered it. Another session would wait in PostgreSQL.
+bool is_own_change(const catalog::Table& table, const types::Context& context);
+
 // Whether no value of the type can need carrying over.
 bool is_unchanged(types::TypeId type, const catalog::Catalog& from, const catalog::Catalog& to);
 

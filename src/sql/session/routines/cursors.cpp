@@ -25,7 +25,7 @@ class BorrowedRows final : public exec::RowSource {
 };
 
 // A change with RETURNING. It is made at the first fetch, in a view of that moment, with the
-// variables and search path of its OPEN.
+// variables of its OPEN. Its names and literals mean what they did then.
 class PutOffChange final : public exec::RowSource {
  public:
   PutOffChange(const EmbeddedStatement& opened, Portal& cursor)
@@ -37,7 +37,7 @@ class PutOffChange final : public exec::RowSource {
                .precedence = opened.surroundings().program.precedence},
         variables_(opened.surroundings().variables.size()),
         transition_tables_(opened.surroundings().transition_tables),
-        search_path_(*env_.settings.current()->find("search_path")) {
+        settings_(env_.settings.current()) {
     for (const EmbeddedPlan::Use& use : first_plan_->uses) {
       variables_[use.variable].copy_from(opened.surroundings().variables[use.variable]);
     }
@@ -57,8 +57,11 @@ class PutOffChange final : public exec::RowSource {
     const Surroundings around{env_, names_, variables_, transition_tables_};
     EmbeddedPlanPtr plan = first_plan_;
     std::optional<EmbeddedStatement> change;
-    env_.run_as(env_.catalogs.acting_for(),
-                env_.settings.current()->with("search_path", search_path_),
+    SettingsPtr for_its_text = env_.settings.current();
+    for (const char* name : {"search_path", "TimeZone", "DateStyle"}) {
+      for_its_text = for_its_text->with(name, *settings_->find(name));
+    }
+    env_.run_as(env_.catalogs.acting_for(), for_its_text,
                 [&] { change.emplace(around, sql_, plan); });
     if (*change->shape() != *first_plan_->shape) {
       throw SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
@@ -75,7 +78,7 @@ class PutOffChange final : public exec::RowSource {
   const pl::Program names_;
   std::vector<Variable> variables_;
   const std::span<const catalog::Table> transition_tables_;
-  const std::string search_path_;
+  const SettingsPtr settings_;
   std::optional<StoredRows> rows_;
 };
 

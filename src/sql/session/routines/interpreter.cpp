@@ -12,14 +12,12 @@ namespace {
 
 constexpr SqlState kAssertionFailed{"P0004"};
 
-// A query would meet the rows that its caller goes on to write, as in PostgreSQL, and perhaps never
-// end. That is avoided where running it whole cannot show.
-bool may_be_left_unread(const EmbeddedStatement& statement, const StatementFrame& frame) {
-  if (!statement.is_query() || !statement.only_reads()) {
-    return false;
-  }
-  const plan::Plan& plan = *statement.plan()->planned->plan;
-  return plan.is_volatile || !frame.is_inside_a_write();
+// Only if running it whole would show. Later batches get the SET clauses afresh, so no earlier
+// statement may have overruled those.
+bool may_be_left_unread(const EmbeddedStatement& statement, const Compiled& body) {
+  return statement.is_query() && statement.only_reads() &&
+         statement.plan()->planned->plan->is_volatile &&
+         (body.routine->settings.empty() || body.program->steps.size() == 1);
 }
 
 }  // namespace
@@ -58,6 +56,15 @@ void Interpreter::resume(EmbeddedStatement& last_query, std::size_t rows) try {
 } catch (SqlError& error) {
   add_context(error);
   throw;
+}
+
+void Interpreter::note_alteration(const pl::Sql& sql) const {
+  const auto* ddl = sql.statement ? sql.statement->as<ast::Ddl>() : nullptr;
+  if (const auto* alter = std::get_if<ast::AlterTable>(ddl)) {
+    altered_tables().insert(alter->name.name);
+  } else if (const auto* rename = std::get_if<ast::Rename>(ddl)) {
+    altered_tables().insert(rename->name.name);
+  }
 }
 
 std::string Interpreter::call_stack() const {
@@ -284,10 +291,10 @@ Interpreter::Flow Interpreter::run(const pl::Result& step) {
     auto statement = std::make_unique<EmbeddedStatement>(around_, program_.sql[step.sql],
                                                          compiled_.plans[step.sql]);
     require_rows(*statement);
-    if (may_be_left_unread(*statement, env_.frame())) {
-      call_.unread = std::move(statement);
-    } else {
+    if (!may_be_left_unread(*statement, compiled_)) {
       give_rows(*statement, true);
+    } else if (give_batch(*statement, true, 1)) {
+      call_.unread = std::move(statement);
     }
   } else {
     open({step.sql}, [&](EmbeddedStatement& statement) {

@@ -1,6 +1,8 @@
 // Runs a body's steps, and gives the activation its result.
 #pragma once
 
+#include <set>
+
 #include "runtime/pace.h"
 #include "sql/session/routines/activation.h"
 
@@ -22,6 +24,10 @@ class Interpreter {
 
   const Activation& call() const { return call_; }
   const Interpreter* caller() const { return caller_; }
+  // The names of those that the outermost body, or any that it has called, has altered itself.
+  std::set<std::string>& altered_tables() const {
+    return caller_ != nullptr ? caller_->altered_tables() : altered_tables_;
+  }
 
   void run();
   void resume(EmbeddedStatement& last_query, std::size_t rows);
@@ -141,6 +147,7 @@ class Interpreter {
   void repeat(const pl::OverArray& loop, Round go_round);
 
   // statements.cpp
+  void note_alteration(const pl::Sql& sql) const;
   void fetch_ahead();
   void take_from(const EmbeddedStatement& statement) {
     if (statement.plan()) {
@@ -174,6 +181,7 @@ class Interpreter {
   std::vector<Variable>& variables_;
   const Surroundings around_;
   const Interpreter* const caller_;
+  mutable std::set<std::string> altered_tables_;
   const pl::Step* step_ = nullptr;
   pl::NameId label_ = pl::kNone;  // That the EXIT or CONTINUE in progress names.
   const SqlError* handled_ = nullptr;

@@ -79,14 +79,16 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
   if (to == versions.end()) {
     return;
   }
+  const bool is_own = routines::is_own_change(**to, context);
   for (const Table* from : versions) {
-    if (has_names(fields, row_shape_of(*from))) {
+    if (has_names(fields, row_shape_of(*from)) &&
+        (!is_own || has_shifted(*from, **to) || has_shifted(**to, *from))) {
       fields = routines::follow_columns(fields, *from, **to, context);
       return;
     }
   }
   for (const Table* from : versions) {
-    if (from->live_columns().size() == fields.size() && has_shifted(*from, **to)) {
+    if (!is_own && from->live_columns().size() == fields.size() && has_shifted(*from, **to)) {
       throw catalog::outdated_shape(from->name);
     }
   }

@@ -80,6 +80,7 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
   if (source.is_dynamic) {
     return open_dynamic(source, visit);
   }
+  note_alteration(program_.sql[source.sql]);
   EmbeddedStatement statement(around_, program_.sql[source.sql], compiled_.plans[source.sql]);
   visit(statement);
 }
@@ -108,6 +109,7 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
                       std::move(parsed), std::nullopt,
                       static_cast<pl::NameId>(arguments.size()) - 1};
     EmbeddedPlanPtr plan;
+    note_alteration(sql);
     std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan);
     if (statement->called_procedure() != catalog::kNoOid) {
       std::vector<std::size_t> places;
