@@ -205,8 +205,10 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
   if (types::enum_of(type.id) != TypeId::kInvalid) {
     return read_enum(binder, literal, text, type);
   }
-  if (types::holds_rows(type.id)) {  // Its fields are read by the catalog that it runs with.
-    record_filled_row(binder, type.id);
+  if (types::holds_rows(type.id)) {     // Its fields are read by the catalog that it runs with.
+    if (text.find('(') != text.npos) {  // An array may have no row in it.
+      record_filled_row(binder, type.id);
+    }
     const ExprPtr kept = fix_row_literal(binder, literal, type);
     return apply_cast(*types::find_cast(kept->type, type, CastContext::kExplicit), kept, type);
   }
