@@ -16,11 +16,6 @@ using log::format_position;
 
 constexpr std::uint64_t kHalfARecoverysJump = std::uint64_t{1} << 39;
 
-// The grammar of replication commands has its own keywords, and no escapes.
-std::string in_quotes(const std::string& text, const std::string& quote = "\"") {
-  return quote + absl::StrReplaceAll(text, {{quote, quote + quote}}) + quote;
-}
-
 struct RemoteSystem {
   std::string id;
   std::uint64_t timeline;
@@ -123,6 +118,10 @@ Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
 
 bool is_in_recovery(Publisher& publisher) {
   return publisher.query_row("SELECT pg_is_in_recovery()", 1)[0] == "t";
+}
+
+std::string in_quotes(const std::string& text, const std::string& quote) {
+  return quote + absl::StrReplaceAll(text, {{quote, quote + quote}}) + quote;
 }
 
 SqlError replica_is_behind() {

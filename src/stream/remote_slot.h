@@ -13,6 +13,8 @@ bool drop_remote_slot(Publisher& publisher, const std::string& slot);
 
 bool is_in_recovery(Publisher& publisher);
 SqlError replica_is_behind();
+// The grammar of replication commands has its own keywords, and no escapes.
+std::string in_quotes(const std::string& text, const std::string& quote = "\"");
 // The value of pgoutput's option, in quotes.
 std::string publication_names(const catalog::Subscription& subscription);
 

@@ -18,17 +18,22 @@ namespace {
 
 }  // namespace
 
+input::Frame UnconfirmedFrames::next() {
+  runtime::yield_point();
+  const input::Frame frame = input::decode_frame(publisher_.receive_frame(kNever).value());
+  if (frame.wants_reply || Clock::now() > reply_at_) {
+    publisher_.send(input::encode_feedback({}, {}, false));
+    reply_at_ = after(kPauseBetweenReplies);
+  }
+  return frame;
+}
+
 DescribedRelations pass_resent(Publisher& publisher, const catalog::Subscription& subscription,
                                const Progress& progress) {
-  constexpr Duration kPauseBetweenReplies = std::chrono::milliseconds(250);
   DescribedRelations relations;
-  Deadline reply_at = after(kPauseBetweenReplies);
-  for (Lsn reached{}; reached < progress.applied; runtime::yield_point()) {
-    const input::Frame frame = input::decode_frame(publisher.receive_frame(kNever).value());
-    if (frame.wants_reply || Clock::now() > reply_at) {
-      publisher.send(input::encode_feedback({}, {}, false));
-      reply_at = after(kPauseBetweenReplies);
-    }
+  UnconfirmedFrames frames(publisher);
+  for (Lsn reached{}; reached < progress.applied;) {
+    const input::Frame frame = frames.next();
     if (frame.message.empty()) {
       reached = frame.sent_through;
       continue;

@@ -10,6 +10,20 @@
 
 namespace baton::stream {
 
+// Keeps a stream alive, and confirms none of it.
+class UnconfirmedFrames {
+ public:
+  explicit UnconfirmedFrames(Publisher& publisher) : publisher_(publisher) {}
+
+  input::Frame next();
+
+ private:
+  static constexpr Duration kPauseBetweenReplies = std::chrono::milliseconds(250);
+
+  Publisher& publisher_;
+  Deadline reply_at_ = after(kPauseBetweenReplies);
+};
+
 using DescribedRelations = std::map<catalog::Oid, input::Relation>;
 
 // For a stream that started at StreamFrom::kBeforeLastApplied. Returns just after the last

@@ -1,6 +1,8 @@
 #include "stream/witness.h"
 
 #include "log/frame.h"
+#include "runtime/task.h"
+#include "stream/resent.h"
 #include "types/io.h"
 
 namespace baton::stream {
@@ -14,7 +16,35 @@ bool is_publishers_refusal(const SqlError& error) {
          error.state == sqlstate::kObjectNotInPrerequisiteState;
 }
 
+// A stream that starts at the copy sends none of the backlog before it.
+bool streams_witness(Publisher reader, const catalog::Subscription& subscription, Lsn copied,
+                     Lsn witness) {
+  reader.query(fmt::format(
+      "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}, messages "
+      "'true')",
+      in_quotes(subscription.slot), log::format_position(copied), publication_names(subscription)));
+  for (UnconfirmedFrames frames(reader);;) {
+    if (const input::Frame frame = frames.next(); frame.sent_through >= witness) {
+      return frame.sent_through == witness && frame.message.starts_with('M') &&
+             frame.message.find(kWitnessPrefix) != std::string_view::npos;
+    }
+  }
+}
+
+void await_free_slot(Publisher& publisher, const std::string& slot) {
+  const std::string query =
+      "SELECT FROM pg_replication_slots WHERE active AND slot_name = " + types::quote_literal(slot);
+  for (const Deadline end = after(std::chrono::seconds(5));
+       Clock::now() < end && !publisher.query(query).empty();) {
+    runtime::sleep_for(std::chrono::milliseconds(10), runtime::Interruptible::kYes);
+  }
+}
+
 }  // namespace
+
+std::string start_time_of(Publisher& publisher) {
+  return publisher.query_row("SELECT pg_postmaster_start_time()", 1)[0];
+}
 
 Lsn leave_witness(Publisher& publisher, const catalog::Subscription& subscription) try {
   if (is_in_recovery(publisher)) {
@@ -36,18 +66,14 @@ Lsn leave_witness(Publisher& publisher, const catalog::Subscription& subscriptio
 
 bool find_witness(Publisher& publisher, const catalog::Subscription& subscription, Lsn copied,
                   Lsn witness) {
-  if (is_in_recovery(publisher) && current_position(publisher) < witness) {
+  const bool is_within_log = current_position(publisher) >= witness;
+  if (!is_within_log && is_in_recovery(publisher)) {
     throw replica_is_behind();
   }
   try {
-    if (!publisher
-             .query(fmt::format(
-                 R"(SELECT FROM pg_logical_slot_peek_binary_changes({0}, '{1}', NULL, 'proto_version', '1',
-                 'publication_names', {2}, 'messages', 'true')
-               WHERE lsn = '{1}' AND position('{3}'::bytea IN data) > 0)",
-                 types::quote_literal(subscription.slot), log::format_position(witness),
-                 publication_names(subscription), kWitnessPrefix))
-             .empty()) {
+    if (is_within_log && streams_witness(Publisher(publisher.route_to_same_server()), subscription,
+                                         copied, witness)) {
+      await_free_slot(publisher, subscription.slot);
       return true;
     }
   } catch (const SqlError& error) {

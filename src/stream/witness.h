@@ -7,6 +7,9 @@
 
 namespace baton::stream {
 
+// A disk is not put back under a running server.
+std::string start_time_of(Publisher& publisher);
+
 // Returns its position, or zero if the publisher takes no message, as a replica does not.
 Lsn leave_witness(Publisher& publisher, const catalog::Subscription& subscription);
 

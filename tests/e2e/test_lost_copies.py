@@ -69,3 +69,17 @@ def test_a_restart_with_the_slot_still_before_the_copy_stops_nothing(subscriber,
     publisher.start()
     subscriber.psql("DELETE FROM t")
     assert state_once_the_log_has_grown(subscriber, publisher) == "following"
+
+
+@pytest.mark.parametrize("publisher", ["postgresql"], indirect=True)
+def test_the_backlog_before_a_copy_needs_no_temporary_file(subscriber, publisher):
+    subscriber.psql("INSERT INTO t VALUES (10)")
+    publisher.psql("""ALTER SYSTEM SET temp_file_limit = 0; ALTER SYSTEM SET work_mem = 64;
+                      INSERT INTO t SELECT generate_series(10, 5000)""")
+    copy_late_table(subscriber, publisher)
+    publisher.stop()
+    publisher.start()
+    subscriber.psql("DELETE FROM t; ALTER SUBSCRIPTION s ENABLE")
+    wait_until(lambda: subscriber.rows("""SELECT FROM baton_subscriptions
+        WHERE error_code = '53000' OR EXISTS (TABLE t)"""), "it has tried")
+    assert subscriber.rows("SELECT count(*) FROM t") == [(4991,)]

@@ -139,7 +139,7 @@ class FollowingAttempt {
         stream::confirmed_position(publisher, subscription_.slot) >= copied) {
       return;
     }
-    const std::string started = publisher.query_row("SELECT pg_postmaster_start_time()", 1)[0];
+    const std::string started = stream::start_time_of(publisher);
     if (started != env_.engine.subscribers->status_of(subscription_.oid).witnessed_start &&
         stream::find_witness(publisher, subscription_, copied, history_.witness)) {
       session_.update_status([&](Status& status) { status.witnessed_start = started; });

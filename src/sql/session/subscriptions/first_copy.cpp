@@ -133,6 +133,8 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
 
 void keep_witness(SubscriberSession& session, stream::Publisher& publisher) {
   const Lsn witness = stream::leave_witness(publisher, session.subscription());
+  const std::string started = stream::start_time_of(publisher);
+  session.update_status([&](Status& status) { status.witnessed_start = started; });
   session.commit([&] {
     stream::TableHistory history = find_history(session.env(), session.subscription());
     history.witness = witness;
