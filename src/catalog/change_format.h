@@ -6,7 +6,7 @@
 //   delete     kind, shape ID, old row
 //   truncate   kind, options, shape IDs
 //   rewrite    kind, shape ID
-//   column     kind, shape ID, the name that a column has just got
+//   column     kind, shape ID, a column's new name, a zero, its old one or none
 //   naming     kind, a publication's name, its OID, whether it is dropped, the log's end as clients
 //              number it, whether the transaction wrote before its first naming
 //   write      kind

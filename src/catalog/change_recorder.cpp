@@ -244,8 +244,8 @@ void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const
 }
 
 void record_column_name(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
-                        std::string_view name) {
-  record_alteration(transaction, catalog, table, kColumnChange, name);
+                        const std::string& name, const std::string& old_name) {
+  record_alteration(transaction, catalog, table, kColumnChange, name + '\0' + old_name);
 }
 
 void record_naming(Session& session, const Publication& publication, Naming naming) {

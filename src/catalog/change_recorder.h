@@ -61,7 +61,7 @@ bool can_record_ddl(txn::Transaction& transaction);
 // These do nothing unless it can.
 void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const Table& table);
 void record_column_name(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
-                        std::string_view name);
+                        const std::string& name, const std::string& old_name = "");
 enum class Naming : bool { kTaken, kDropped };
 void record_naming(Session& session, const Publication& publication, Naming naming);
 

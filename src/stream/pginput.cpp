@@ -150,7 +150,7 @@ Message decode_message(std::string_view bytes) {
       message = Rewrite{in.number<catalog::Oid>()};
       break;
     case 'N':
-      message = ColumnName{in.number<catalog::Oid>(), in.name()};
+      message = ColumnName{in.number<catalog::Oid>(), in.name(), in.name()};
       break;
     case 'M':
     case 'O':

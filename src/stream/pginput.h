@@ -78,6 +78,7 @@ struct Rewrite {
 struct ColumnName {
   catalog::Oid relation = catalog::kNoOid;
   std::string name;
+  std::string old_name;  // Empty for a new column.
 };
 
 // The first stands for what a subscriber has no use for: a type, an origin or a logical message.

@@ -67,9 +67,11 @@ void TableSource::feed(const catalog::Table& table, std::string_view column) {
   }
 }
 
-bool TableSource::has_fed(const catalog::Table& table, std::string_view column) const {
-  const auto position = table.find_column(column);
-  return position && *position < names.size() && names[*position] == hash_of_column(column);
+bool TableSource::rename(const catalog::Table& table, std::string_view from, std::string_view to) {
+  const auto position = table.find_column(to);
+  const std::uint32_t fed_by = position && *position < names.size() ? names[*position] : 0;
+  std::ranges::replace(names, hash_of_column(from), hash_of_column(to));
+  return fed_by == 0 || fed_by == hash_of_column(from);
 }
 
 bool can_store_history(txn::Transaction& transaction) {

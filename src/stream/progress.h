@@ -71,12 +71,13 @@ struct TableSource {
 
   // Notes that the table's column of that name, if it has one, takes the publisher's values.
   void feed(const catalog::Table& table, std::string_view column);
-  // Whether it has taken any, under the name that it has now.
-  bool has_fed(const catalog::Table& table, std::string_view column) const;
+  // Follows a rename on the publisher, or with no `from` a new column. Returns false if the table's
+  // column of the new name has taken another's values.
+  bool rename(const catalog::Table& table, std::string_view from, std::string_view to);
 
   catalog::Oid remote = catalog::kNoOid;
   Lsn since{};                       // Earlier changes may be of other tables and columns.
-  std::vector<std::uint32_t> names;  // By position, a hash of the name that it was last fed under.
+  std::vector<std::uint32_t> names;  // By position, a hash of its source's name, or zero.
 };
 using TableSources = std::map<catalog::Oid, TableSource>;
 

@@ -74,8 +74,8 @@ def test_a_restart_with_the_slot_still_before_the_copy_stops_nothing(subscriber,
 @pytest.mark.parametrize("publisher", ["postgresql"], indirect=True)
 def test_the_backlog_before_a_copy_needs_no_temporary_file(subscriber, publisher):
     subscriber.psql("INSERT INTO t VALUES (10)")
-    publisher.psql("""ALTER SYSTEM SET temp_file_limit = 0; ALTER SYSTEM SET work_mem = 64;
-                      INSERT INTO t SELECT generate_series(10, 5000)""")
+    publisher.psql("""ALTER SYSTEM SET temp_file_limit = 1024; ALTER SYSTEM SET work_mem = 64;
+                      INSERT INTO t SELECT generate_series(10, 5000), repeat('x', 1000)""")
     copy_late_table(subscriber, publisher)
     publisher.stop()
     publisher.start()

@@ -81,6 +81,26 @@ def test_that_stop_names_the_partition_if_its_root_is_not_published(standalone, 
     assert 'changed values in "public.leaf"' in await_error(standalone, "55000")[1]
 
 
+def test_a_column_that_gets_its_own_name_back_stops_nothing(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, first=FIRST)
+    source.psql("""ALTER TABLE t RENAME note TO memo; ALTER TABLE t RENAME memo TO note;
+                   INSERT INTO t VALUES (2)""")
+    assert error_or_arrival(standalone) is None
+
+
+def test_a_subscription_of_the_previous_release_notices_a_replaced_table(start_cluster, build):
+    source, old = start_cluster(replicas=0), start_cluster(replicas=0, program="baton-previous")
+    follow(old, source, first=FIRST)
+    old.stop()
+    source.psql("CREATE SCHEMA later")
+    old.program = build / "baton"
+    old.start()
+    catch_up(old, source)
+    source.psql(f"DROP TABLE t; {TABLE} INSERT INTO t VALUES (2)")
+    assert "another table has taken the name" in (error_or_arrival(old) or "")
+
+
 def test_a_replaced_table_stops_it_until_it_is_copied_or_vouched_for(standalone, publisher):
     follow(standalone, publisher, first=FIRST)
     publisher.psql(f"DROP TABLE t; {TABLE} INSERT INTO t VALUES (2)")

@@ -123,7 +123,7 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
   }
   table.columns[*position].name = to;
   save_new_column_names(edit, table, *before, renaming);
-  catalog::record_column_name(edit.transaction(), *edit.catalog(), table, to);
+  catalog::record_column_name(edit.transaction(), *edit.catalog(), table, to, from);
   for (const Oid oid : catalog::partitions_of(table)) {
     Table partition = edit.lock(oid).value();
     rename_column(edit, partition, from, to);

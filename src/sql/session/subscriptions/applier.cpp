@@ -266,7 +266,7 @@ void Applier::take(const input::ColumnName& column) {
   const catalog::CatalogPtr newest = env_.catalogs.newest_catalog();
   if (const catalog::Table* table = newest->find_relation(remote.schema, remote.name, {}).table;
       table != nullptr && !is_skipping_) {
-    sources_.require_unfed(*table, remote, column.name, commit_);
+    sources_.follow_name(*table, remote, column, commit_);
   }
 }
 

@@ -60,6 +60,7 @@ class FollowingAttempt {
     stream::TimelineWatch timeline(publisher);
     check_slot(publisher);
     check_copies(publisher);
+    record_missing_sources(session_, publisher, starts_, sources_);
     counter_ = "sync_error_count";
     copy_new_tables(session_, publisher, starts_, timeline);
     counter_ = "apply_error_count";

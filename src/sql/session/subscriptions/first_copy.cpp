@@ -176,6 +176,33 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
 
 }  // namespace
 
+void record_missing_sources(SubscriberSession& session, stream::Publisher& publisher,
+                            const stream::TableStarts& starts,
+                            const stream::TableSources& sources) try {
+  Environment& env = session.env();
+  const catalog::CatalogPtr catalog = env.catalogs.newest_catalog();
+  const auto lacks_one = [&](Oid table) {
+    return starts.contains(table) && !sources.contains(table) &&
+           catalog->find_table(table) != nullptr;
+  };
+  if (!stream::can_store_history(env.transaction) ||
+      std::ranges::none_of(starts, lacks_one, &stream::TableStarts::value_type::first)) {
+    return;
+  }
+  const auto tables = match_tables(publisher, session.subscription(), *catalog, lacks_one);
+  const Lsn since = stream::current_position(publisher);
+  session.commit([&] {
+    for (const auto& [oid, remote] : tables) {
+      stream::write_source(env.transaction, session.subscription(), oid,
+                           remote.as_source_of(catalog->table(oid), since));
+    }
+  });
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kUndefinedObject) {  // The stream gives what came before that drop.
+    throw;
+  }
+}
+
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
                      const stream::TableStarts& starts, stream::TimelineWatch& timeline) {
   std::map<Oid, TableCopy> tables;

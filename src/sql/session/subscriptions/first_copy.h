@@ -11,6 +11,10 @@
 
 namespace baton::sql::subscriptions {
 
+// Takes the publisher's present tables as the sources of those that have none, as after an upgrade.
+void record_missing_sources(SubscriberSession& session, stream::Publisher& publisher,
+                            const stream::TableStarts& starts, const stream::TableSources& sources);
+
 // Those whose start is kAwaitsCopy. If it throws, the tables that were finished stay so.
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
                      const stream::TableStarts& starts, stream::TimelineWatch& timeline);

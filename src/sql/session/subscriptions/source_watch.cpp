@@ -51,14 +51,17 @@ bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& t
   return true;
 }
 
-void SourceWatch::require_unfed(const catalog::Table& table, const stream::input::Relation& remote,
-                                std::string_view column, Lsn commit) const {
-  if (const stream::TableSource* source = find(table.oid);
-      source != nullptr && source->remote == remote.oid && commit >= source->since &&
-      source->has_fed(table, column)) {
+void SourceWatch::follow_name(const catalog::Table& table, const stream::input::Relation& remote,
+                              const stream::input::ColumnName& column, Lsn commit) {
+  const stream::TableSource* known = find(table.oid);
+  if (known == nullptr || known->remote != remote.oid || commit < known->since) {
+    return;
+  }
+  if (!open_.try_emplace(table.oid, *known)
+           .first->second.rename(table, column.old_name, column.name)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    R"(on the publisher, another column of "{}.{}" has taken the name "{}")",
-                   remote.schema, remote.name, column)
+                   remote.schema, remote.name, column.name)
         .with_hint(
             "Drop or rename the column here, and add the new one. To keep its values, SKIP the "
             "transaction.");

@@ -20,9 +20,9 @@ class SourceWatch {
   // Returns whether that settles it for later changes under the same two descriptions.
   bool admit(const catalog::Catalog& catalog, const catalog::Table& table,
              const stream::input::Relation& remote, Lsn commit);
-  // For a name that a column has just got. Throws 55000 if the table has values under that name.
-  void require_unfed(const catalog::Table& table, const stream::input::Relation& remote,
-                     std::string_view column, Lsn commit) const;
+  // Throws 55000 if the table has another column's values under that name.
+  void follow_name(const catalog::Table& table, const stream::input::Relation& remote,
+                   const stream::input::ColumnName& column, Lsn commit);
 
   // Of the publisher's. One that does not end leaves nothing to save.
   void end_transaction() { move_sources(open_, unsaved_); }
