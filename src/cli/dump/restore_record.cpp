@@ -56,10 +56,12 @@ void RestoreRecord::begin(Connection& connection, const std::set<std::string>& n
 void RestoreRecord::close(Connection& connection, std::set<Object> relations) {
   relations.insert({"baton_restore", "done"});
   std::string oids = " ";
-  for (const Row& row :
-       connection.query("SELECT nspname, relname, c.oid FROM pg_catalog.pg_class c "
-                        "JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace")) {
-    oids += relations.contains({row[0], row[1]}) ? row[2] + " " : "";
+  // Not by a scan of pg_class, for which a transaction that has made many tables has no room.
+  for (const auto& [schema, name] : relations) {
+    const std::string relation = quote_identifier(schema) + "." + quote_identifier(name);
+    oids += connection.query_row("SELECT coalesce(pg_catalog.to_regclass(" +
+                                 quote_literal(relation) + ")::oid, 0)")[0] +
+            " ";
   }
   connection.query("COMMENT ON SCHEMA baton_restore IS " + quote_literal(oids));
 }
