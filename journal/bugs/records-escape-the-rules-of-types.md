@@ -12,4 +12,7 @@ Unlike records were hashed with no error. `tableoid` stood beside an aggregate. 
 Views and stored expressions still take the first, second and fourth form. Their answers are right, and a refusal would
 break what 0.4.0 has stored or dumped.
 
+The first try forgot materialized views, and new partitions of a table with a column named `xmin`. See
+`tests/e2e/test_old_lenient_forms.py`.
+
 **Test.** `tests/sql/cases/values/rules_of_records.case` and `tests/e2e/test_binary_composites.py`.

@@ -239,7 +239,7 @@ std::optional<ViewDefinition> define_view_with_split_stars(const ast::Query& que
 bound::Statement bind_materialized_view(const catalog::Table& view, const BindContext& context) {
   Binder binder({context.catalog, {}, context.session});
   binder.inside_view = view.oid;
-  return bind_statement(binder, *parse_query(view.view_sql));
+  return binder.in_stored_text([&] { return bind_statement(binder, *parse_query(view.view_sql)); });
 }
 
 std::vector<bound::OutputColumn> describe_view(const catalog::Table& view,
