@@ -74,7 +74,7 @@ CHANGES = {
         "ALTER TABLE src SET SCHEMA other", "TRUNCATE src"],
     "pair two": [
         *of_columns("ALTER VIEW pair"), *drops("DROP VIEW pair"), "ALTER VIEW pair RENAME TO duo",
-        "CREATE OR REPLACE VIEW pair AS SELECT 7 AS a, 9 AS b, 1 AS c"],
+        "CREATE OR REPLACE VIEW pair AS SELECT 7 AS a, 9 AS b, 1 AS c;GRANT ALL ON pair TO reader"],
     "base above": [
         REPLACE, f"DROP FUNCTION base; {REPLACE}", f"ALTER FUNCTION base RENAME TO old; {REPLACE}",
         f"ALTER FUNCTION base SET SCHEMA other; {REPLACE}",

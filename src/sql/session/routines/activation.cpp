@@ -228,7 +228,9 @@ void Activation::give_fields(const ShapePtr& shape, std::span<const Value> value
     return give_fields(found, moved, checks_domain);
   }
   if (!wanted || wanted->size() != values.size()) {
-    throw SqlError(sqlstate::kDatatypeMismatch,
+    throw SqlError(compiled->routine->language == catalog::Routine::Language::kSql
+                       ? sqlstate::kInvalidFunctionDefinition
+                       : sqlstate::kDatatypeMismatch,
                    "returned record type does not match expected record type")
         .with_detail(fmt::format(
             "Number of returned columns ({}) does not match expected column count ({}).",
