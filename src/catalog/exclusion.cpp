@@ -89,9 +89,11 @@ void Exclusion::admit(std::string_view key, absl::FunctionRef<void()> insert) {
   if (!claim) {
     return insert();
   }
+  // A prefix can be an entry's whole key, so an ID that no writer has keeps their locks apart.
+  const txn::LockName prefix{index_.tree, claim->prefix, TxnId{UINT64_MAX}};
   for (;; runtime::yield_point()) {
     std::optional<std::string> rival;
-    transaction_.run_alone({index_.tree, claim->prefix}, [&] {
+    transaction_.run_alone(prefix, [&] {
       const txn::View view = transaction_.newest_view();
       rival = find_rival(view, key, *claim, txn::Direction::kForward);
       if (!rival) {
