@@ -29,6 +29,13 @@ void ChunkPool::fit_to(std::uint64_t stored_pages) {
   bytes_for_a_page_ = stored_pages == 0 ? 0 : allowed_slabs_ * kPageBytes / stored_pages;
 }
 
+// Journals are written one after another, so together they may have more than the queues ever had.
+std::size_t ChunkPool::most_loaded_bytes() const {
+  constexpr std::size_t kLeastSlackBytes = 4 << 20;
+  const std::size_t share = most_slabs_ * kPageBytes;
+  return frames_ == nullptr ? SIZE_MAX : share + std::max(share / 16, kLeastSlackBytes);
+}
+
 double ChunkPool::fullness() const {
   return static_cast<double>(used_bytes()) /
          static_cast<double>(

@@ -34,7 +34,7 @@ class ChunkPool {
   }
 
   // Puts `count` chunks in front of `newest`, all or none. Never waits. Queues that were stored are
-  // forced in, even if this node now has less memory than it had then.
+  // forced in, so whoever loads them must mind most_loaded_bytes().
   enum class Force : bool { kNo, kYes };
   bool grow(ChunkId& newest, std::size_t count, Force force);
   // Forces in a chain of kChunksInSlab. Threads that load queues do not wait for each other here.
@@ -49,6 +49,8 @@ class ChunkPool {
   // Each page's share of that limit, or zero if there were none.
   std::size_t bytes_for_a_page() const { return bytes_for_a_page_.load(std::memory_order_relaxed); }
   std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed) * sizeof(Chunk); }
+  // Enough for whatever a node with this much memory has stored. Endless with no frames.
+  std::size_t most_loaded_bytes() const;
   // The share of the limit that is in use.
   double fullness() const;
   // Gives the frames back if no chunk is in use.

@@ -13,6 +13,7 @@
 #include "io/reserve.h"
 #include "log/file_format.h"
 #include "pages/changes.h"
+#include "pages/surplus_queues.h"
 
 namespace baton::pages {
 namespace {
@@ -127,6 +128,7 @@ void LocalStore::prepare() {
       !kCheckpointFormat.has_both_copies(disk_, checkpoint_file_)) {
     commit(last_checkpoint(), [] { return true; });
   }
+  merge_surplus_queues(*this, chunks_);
 }
 
 std::filesystem::path LocalStore::path_of(PageId first) const {
@@ -222,6 +224,9 @@ std::vector<QueueFiles::Chain> LocalStore::find_unused_chains() {
   std::vector<QueueFiles::Chain> unused;
   for (const QueueFiles::Chain chain : queue_files_.list()) {
     const auto [slice, extent] = locate(chain.page);
+    if (slice && !slice->is_loaded()) {
+      continue;
+    }
     if (std::string queue;
         copy_queue(chain.page, extent, queue) && QueueFiles::chain_of(chain.page, queue) != chain) {
       unused.push_back(chain);

@@ -31,7 +31,8 @@ class LocalStore : public PageStore {
     return first == PageId{} || is_version_page(first) ? 0 : 16 * pages_in_slice(first);
   }
 
-  // Changes nothing on disk, so that a folder that is refused stays untouched.
+  // Changes nothing on disk, so that a folder that is refused stays untouched. If `chunks` has a
+  // limit, no page may be read before prepare().
   enum class DamagedSlices : bool { kRefuse, kLeaveOut };
   LocalStore(const Folder& folder, ChunkPool& chunks, Tally& tally,
              DamagedSlices damaged = DamagedSlices::kRefuse);
@@ -39,7 +40,7 @@ class LocalStore : public PageStore {
   bool has_left_slices_out() const { return has_left_slices_out_; }
   void forget_versions();
   // Call before writing. Creates a new store, or removes files that the checkpoint does not name.
-  // One of an earlier format is given today's.
+  // One of an earlier format is given today's. Queues that do not fit are written into their pages.
   void prepare() WITHOUT_LOCK_CHECKS;
 
   // For slices that are added from now on.

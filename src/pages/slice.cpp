@@ -40,7 +40,7 @@ Slice::Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot
       root_(std::move(root)),
       map_(pages_in_slice(first)),
       queues_(chunks, pages_in_slice(first)) {
-  load();
+  load(chunks);
   // How many it had is not stored, so all gaps beyond the usual slack count as pages lost.
   const std::uint32_t length = file_.bytes() / io::kBlockBytes;
   most_live_blocks_ = file_.with_blocks([&](const BlockAllocator& blocks) {

@@ -57,11 +57,18 @@ struct PackedPages {
 
 class Slice {
  public:
-  // With an empty root, the slice is new.
+  // With an empty root, the slice is new. It loads only as many queues as `chunks` has room for.
   Slice(io::Disk& disk, std::filesystem::path path, PageId first, SliceRoot root,
         ChunkPool& chunks);
 
   SliceFile& file() { return file_; }
+
+  // The pages before this index have their queues. Until all do, no other page may be read or
+  // written, nothing may be queued, and checkpoints leave the journal as it is.
+  std::size_t loaded_end() const { return loaded_end_; }
+  bool is_loaded() const { return loaded_end_ == pages_in_slice(first_); }
+  // Loads the next pages' queues, for as long as all slices' together take no more than that.
+  void load_queues(const ChunkPool& chunks, std::size_t most_bytes) WITHOUT_LOCK_CHECKS;
 
   Extent find(PageId page) const;
   std::optional<PageId> first_stored_from(PageId page) const;
@@ -153,9 +160,9 @@ class Slice {
   void read_own_pages(std::uint64_t kind, std::span<const Twins> pages, char* out);
   std::string read_own_pages(std::uint64_t kind, std::span<const Twins> pages);
   void append_own_pages(std::uint64_t kind, std::string_view bytes, std::vector<Twins>& to);
-  void load() WITHOUT_LOCK_CHECKS;
+  void load(const ChunkPool& chunks) WITHOUT_LOCK_CHECKS;
   void load_map() WITHOUT_LOCK_CHECKS;
-  void load_journal() WITHOUT_LOCK_CHECKS;
+  void unfold_journal() WITHOUT_LOCK_CHECKS;
   bool write_journal(bool may_renew);
   void fold_journal();
   void pin_map(BlockAllocator& blocks) const;
@@ -179,6 +186,7 @@ class Slice {
 
   const PageId first_;
   SliceFile file_;
+  std::size_t loaded_end_ = 0;  // Fixed before the slice is shared.
   // These are used only by the checkpointing thread.
   SliceRoot root_;
   std::atomic<bool> renews_journal_ = false;  // Any thread may look.

@@ -160,9 +160,14 @@ bool Slice::check_own_pages() {
 
 // ---- Loading ----
 
-void Slice::load() {
+void Slice::load(const ChunkPool& chunks) {
   load_map();
-  load_journal();
+  unfold_journal();
+  if (root_.journal.size() > kJournalPagesInOneRead &&
+      chunks.used_bytes() + kJournalPagesInOneRead * kPageBytes < chunks.most_loaded_bytes()) {
+    queues_.expect_large_load();
+  }
+  load_queues(chunks, chunks.most_loaded_bytes());
   stored_pages_ = std::ranges::count_if(map_, [](Extent extent) { return extent.sectors > 0; });
   file_.with_blocks([this](BlockAllocator& blocks) WITHOUT_LOCK_CHECKS {
     const auto mark_live = [&](Extent extent) { blocks.mark_live(extent); };
@@ -198,7 +203,7 @@ void Slice::load_map() {
   }
 }
 
-void Slice::load_journal() {
+void Slice::unfold_journal() {
   const std::string folds = read_own_pages(kFoldPage, root_.folds);
   std::vector<Twins> folded(root_.folds.size() * SliceRoot::kPagesInFold);
   for (std::size_t index = 0; index < folded.size(); ++index) {
@@ -206,8 +211,19 @@ void Slice::load_journal() {
                                               index % SliceRoot::kPagesInFold * sizeof(Twins)]);
   }
   root_.journal.insert(root_.journal.begin(), folded.begin(), folded.end());
+}
 
-  const auto load_item = [this](ByteReader& from) WITHOUT_LOCK_CHECKS {
+void Slice::load_queues(const ChunkPool& chunks, std::size_t most_bytes) {
+  const std::size_t start = std::exchange(loaded_end_, pages_in_slice(first_));
+  const auto leave_last_pages_out = [&]() WITHOUT_LOCK_CHECKS {
+    if (is_loaded()) {
+      queues_.end_load();  // Whole slabs would never use the chunks that this frees.
+    }
+    while (loaded_end_ > start && chunks.used_bytes() > most_bytes) {
+      queues_.clear(--loaded_end_);
+    }
+  };
+  const auto load_item = [&](ByteReader& from) WITHOUT_LOCK_CHECKS {
     const std::size_t number = from.varint();
     if (number == 0) {
       from.bytes(from.remaining() % kPageBytes);
@@ -220,6 +236,9 @@ void Slice::load_journal() {
     if (index >= map_.size() || map_[index].sectors == 0 || map_[index].checksum != checksum) {
       return;  // The page has been written since.
     }
+    if (index < start || index >= loaded_end_) {
+      return;
+    }
     if (before == 0) {
       queues_.clear(index);
     }
@@ -227,10 +246,10 @@ void Slice::load_journal() {
       queues_.add(index, list, ChunkPool::Force::kYes);
       last_recovered_ = std::max(last_recovered_, last_position(list));
     }
+    if (chunks.used_bytes() > most_bytes) {
+      leave_last_pages_out();
+    }
   };
-  if (root_.journal.size() > kJournalPagesInOneRead) {
-    queues_.expect_large_load();
-  }
   std::string stream;
   for (std::size_t first = 0, end = 0; first < root_.journal.size(); first = end) {
     end = std::min(first + kJournalPagesInOneRead, root_.journal.size());
@@ -386,8 +405,8 @@ bool Slice::has_changed() const {
 // The journal comes before the map is fixed. A page that is written in between then only leaves
 // items that no longer apply. The other way round, its queue would be gone and its new self missed.
 bool Slice::begin_checkpoint(Journaling journaling) {
-  const bool journal_changed =
-      journaling != Journaling::kNothing && write_journal(journaling == Journaling::kRenew);
+  const bool journal_changed = is_loaded() && journaling != Journaling::kNothing &&
+                               write_journal(journaling == Journaling::kRenew);
   schedule_point("pages.commit.journal_written");
   std::unique_lock lock(mutex_);
   const bool map_changed = renews_map_ || !remapped_.empty();
