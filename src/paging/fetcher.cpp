@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "io/background.h"
+
 namespace baton::paging {
 namespace {
 
@@ -340,6 +342,7 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
       loan->packed = answers[each].packed;
       loan->reflects = answers[each].reflects;
       loan->proof = answers[each].proof;
+      io::raise(log_for_loans_, std::max(loan->reflects.position, loan->proof.position));
       loan->answered.advance(1, wakes);
     }
   }

@@ -45,6 +45,8 @@ class Fetcher final : public pages::PageSource {
   Sightings sightings() const;
   bool is_idle() const;
   std::uint64_t hedges() const { return hedges_; }
+  // With the saved log up to here, every loan that has been answered can be used.
+  Lsn log_for_loans() const { return log_for_loans_; }
 
   void set_oldest_needed_log(Lsn position) { oldest_needed_log_ = position; }
   void set_saved(Lsn position) { saved_ = position; }
@@ -77,6 +79,7 @@ class Fetcher final : public pages::PageSource {
   const std::function<void()> needs_lenders_;
   std::atomic<Lsn> oldest_needed_log_{};
   std::atomic<Lsn> saved_{};
+  std::atomic<Lsn> log_for_loans_{};
   std::atomic<Lsn> pace_limit_{Lsn{UINT64_MAX}};
   std::atomic<bool> urgent_ = false;
   std::atomic<std::uint64_t> hedges_ = 0;

@@ -1,6 +1,10 @@
 #include "cluster/recovery/rescue.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "cluster/json.h"
+#include "log/frame.h"
 #include "replication/copying.h"
 
 namespace baton::cluster {
@@ -25,6 +29,22 @@ struct Offer {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plea, history, saved, may_copy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, gift, from, checksum)
+
+std::string_view wanted_part(const IsUnwanted& is_unwanted, Lsn from, std::string_view bytes) {
+  std::vector<log::Record> records;
+  const log::Parsed parsed = log::parse_records(bytes, from, records);
+  const auto first = std::ranges::find_if(records, is_unwanted);
+  return bytes.substr(0, first == records.end() ? parsed.bytes : start_of(*first) - from);
+}
+
+// The log's own records from there on, as far as it has any, up to so many bytes.
+std::string read_tail(log::Log& log, Lsn from, std::size_t bytes) {
+  std::string tail;
+  while (tail.size() < std::min<std::uint64_t>(bytes, log.appended() - from)) {
+    log.read_bytes(from + tail.size(), log.appended(), replication::kMaxBatchBytes, tail);
+  }
+  return tail.substr(0, bytes);
+}
 
 }  // namespace
 
@@ -82,6 +102,29 @@ void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::stri
     log.follow_saved(log.flush());
     log.remember_saved();  // Or a crash would put these commits in doubt.
   }
+}
+
+void extend_saved_log(log::Log& log, const IsUnwanted& is_unwanted, Deadline until,
+                      replication::Channel& channel) {
+  Lsn end = log.saved();
+  channel.send(to_text(Plea{.history = log.history().before(end), .saved = end}), until);
+  const Offer offer = json::parse(channel.receive(until));
+  if (offer.gift != Gift::kLog || offer.from != end || log.contradicts({end, offer.checksum})) {
+    return;
+  }
+  do {
+    const std::string_view records =
+        wanted_part(is_unwanted, end, channel.receive(after(kSilenceLimit)));
+    const std::string own = read_tail(log, end, records.size());
+    if (records.empty() || !records.starts_with(own)) {
+      return;
+    }
+    if (own.size() < records.size()) {
+      log.append_bytes(end + own.size(), records.substr(own.size()), log::Log::Bytes::kSaved);
+    }
+    end = end + records.size();
+    log.follow_saved(end);
+  } while (Clock::now() < until);
 }
 
 }  // namespace baton::cluster

@@ -19,4 +19,10 @@ void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::stri
                       bool may_copy, replication::Channel& channel,
                       const std::function<void()>& before_change);
 
+// Takes what donate() gives, for a node that keeps its trust and its sessions. So it never cuts or
+// copies, and stops where the logs differ, before an unwanted record, or soon after `until`.
+using IsUnwanted = std::function<bool(const log::Record&)>;
+void extend_saved_log(log::Log& log, const IsUnwanted& is_unwanted, Deadline until,
+                      replication::Channel& channel);
+
 }  // namespace baton::cluster

@@ -8,6 +8,8 @@
 #include "cluster/recovery/given_up.h"
 #include "cluster/recovery/rescue.h"
 #include "replication/copying.h"
+#include "txn/core.h"
+#include "txn/records.h"
 
 namespace baton::cluster {
 namespace {
@@ -18,7 +20,26 @@ using replication::Channel;
 
 constexpr Duration kFirstRetry = 5ms;
 constexpr Duration kLongestRetry = 200ms;
+constexpr Duration kBetweenDonations = 20ms;
 constexpr std::uint64_t kMostLogInsteadOfCopy = 128 << 20;
+constexpr TxnId kSparesNobody{UINT64_MAX};
+
+TxnId oldest_pin(txn::Store& store) {
+  TxnId oldest = kSparesNobody;
+  for (const txn::PinRegistry::Holder& holder : store.core().pins.holders()) {
+    oldest = std::min(oldest, holder.xmin);
+  }
+  return oldest;
+}
+
+// An epoch that a node has not heard of would make its own primary look as if it had lost commits.
+// A floor ends the snapshots that it passes.
+bool goes_too_far(Epoch known, TxnId spared, const log::Record& record) {
+  return record.type == log::RecordType::kEpoch
+             ? ByteReader(record.payload).fixed<Epoch>() > known
+             : record.type == log::RecordType::kFloor &&
+                   txn::FloorRecord::decode(record.payload).floor > spared;
+}
 
 }  // namespace
 
@@ -60,7 +81,40 @@ void Following::follow(const Duty& duty) {
     const bool in_turn = !connected_ || retry == kLongestRetry;
     pause = std::max({pause, retry, in_turn ? turn() : Duration::zero()});
     role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = false; });
+    if (!lasted) {
+      keep_up_with_lenders(duty, after(std::min(Clock::now() - began, kSilenceLimit)));
+    }
   }
+}
+
+// Lenders have only the newest copy of a page, which is of no use before replay has reached it.
+void Following::keep_up_with_lenders(const Duty& duty, Deadline until) try {
+  if (const RoleLock lock(role_state_);
+      !keeper_.readable() || !role_state_.trusted || folder_.stranded() || errand_) {
+    return;
+  }
+  log::Log& log = keeper_.store()->log();
+  Deadline next_loan_by{};  // A scan asks for its next pages as soon as it has these.
+  do {
+    const Lsn saved = log.saved();
+    if (const std::optional<Member> donor = pages_.find_log_donor(saved)) {
+      const TxnId spared =
+          pages_.has_loan_beyond(saved) ? kSparesNobody : oldest_pin(*keeper_.store());
+      call(duty, *donor, Purpose::kRescue, [&](Channel& channel) {
+        extend_saved_log(log, std::bind_front(goes_too_far, duty.epoch, spared),
+                         after(kSilenceLimit), channel);
+      });
+      next_loan_by = log.saved() > saved ? after(kLongestRetry) : Deadline{};
+    }
+  } while (Clock::now() < std::min(until, next_loan_by) &&
+           !role_state_.wait_for_change(duty, kBetweenDonations));
+} catch (const runtime::NetworkError& error) {
+  spdlog::debug("cannot take log from a page server: {}", error.what());
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kDataCorrupted) {
+    throw;
+  }
+  spdlog::error("cannot take log from a page server: {}", error.message);
 }
 
 KnownPast Following::tell_past() const {

@@ -1,7 +1,8 @@
 // The role runner's work as a replica: asking the primary for a place, and taking log or a copy
 // there. A node never erases saved log that the primary lacks. If `baton recover` has given that
 // up, it sets its data aside, and otherwise takes no log. A page server gives its folder up only
-// while it can see its shards on other servers.
+// while it can see its shards on other servers. A replica that borrows its pages, and cannot
+// follow, takes from the page servers the log that it needs to use them.
 #pragma once
 
 #include <functional>
@@ -52,6 +53,7 @@ class Following {
   };
 
   void run_errand();
+  void keep_up_with_lenders(const Duty& duty, Deadline until);
   std::optional<Tip> find_given_up(const KnownPast& own, const log::History& primarys,
                                    bool differs) const;
   void require_all_saved_log_in(const Duty& duty, const nlohmann::json& history);

@@ -28,6 +28,8 @@ constexpr Duration kIdleStep = 1s;
 constexpr Duration kLinesLinger = 10s;
 // Each group of shards costs a checkpoint, and is lost if a copy is cut short.
 constexpr unsigned kShardsAtOnce = 8;
+// Well within the newest log that every node keeps.
+constexpr std::uint64_t kMostLogLeftWithServers = 64 << 20;
 
 Keeping keeping_of(const Settings& settings, const Member& self) {
   if (settings.page_copies == 0) {
@@ -38,6 +40,10 @@ Keeping keeping_of(const Settings& settings, const Member& self) {
 
 paging::Placement parse_placement(const std::string& text) {
   return text.empty() ? paging::Placement{} : nlohmann::json::parse(text).get<paging::Placement>();
+}
+
+Member as_member(const paging::Server& server) {
+  return {.name = server.name, .host = server.host, .peer_port = server.peer_port};
 }
 
 ShardSet first_few(ShardSet shards) {
@@ -126,6 +132,23 @@ bool PageService::may_discard(txn::Store* store, Holders least) {
   const Lsn passed = least == Holders::kLevel && store != nullptr ? Lsn{raw(durable) - 1} : durable;
   return keeping_ != Keeping::kShards || durable == log::kLogStart ||
          held - whole_beyond(fetcher_.sightings(), passed) == ShardSet::kNone;
+}
+
+std::optional<Member> PageService::find_log_donor(Lsn saved) const {
+  if (keeping_ != Keeping::kNothing) {
+    return std::nullopt;
+  }
+  const paging::Placement now = placement();
+  std::optional<Member> donor;
+  Lsn best = has_loan_beyond(saved) ? saved : saved + kMostLogLeftWithServers;
+  for (const auto& [name, seen] : fetcher_.sightings()) {
+    if (const paging::Server* server = now.find(name);
+        server != nullptr && seen.connected && seen.report && seen.report->replayed > best) {
+      best = seen.report->replayed;
+      donor = as_member(*server);
+    }
+  }
+  return donor;
 }
 
 void PageService::serve(replication::Channel& channel) {
@@ -280,9 +303,7 @@ Duration PageService::follow_placement(EtcdRegistry& registry) {
   std::vector<paging::Contact> contacts;
   for (const paging::Server& server : next.servers) {
     if (server.name != peers_.self().name) {
-      contacts.push_back(
-          {server.name, server.process,
-           dial({.name = server.name, .host = server.host, .peer_port = server.peer_port})});
+      contacts.push_back({server.name, server.process, dial(as_member(server))});
     }
   }
   fetcher_.set_lenders(contacts);

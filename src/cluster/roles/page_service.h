@@ -10,6 +10,7 @@
 #include <condition_variable>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <thread>
 
 #include "base/thread_mutex.h"
@@ -46,6 +47,10 @@ class PageService {
   // False for a page server whose folder may be all that is left of some shard. `store` is null
   // if the folder does not open. Call only once a primary has answered.
   bool may_discard(txn::Store* store, Holders least = Holders::kAhead);
+  // For a node that keeps no pages and gets no log, which is saved up to there: a page server to
+  // take more from, if a loan is waiting for that or it might soon be gone.
+  std::optional<Member> find_log_donor(Lsn saved) const;
+  bool has_loan_beyond(Lsn saved) const { return fetcher_.log_for_loans() > saved; }
 
   void serve(replication::Channel& channel);
   paging::Dial dial(const Member& peer);
