@@ -95,6 +95,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
 
 // Peers take a closed port to mean that this node answers no client, so the port closes last.
 Node::~Node() {
+  role_runner_.take_last_checkpoint();
   registrar_.request_stop();
   driver_ = {};
   canvasser_ = {};

@@ -7,6 +7,12 @@
 #include "cluster/recovery/rescue.h"
 
 namespace baton::cluster {
+namespace {
+
+constexpr std::uint64_t kLogWorthLastCheckpoint = 32 << 20;
+constexpr Duration kLongestLastCheckpoint = std::chrono::seconds(25);
+
+}  // namespace
 
 RoleRunner::RoleRunner(txn::StoreOptions options, Folder& folder, Memory& memory,
                        ReceiptBook& receipts, Door& door, Peers& peers, PageService& pages,
@@ -31,6 +37,22 @@ RoleRunner::RoleRunner(txn::StoreOptions options, Folder& folder, Memory& memory
       thread_([this] { run(); }) {}
 
 RoleRunner::~RoleRunner() { stop(); }
+
+// A node that keeps no pages has a checkpoint every few seconds anyway.
+void RoleRunner::take_last_checkpoint() {
+  keeper_.with_store([](txn::Store& store) {
+    pages::Storage& storage = store.storage();
+    if (store.is_primary() || storage.holdings().keeping() == pages::Keeping::kNothing ||
+        storage.room().report().full ||
+        store.published() < storage.last_checkpoint().redo + kLogWorthLastCheckpoint) {
+      return;
+    }
+    spdlog::info("taking a last checkpoint");
+    if (!storage.await_checkpoint(after(kLongestLastCheckpoint))) {
+      spdlog::warn("the checkpoint takes too long, so the next start replays the log");
+    }
+  });
+}
 
 void RoleRunner::stop() {
   RoleLock lock(role_state_);

@@ -30,6 +30,8 @@ class RoleRunner {
              Door& door, Peers& peers, PageService& pages, Callbacks callbacks);
   ~RoleRunner();
 
+  // Spares a follower's next start its replay. Waits for a bounded time, while the node serves on.
+  void take_last_checkpoint();
   // Ends every session and stream, and closes the store.
   void stop();
 
