@@ -6,6 +6,7 @@
 
 #include "base/schedule_point.h"
 #include "pages/lent_page.h"
+#include "runtime/heap_sizes.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -69,7 +70,8 @@ bool Borrower::make_room_to_expect() {
       cancel(*oldest);
     }
   }
-  return arrivals_.size() < std::min(kMostExpected, frames_.capacity() / 8);
+  return arrivals_.size() < std::min({kMostExpected, frames_.capacity() / 8,
+                                      runtime::heap::share_for_reading_ahead() / kPageBytes});
 }
 
 // A pool with room takes whole leaves, but only as fast as they come without a queue.

@@ -26,6 +26,11 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kWaitStep = 2ms;
 
+// Questions have their room before they are passed on to be answered.
+static_assert(kMostInBatch * pages::Loan::kMostPages <= Outbox::kMostUnanswered);
+
+std::size_t count_pages(const Question& question) { return 1 + question.more_pages.size(); }
+
 absl::InlinedVector<PageId, pages::Loan::kMostPages> pages_of(const Question& question) {
   absl::InlinedVector<PageId, pages::Loan::kMostPages> all{question.page};
   all.insert(all.end(), question.more_pages.begin(), question.more_pages.end());
@@ -271,7 +276,7 @@ void Lender::read_questions(Channel& channel, Sender& sender,
       Job job{outbox, Question::read(in), expires};
       urgency.set(job.question.urgent);
       if (store_.published() < position_for(job.question) || !answerer.try_answer(job, answers)) {
-        if (!outbox->make_room()) {
+        if (!outbox->make_room(count_pages(job.question))) {
           return;
         }
         later.push_back(std::move(job));
@@ -335,7 +340,7 @@ std::vector<Lender::Job> Lender::take_batch(unsigned turn) {
       urgent_.empty() || (!to_read_.empty() && turn % 4 == 0) ? to_read_ : urgent_;
   std::vector<Job> jobs;
   for (std::size_t pages = 0; !queue.empty() && pages < kMostInBatch; queue.pop_front()) {
-    pages += 1 + queue.front().question.more_pages.size();
+    pages += count_pages(queue.front().question);
     jobs.push_back(std::move(queue.front()));
   }
   return jobs;
@@ -372,10 +377,12 @@ void Lender::read_and_answer(std::span<const Job> jobs) {
   for (auto job = jobs.begin(); job != jobs.end();) {
     const auto first = job;
     std::string answers;
+    std::size_t pages = 0;
     for (; job != jobs.end() && job->outbox == first->outbox; ++job) {
       answerer.try_answer(*job, answers);
+      pages += count_pages(job->question);
     }
-    first->outbox->put(std::move(answers), job - first);
+    first->outbox->put(std::move(answers), pages);
   }
 }
 
@@ -402,7 +409,7 @@ void Lender::run_waiter() {
           std::string answer;
           ByteWriter out(answer);
           Answer{job.question.ticket, Answer::Kind::kBehind}.write(out);
-          job.outbox->put(std::move(answer), 1);
+          job.outbox->put(std::move(answer), count_pages(job.question));
         }
         return job.expires < now;
       });

@@ -5,17 +5,16 @@
 namespace baton::paging {
 namespace {
 
-constexpr std::size_t kMostUnanswered = 512;
-constexpr std::size_t kAnswersWorthSending = 16;
+constexpr std::size_t kPagesWorthSending = 16;
 constexpr Duration kLongestGathering = std::chrono::microseconds(300);
 
 }  // namespace
 
-bool Outbox::make_room() {
+bool Outbox::make_room(std::size_t count) {
   std::unique_lock lock(mutex_);
   drained_.wait(
       lock, [this]() REQUIRES_LOCK(mutex_) { return closed_ || unanswered_ < kMostUnanswered; });
-  ++unanswered_;
+  unanswered_ += count;
   return !closed_;
 }
 
@@ -30,7 +29,7 @@ void Outbox::put(std::string answers, std::size_t count) {
 
 // A packet costs more than a page, so an answer waits a moment for others that are on their way.
 bool Outbox::is_worth_sending() const {
-  return ready_count_ >= kAnswersWorthSending || ready_count_ == unanswered_;
+  return ready_count_ >= kPagesWorthSending || ready_count_ == unanswered_;
 }
 
 std::optional<std::string> Outbox::take() {

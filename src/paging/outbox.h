@@ -17,8 +17,10 @@ namespace baton::paging {
 
 class Outbox {
  public:
-  // Call for each answer that put() will bring. Returns false once closed.
-  bool make_room();
+  // Call for each answer that put() will bring. Both count the pages that were asked for. Returns
+  // false once closed.
+  static constexpr std::size_t kMostUnanswered = 768;
+  bool make_room(std::size_t count);
   void put(std::string answers, std::size_t count);
   // Waits for a message's worth, or a moment less. Nothing means closed.
   std::optional<std::string> take();

@@ -371,6 +371,7 @@ void set_limit(std::size_t bytes, unsigned workers) {
 
 std::size_t share_of_a_worker() { return worker_share.load(std::memory_order_relaxed); }
 std::size_t share_of_the_catalog() { return budget.load() / 5 * 2; }
+std::size_t share_for_reading_ahead() { return budget.load(std::memory_order_relaxed) / 8; }
 
 bool has_plenty() { return spare_room() > budget.load(std::memory_order_relaxed) / 8; }
 

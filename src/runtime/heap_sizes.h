@@ -24,6 +24,9 @@ std::size_t share_of_a_worker();
 // Beyond this much, the catalog alone would soon keep tasks taking turns.
 std::size_t share_of_the_catalog();
 
+// For one kind of page that is fetched before it is needed. Nothing can refuse that once it comes.
+std::size_t share_for_reading_ahead();
+
 // Whether tasks are far from taking turns. Otherwise, what would lie idle is dropped or spilled.
 bool has_plenty();
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/schedule_point.h"
+#include "runtime/heap_sizes.h"
 #include "tree/excerpt.h"
 
 namespace baton::tree {
@@ -104,8 +105,9 @@ bool ScanLoans::is_last(const Leaf& leaf, const Need& need) const {
 void ScanLoans::plan(const Target& from, const Need& need) {
   const std::size_t first = leaves_.size();
   const bool is_narrow = need.wanted != nullptr && (!is_from_disk_ || need.wanted->end_at == 0);
-  const std::size_t allowed =
-      forest_.pool.capacity() / (is_from_disk_ ? (is_narrow ? 8 : 32) : (is_narrow ? 4 : 8));
+  const std::size_t allowed = std::min(
+      forest_.pool.capacity() / (is_from_disk_ ? (is_narrow ? 8 : 32) : (is_narrow ? 4 : 8)),
+      runtime::heap::share_for_reading_ahead() / pages::kPageBytes * (is_narrow ? 2 : 1));
   const std::size_t room = allowed - std::min(allowed, forest_.pool.pages_ahead().load());
   list_leaves(
       from, need,

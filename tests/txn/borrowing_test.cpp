@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "pages/counters.h"
+#include "support/heap_limit.h"
 #include "support/other_history.h"
 #include "txn/core.h"
 #include "txn/harness.h"
@@ -235,6 +236,22 @@ TEST_F(Excerpts, AScanThatPausedThroughAnOutageGoesOn) {
   }
   EXPECT_GE(batches, 2);
   EXPECT_EQ(rows, kRows);
+}
+
+TEST_F(Excerpts, ThoseAheadOfAScanAreLimitedByTheHeap) {
+  const auto most_ahead = [&] {
+    Client client(replica(), tree_);
+    const View view = client.begin_statement(Intent::kRead);
+    Scan scan(view, tree_, {}, Direction::kForward);
+    std::size_t most = 0;
+    while (!scan.next(1).empty()) {
+      most = std::max(most, replica().storage().pool().pages_ahead().load());
+    }
+    return most;
+  };
+  const std::size_t without_limit = most_ahead();
+  const test::HeapLimit limit(1 << 20);
+  EXPECT_LT(most_ahead(), without_limit);
 }
 
 TEST_F(Excerpts, AnOldScanBorrowsOnlyItsVersionsAndManyAtOnce) {
