@@ -12,4 +12,4 @@ etcd for its members, and tries each over a new connection, which shows expired 
 
 **Test.** `ThePrimarySaysWhatElseWouldStopAnElection`, and `test_an_etcd_that_cannot_spare_another_member_shows_as_unprotected`.
 
-**Cost.** A few calls to etcd every 2 s. A hung disk still shows only once there is log to write.
+**Cost.** A few calls to etcd every 2 s. A hung disk showed only once there was log to write, until [a probe](hung-data-device-keeps-the-primary.md) came. That covers the log's own device too: `tests/cluster/test_hung_data_device.py`.

@@ -6,11 +6,24 @@
 #include <mutex>
 
 #include "base/error.h"
+#include "io/devices.h"
 #include "io/disk.h"
 #include "io/memory.h"
 #include "runtime/thread.h"
 
 namespace baton::cluster {
+namespace {
+
+// It only reads, since the log's folder may be moved or removed meanwhile.
+void probe_log_device(const std::filesystem::path& dir, std::span<char> block) try {
+  if (const std::filesystem::path log = io::devices_of(dir).back(); log != dir) {
+    io::system_disk().open(log / "control", io::Disk::Create::kNo)->read(0, block);
+  }
+} catch (const SqlError& error) {
+  spdlog::debug("the log's device answers, with an error: {}", error.message);
+}
+
+}  // namespace
 
 DeviceProbe::DeviceProbe(const std::filesystem::path& dir)
     : file_(dir / "probe"), thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -36,6 +49,7 @@ void DeviceProbe::run(const std::stop_token& stop) {
     } catch (const SqlError& error) {
       spdlog::debug("the data device answers, with an error: {}", error.message);
     }
+    probe_log_device(file_.parent_path(), block.first(io::kBlockBytes));
     ++count_;
   }
 }

@@ -1,6 +1,6 @@
-// Keeps a small write, sync and read going on the data folder's device, so that a voter notices
-// when that hangs. The log shows it only for its own device, and only while there is log to write.
-// Thread-safe.
+// Keeps a small write, sync and read going on the data folder's device, and a read on the log's, so
+// that a voter notices when either hangs. The log shows it only for its own device, and only while
+// there is log to write. Thread-safe.
 #pragma once
 
 #include <atomic>
