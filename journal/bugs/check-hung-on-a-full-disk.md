@@ -10,4 +10,7 @@
 
 **Test**: `tests/pages/own_files_test.cpp`.
 
-**Cost**: None. If the room runs out in the middle of the log's check, just as the log needs a new segment, that check still waits for room.
+**Cost**: None.
+
+**Later**: The check still waited if the room ran out in its middle, since the log's writer held the lock on the list of segments while a new one waited for room. So did every
+other reader of the log's files. Now only those who add segments wait for it. Letting them go on too was set aside: the housekeeper could take the room that the writer is waiting for.

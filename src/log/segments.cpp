@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/schedule_point.h"
 #include "io/waiting_disk.h"
 #include "log/file_format.h"
 
@@ -153,19 +154,24 @@ void Segments::overwrite(Lsn from, std::span<const char> blocks) {
 }
 
 std::unique_ptr<io::File> Segments::open_or_create(Lsn start) {
+  std::unique_lock adds(adding_);
   std::unique_lock lock(mutex_);
   last_entered_ = std::max(last_entered_, start);
   const bool missing = !present_.contains(start) || !disk_.exists(path_of(start));
   if (missing) {
     // Nothing was ready. An unwritten file syncs more slowly, but filling it would take far longer.
     const Path draft = dir_ / "urgent.new";
+    schedule_point("log.segment_missing");
+    lock.unlock();
     create_draft(draft)->sync();
     disk_.rename(draft, path_of(start));
+    lock.lock();
     present_.insert(start);
     unsynced_names_.insert(start);
   }
   const bool name_is_durable = !unsynced_names_.contains(start);
   lock.unlock();
+  adds.unlock();
   if (!name_is_durable) {
     disk_.sync_folder(dir_);
     lock.lock();
@@ -189,11 +195,13 @@ void Segments::sync(Lsn from, Lsn to) const {
 }
 
 std::size_t Segments::count_ahead(Lsn end) const {
+  const std::scoped_lock adds(adding_);
   const std::scoped_lock lock(mutex_);
   return std::distance(present_.upper_bound(end), present_.end());
 }
 
 void Segments::install_ahead(const Path& file, Lsn end) {
+  std::unique_lock adds(adding_);
   std::unique_lock lock(mutex_);
   Lsn start = segment_start(end) + bytes_;
   while (present_.contains(start)) {
@@ -203,6 +211,7 @@ void Segments::install_ahead(const Path& file, Lsn end) {
   present_.insert(start);
   unsynced_names_.insert(start);
   lock.unlock();
+  adds.unlock();
   disk_.sync_folder(dir_);
   lock.lock();
   unsynced_names_.erase(start);

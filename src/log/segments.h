@@ -98,6 +98,9 @@ class Segments {
   const Segments* twin_ = nullptr;
   mutable std::atomic<std::uint64_t> blocks_from_twin_ = 0;
 
+  // Taken first, by whoever adds a segment or decides to. It may be held while a file waits for
+  // room, and the next never is, so that reading goes on.
+  mutable std::mutex adding_;
   mutable ThreadMutex mutex_;
   std::set<Lsn> present_ GUARDED_BY_LOCK(mutex_);
   Lsn last_entered_ GUARDED_BY_LOCK(mutex_){};  // The furthest segment that was written to.

@@ -36,5 +36,31 @@ TEST(OwnFiles, TheirCheckDoesNotWaitBehindACheckpointThatHasNoRoom) {
   EXPECT_TRUE(checkpoint.get());
 }
 
+TEST(OwnFiles, TheLogIsCheckedWhileItsNextSegmentWaitsForRoom) {
+  SimDisk disk;
+  std::atomic<std::uint64_t> free = io::Disk::kEndlessBytes;
+  io::WaitingDisk waiting(disk, [&free] { return free.load(); });
+  StorageOptions options = tiny_storage(disk);
+  options.disk = &waiting;
+  Counters counters(options);
+  counters.lead();
+  log::Log& log = counters.storage.log();
+
+  std::atomic<bool> needs_segment = false;
+  const ScheduleHook notes("log.segment_missing", [&] { needs_segment = true; });
+  free = 0;
+  while (!needs_segment) {
+    const Lsn end = counters.add(PageId{1}, PageId{2});
+    while (!log.wait_durable(end, after(std::chrono::milliseconds(1))) && !needs_segment) {
+    }
+  }
+  auto check = std::async(std::launch::async,
+                          [&] { return log.check(counters.storage.last_checkpoint().redo); });
+  EXPECT_EQ(check.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  free = io::Disk::kEndlessBytes;
+  EXPECT_THAT(check.get(), testing::IsEmpty());
+  EXPECT_TRUE(log.wait_durable(log.appended(), kNever));
+}
+
 }  // namespace
 }  // namespace baton::pages
