@@ -82,8 +82,11 @@ void Room::note_committed(std::uint64_t pages) {
 
 void Room::settle(Mark pages, Lsn checkpoint) {
   io::raise(other_clean_pages_, excess(raw(pages), committed_pages_));
-  io::raise(checkpoint_, checkpoint);
-  if (!disk_.allows(io::DiskUse::kNewData)) {
+  // A start cannot draw on the reserve's first megabyte, so with little more it keeps the room.
+  constexpr std::uint64_t kReserveToStartOn = 1280 << 10;
+  const bool is_past_start = io::raise(checkpoint_, checkpoint) < checkpoint &&
+                             (is_leading() || applied() >= log_.saved());
+  if ((is_past_start || free_ >= kReserveToStartOn) && !disk_.allows(io::DiskUse::kNewData)) {
     io::regain_reserve(dir_);
   }
 }
