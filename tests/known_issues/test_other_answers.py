@@ -1,0 +1,26 @@
+"""Statements whose result or error is not PostgreSQL's."""
+
+import psycopg
+import pytest
+from expected import bug, known_issue
+
+
+@known_issue("An exclusion constraint's error has no schema, and does not show the keys")
+def test_an_exclusion_error_has_its_details(standalone):
+    standalone.psql("CREATE TABLE t (r int4range, EXCLUDE USING gist (r WITH &&))")
+    with standalone.connect() as session, pytest.raises(psycopg.errors.ExclusionViolation) as error:
+        session.execute("INSERT INTO t VALUES ('[1,5)'), ('[2,3)')")
+    with bug():
+        assert error.value.diag.schema_name == "public" and error.value.diag.message_detail
+
+
+@known_issue("A composite type's or domain's OID that 0.4.0 stored in an `oid` column no longer "
+             "joins to `pg_type`")
+def test_a_kept_oid_names_its_type(start_cluster, build):
+    node = start_cluster(replicas=0, program="baton-previous")
+    node.psql("CREATE TYPE price AS (n int); CREATE TABLE t AS SELECT 'price'::regtype::oid")
+    node.stop()
+    node.program = build / "baton"
+    node.start()
+    with bug():
+        assert node.rows("SELECT typname FROM t JOIN pg_type USING (oid)") == [("price",)]
