@@ -155,3 +155,49 @@ def test_an_old_snapshot_writes_after_a_new_index_and_partition(
     assert run(writer, write + "; COMMIT") == expected
     found = changer.execute("SELECT k, baton_check('p1') FROM p WHERE n = 7").fetchall()
     assert found == ([] if expected else [(1, [])])
+
+
+KEY_FUNCTION = "CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS "
+
+
+@pytest.mark.parametrize("meanwhile", [
+    """ALTER TABLE sale RENAME region TO t; ALTER TABLE sale RENAME shop TO region;
+       ALTER TABLE sale RENAME t TO shop""", KEY_FUNCTION + "'SELECT $1 + 1'"],
+    ids=["swapped names", "replaced function"])
+def test_rows_are_checked_by_an_upper_key_that_changes_during_an_attach(sessions, meanwhile):
+    changer, other, watcher = sessions
+    other.execute(f"""{KEY_FUNCTION} 'SELECT $1';
+        CREATE TABLE sale (region int, n int, shop int) PARTITION BY LIST (f(region));
+        CREATE TABLE sale_5 PARTITION OF sale FOR VALUES IN (5) PARTITION BY RANGE (n);
+        CREATE TABLE loaded AS SELECT 5 AS region, 1 AS n, 6 AS shop""")
+    other.execute("BEGIN;" + meanwhile)
+    send(changer, "ALTER TABLE sale_5 ATTACH PARTITION loaded FOR VALUES FROM (0) TO (9)")
+    until_waiting(watcher)
+    other.execute("COMMIT")
+    assert outcome(changer) == "23514"
+
+
+def test_a_later_statement_lets_in_no_writer_that_could_deadlock_with_its_transaction(sessions):
+    changer, slow, writer = sessions
+    writer.execute(WRITE["note"])
+    slow.execute("BEGIN;" + WRITE["account"])
+    send(changer, f"BEGIN; UPDATE note SET account = 1; {NEW_KEY}; COMMIT")
+    until_waiting(writer)
+    send(writer, "UPDATE note SET id = 2")
+    until_waiting(slow, sessions=2)
+    slow.execute("SELECT pg_sleep(0.2); COMMIT")
+    assert (outcome(changer), outcome(writer)) == (None, None)
+
+
+def test_each_wait_of_a_change_that_gives_way_has_the_whole_lock_timeout(standalone):
+    tables = [f"t{n}" for n in range(16)]
+    standalone.psql("".join(f"CREATE TABLE {table} (n int);" for table in tables))
+    with contextlib.ExitStack() as stack:
+        changer, *writers = (stack.enter_context(contextlib.closing(standalone.connect()))
+                             for _ in range(len(tables) + 1))
+        for writer, table in zip(writers, tables, strict=True):
+            writer.execute(f"BEGIN; LOCK {table} IN ROW EXCLUSIVE MODE")
+        send(changer, f"SET lock_timeout = '10s'; TRUNCATE {', '.join(tables)}")
+        for writer in writers:
+            writer.execute("SELECT pg_sleep(0.7); ROLLBACK")
+        assert outcome(changer) is None

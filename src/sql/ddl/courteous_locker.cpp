@@ -26,8 +26,9 @@ void CourteousLocker::run(absl::FunctionRef<void()> step) {
     transaction_.rollback_to(start);
     context_.session.rolled_back_to_savepoint();
     holding_since_.reset();
-    waited_in_vain_ += std::exchange(waited_, {});
+    const Duration waited = std::exchange(waited_, {});
     if (gave_way->was_deadlocked) {
+      waited_in_vain_ += waited;
       std::erase(first_, gave_way->table);
       first_.insert(first_.begin(), gave_way->table);
     } else {
@@ -92,7 +93,6 @@ void CourteousLocker::outwait_writers(catalog::Oid table) {
   const Deadline began = Clock::now();
   transaction_.lock_exclusively(table, lock_deadline(), InDeadlock::kAnyoneFails);
   const Duration waited = Clock::now() - began;
-  waited_in_vain_ += waited;
   if (const auto [known, is_first] = patience_.try_emplace(table, kLeastPatience); !is_first) {
     known->second = 2 * (known->second + waited);
   }

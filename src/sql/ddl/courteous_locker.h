@@ -3,7 +3,8 @@
 // The step does not wait long for one table while it holds another. It is undone, outwaits that
 // table's writers with no lock, and runs again. So an idle writer of one table does not stop those
 // of another, and writers that take the tables in a different order are not deadlocked. Where slow
-// writers keep coming it grows as patient as they need. One lock_timeout covers all of its tries.
+// writers keep coming it grows as patient as they need. Each wait has the whole lock_timeout,
+// less the time lost in deadlocks.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -149,6 +149,10 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
       std::string completed;
       edit.run_step([&] {
         notices.start_again();
+        // Writers that it let in could come to wait for what earlier statements have locked.
+        if (start.table_locks != 0) {
+          edit.keep_work();
+        }
         completed = run(edit, statement);
         edit.finish();
       });

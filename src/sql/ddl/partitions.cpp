@@ -202,7 +202,9 @@ bool attaches_as_it_was(Edit& edit) {
 
 // Its own queries will rely on the bounds, so they must hold in a fixed snapshot too.
 bool rows_belong(Edit& edit, const catalog::Catalog& tree, const Table& parent, Oid member) {
-  hold_routines_of(edit, parent.partitioning->key);
+  for (const Table* above : catalog::lineage_of(tree, parent)) {
+    hold_routines_of(edit, above->partitioning->key);
+  }
   if (attaches_as_it_was(edit)) {
     return true;
   }
@@ -273,7 +275,10 @@ std::string bounds_of(const catalog::Catalog& catalog, const Table& parent,
   std::string bounds;
   const Table* below = &partition;
   for (const Table* above : catalog::lineage_of(catalog, parent)) {
-    ByteWriter(bounds).varint(above->oid);
+    // Any other revision may have changed what the key means.
+    ByteWriter(bounds)
+        .varint(above->oid)
+        .fixed(above->revision - above->partitioning->membership_changes);
     for (const PartitionSlot& slot : above->partitioning->slots) {
       if (slot.table == below->oid || below->bound.is_default()) {
         ByteWriter(bounds).varint(slot.table).sized(slot.from).sized(slot.to);
