@@ -31,6 +31,13 @@ def old(start_cluster):
     return cluster
 
 
+def skip_without_proof(cluster, node):
+    skip(cluster, node, "UPDATE t SET n = 1 WHERE id = 1")
+    cluster.psql("UPDATE t SET n = 1 WHERE id = 2")  # The page's position no longer tells.
+    cluster.wait_for_replicas()
+    cluster.psql("CHECKPOINT", node)  # Or it could after a crash.
+
+
 def upgrade(cluster, build, *nodes):
     cluster.kill(*nodes)
     for node in nodes:
@@ -61,8 +68,7 @@ def test_a_node_that_skipped_log_gives_no_wrong_answer(old, build):
 
 
 def test_one_that_is_elected_does_not_open_until_a_third_voter_has_settled_it(old, build):
-    skip(old, 2, "UPDATE t SET n = 1 WHERE id = 1")
-    old.psql("UPDATE t SET n = 1 WHERE id = 2")  # The page's position no longer tells.
+    skip_without_proof(old, 2)
     wait_until(lambda: old.switch_over(2), "node2 leads, and so wins among equal logs")
     make_durable_everywhere(old)
     old.kill(0, 1, 2)
@@ -113,3 +119,27 @@ def test_sound_nodes_are_cleared_while_their_pages_change(old, build):
     payers.check()
     assert not set_aside(old)
     assert not any("differ" in log.read_text() for log in old.folder.glob("node*.log"))
+
+
+def test_a_copy_is_no_second_witness_for_its_source(old, build):
+    skip_without_proof(old, 2)
+    wait_until(lambda: old.switch_over(2), "node2 leads")
+    make_durable_everywhere(old)
+    old.kill(0)
+    (old.folder / "node0/checkpoint").write_bytes(b"damaged!" * 1024)
+    old.program = build / "baton"
+    old.start_node(0)
+    says(old, 0, "detail", "its pages differ from those of node1")
+    for node in 0, 1, 2:
+        upgrade(old, build, node)
+        says(old, node, "detail", "its pages differ")
+    assert not any(node["cleared"] for node in old.status()) and not set_aside(old)
+
+
+def test_the_old_release_hands_over_to_no_node_that_has_yet_to_pass(old, build):
+    skip_without_proof(old, 2)
+    upgrade(old, build, 2)
+    says(old, 2, "detail", "its pages differ")
+    wait_until(lambda: not old.status()[0]["unprotected"], "the primary has heard from it")
+    assert not old.switch_over(2)
+    assert old.status()[2]["role"] == "sync"

@@ -270,7 +270,7 @@ const Beacon* Protocol::find_heir(const std::string& target) const {
   for (const auto& [voter, heard] : voters_) {
     const Beacon& beacon = heard.beacon;
     const bool ready = can_vote(heard) && !beacon.damaged && !beacon.full &&
-                       !has_hung_device(beacon) && !beacon.on_probation &&
+                       !has_hung_device(beacon) &&
                        beacon.replayed + kMostHeirBacklogBytes >= tenure_->saved();
     if (ready && (target.empty() || voter == target) &&
         (heir == nullptr || merit(beacon) > merit(*heir))) {
@@ -517,7 +517,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .promised = now < promise_.until || steady_ < promise_.until_steady,
           .tip = facts.tip,
           .replayed = facts.replayed,
-          .damaged = facts.damaged,
+          .damaged = facts.damaged || facts.on_probation,
           .full = facts.full,
           .lapsed = lapsed_,
           .lease_asked = asks ? now.time_since_epoch().count() : 0,
@@ -531,8 +531,7 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .round_trip = round_trip_.value().count(),
           .disk_traffic = facts.disk_traffic,
           .room = facts.room,
-          .device_silence = (awake_ - device_heard_).count(),
-          .on_probation = facts.on_probation};
+          .device_silence = (awake_ - device_heard_).count()};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.

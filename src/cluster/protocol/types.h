@@ -132,7 +132,7 @@ struct Beacon {
   bool promised = false;  // A primary may still hold a read lease from it.
   Tip tip;
   Lsn replayed{};
-  bool damaged = false;
+  bool damaged = false;  // Or on probation. No release hands over to such a one.
   bool full = false;
   Names lapsed;
   // Times on the primary's clock, or zero. A primary sends the first, and a voter returns it.
@@ -149,7 +149,6 @@ struct Beacon {
   Traffic disk_traffic;
   pages::RoomReport room;
   Duration::rep device_silence = 0;  // Since its data device last answered.
-  bool on_probation = false;
 };
 
 // What the node's log is used for.

@@ -32,6 +32,7 @@ struct Recollection {
   std::string configured;        // The verifier that its own settings had.
   std::string placement;         // The newest that it saw, as etcd had it.
   bool cleared = false;          // As in probation.h. Release 0.4.0 drops this as it starts.
+  bool copied = false;           // The same.
   std::vector<Member> voteless;  // The members that are not voters, if this node is one.
 };
 
@@ -50,7 +51,7 @@ class Memory {
   void keep(const Record& record);
   void keep(const Password& password, const std::string& configured);
   void keep_placement(const std::string& placement);
-  void keep_cleared(bool cleared);
+  void keep_cleared(bool cleared);  // Only a copy takes that back.
   void keep_voteless(const std::vector<Member>& members);
   // Marks the folder as replaced by the process `successor`, until an operator removes the mark.
   // Throws SqlError, to say so.

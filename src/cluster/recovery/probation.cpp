@@ -28,15 +28,23 @@ bool has_unopened_epoch(const log::History& history, Epoch known) {
   return false;
 }
 
-bool is_cleared(Peers& peers, const std::string& name) try {
+namespace {
+
+// An empty one if the node gives none.
+NodeStatus status_of_peer(Peers& peers, const std::string& name) try {
   const Member peer = peers.find(name);
-  const NodeStatus status = ask({peer.host, peer.peer_port}, peers.secret(),
-                                {.purpose = Purpose::kStatus, .to = name}, after(kSilenceLimit));
-  return status.cleared;
+  return ask({peer.host, peer.peer_port}, peers.secret(), {.purpose = Purpose::kStatus, .to = name},
+             after(kSilenceLimit));
 } catch (const runtime::NetworkError&) {
-  return false;
+  return {};
 } catch (const SqlError&) {
-  return false;
+  return {};
+}
+
+}  // namespace
+
+bool is_cleared(Peers& peers, const std::string& name) {
+  return status_of_peer(peers, name).cleared;
 }
 
 Probation::Probation(Memory& memory, Peers& peers, PageService& pages, Callbacks callbacks)
@@ -56,6 +64,7 @@ void Probation::attach(txn::Store& store, const std::string& source) {
 }
 
 void Probation::begin_again() {
+  is_copy_ = true;
   is_over_ = false;
   memory_.keep_cleared(false);
   show({});
@@ -101,13 +110,19 @@ void Probation::examine(txn::Store& store, const std::string& source, const std:
 }
 
 // One voter that has been cleared settles it. Otherwise it takes a majority, and all are asked,
-// since two may have the same damage if one was copied from the other.
+// since two may have the same damage if one was copied from the other. So no known copy helps to
+// outvote anyone, nor stands in for a voter that is down, unless the cluster would stay shut.
 bool Probation::agrees_with_voters(txn::Store& store, const std::stop_token& stop) {
   const Voters voters = callbacks_.list_voters();
   std::vector<Member> others = peers_.find_others(voters.all);
+  std::map<std::string, NodeStatus> said;
+  for (const Member& voter : others) {
+    said[voter.name] = status_of_peer(peers_, voter.name);
+  }
   const auto unproven = std::ranges::stable_partition(
-      others, [this](const Member& voter) { return is_cleared(peers_, voter.name); });
+      others, [&](const Member& voter) { return said.at(voter.name).cleared; });
   std::size_t agreeing = contains(voters.all, peers_.self().name) ? 1 : 0;
+  std::size_t originals = is_copy_ ? 0 : agreeing;
   Names differing;
   bool lacks_log = false;
   for (auto voter = others.begin(); voter != others.end() && !stop.stop_requested(); ++voter) {
@@ -122,14 +137,23 @@ bool Probation::agrees_with_voters(txn::Store& store, const std::stop_token& sto
     } else if (likeness.is_complete && is_sound && !lacks_log) {
       return true;
     } else if (likeness.is_complete) {
+      const NodeStatus& status = said.at(voter->name);
       ++agreeing;
+      originals += status.name.empty() || status.copied ? 0 : 1;
     }
     // A copy from a primary that has the same pages would mend nothing.
     if (lacks_log && (voters.followed.empty() || contains(differing, voters.followed))) {
       callbacks_.disown();
     }
   }
-  const bool agrees = 2 * agreeing > voters.all.size() && !lacks_log && !stop.stop_requested();
+  const auto has_differed = [this](const Member& voter) {
+    return likenesses_[voter.name].unlike.has_value();
+  };
+  const bool counts_copies =
+      agreeing == voters.all.size() ||
+      (voters.followed.empty() && std::ranges::none_of(others, has_differed));
+  const std::size_t witnesses = counts_copies ? agreeing : originals;
+  const bool agrees = 2 * witnesses > voters.all.size() && !lacks_log && !stop.stop_requested();
   const std::string names = fmt::format("{}", fmt::join(differing, " and "));
   if (agrees && !differing.empty()) {
     spdlog::warn("the pages of {} differ from two voters'; upgrade it before it leads", names);

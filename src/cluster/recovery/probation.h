@@ -47,6 +47,8 @@ class Probation {
 
   void clear();
   bool is_over() const { return is_over_; }
+  // Such pages are no second witness for those of their source.
+  bool is_of_a_copy() const { return is_copy_ && !is_over_; }
   // In an operator's words.
   std::string progress() const;
 
@@ -62,6 +64,7 @@ class Probation {
   PageService& pages_;
   const Callbacks callbacks_;
   std::atomic<bool> is_over_;
+  std::atomic<bool> is_copy_ = memory_.at_start().copied;
   // The thread's own, by voter.
   std::map<std::string, paging::Likeness> likenesses_;
   std::set<std::string> seen_cleared_;

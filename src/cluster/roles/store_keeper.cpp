@@ -289,6 +289,7 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   status.mention(!open_failure_.empty(), open_failure_);
   status.mention(folder_.damaged(), "its data is damaged, and is to be replaced");
   status.cleared = probation_.is_over() && store_;
+  status.copied = probation_.is_of_a_copy();
   const std::string comparing = probation_.progress();
   status.mention(!comparing.empty(), comparing);
   add_notes();
