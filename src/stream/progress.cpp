@@ -71,6 +71,7 @@ bool TableSource::rename(const catalog::Table& table, std::string_view from, std
   const auto position = table.find_column(to);
   const std::uint32_t fed_by = position && *position < names.size() ? names[*position] : 0;
   std::ranges::replace(names, hash_of_column(from), hash_of_column(to));
+  feed(table, to);
   return fed_by == 0 || fed_by == hash_of_column(from);
 }
 

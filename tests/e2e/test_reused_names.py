@@ -101,6 +101,15 @@ def test_a_subscription_of_the_previous_release_notices_a_replaced_table(start_c
     assert "another table has taken the name" in (error_or_arrival(old) or "")
 
 
+def test_a_column_that_has_had_no_write_is_noticed_too(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, first=FIRST)
+    for server in standalone, source:
+        server.psql("ALTER TABLE t ADD c int DEFAULT 7")
+    source.psql("ALTER TABLE t DROP c; ALTER TABLE t ADD c int; INSERT INTO t VALUES (2)")
+    assert 'has taken the name "c"' in (error_or_arrival(standalone) or "")
+
+
 def test_a_replaced_table_stops_it_until_it_is_copied_or_vouched_for(standalone, publisher):
     follow(standalone, publisher, first=FIRST)
     publisher.psql(f"DROP TABLE t; {TABLE} INSERT INTO t VALUES (2)")
