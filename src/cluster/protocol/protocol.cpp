@@ -140,7 +140,7 @@ std::string Protocol::weakness() const {
     return "the cluster has only two voters, and needs both";
   }
   if (awake_ - device_heard_ > kStallLimit) {
-    return fmt::format("{}'s data device does not answer", name_);
+    return fmt::format("{}'s log or data device does not answer", name_);
   }
   if (!tenure_) {
     return "";
@@ -416,7 +416,7 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     const bool hangs = hangs_alone();
     stance_ = hangs || tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
     if (hangs) {
-      obstacle_ = "the primary's data device does not answer";
+      obstacle_ = "the primary's log or data device does not answer";
     } else if (stance_ == Stance::kAiling) {
       obstacle_ = "the primary cannot save commits on a synchronous replica";
     } else if (!tenure_->slow_part().empty()) {
