@@ -107,3 +107,10 @@ def test_a_materialized_view_is_filled_before_a_policy_reads_it(restored):
                       + function("f(int) RETURNS int", "SELECT $1 + (TABLE k)")
                       + "CREATE INDEX ON t (f(n))")
     assert target.rows("SELECT indexrelid FROM pg_index WHERE NOT indisvalid") == []
+
+
+def test_a_default_names_its_function_once_that_is_made_again(standalone):
+    create = "CREATE FUNCTION handle() RETURNS int LANGUAGE sql AS 'SELECT 1'"
+    standalone.psql(f"""{create}; CREATE TABLE job (id int, handler regproc DEFAULT 'handle');
+                        DROP FUNCTION handle; {create}""")
+    assert standalone.rows("INSERT INTO job VALUES (1) RETURNING handler") == [("handle",)]

@@ -12,6 +12,7 @@
 #include <set>
 #include <system_error>
 #include <thread>
+#include <tuple>
 
 #include "base/error.h"
 #include "io/disk.h"
@@ -206,7 +207,12 @@ class FolderDepot final : public Depot {
 
   std::unique_ptr<Lock> lock(const std::string& name, Waits waits) const override {
     auto lock = std::make_unique<FolderLock>();
+    const bool is_new = !exists(name);
     lock->file = system_disk().open(path_of(name), io::Disk::Create::kIfMissing);
+    // The folder's owner must be able to open one that root leaves behind. Others get EPERM.
+    if (struct stat folder{}; is_new && stat(root_.c_str(), &folder) == 0) {
+      std::ignore = lchown(path_of(name).c_str(), folder.st_uid, folder.st_gid);
+    }
     while (!lock->file->try_lock()) {
       if (waits == Waits::kNo) {
         return nullptr;

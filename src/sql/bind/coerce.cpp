@@ -217,7 +217,7 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
                           ? read_object_literal(text, type, binder.catalog, binder.statement.arena)
                           : read_in_session(binder, *literal->as<bound::Constant>(), type);
   if (names_objects && binder.recording != nullptr) {
-    record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type);
+    record_literal(binder, literal, stored_object_literal(value, type.id, binder.catalog), type);
   }
   if (binder.recording != nullptr && type.id == TypeId::kRegType &&
       types::object_of(static_cast<TypeId>(value.as_int())) != 0) {

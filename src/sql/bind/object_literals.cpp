@@ -68,6 +68,14 @@ types::Value read_object_literal(std::string_view text, types::Type type,
   return types::from_text(text, type, context);
 }
 
+std::string stored_object_literal(types::Value value, TypeId type,
+                                  const catalog::Catalog& catalog) {
+  CatalogNames names(catalog, {});
+  const bool by_name = names_routine(types::is_array(type) ? types::element_of(type) : type);
+  return types::to_text(value, type == TypeId::kRegProc ? TypeId::kRegProcedure : type,
+                        types::Context{.host = by_name ? &names : nullptr});
+}
+
 std::optional<std::string> show_object_literal(const ast::Cast& cast,
                                                const catalog::Catalog& catalog,
                                                catalog::SearchPath search_path) {
@@ -77,12 +85,21 @@ std::optional<std::string> show_object_literal(const ast::Cast& cast,
                         ? types::parse_type_name(cast.type.is_array ? name + "[]" : name)
                         : std::nullopt;
   if (literal == nullptr || literal->kind != ast::Literal::Kind::kString || !type ||
-      !is_object_literal(type->id) ||
-      literal->text.find_first_not_of("0123456789{},-NUL") != std::string::npos) {
+      !is_object_literal(type->id)) {
+    return std::nullopt;
+  }
+  CatalogNames names(catalog, search_path);
+  if (type->id == TypeId::kRegProc) {  // PostgreSQL takes no parameters in one.
+    for (const catalog::Routine& routine : catalog.routines()) {
+      if (routine_signature(routine, catalog, {}) == literal->text) {
+        return names.object_name(type->id, routine.oid);
+      }
+    }
+  }
+  if (literal->text.find_first_not_of("0123456789{},-NUL") != std::string::npos) {
     return std::nullopt;
   }
   Arena arena;
-  CatalogNames names(catalog, search_path);
   return types::to_text(read_object_literal(literal->text, *type, catalog, arena), type->id,
                         types::Context{.arena = &arena, .host = &names});
 }
