@@ -7,6 +7,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 
 - [`(SELECT ... LIMIT n) OFFSET m` was a syntax error](split-limit-and-offset.md)
 - [A %ROWTYPE variable shifted after a migration](rowtype-variable-shifts-after-a-migration.md)
+- [A backup ended just before its new archive began](backup-came-before-its-new-archive.md)
 - [A backup of release 0.3.0 could not be restored for page servers](old-backup-not-restored-for-page-servers.md)
 - [A backup that was taken after a shard copy could not be restored](backup-after-a-shard-copy.md)
 - [A binary subscription refused domains](binary-refuses-domains.md)
@@ -24,10 +25,12 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A cascade looked like a direct change](cascade-looks-like-a-direct-change.md)
 - [A cascade that waited missed renumbered children](cascade-misses-children.md)
 - [A cast of an indexed array of dates reported damage](cast-of-an-indexed-array.md)
+- [A certificate without its key stopped failovers](half-renewed-key-stopped-failovers.md)
 - [A change of a partition starved](change-of-a-partition-starves.md)
 - [A check that raised stopped a restore](check-that-raises-stops-the-restore.md)
 - [A check's sequence could be dropped](check-does-not-depend-on-its-sequence.md)
 - [A chosen partition could not be restored](chosen-partition-cannot-be-restored.md)
+- [A chosen table came without its domain's sequence](chosen-table-lacked-its-domains-sequence.md)
 - [A chosen table lacked its types](chosen-table-lacks-its-types.md)
 - [A closed schema's aggregate could be called](closed-schemas-aggregate-can-be-called.md)
 - [A closed schema's types could be used](no-usage-check-on-a-types-schema.md)
@@ -41,15 +44,19 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A commit read a child table once for each parent](deferred-trigger-makes-a-commit-quadratic.md)
 - [A composite differed from an equal ROW](composite-differs-from-an-equal-row.md)
 - [A composite with an enum could not be published](way-back-cannot-be-published.md)
+- [A composite with an OID could not be published](composite-with-an-oid-cannot-be-published.md)
 - [A concurrent build published an index that no longer fitted its table](concurrent-index-no-longer-fits.md)
 - [A concurrent build that timed out left an invalid index](timed-out-concurrent-index-stays.md)
 - [A concurrent GIN build stalled writers](concurrent-gin-build-stalls-writers.md)
 - [A consumer could get changes from after its privilege was revoked](stream-outlived-its-privilege.md)
 - [A copy deadlocked with itself](exclusion-constraint-deadlocks-the-copy.md)
+- [A copy of the catalog had a zero byte](zero-byte-from-the-catalog.md)
 - [A copy that started again emptied a consumer's table](restarted-copy-empties-a-consumer.md)
 - [A copy that started again reached consumers twice](restarted-copy-is-streamed-twice.md)
+- [A copy vouched for its source, and the sound voter gave its data up](copy-vouched-for-its-source.md)
 - [A copy waited for a frozen publisher for ever](first-copy-waits-for-a-frozen-publisher.md)
 - [A crash during `recover` made kept commits look given up](restart-during-recover-refuses-kept-positions.md)
+- [A `CREATE SUBSCRIPTION` that failed left its slot](failed-subscription-leaves-its-slot.md)
 - [A cursor called its functions for rows that were never fetched](cursor-pays-rows-that-are-never-fetched.md)
 - [A cursor outlived the revocation of a policy's role](cursor-outlives-a-revoked-policy-role.md)
 - [A cursor repeated sequence values after ALTER SEQUENCE](cursor-repeats-sequence-values.md)
@@ -61,6 +68,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A default partition refused a range that had been freed](default-partition-refuses-a-freed-range.md)
 - [A deferred check failed over an older orphan](deferred-check-older-orphan.md)
 - [A definer ran the caller's domain check](definer-runs-the-callers-domain-check.md)
+- [A DELETE could not meet a temporary row twice](temporary-row-met-twice.md)
 - [A deposed primary answered statements that take no snapshot](deposed-primary-answered-without-a-snapshot.md)
 - [A disowned node set its half copy aside too](disowned-copy-starts-over.md)
 - [A distant replica sent copies to the main site](distant-replica-sends-copies.md)
@@ -79,6 +87,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A dump did not restore if a definition named an index](dump-that-named-an-index.md)
 - [A dump did not restore if a row failed a corrected function](old-dump-failed-corrected-rules.md)
 - [A dump dropped the grants on an extension's functions](dump-drops-an-extensions-grants.md)
+- [A dump left publications, grants and settings out without a word](dump-left-things-out-unnamed.md)
 - [A dump listed two policies as one](dump-lists-two-policies-as-one.md)
 - [A dump misread PostgreSQL 18's columns](dump-misreads-postgres-18s-columns.md)
 - [A dump of a very wide table did not restore](wide-dump-did-not-restore.md)
@@ -104,9 +113,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A foreign key's action mishandled identity columns](key-action-on-identity.md)
 - [A foreign key's action ran with the rights of whoever changed the parent](key-action-rights.md)
 - [A forgotten snapshot filled smaller voters](snapshot-fills-smaller-voters.md)
+- [A frozen voter kept the operator's word for as long as it was frozen](frozen-voter-kept-the-operators-word.md)
 - [A full page server erased the last good copy of a page](full-server-erased-the-last-good-page.md)
 - [A full primary passed its health check](full-primary-passes-its-health-check.md)
 - [A function in FROM split a composite column](function-in-from-splits-a-composite-column.md)
+- [A function in SQL gave PL/pgSQL's error for a wider row](sql-function-of-another-width.md)
 - [A function in USING read old rows by the new type](using-function-reads-other-tables-pages.md)
 - [A function of a row type was restored too late](function-of-a-row-type-is-restored-too-late.md)
 - [A function of rows with no columns ended the node](restoring-a-view-in-a-circle-kills-the-node.md)
@@ -130,6 +141,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A join split a window's partition](join-condition-splits-a-windows-partition.md)
 - [A jump of the primary's clock cancelled reports on replicas](clock-jump-ends-leases.md)
 - [A jump of the wall clock timed statements out](wall-clock-timed-statements-out.md)
+- [A kept relpartbound showed a later bound](kept-bound-shows-a-later-one.md)
 - [A key's order was taken to cover a value computed from a set](order-over-a-set-returning-call.md)
 - [A large date failed in a list of timestamps](large-date-in-a-list-of-timestamps-fails.md)
 - [A large delete or load under a foreign key got 54000](many-waiting-keys.md)
@@ -139,6 +151,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A late proposal opened the cluster after `baton recover` had failed](late-proposal-undid-a-failed-recover.md)
 - [A late removal took a part from a dump](late-removal-takes-a-part-from-a-dump.md)
 - [A later error in a pipeline undid DISCARD ALL](discard-all-undone.md)
+- [A later generated column fired a trigger](later-generated-column-fires-a-trigger.md)
 - [A LIMIT over a false condition ended the node](limit-over-a-closed-gate.md)
 - [A listener went deaf after a failed COPY](listener-goes-deaf-after-a-failed-copy.md)
 - [A listener's saved commit was answered with FATAL](listeners-saved-commit-gets-an-error.md)
@@ -147,31 +160,42 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A lone Describe, and a SET of the timeout, waited without limit](lone-describe-ignores-timeout.md)
 - [A long date pattern kept its worker](long-date-pattern-holds-worker.md)
 - [A long parse could not be stopped](long-parse-ignores-cancel.md)
+- [A loop consumed the changes that it had read ahead](loop-consumes-changes-that-it-read-ahead.md)
 - [A loop in a procedure ran its whole query first](loop-in-a-procedure-runs-its-whole-query.md)
+- [A loop's query kept an earlier round's setting](loop-keeps-an-earlier-rounds-setting.md)
 - [A lost connection in a copy disabled the subscription](lost-connection-in-a-first-copy-disables-the-subscription.md)
 - [A lost voter's place went to the primary's own zone](vote-goes-to-the-primarys-zone.md)
+- [A manifest that came after its backup's prune made `verify` fail](late-manifest-of-a-pruned-backup.md)
 - [A manifest that the store applied late ruined the backup that had replaced it](late-manifest-ruins-the-backup.md)
 - [A member of a table's owner could become a superuser](member-detaches-and-becomes-a-superuser.md)
 - [A migration in a function turned a column to NULLs](migration-in-a-function-nulls-a-column.md)
 - [A name with two addresses was served on one](name-with-two-addresses-is-served-on-one.md)
+- [A new archive began under an empty mount point](first-archive-went-under-an-empty-mount-point.md)
 - [A new archive did not join a backup that was being finished](backup-cut-off-from-a-new-archive.md)
 - [A new cluster's replica opened before there was a catalog](replica-opened-before-the-catalog.md)
+- [A new column's values differed on a subscriber](new-columns-values-differ-on-a-subscriber.md)
+- [A new default could not read its partitioned table](new-default-reads-its-partitioned-table.md)
 - [A new enum label failed older writers with 22P02](new-label-fails-older-writer.md)
+- [A new index and a new partition together failed a writer](new-index-and-partition-fail-a-writer.md)
 - [A new index failed a partition's writers](new-index-fails-a-partitions-writers.md)
 - [A new record forgot a page server that was away](new-record-forgets-an-absent-server.md)
+- [A new record forgot a replica that was down](new-record-forgot-an-absent-replica.md)
 - [A new record hid a loss](new-record-hides-a-loss.md)
+- [A new record left transaction IDs below 2^62 if nothing was lost](lossless-new-record-kept-low-ids.md)
 - [A new replica answered from a half-replayed copy, and cancelled its first reports](new-replica-opens-too-soon.md)
 - [A new secret revived a retired password, and an edit could not be undone](new-secret-revived-a-password.md)
 - [A new table stored a type's old fields](new-table-stores-a-types-old-fields.md)
 - [A newer CHECK or NOT NULL changed what an older snapshot read](newer-rule-changes-old-snapshot.md)
 - [A newer publication skipped the backlog](newer-publication-skips-the-backlog.md)
 - [A node did not start while its log's device was full](full-log-device-keeps-a-node-shut.md)
+- [A node that had skipped log under 0.4.0 was trusted until a check](unchecked-node-was-trusted.md)
 - [A node that was asked for a damaged record did not notice its own damage](lender-ignores-its-damaged-log.md)
 - [A node that was down for a recovery erased the last copy of some commits](returning-node-erases-given-up-commits.md)
 - [A node that was put back to an image spoiled its archive](archive-joined-two-histories.md)
 - [A node took another replica for the primary](call-reached-another-node.md)
 - [A node with a smaller disk never got room back](smaller-node-never-got-room-back.md)
 - [A NULL in a NOT NULL domain stopped the restore](null-in-a-required-domain-stops-the-restore.md)
+- [A numbered parameter could not take an output](numbered-parameter-takes-no-output.md)
 - [A page server at a lost one's address was counted twice](page-server-counted-twice.md)
 - [A page server could vote, and a replica below one never could](page-servers-and-voters.md)
 - [A page server ignored `archive_dir`](page-server-ignores-archive-dir.md)
@@ -183,6 +207,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A partition showed another table's bound](partition-shows-another-tables-bound.md)
 - [A partition's changes came under its root's old name](renamed-table-is-streamed-under-its-old-name.md)
 - [A partition's check with the name of its table's key stopped a restore](partitions-check-named-like-a-key-stops-the-restore.md)
+- [A partition's index was named after its function's OID](partitions-index-had-a-stored-name.md)
 - [A partition's old rows got an added column's later default](added-column-gets-the-later-default.md)
 - [A partition's owner could become a superuser](partitions-owner-becomes-a-superuser.md)
 - [A partition's row was not its table's](partitions-row-is-not-its-tables.md)
@@ -190,26 +215,37 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A paused reader was ended for memory that could not have helped](paused-reader-ended-in-vain.md)
 - [A plain index took over a partition's exclusion constraint](index-takes-over-an-exclusion-constraint.md)
 - [A plain name in a function's body stopped a restore](unqualified-name-in-a-body-stops-the-restore.md)
+- [A plan's look at its table's size read pages under a row lock](size-look-reads-under-a-row-lock.md)
 - [A policy that read its table through a view recursed](policy-recursion-that-postgresql-does-not-have.md)
 - [A poller's last commit did not free its slot](advance-refuses-the-last-commits-position-after-recover.md)
+- [A polymorphic function checked domains too often](polymorphic-function-checks-too-much.md)
 - [A polymorphic result escaped its domain](polymorphic-result-escapes-its-domain.md)
+- [A pool's prepared statements escaped the memory limit](prepared-statements-escape-memory.md)
 - [A portal outlived the savepoint that it started in](portal-outlives-savepoint.md)
 - [A PostgreSQL subscriber kept copied rows that were given up](postgres-subscriber-keeps-lost-rows.md)
 - [A primary key that a restore had left with NULLs took more, and grouped wrongly](restored-key-took-more-nulls.md)
+- [A primary on 0.4.0 handed over to a node that was comparing its pages](old-primary-handed-over-to-a-node-on-probation.md)
 - [A primary whose clocks had all stopped answered stale](stopped-clock-kept-a-lease.md)
 - [A primary whose data device hung was never replaced](hung-data-device-keeps-the-primary.md)
 - [A procedure that had committed got an error](procedure-that-committed-gets-an-error.md)
 - [A procedure's commit changed its timeout](procedures-commit-changes-its-timeout.md)
 - [A proxy variable sent a backup for loopback to another machine](proxy-variable-sends-a-local-backup-in-the-clear.md)
+- [A prune failed on a full disk](prune-failed-on-a-full-disk.md)
 - [A query over 1,500 levels of partitions ended the node](nested-partitions-kill-the-node.md)
+- [A range in JSON ignored DateStyle](json-range-ignores-the-date-style.md)
 - [A read error that passed destroyed the last copy of a page](passing-read-error-destroys-page.md)
+- [A rebuild took its maker's search path](new-view-spoils-an-index.md)
+- [A record refused an outer join's NULL](outer-join-null-in-a-domain.md)
+- [A record shifted under a migration](record-shifts-under-a-migration.md)
 - [A refresh dropped the waiting changes of a table that had left](refresh-drops-waiting-changes.md)
 - [A refresh stored part of an address](refresh-stores-garbage-after-a-type-change.md)
 - [A refused restore rewound the live database's sequences](refused-restore-rewound-sequences.md)
 - [A regclass could not start with the database](regclass-refuses-the-databases-name.md)
 - [A regclass in a domain stopped a restore](regclass-in-a-domain-stops-the-restore.md)
+- [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
 - [A renamed label changed a stored ROW](renamed-label-changes-a-stored-row.md)
 - [A repeated unlock removed the next holder's lock](repeated-unlock-removes-the-next-lock.md)
+- [A replaced column made a row variable NULL](replaced-column-nulls-a-row-variable.md)
 - [A replaced machine took its name back](replaced-machine-took-its-name-back.md)
 - [A replaced machine with a host name ended its successor](replaced-machine-kept-its-host-name.md)
 - [A replaced primary key let NULLs into a partition](new-primary-key-lets-nulls-in.md)
@@ -226,10 +262,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A reply that waited for another session's commit ignored cancels and timeouts](held-reply-ignores-cancel.md)
 - [A reply that was withdrawn had still moved its slot](withdrawn-reply-still-consumes.md)
 - [A reported setting showed a value that was not saved](setting-shows-unsaved-value.md)
+- [A restart after `baton recover`'s fetch hid a loss](restart-after-a-fetch-hid-a-loss.md)
 - [A restart after SET PUBLICATION stopped a subscription](postgres-restart-after-set-publication-stops-for-good.md)
 - [A restart forgot the pages that a slice had lost](restart-forgets-lost-pages.md)
+- [A restore failed when its backup was pruned](restore-failed-beside-a-prune.md)
 - [A restore lent the superuser to any caller](restore-lends-the-superuser-to-any-caller.md)
 - [A restore lost a domain's inherited default](restore-loses-a-domains-inherited-default.md)
+- [A restore merged a partition's own foreign key with its table's](partitions-own-key-was-merged.md)
 - [A restore opened a new public schema to everyone, and refused definitions that name relations](restore-opened-public-and-missed-names.md)
 - [A restore opened every tenant's rows while it ran](restore-grants-before-row-security.md)
 - [A restore outgrew the memory, and the node could not be dumped](restore-outgrew-the-memory.md)
@@ -239,18 +278,25 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A restore ran a role's definer function as the superuser](restore-runs-a-definer-function-as-the-superuser.md)
 - [A restore refreshed materialized views out of order](restore-refreshes-views-out-of-order.md)
 - [A restore refreshed views in UTC](restore-refreshes-in-utc.md)
+- [A restore stopped at a partition whose rows no longer fitted](restore-stopped-at-a-partitions-misfits.md)
 - [A restore to a later point ran into an earlier one's sequence values](later-restore-repeated-sequence-values.md)
 - [A restore took a quiet spell for a jump of the clock](quiet-spell-taken-for-clock-jump.md)
 - [A restore withheld a schema from its owner](restore-withholds-a-schemas-grants.md)
+- [A restore without a superuser left an outbox ahead of the transaction IDs](restore-left-an-outbox-ahead-of-the-ids.md)
+- [A restored call lost an overload that no cast can choose](restored-call-lost-an-overload-that-no-cast-chooses.md)
 - [A restored cluster took another's positions for its own](restores-shared-an-epoch.md)
 - [A restored etcd hid newer page servers](restored-etcd-hides-newer-page-servers.md)
 - [A restored etcd made page servers erase their shards](restored-etcd-makes-servers-drop-their-shards.md)
+- [A restored index's function found a partitioned table empty](restored-index-found-a-partitioned-table-empty.md)
+- [A restored subscriber skipped what its slot had given since the backup](restored-subscriber-skips.md)
 - [A restored view still called another overload](restored-view-still-calls-another-overload.md)
 - [A rewrite refused a write to another table](rewrite-refuses-a-write-to-another-table.md)
 - [A rollback on a full disk never ended](rollback-on-a-full-disk.md)
 - [A rollback that needed a damaged page never ended](damaged-page-stopped-a-rollback.md)
 - [A rollback to a savepoint let a schema change past an open writer](savepoint-drops-table-lock.md)
+- [A rolling upgrade needed `CHECKPOINT` by hand](clean-stop-took-no-checkpoint.md)
 - [A row that was kept across a migration ended the node](row-kept-across-a-migration-kills-the-node.md)
+- [A row variable could not be read after an undone change](row-variable-after-an-undone-change.md)
 - [A row's queue stopped for good, with no holder](free-row-never-granted.md)
 - [A schema change broke a policy](schema-change-breaks-a-policy.md)
 - [A schema change failed over a row that had been deleted](build-failed-on-a-deleted-row.md)
@@ -264,11 +310,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A session with no search path shared another's declarations](empty-search-path-shares-declarations.md)
 - [A setting changed a function's index key](setting-changes-a-functions-index-key.md)
 - [A shard that was copied before the first table had no catalog](shard-copy-without-catalog.md)
+- [A shard's copy missed the new page of a split](shard-copy-missed-a-splits-page.md)
 - [A short burst of resets stopped commits for 20 s](lost-answer-stalled-a-follower.md)
 - [A short or missing log file was taken for the log's end](missing-log-taken-for-its-end.md)
 - [A shrinking file called sound pages damaged](shrinking-called-a-sound-page-damaged.md)
 - [A shrinking file made a passing read fault permanent](shrinking-copied-a-wrong-read.md)
 - [A silent machine failed a dump at its end](silent-machine-fails-the-dump-at-its-end.md)
+- [A slot could be advanced to another restored cluster's position](advance-takes-another-clusters-position.md)
 - [A slot function in a correlated subquery dropped changes for good](volatile-function-rescanned.md)
 - [A slot function that failed still consumed](failed-slot-function-consumes.md)
 - [A slow disk kept the operator waiting](slow-disk-keeps-the-operator-waiting.md)
@@ -289,7 +337,10 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A standby's promotion was taken for a loss](promotion-is-taken-for-a-loss.md)
 - [A star in VALUES stayed one value](star-in-values-stays-one-value.md)
 - [A start could wait for ever for a file of pages](start-waited-for-a-lock-without-limit.md)
+- [A start on a wholly full disk sometimes waits for room](start-on-a-full-disk-sometimes-hangs.md)
+- [A start with less memory loaded all its old queues](start-with-less-memory-loads-all-queues.md)
 - [A statement missed its own settings](statement-misses-its-own-settings.md)
+- [A statement missed the table that it had made](statement-misses-the-table-that-it-made.md)
 - [A statement that deleted and inserted a partitioned table's rows lost 64](rows-moved-by-one-statement-vanish.md)
 - [A statement trigger could not empty a partition](trigger-cannot-empty-another-partition.md)
 - [A statement trigger in a cascade ended the node](statement-trigger-in-a-cascade-kills-the-node.md)
@@ -298,8 +349,15 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A stopped `recover` spoilt a later failover](stopped-recover-spoils-a-later-failover.md)
 - [A stored composite literal followed its reader](stored-composite-literal-follows-the-reader.md)
 - [A stream followed both of two publications that had swapped names](swapped-publication-purges-an-archive.md)
+- [A stream missed what was written while its publication was made again](write-while-a-publication-is-remade.md)
+- [A stream missed writes before an older publication got the table and the name](older-publication-takes-over.md)
 - [A subquery tested only the first branch of a set operation](subquery-test-over-a-union.md)
+- [A subscriber kept copied rows that its publisher had lost](lost-first-copy-goes-unnoticed.md)
+- [A subscriber kept the rows of a history that its publisher had left](going-back-to-a-history.md)
+- [A subscriber kept the rows of a table that had been dropped and made again](replaced-table-keeps-its-old-rows.md)
+- [A subscriber kept the values of a column whose name had passed to another](column-replaced-in-two-steps.md)
 - [A subscriber kept values that ALTER TABLE had changed](rewritten-rows-never-reach-the-subscriber.md)
+- [A subscriber of PostgreSQL 18 skipped changes whose publication was missing](postgresql-18-skips-a-missing-publication.md)
 - [A subscriber stayed on a replica that was cut off](subscriber-stays-on-a-cut-off-replica.md)
 - [A subscription jammed on its own confirmation](subscription-jams-on-its-own-feedback-after-recover.md)
 - [A subscription never got past its first host](subscription-never-gets-past-a-cut-off-first-host.md)
@@ -308,6 +366,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A switchover cancelled a report on a replica that had just come back](switchover-cancels-a-returned-replicas-report.md)
 - [A switchover to a distant voter was undone](switchover-to-a-distant-voter-is-undone.md)
 - [A table that joined again was not copied](table-that-rejoins-is-not-copied.md)
+- [A table that was renamed on both sides lost its waiting changes](renamed-table-loses-waiting-changes.md)
 - [A table with large pg_lsn keys lost its replica identity in the upgrade](upgrade-lost-replica-identity.md)
 - [A table's owner could act as a partition's owner](tables-owner-acts-as-a-partitions-owner.md)
 - [A table's size in a body ended the node](table-size-in-a-body-kills-the-node.md)
@@ -318,10 +377,12 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A test went on before the node that it paused had stopped](pause-that-had-not-begun.md)
 - [A timeout in a rollback doomed the transaction](timeout-in-a-rollback-dooms-the-transaction.md)
 - [A transaction's changes shared one position](changes-share-a-position.md)
+- [A trigger took a subscription's change for a local one](trigger-cannot-tell-a-subscription.md)
 - [A trigger took a value that its domain forbade](trigger-takes-a-value-that-its-domain-forbids.md)
 - [A trigger's statement checked its caller's deferrable key](trigger-checks-a-deferrable-key-too-early.md)
 - [A validation ran a domain's function as the superuser](validation-runs-a-domains-function-as-the-superuser.md)
 - [A variable checked its domain only once](variable-checks-its-domain-only-once.md)
+- [A view lost the aliases of a function's columns](view-lost-a-functions-aliases.md)
 - [A view over a function came to read another column](view-over-a-function-follows-no-column.md)
 - [A view's hidden rows showed through errors](hidden-rows-through-errors.md)
 - [A volatile call before IN was made for each item](volatile-in-list.md)
@@ -331,12 +392,15 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A voter whose data device hung counted as protection](voter-with-a-hung-data-device-is-called-protected.md)
 - [A voter whose folder did not open erased the only copy](damaged-voter-is-erased-with-the-only-copy.md)
 - [A voter whose log's device had gone back never caught up](old-log-device-strands-the-node.md)
+- [A wait for the map of free pages ignored cancels](page-map-read-ignores-timeouts.md)
 - [A waiting change stopped all writers](waiting-change-stops-all-writers.md)
 - [A waiting UPDATE or DELETE lost rows whose keys were renumbered](renumbered-rows.md)
 - [A waiting UPDATE or MERGE beside a data-changing WITH ended the node](recheck-beside-with.md)
 - [A write to a published table with large enums ended the primary](large-enum-ends-primary.md)
 - [A writer that waited behind a schema change used the old types](waiting-writer-uses-old-types.md)
 - [A zone's loss moved the primary beside a voter](lost-zone-moves-the-primary-beside-a-voter.md)
+- [ADD COLUMN broke a view with the star of a row](view-breaks-on-add-column.md)
+- [Advancing the archive's slot stopped archiving for good](advanced-slot-stopped-the-archive.md)
 - [Advancing the slots after a recovery stopped the archive, with no alarm](advanced-slot-stops-the-archive-unnoticed.md)
 - [After a dump and a restore, an outbox skipped rows](restored-dump-gave-old-ids-again.md)
 - [After a failed undo a session could never roll back](rollback-refused-for-good.md)
@@ -352,9 +416,12 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [AFTER triggers waited for all foreign keys](after-triggers-wait-for-all-foreign-keys.md)
 - [All samples of a statement were one](samples-of-one-statement-are-the-same.md)
 - [An absent page server lost its log at once](absent-server-loses-its-log-at-once.md)
+- [An AFTER trigger lost its settings](after-trigger-loses-its-settings.md)
 - [An aggregate checked the wrong role](aggregate-checks-the-wrong-role.md)
+- [An archive with no backup raised no alarm](archive-without-a-backup-raised-no-alarm.md)
 - [An archiver that could not work kept the work, and a paused one broke the archive](failing-archiver-kept-the-work.md)
 - [An assignment to a part skipped its domain](assignment-to-a-part-skips-the-domain.md)
+- [An emptied piece of archived log raised no alarm](emptied-piece-raised-no-alarm.md)
 - [An empty `--time`, `--position` or `--snapshot` was ignored](empty-option-was-ignored.md)
 - [An enum parameter was read with newer labels than the snapshot's](enum-parameter-ignores-snapshot.md)
 - [An error that was raised as a cancel showed an unsaved commit](error-raised-as-a-cancel-shows-an-unsaved-commit.md)
@@ -365,9 +432,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An event trigger stopped temporary tables on replicas](event-trigger-stops-temporary-tables-on-replicas.md)
 - [An excluded table spoiled a dump](excluded-table-spoils-the-dump.md)
 - [An excluded table took another's restrictive policy along](excluded-table-drops-a-restrictive-policy.md)
+- [An exclusion constraint blocked rows that did not conflict](exclusion-constraint-blocks-rows-that-do-not-conflict.md)
 - [An EXISTS with a cast was quadratic](exists-with-a-cast-is-quadratic.md)
 - [An expression in a body saw an old schema](expression-in-a-body-sees-an-old-schema.md)
 - [An extension could be dropped under its indexes](dropped-extension-leaves-its-indexes.md)
+- [An extension's comment was not dumped](extensions-comment-was-not-dumped.md)
 - [An idle cursor kept a lost slot's log](idle-cursor-keeps-log.md)
 - [An importer saw other columns than its exporter](export-after-newer-shape.md)
 - [An index answered for a revoked function](index-answers-for-a-revoked-function.md)
@@ -383,6 +452,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An old snapshot kept a definer's rights](old-snapshot-keeps-a-definers-rights.md)
 - [An old snapshot read a view's old definition with its new grants and owner](old-view-with-new-rights.md)
 - [An old snapshot read what was masked before the grant](old-snapshot-reads-what-was-masked-before-the-grant.md)
+- [An old snapshot wrote by a replaced function behind EXECUTE](old-snapshot-writes-by-a-computed-name.md)
 - [An old view stopped every dump](old-view-stops-every-dump-after-the-upgrade.md)
 - [An older dump dropped policies and triggers](older-dump-drops-policies-and-triggers.md)
 - [An older transaction skipped a domain's rule](older-transaction-skips-a-domains-rule.md)
@@ -390,9 +460,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An older writer's rows went to the table that used to have the name](write-lands-in-renamed-schema.md)
 - [An overload on a domain replaced another function](overload-on-a-domain-replaces-another-function.md)
 - [An owner's code ran with the caller's schema](owners-rights-with-the-callers-schema.md)
+- [An unfinished restore let in those who need no grant](restore-let-those-in-who-need-no-grant.md)
 - [An ungrouped tableoid ended the node](ungrouped-tableoid-kills-the-node.md)
 - [An unreadable head stopped archiving and every restore](unreadable-head-stops-the-archive.md)
 - [An update and then a delete of a new parent left orphans](update-hides-key-share-locks.md)
+- [An update of a key from 2.5 to 2.50 came without the old key](equal-key-streams-no-old-key.md)
 - [An upgrade stranded an unfinished restore](upgrade-strands-an-unfinished-restore.md)
 - [An upgrade that ran out of room kept every login out](upgrade-without-room-locked-everyone-out.md)
 - [An upsert beside a data-changing WITH corrupted its row](upsert-beside-with.md)
@@ -403,16 +475,20 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Any role could switch event triggers off](any-role-can-switch-event-triggers-off.md)
 - [array_fill took NULL for a length](array-fill.md)
 - [Asking for a table's size under an ended snapshot ended the node](size-under-ended-snapshot.md)
+- [asyncpg could not send a nested composite](asyncpg-cannot-send-a-nested-composite.md)
+- [ATTACH below the top level stopped writers while it checked](attach-stops-writers-while-it-checks.md)
 - [ATTACH ignored its own snapshot](attach-ignores-its-own-snapshot.md)
 - [`backup restore` aborted on a full disk](backup-restore-aborted-on-a-full-disk.md)
 - [`backup take` copied a replica that was cut off](backup-of-a-cut-off-replica.md)
 - [Backups in a second folder could be neither verified nor pruned](second-folder-cannot-be-verified.md)
 - [`baton check` disowned two voters at once](check-disowns-two-voters.md)
+- [`baton check` failed a sound cluster in the middle of its upgrade](check-failed-during-an-upgrade.md)
 - [`baton check` hung on a full disk](check-hung-on-a-full-disk.md)
 - [`baton check` passed a node whose sequence was behind](check-passes-a-sequence-that-is-behind.md)
 - [`baton check` ran a user's function as the superuser](check-runs-a-users-function-as-superuser.md)
 - [`baton init` and `baton up` overwrote the only key or password](init-and-up-overwrote-only-copies.md)
 - [`baton init` gave an added node a path on the operator's machine](init-names-the-operators-files.md)
+- [`baton raise-version` left commits in one zone](raise-version-crowded-a-zone.md)
 - [`baton recover` failed, and still took effect](recover-called-an-old-address.md)
 - [`baton recover` failed, and the cluster opened all the same](recover-failed-and-the-cluster-opened.md)
 - [`baton recover` gave up commits that a running node had](recover-ignored-running-replicas.md)
@@ -425,6 +501,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Cascades ran depth first](cascades-depth-first.md)
 - [Changes reached a table that was never copied](changes-reach-a-table-that-was-never-copied.md)
 - [Changing a foreign key deadlocked with plain updates of its parent](child-change-deadlock.md)
+- [Channels, portals and statements' names escaped the memory limit](portals-and-channels-escape-memory.md)
 - [Choosing dropped partitions and their rules unnamed](choosing-drops-partitions-rules-unnamed.md)
 - [Code, new maps and background buffers were outside `memory`](uncounted-memory.md)
 - [Columns from JSON and parameters skipped their domains](json-columns-and-parameters-skip-their-domain.md)
@@ -446,10 +523,12 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [DELETE needed EXECUTE for an index](delete-needs-execute-for-an-index.md)
 - [DETACH blamed older orphans](detach-blames-older-orphans.md)
 - [DO NOTHING ignored a partition's exclusion constraint](do-nothing-ignores-a-partitions-exclusion.md)
+- [DROP CASCADE stopped in a long chain](drop-stops-in-a-long-chain.md)
 - [DROP OWNED forgot policies](drop-owned-forgets-policies.md)
 - [`DROP TYPE ... CASCADE` let an orphan past a deferred foreign key](drop-type-let-orphans-commit.md)
 - [Dropping a damaged table did not always let backups go on](drop-does-not-free-backups-of-damage.md)
 - [Dropping a long chain of objects ended the node](long-chain-of-objects-kills-the-node.md)
+- [Dropping a plain index deadlocked with writers](drop-index-deadlocks.md)
 - [Dropping a subscription emptied its publisher's table](drop-subscription-empties-the-publisher.md)
 - [Dropping a temporary view lifted row security](dropped-temporary-view-lifts-row-security.md)
 - [Dump and restore changed stored generated values](dump-changed-generated-values.md)
@@ -461,6 +540,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Every node ended when etcd started empty and was then restored](empty-then-restored-etcd-ended-nodes.md)
 - [EXECUTE dropped a procedure's outputs](execute-of-call-drops-its-outputs.md)
 - [Execute on a SCROLL cursor gave no rows](execute-of-scroll-cursor.md)
+- [FATAL followed a saved commit before ReadyForQuery](fatal-follows-a-saved-commit.md)
 - [FILTER did not guard an argument that is a subquery](filter-and-subquery-argument.md)
 - [FOR KEY SHARE did not protect a unique column](key-share-unique-column.md)
 - [FOR KEY SHARE gave the old row after a wait, or called a sound value damaged](key-share-old-row.md)
@@ -469,17 +549,22 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Full page servers refused no write, and then stopped reads](full-page-servers.md)
 - [Functions that yielded took a node past its memory limit](functions-yielded-past-the-memory-limit.md)
 - [gcd and lcm of numeric were refused](numeric-gcd.md)
+- [Going back to 0.4.0 left an index stale](going-back-leaves-a-polymorphic-index-stale.md)
 - [has_function_privilege refused a signature](has-function-privilege-refuses-a-signature.md)
 - [HAVING did not guard an aggregate](having-does-not-guard-an-aggregate.md)
-- [Idle sessions keep old catalogs, past `memory` (open)](idle-sessions-keep-old-catalogs.md)
+- [Idle cursors used up the memory for statements](held-cursors-use-up-the-memory.md)
+- [Idle sessions kept old catalogs, past `memory`](idle-sessions-keep-old-catalogs.md)
 - [Idle sessions kept the stack of their deepest statement](idle-sessions-keep-deep-stacks.md)
 - [Idle timeouts stayed off after a failed COPY](idle-timeouts-stay-off-after-a-failed-copy.md)
 - [In a bucket, a lost manifest gave a shorter history](lost-manifest-in-a-bucket-shortens-history.md)
 - [In a cluster with no commit, voters ended if they started before the page servers](empty-cluster-needs-page-servers.md)
+- [In a restore, a policy read a materialized view before it was filled](policy-read-an-unfilled-view-in-a-restore.md)
 - [Incremental backups built on a missing file](backups-build-on-a-missing-file.md)
 - [Indexes kept the results of functions that had been corrected](outdated-indexes-after-an-upgrade.md)
 - [IS NULL ignored the fields of some rows](null-test-of-a-row.md)
 - [JDBC could not call a function](jdbc-cannot-call-a-function.md)
+- [JDBC could not call a procedure with an output](jdbc-cannot-call-a-procedure.md)
+- [Leads about answers that led to no fix](leads-about-answers.md)
 - [LIKE copied newer columns than the snapshot's](like-copies-newer-columns-than-the-snapshots.md)
 - [Listening again in one transaction lost notifications](listening-again-loses-notifications.md)
 - [LOCK on a view locked tables that it only names](view-lock-takes-named-tables.md)
@@ -489,6 +574,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Making a slot waited outside the lock table](slot-creation-outside-lock-table.md)
 - [Making or dropping a slot failed and took effect](failed-slot-command-takes-effect.md)
 - [Many small batches under a foreign key got 53200](small-batches-exhaust-locks.md)
+- [Many workers took a small node past its memory bound](busy-workers-escape-memory.md)
 - [Memory that statements had freed took a node past its limit](allocator-keeps-freed-memory.md)
 - [Missing features were blamed on the user](missing-features-are-blamed-on-the-user.md)
 - [MSK, vectors in arrays, and a variance's last decimal](three-corners-of-types.md)
@@ -518,6 +604,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [One view stopped every dump](one-view-stopped-every-dump.md)
 - [One voter's restart during an outage shut the cluster, and cost every slot](restarted-voter-shuts-the-cluster.md)
 - [Page servers never enrolled in a remade record](page-servers-never-enrol-in-a-remade-record.md)
+- [Pages on their way from page servers had no place in `memory`](loans-escape-memory.md)
 - [Partitions lost their domains](partitions-lose-their-domains.md)
 - [Partitions that refer to their own table stalled a DELETE](self-referring-partitions-stall-a-delete.md)
 - [Payments to a busy account starved under a foreign key](payers-starve.md)
@@ -526,12 +613,15 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [pg_dump put a domain before its sequence](pg-dump-puts-a-domain-before-its-sequence.md)
 - [Planning sorted values that had no order](planning-sorts-values-that-have-no-order.md)
 - [PostgreSQL got its own changes back despite origin = none](origin-none-is-lost-on-postgresql.md)
+- [PostgreSQL refused the restore of an event trigger or a domain](postgres-refused-a-restore.md)
 - [Prepared literals and a data-changing WITH ran at other times than in PostgreSQL](literals-and-order-of-with.md)
+- [Publications and subscriptions stored new forms at cluster version 4](stream-forms-did-not-wait-for-the-version.md)
 - [Queries that began together were refused, though each fitted](queries-that-began-together-were-refused.md)
 - [Queries that escaped the memory limit, or failed to spill](query-memory.md)
 - [RANGE frames were wrong for infinite offsets over infinite keys](infinite-range-offsets.md)
 - [Reading ahead swallowed a cancel](look-ahead-swallows-a-cancel.md)
 - [Reads starved while sessions took turns at LOCK TABLE](reads-starve-behind-lock-table.md)
+- [Records escaped some of PostgreSQL's rules](records-escape-the-rules-of-types.md)
 - [`recover` dropped commits that a replica had, if that had crashed too](recover-drops-a-crashed-replicas-commits.md)
 - [`recover` ended the replica that had the commits](recover-ends-the-replica-that-has-the-commits.md)
 - [`recover` refused log that it could take](recover-refuses-log-that-it-could-take.md)
@@ -551,7 +641,10 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Restoring a dump of PostgreSQL needed the owner of public](restore-needed-owner-of-public.md)
 - [Restoring etcd under a running cluster made two primaries](restored-etcd-made-two-primaries.md)
 - [RETURNING ran after later rows had changed](returning-runs-after-later-rows-changed.md)
+- [RETURNING tableoid skipped SELECT policies](returning-tableoid-skips-select-policies.md)
+- [Root's killed restore stopped the owner's prunes](killed-restore-stopped-pruning.md)
 - [Rows got XX001 for minutes after their page was repaired](rows-stay-refused-after-their-page-is-repaired.md)
+- [Savepoints escaped the memory limit](savepoints-escape-memory.md)
 - [Savepoints restarted a waiter's `lock_timeout`](savepoints-restart-a-waiters-lock-timeout.md)
 - [Schema changes that waited acted on the table that used to have the name](ddl-acts-on-a-name-that-has-moved.md)
 - [`SET (a, b) = ROW(t.*)` was a syntax error](set-from-row-star.md)
@@ -561,11 +654,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [SET in a body showed an unsaved value](set-shows-an-unsaved-value.md)
 - [Setting transaction_timeout inside a transaction did nothing to it](transaction-timeout-set-inside.md)
 - [Settings escaped the memory limit](settings-escape-memory-limit.md)
+- [Settings whose `SET LOCAL` had ended filled a session](ended-settings-filled-a-session.md)
 - [Shards that a page server had let go came back after a crash](released-shards-come-back-after-a-crash.md)
 - [Shards that moved failed the running backup](moved-shards-fail-the-backup.md)
 - [Shared plans used up the memory for statements](shared-plans-fill-memory.md)
 - [Shrinking a file on a full disk made it longer, and stopped checkpoints](shrinking-takes-the-checkpoints-last-room.md)
 - [SIGHUP accepted a key that everyone could read](reload-takes-a-readable-key.md)
+- [Silent callers made health checks fail](silent-callers-failed-health-checks.md)
 - [SKIP LOCKED took memory for every row that it passed](skip-locked-takes-memory.md)
 - [Small differences in bodies](small-differences-in-bodies.md)
 - [Small differences in results](small-differences-in-results.md)
@@ -574,6 +669,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Status let the operator discard the last good copy of a page](removed-server-had-the-last-good-page.md)
 - [Step 1 passed tables that cannot be followed](step-one-misses-tables.md)
 - [Stored text could call a closed schema's function](stored-text-calls-a-closed-schemas-function.md)
+- [Stored text followed no field of a row type](stored-text-follows-no-field.md)
 - [System views answered with nothing, zero or a wrong value](system-views-answer-with-nothing.md)
 - [tableoid in an outer join ended the node](tableoid-in-an-outer-join-kills-the-node.md)
 - [`take` left the key out if the node's folder was spelt otherwise](own-folder-spelt-otherwise-is-not-encrypted.md)
@@ -583,6 +679,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The binary form hid a field's domain](binary-form-hides-a-fields-domain.md)
 - [The brake on passwords delayed honest clients, and could be outrun](password-brake-delays-neighbours.md)
 - [The catalog hid row security and domains](catalog-hides-row-security-and-domains.md)
+- [The changelog's query for damage could make any role a superuser](upgrade-query-ran-users-code.md)
 - [The check skipped materialized views](check-skips-materialized-views.md)
 - [The comparison called padded and widened values unequal](comparison-refuses-padded-and-widened-values.md)
 - [The comparison left out generated columns](comparison-passes-changed-generated-values.md)
@@ -595,20 +692,26 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The move left a sequence behind](move-leaves-a-sequence-behind.md)
 - [The old process of a replaced voter still counted](a-voter-was-only-a-name.md)
 - [The planner trusted a primary key that was not valid](planner-trusts-an-invalid-primary-key.md)
+- [The reads before a waiter's turn ignored `lock_timeout`](reads-before-a-turn-ignore-lock-timeout.md)
 - [The reserve went to whatever had filled the disk](reserve-was-given-up-at-once.md)
 - [The schedule's prune passed the bound on memory](week-of-log-outgrows-the-memory.md)
+- [The search for a copy's witness stopped a subscriber](witness-search-stops-a-subscriber.md)
 - [The search for a stranded transaction's rows stopped at a damaged leaf](late-rollback-stopped-at-a-damaged-leaf.md)
 - [The slower the disk, the later the handover](slower-disk-hands-over-later.md)
 - [The stop for lost commits lifted itself](stop-for-a-lost-commit-lifts-itself.md)
 - [The stream printed a regclass value with the consumer's newest catalog](stream-gives-newer-object-name.md)
 - [The stream sent an enum's old label, or one that it could not decode](stream-enum-labels.md)
+- [The test of a voter that is deposed during its replay hung now and then](test-of-a-deposed-voter-hung.md)
 - [The upgrade copied a table in which no value changed](upgrade-copies-unchanged-table.md)
+- [The upgrade left rows in the wrong partition](upgrade-leaves-rows-in-the-wrong-partition.md)
 - [The upgrade missed make_timestamptz](upgrade-misses-make-timestamptz.md)
 - [The upgrade missed mixed IN lists](upgrade-misses-mixed-in-lists.md)
 - [The upgrade missed stored comparisons of rows](upgrade-leaves-an-index-on-rows-stale.md)
 - [The upgrade orphaned rows under a NOT VALID key, and missed a corrected function](upgrade-missed-keys-and-functions.md)
+- [The upgrade rebuilt an index under the server's settings](upgrade-spoils-a-sound-index.md)
 - [The upgrade ruined a sound index](upgrade-ruins-a-sound-index.md)
 - [The user setting made two roles of one name](user-setting-duplicates-a-role.md)
+- [The watch on reused names missed one stop, and made a false one](source-watch.md)
 - [The way back hid outbox rows](way-back-hides-outbox-rows.md)
 - [The wrong listener was disconnected](wrong-listener-is-disconnected.md)
 - [ThreadSanitizer ended a node that archived its log](archiver-thread-exit-race.md)
@@ -628,6 +731,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Two loaders of partitions deadlocked](like-then-attach-deadlocks.md)
 - [Two ordinary queries never ended](queries-that-never-end.md)
 - [Two voters with the same damaged record shut the cluster](two-damaged-voters-shut-the-cluster.md)
+- [unaccent left accents](unaccent-leaves-accents.md)
 - [Under REPEATABLE READ a cascade or a deferred check hid a row of the snapshot](cascade-hides-snapshot-row.md)
 - [Under REPEATABLE READ a child was stored against another parent](child-of-another-parent.md)
 - [Under REPEATABLE READ a transaction missed a row that it had inserted](own-row-vanishes.md)
@@ -635,14 +739,19 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [USING could not read a partition's dropped column](using-cannot-read-a-partitions-dropped-column.md)
 - [Valid statements got false errors](valid-statements-get-false-errors.md)
 - [`verify` beside a prune reported damage](verify-beside-a-prune-reports-damage.md)
+- [`verify` missed the loss of the oldest manifest in a bucket](verify-missed-a-lost-oldest-manifest.md)
 - [Volatile calls that PostgreSQL repeats were made once](repeated-volatile-calls.md)
+- [Volatile calls were made that PostgreSQL skips](volatile-calls-that-postgresql-skips.md)
 - [Voters that were put back with their memory went on as if nothing had happened](voters-put-back-with-their-memory.md)
 - [Waiters for a row were served out of order](waiters-out-of-order.md)
+- [What 0.4.0 or its upgrade had left stopped a restore](upgrades-leftovers-stopped-the-restore.md)
 - [While etcd was down, a voter stayed uncounted and a damaged primary kept stalling](voter-uncounted-while-etcd-was-down.md)
 - [With a parameter, a volatile function ran for a batch before any row was written](parameters-batch-a-volatile-function.md)
 - [With `hostaddr`, `baton check` checked one machine under every name](hostaddr-stood-for-every-node.md)
+- [With `log_dir`, a voter's other device set the retention limit](small-log-device-ends-snapshots.md)
 - [With many memberships, each schema change stopped every session](memberships-freeze-each-schema-change.md)
 - [With no room at all, a drop freed nothing and a start could hang](no-room-at-all.md)
 - [With no room at all, one schema change stopped every login and read](unsaved-schema-change-stops-reads.md)
+- [With page servers, a cut-off replica failed its reads](cut-off-replica-fails-its-reads.md)
 - [With slow name look-ups, a failover never ended](slow-name-lookups-stop-failover.md)
 - [Without its mount, a node archived to its own disk](archive-went-under-an-empty-mount-point.md)
