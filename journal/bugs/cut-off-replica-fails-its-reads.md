@@ -13,3 +13,5 @@ Using the newer page under the old snapshot was set aside: its old parent may no
 **Test.** `tests/cluster/test_cut_off_borrower.py`.
 
 **Cost.** Such a read waits up to about 2 s. Once the replica's lease has lapsed, the log that it takes ends old snapshots with 40001. A replica that has no room for log, or must first cut its own, still gets 58030.
+
+**Later.** A tester (a model) found that a replica which stalled while it took log kept that server from giving any to others, since donations took turns. Four now run at once, so it takes four stalled replicas.

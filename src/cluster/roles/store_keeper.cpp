@@ -375,7 +375,7 @@ void StoreKeeper::answer_about_log(replication::Channel& channel) {
 }
 
 void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
-  const std::scoped_lock keeps_store(lending_);
+  const std::shared_lock keeps_store(lending_);
   RoleLock lock(role_state_);
   txn::Store* store = store_.get();
   lock.unlock();

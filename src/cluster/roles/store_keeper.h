@@ -130,7 +130,7 @@ class StoreKeeper {
   // Held by calls that may wait for the store, and so must not hold the role lock. The store
   // outlives that.
   std::mutex describing_;
-  std::mutex lending_;  // The same for long work, which must not hold up a status.
+  std::shared_mutex lending_;  // The same for long work, which must hold up no other.
   std::shared_mutex backing_up_;
 
   // The role runner's thread alone writes these, under the role lock.
