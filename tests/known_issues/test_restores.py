@@ -32,3 +32,17 @@ def test_a_named_index_with_misfits_is_restored(standalone, start_cluster, baton
     done = baton("restore", "-f", tmp_path / "dump", env=start_cluster(replicas=0).environment())
     with bug():
         assert done.returncode == 0, done.stderr
+
+
+@known_issue("A `regproc` literal that 0.4.0 stored without its schema stops a restore")
+def test_an_old_regproc_literal_is_restored(start_cluster, build, baton, tmp_path):
+    node = start_cluster(replicas=0, program="baton-previous")
+    node.psql("""CREATE FUNCTION handle() RETURNS int LANGUAGE sql AS 'SELECT 1';
+                 CREATE TABLE job (handler regproc DEFAULT 'handle'::regproc)""")
+    node.stop()
+    node.program = build / "baton"
+    node.start()
+    node.run(node.program, "dump", "-f", tmp_path / "dump")
+    done = baton("restore", "-f", tmp_path / "dump", env=start_cluster(replicas=0).environment())
+    with bug():
+        assert done.returncode == 0, done.stderr

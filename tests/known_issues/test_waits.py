@@ -18,3 +18,21 @@ def test_a_later_foreign_key_that_waits_lets_writers_pass(standalone):
         writer.execute("SET lock_timeout = '1s'")
         with bug(LockNotAvailable):
             writer.execute("INSERT INTO note VALUES (NULL)")
+
+
+@known_issue("A schema change that has called a user's function keeps its locks while it waits for "
+             "a second table")
+def test_a_change_that_waits_after_a_call_lets_writers_pass(standalone):
+    """PostgreSQL stops them too, but Baton's other changes give way."""
+    standalone.psql("""CREATE TABLE job (n int); CREATE TABLE audit (n int);
+        CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END';
+        CREATE TRIGGER noted BEFORE TRUNCATE ON job EXECUTE FUNCTION noted()""")
+    with (standalone.connect() as changer, standalone.connect() as slow,
+          standalone.connect() as writer):
+        slow.execute("BEGIN; LOCK audit IN SHARE MODE")
+        send(changer, "TRUNCATE job")
+        until_waiting(writer)
+        writer.execute("SET lock_timeout = '1s'")
+        with bug(LockNotAvailable):
+            writer.execute("INSERT INTO job VALUES (1)")
