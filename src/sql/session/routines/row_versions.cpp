@@ -80,6 +80,9 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
     return;
   }
   const bool is_own = routines::is_own_change(**to, context);
+  if (is_own && fields.size() == shape.size()) {  // It may be newer than the change.
+    return;
+  }
   for (const Table* from : versions) {
     if (has_names(fields, row_shape_of(*from)) &&
         (!is_own || has_shifted(*from, **to) || has_shifted(**to, *from))) {
