@@ -11,6 +11,7 @@ next fetch, and lets its execution go. Its first row has cost all of its work al
 
 **Missed at first.** A cursor over a hash join or a grouping keeps its memory, since running it to its end could take any time or fail early.
 A second tester stopped a node of 256 MB with 39 of those. What they hold is now counted when their session goes idle, and once that nearly
-fills the heap, another such cursor is refused at its first fetch (`test_idle_cursors_over_hashes_leave_room`).
+fills the heap, another such cursor is refused at its first fetch (`test_idle_cursors_over_hashes_leave_room`). That refused a third of some reports whose cursors
+were busy, as a third tester showed, so it first waits while others are fetching (`tests/e2e/test_busy_cursors.py`).
 
 **Test.** `test_idle_held_cursors_leave_room` and `test_idle_cursors_over_sorts_leave_room` in `tests/e2e/test_what_sessions_keep.py`.

@@ -14,6 +14,11 @@ constexpr std::int64_t kFreeBytes = 16 << 10;
 
 alignas(kCacheLineBytes) std::atomic<std::int64_t> kept_by_all = 0;  // Beyond kFreeBytes each.
 
+std::int64_t kept_by_caller() {
+  const auto& own = detail::tally.account->kept;
+  return own ? own->load() : 0;
+}
+
 }  // namespace
 
 Kept::Kept(std::size_t bytes) {
@@ -40,18 +45,18 @@ void Kept::change(std::size_t bytes) {
   }
 }
 
+bool has_room_to_keep(std::size_t bytes) {
+  return !is_tight() || detail::tally.account == nullptr ||
+         kept_by_caller() + static_cast<std::int64_t>(bytes) <= kFreeBytes ||
+         !is_nearly_filled_by(kept_by_all);
+}
+
 void require_room_to_keep(std::size_t bytes) {
-  const Account* const account = detail::tally.account;
-  if (!is_tight() || account == nullptr) [[likely]] {
-    return;
-  }
-  const std::int64_t own = account->kept ? account->kept->load() : 0;
-  const std::int64_t all = kept_by_all.load();
-  if (own + static_cast<std::int64_t>(bytes) > kFreeBytes && is_nearly_filled_by(all)) {
+  if (!has_room_to_keep(bytes)) [[unlikely]] {
     throw SqlError(sqlstate::kOutOfMemory, "out of memory")
         .with_detail(fmt::format("Sessions keep about {} bytes between their statements, and this "
                                  "one {}.",
-                                 all, own))
+                                 kept_by_all.load(), kept_by_caller()))
         .with_hint(
             "Give the node more memory, or keep fewer prepared statements, cursors, savepoints "
             "and channels.");

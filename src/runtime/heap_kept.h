@@ -41,8 +41,10 @@ class Kept {
   std::size_t bytes_ = 0;
 };
 
-// Throws 53200 if what sessions keep has nearly filled the heap, unless the calling task would
+// False if what sessions keep has nearly filled the heap, unless the calling task would
 // still keep next to nothing with so much more.
+bool has_room_to_keep(std::size_t bytes);
+// Throws 53200 unless it has.
 void require_room_to_keep(std::size_t bytes);
 
 }  // namespace baton::runtime::heap

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "runtime/heap.h"
+#include "runtime/task.h"
 #include "sql/plan/node.h"
 #include "sql/session/access/put_off_work.h"
 #include "sql/session/access/row_security.h"
@@ -24,6 +25,25 @@ bool ends_in_small_sort(const plan::Plan& plan) {
       plan.root->as<plan::Limit>() != nullptr ? plan.root->input() : *plan.root;
   return !plan.is_volatile && last.as<plan::Sort>() != nullptr &&
          plan.root->estimate.rows <= kMostRows;
+}
+
+std::atomic<std::uint64_t> fetches_when_short = 0;
+
+// Cursors that are being read will end and make room, and idle ones may never.
+void await_room_to_keep(std::size_t bytes) {
+  constexpr auto kLongestPause = std::chrono::seconds(3);
+  const Deadline last = after(std::chrono::minutes(1));
+  Deadline deadline = after(kLongestPause);
+  for (std::uint64_t seen = fetches_when_short;
+       !runtime::heap::has_room_to_keep(bytes) && Clock::now() < std::min(deadline, last);) {
+    runtime::sleep_for(std::chrono::milliseconds(10), runtime::Interruptible::kYes);
+    if (const std::uint64_t now = fetches_when_short; std::exchange(seen, now) != now) {
+      deadline = after(kLongestPause);
+    }
+  }
+  if (Clock::now() >= std::min(deadline, last)) {
+    runtime::heap::require_room_to_keep(bytes);
+  }
 }
 
 }  // namespace
@@ -111,7 +131,9 @@ void Portal::economize(Environment& env) {
     failing_on_error([&] { store_rest(env); });
   } else if (position_ == 0 && kept_.bytes() != 0 &&
              planned_->plan->root->estimate.startup > kGatheringCost) {
-    runtime::heap::require_room_to_keep(runtime::heap::kLargeBytes);
+    await_room_to_keep(runtime::heap::kLargeBytes);
+  } else if (position_ != 0) {
+    ++fetches_when_short;
   }
 }
 
