@@ -169,6 +169,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A manifest that the store applied late ruined the backup that had replaced it](late-manifest-ruins-the-backup.md)
 - [A member of a table's owner could become a superuser](member-detaches-and-becomes-a-superuser.md)
 - [A migration in a function turned a column to NULLs](migration-in-a-function-nulls-a-column.md)
+- [A migration that reloaded its table from a copy stored NULLs](reloaded-rows-lost-values.md)
 - [A name with two addresses was served on one](name-with-two-addresses-is-served-on-one.md)
 - [A new archive began under an empty mount point](first-archive-went-under-an-empty-mount-point.md)
 - [A new archive did not join a backup that was being finished](backup-cut-off-from-a-new-archive.md)

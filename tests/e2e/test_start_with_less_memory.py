@@ -4,6 +4,7 @@ import re
 
 import pytest
 from harness import wait_until
+from test_memory import peak_resident_mb
 from test_what_sessions_keep import assert_within_bound
 
 SUMS = "SELECT count(*), sum(a % 1000003), sum(b % 1000003) FROM t"
@@ -27,6 +28,7 @@ def test_a_start_with_less_memory_keeps_to_it(start_cluster):
     before = checkpoint.read_bytes()
     cut_short = node.start_node(0)
     wait_until(lambda: checkpoint.read_bytes() != before, "some changes are in their pages")
+    assert peak_resident_mb(cut_short.pid) <= 48 * 1.1 + 64
     cut_short.kill()
     cut_short.wait()
     node.restarted.remove(cut_short)
