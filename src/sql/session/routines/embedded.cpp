@@ -1,12 +1,11 @@
 #include "sql/session/routines/embedded.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "runtime/heap.h"
 #include "sql/bind/expr_tools.h"
+#include "sql/bind/scope.h"
 #include "sql/bind/variables.h"
 #include "sql/bound/routine_call.h"
 #include "sql/exec/readable.h"
@@ -335,8 +334,7 @@ void EmbeddedStatement::start_command(const Surroundings& around, const pl::Sql&
         .with_detail(sql.text.substr(0, sql.text.find(' ')));
   }
   BodyVariables variables(around, sql.names, BodyVariables::As::kConstants);
-  Variables* const outer = std::exchange(env.frame().variables, &variables);
-  const absl::Cleanup restore = [&] { env.frame().variables = outer; };
+  const binding::Override<Variables*> visible(env.frame().variables, &variables);
   const auto prepared = std::make_shared<Prepared>(std::make_shared<const std::string>(sql.text),
                                                    sql.statement, std::nullopt);
   portal_ = std::make_unique<Portal>(prepared);
