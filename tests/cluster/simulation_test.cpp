@@ -378,7 +378,8 @@ TEST(Simulation, NorDoesAReplacedMachineThatGoesOnRunning) {
 }
 
 TEST(Simulation, NorDoesRaisingTheLeadOfIdsWhichNoLaterRecordLowers) {
-  run_seeds(seed_count() / 8, Storm::Machines::kSkipIds);
+  // About one seed in forty replaces a voter.
+  run_seeds(std::max<std::uint64_t>(seed_count() / 8, 100), Storm::Machines::kSkipIds);
 }
 
 TEST(Simulation, NorDoesSpreadingTheVotersOverZones) {
