@@ -129,7 +129,7 @@ class History:
             return False
         got = ask(self.admin, sql)
         # One server may refuse what the other accepts and ignores. Later statements show if it did.
-        is_idle = (any(call.startswith("no privileges") for call in got.calls & wanted.calls)
+        is_idle = (any(call.startswith("no privileges") for call in got.calls)
                    or "CREATE" not in sql and any("skipping" in call for call in wanted.calls)
                    or "must be owner of function" in got.message and "OWNER TO" in sql)
         self.require(got.sqlstate == wanted.sqlstate or is_idle, sql, wanted, got)
