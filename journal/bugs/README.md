@@ -317,6 +317,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A shrinking file called sound pages damaged](shrinking-called-a-sound-page-damaged.md)
 - [A shrinking file made a passing read fault permanent](shrinking-copied-a-wrong-read.md)
 - [A silent machine failed a dump at its end](silent-machine-fails-the-dump-at-its-end.md)
+- [A simulation had too few seeds to show what it asked for](simulation-had-too-few-seeds.md)
 - [A slot could be advanced to another restored cluster's position](advance-takes-another-clusters-position.md)
 - [A slot function in a correlated subquery dropped changes for good](volatile-function-rescanned.md)
 - [A slot function that failed still consumed](failed-slot-function-consumes.md)

@@ -63,3 +63,25 @@ def test_a_grant_needs_the_functions_schema(standalone):
             ALTER FUNCTION back.f OWNER TO app; SET ROLE app""")
         with bug():
             assert is_refused(session, "GRANT EXECUTE ON FUNCTION back.f TO other")
+
+
+@known_issue("A cascade changes a table whose owner has no privilege for the change")
+def test_a_cascade_needs_the_owners_privilege(standalone):
+    with standalone.connect() as session:
+        session.execute(f"""{GUARDED} CREATE TABLE child (id int REFERENCES t ON DELETE CASCADE);
+            INSERT INTO child VALUES (1); ALTER TABLE child OWNER TO app;
+            REVOKE DELETE ON child FROM app""")
+        with bug():
+            assert is_refused(session, "DELETE FROM t")
+
+
+@known_issue("A SCROLL cursor's first fetch shows what a function read before a revocation")
+def test_a_revocation_binds_a_cursors_function(standalone):
+    with standalone.connect() as admin, standalone.connect() as session:
+        admin.execute(f"""{GUARDED} CREATE POLICY p ON t USING (true);
+            CREATE FUNCTION f() RETURNS SETOF t STABLE LANGUAGE plpgsql AS
+              'BEGIN RETURN QUERY TABLE t; END'""")
+        session.execute("BEGIN; SET ROLE app; DECLARE c SCROLL CURSOR FOR SELECT * FROM f()")
+        admin.execute("REVOKE ALL ON t FROM app")
+        with bug():
+            assert is_refused(session, "FETCH ALL c")
