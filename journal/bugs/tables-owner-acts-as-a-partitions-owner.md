@@ -14,6 +14,6 @@ inherits what is there. So where a partition's owner has all the rights of an ow
 Upkeep runs an inherited expression as the owner of the table that it came from. A role cannot detach another's
 partition that uses its functions or domains.
 
-**Limit.** If neither owner is a member of the other, a foreign key's action runs all of it as the partition's owner.
+That missed [unrelated owners](cascade-lends-a-partitions-owner.md).
 
 **Test.** `tests/sql/cases/roles/acting_as_an_owner.case` and `upkeep_by_a_superuser.case`.

@@ -45,7 +45,8 @@ ChildAction::ChildAction(const Catalog& catalog, const Table& child, const Forei
       key_(key),
       declarer_(*declarer_of(catalog, child, key)),
       declared_columns_(positions_in(declarer_, child, key.columns)),
-      compiler_(compiler),
+      compiler_(ActionOwners::behind(compiler)),
+      owners_(std::make_unique<ActionOwners>(catalog, child, compiler_)),
       referenced_(changed != nullptr
                       ? positions_in(*changed, catalog.table(key.parent), key.parent_columns)
                       : key.parent_columns),
@@ -111,13 +112,16 @@ void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_
   Arena scratch;
   const txn::View searched = context.transaction().newest_view();
   const txn::View view = context.transaction().begin_statement(txn::Transaction::Intent::kWrite);
-  const WriteContext changing{context.session, view, scratch, context.printing};
+  WriteContext changing{context.session, view, scratch, context.printing};
+  changing.action = owners_.get();
+  owners_->start(context.session);
   while (noted.has_due(last_turn)) {
     Round round{searched, changing, {child_, key_, context.session.deferred().make_overflow}};
     unpack(round, noted, last_turn);
     if (round.changes.empty()) {
       continue;
     }
+    require_privileges(round);
     if (const std::vector<std::string>* rows = foreseen_children(round, noted, forecast)) {
       std::ranges::for_each(*rows, [&](const std::string& row) { act_on(round, row); });
       continue;
@@ -145,6 +149,27 @@ void ChildAction::unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn)
         change.action == KeyAction::kNoAction && finder_.exists(round.searched, change.before);
     if (!is_content && round.children.add(change.before)) {
       round.changes.push_back(change);
+    }
+  }
+}
+
+// Those of the statement that the action stands for, even if that would find no row.
+void ChildAction::require_privileges(const Round& round) const {
+  Privileges needed = 0;
+  for (const Change& change : round.changes) {
+    if (!refuses(change.action)) {
+      needed |= kSelect | (change.erases_child() ? kDelete : kUpdate);
+    }
+  }
+  if (needed == 0) {
+    return;
+  }
+  const CatalogPtr& newest = round.context.session.newest_catalog();
+  const Authority& owner = newest->rights().acting(newest->rights().access(declarer_.oid).owner);
+  owner.require(*catalog_.find_schema(declarer_.schema), kUsage);
+  for (const Privileges privilege : {kSelect, kUpdate, kDelete}) {
+    if ((needed & privilege) != 0) {
+      owner.require({&declarer_, privilege, {declared_columns_.begin(), declared_columns_.end()}});
     }
   }
 }
@@ -204,7 +229,7 @@ TableWriter& ChildAction::writer() {
                              .erases = key_.on_delete == KeyAction::kCascade,
                              .assigned = key_.columns};
     writes_ = std::make_unique<StatementWrites>(catalog_, std::span(&changes, 1), false);
-    writer_ = std::make_unique<TableWriter>(catalog_, child_, compiler_, key_.columns, *writes_,
+    writer_ = std::make_unique<TableWriter>(catalog_, child_, *owners_, key_.columns, *writes_,
                                             &declarer_);
   }
   return *writer_;
@@ -215,7 +240,7 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
   const auto still_referenced = [&] {
     return Violations(catalog_, child_, context.printing).still_referenced(key_, change.before);
   };
-  const bool erases = change.action == KeyAction::kCascade && change.deleted;
+  const bool erases = change.erases_child();
   // A rule keeps the child as it is.
   if (refuses(change.action) ||
       std::ranges::count(declarer_.rules, erases ? kDeleteChange : kUpdateChange, &Rule::ignored) !=

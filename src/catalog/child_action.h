@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/action_owners.h"
 #include "catalog/catalog.h"
 #include "catalog/child_finder.h"
 #include "catalog/child_forecast.h"
@@ -50,6 +51,8 @@ class ChildAction {
 
  private:
   struct Change {
+    bool erases_child() const { return action == KeyAction::kCascade && deleted; }
+
     KeyAction action;
     bool deleted;
     std::span<const types::Value> before;
@@ -68,6 +71,7 @@ class ChildAction {
   void act(const WriteContext& context, KeyQueue& noted, std::uint64_t last_turn,
            std::shared_ptr<ChildForecast>& forecast);
   void unpack(Round& round, KeyQueue& noted, std::uint64_t last_turn);
+  void require_privileges(const Round& round) const;
   // Null if the round has to search for them.
   const std::vector<std::string>* foreseen_children(const Round& round, KeyQueue& noted,
                                                     std::shared_ptr<ChildForecast>& forecast);
@@ -82,6 +86,7 @@ class ChildAction {
   const Table& declarer_;  // The child, or the table whose key this partition has a copy of.
   std::vector<ColumnPosition> declared_columns_;
   ExpressionCompiler& compiler_;
+  std::unique_ptr<ActionOwners> owners_;
   std::vector<ColumnPosition> referenced_;
   ParentFinder finder_;
   // An action is a statement of its own. These are made when first needed, as keys may form a

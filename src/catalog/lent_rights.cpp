@@ -18,4 +18,22 @@ bool lends_rights_of(Oid role, const Catalog& catalog, std::vector<Oid> objects)
   });
 }
 
+bool has_owners_rights(const Rights& rights, Oid object, Oid other) {
+  const Authority* owner = rights.find(rights.access(object).owner);
+  return owner != nullptr && owner->is_member_of(rights.access(other).owner);
+}
+
+bool imposes(const Table& table, std::string_view sql, bool for_index) {
+  if (!for_index) {
+    return std::ranges::count(table.checks, sql, &Check::sql) != 0 ||
+           std::ranges::count(table.columns, sql, &Column::generated_sql) != 0;
+  }
+  const auto has_it = [&](const Index& index) {
+    return index.predicate_sql == sql ||
+           std::ranges::count(index.parts, sql, &IndexPart::expression_sql) != 0;
+  };
+  return std::ranges::any_of(table.indexes, has_it) ||
+         (table.partitioning && has_it(table.partitioning->key));
+}
+
 }  // namespace baton::catalog

@@ -28,7 +28,7 @@ txn::Outcome TableWriter::Impl::lock_for_triggers(const WriteContext& context, C
                                                   std::string& newest) {
   skipped_ = must_move_ = has_triggered_row_ = false;
   lock_for_triggers_ = 0;
-  if (context.session.acting_for() == table_.oid) {
+  if (context.action != nullptr) {
     triggers_->begin(context, kind);  // A foreign key's action has no start of its own.
   }
   if (basis == txn::Basis::kNewest) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/action_owners.h"
 #include "catalog/generated_columns.h"
 #include "catalog/partitions.h"
 
@@ -17,6 +18,11 @@ bool watches(const Table& table, const Trigger& trigger, ChangeKind kind, Column
   return trigger.is_enabled() && (trigger.events & kind) != 0 &&
          (kind != kUpdateChange || trigger.columns.empty() ||
           overlap(trigger.columns, with_generated(table, assigned)));
+}
+
+Session::AsOwner as_role_for(const Trigger& trigger, const WriteContext& context) {
+  return {context.session, context.action != nullptr ? context.action->for_trigger(trigger)
+                                                     : context.session.acting_for()};
 }
 
 }  // namespace
@@ -81,6 +87,9 @@ RowTriggers::RowTriggers(const Table& table, const Table& target, Columns assign
 }
 
 void RowTriggers::begin(const WriteContext& context, ChangeKind kind) {
+  const Session::AsOwner as_owner(context.session, context.action != nullptr
+                                                       ? context.action->for_code_of(target_)
+                                                       : context.session.acting_for());
   begin_statement_triggers(context.session.triggers(), target_, kind,
                            positions_in(target_, table_, named_), context.printing);
 }
@@ -139,6 +148,7 @@ bool RowTriggers::fire_before(const WriteContext& context) {
     }
   };
   return std::ranges::all_of(candidates_, [&](Candidate& candidate) {
+    const Session::AsOwner as_owner = as_role_for(*candidate.trigger, context);
     set_generated(kind_ == kUpdateChange);
     const bool fires = applies(candidate, true, context);
     set_generated(false);
@@ -166,6 +176,7 @@ void RowTriggers::fire_after(const WriteContext& context, std::uint64_t turn) {
     add_to_transition_tables(context, kind);
   }
   for (Candidate& candidate : candidates_) {
+    const Session::AsOwner as_owner = as_role_for(*candidate.trigger, context);
     if (applies(candidate, false, context)) {
       const bool follows_keys = candidate.trigger->name > kNameOfKeyTriggers;
       context.session.triggers().queue_after(*candidate.trigger, event(),

@@ -7,6 +7,8 @@
 
 namespace baton::catalog {
 
+class ActionOwners;
+
 // Sees each inserted or updated row as its triggers have left it, before any constraint does, and
 // throws to refuse it. The row is in the positions of the table or partition that is to hold it.
 class RowAdmission {
@@ -26,6 +28,7 @@ struct WriteContext {
   bool keeps_generated = false;    // New rows bring the values of their generated columns.
   bool as_stored = false;          // A generated value that cannot be computed is NULL.
   RowAdmission* admission = nullptr;
+  const ActionOwners* action = nullptr;  // If it is a foreign key's.
   bool moves_row = false;  // An erase or an insert is half of an update across partitions.
 };
 

@@ -72,20 +72,6 @@ bool may_check_domains(const bound::Expr& expr) {
          binding::volatility_of({expr.node, expr.type}) != types::Volatility::kImmutable;
 }
 
-// Whether the table makes its partitions compute this for the rows that they hold.
-bool imposes(const catalog::Table& table, std::string_view sql, bool for_index) {
-  if (!for_index) {
-    return std::ranges::count(table.checks, sql, &catalog::Check::sql) != 0 ||
-           std::ranges::count(table.columns, sql, &catalog::Column::generated_sql) != 0;
-  }
-  const auto has_it = [&](const catalog::Index& index) {
-    return index.predicate_sql == sql ||
-           std::ranges::count(index.parts, sql, &catalog::IndexPart::expression_sql) != 0;
-  };
-  return std::ranges::any_of(table.indexes, has_it) ||
-         (table.partitioning && has_it(table.partitioning->key));
-}
-
 // The table whose owner upkeep runs an expression as, or else the role.
 //
 // What a partition has inherited runs as the owner of the table that imposes it. That is only to
@@ -109,8 +95,8 @@ catalog::Oid actor_for(std::string_view sql, bool for_index, const catalog::Tabl
   for (const catalog::Table* above = catalog.find_table(table.partition_of); above != nullptr;
        above = catalog.find_table(above->partition_of)) {
     const catalog::Authority& author = authority(owner(above->oid));
-    const bool adds_rights =
-        author.is_member_of(owner(origin)) || (caller.owns(origin) && !caller.owns(above->oid));
+    const bool adds_rights = catalog::has_owners_rights(rights, above->oid, origin) ||
+                             (caller.owns(origin) && !caller.owns(above->oid));
     if (!adds_rights && imposes(*above, sql, for_index)) {
       origin = above->oid;
     }
