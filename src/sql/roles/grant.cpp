@@ -3,6 +3,7 @@
 #include <bit>
 #include <map>
 
+#include "sql/bind/bind.h"
 #include "sql/bind/routine_names.h"
 #include "sql/roles/role_rows.h"
 
@@ -282,6 +283,7 @@ void run(Edit& edit, const ast::Grant& statement) {
   read_grantees(edit, statement);  // Even if the schemas are empty.
   for (const ast::RoutineName& name : statement.routines) {
     const catalog::SearchPath path = edit.context().facts.search_path();
+    require_may_name(edit.authority(*newest), name.name.schema, *newest);
     const catalog::Routine* routine = find_routine(name, *newest, path);
     if (routine == nullptr) {
       throw no_such_routine(name, *newest, path);
