@@ -10,6 +10,6 @@
 calls, since a plan has every role's policies.
 
 The first fix listed all of a view's functions, and so refused a reader that left out the one column that called a
-closed function. A view now lists only those that are volatile or in an index.
+closed function. Now [the plan decides](unread-column-needs-execute.md).
 
 **Test.** `tests/sql/cases/roles/execute.case`.

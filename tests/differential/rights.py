@@ -9,7 +9,6 @@ TABLES = ["doc", "part", "part1", "back.vault"]
 VIEWS = ["inner_view", "outer_view"]
 READERS = ["by_sql()", "by_body()", "by_text()", "back.by_cursor()"]
 FUNCTIONS = [*READERS, "spy", "mine", "back.is_even", "bump"]
-POLICY_FUNCTIONS = {"mine": "mine(text)", "is_even": "back.is_even(int)"}
 COLUMNS = "id, who, n"
 ROWS = "TABLE (id int, who text, n int)"
 CONDITIONS = ["who = current_user", "who <> current_user", "id > 0", "id % 3 = 0", "n < 6",

@@ -18,7 +18,7 @@ from driver.cluster import Session
 from oracle import postgres_session
 from outcomes import Statement, failure, read_rows
 from psycopg.errors import Diagnostic
-from rights import POLICY_FUNCTIONS, Generator
+from rights import Generator
 
 SEEDS = range(*map(int, os.environ.get("BATON_RIGHTS_SEEDS", "0-6").split("-")))
 ROUNDS = 12
@@ -93,40 +93,16 @@ class History:
         """PostgreSQL's kept plans can outlive a change of rights."""
         return try_out(self.postgres, role, f"DISCARD PLANS; {sql}", first)
 
-    def unasked_right(self, role: str, sql: str, refusal: str) -> str:
-        """The right behind PostgreSQL's refusal, if Baton is known to do without it."""
-        if '"SELECT 1 FROM ONLY' in refusal:  # The manual says that a key's checks need nothing.
-            return "ALL ON doc"
-        if "for schema back" in refusal and 'ONLY "back"."vault"' in refusal:
-            return "USAGE ON SCHEMA back"  # A known issue: nor do its actions need the schema.
-        for name, signature in POLICY_FUNCTIONS.items():
-            # A known issue: a write asks for EXECUTE only when a row reaches a policy's call.
-            trap = (f"CREATE OR REPLACE FUNCTION {signature} RETURNS bool STABLE "
-                    "LANGUAGE plpgsql AS 'BEGIN RAISE division_by_zero; END'")
-            if (f"for function {name}" in refusal
-                    and try_out(self.user, role, sql, trap).sqlstate != "22012"):
-                return f"EXECUTE ON FUNCTION {signature}"
-        return ""
-
     def judge(self, role: str, sql: str, got: Answer, agree: Callable[[Answer], bool],
               what: str, first: str = "") -> None:
-        """Where Baton does without a right, all the rest must be as if PostgreSQL had it."""
         wanted = self.expect(role, sql, first)
-        while not agree(wanted):
-            right = self.unasked_right(role, sql, wanted.message)
-            self.require(bool(right) and right not in first, what, wanted, got)
-            self.tally[f"did without {right}"] += 1
-            first += f"GRANT {right} TO PUBLIC;"
-            asked_later = got.message.partition("\n")[0] == wanted.message.partition("\n")[0]
-            wanted = self.expect(role, sql, first)
-            if asked_later and got.callers() <= wanted.callers():
-                return
+        if not agree(wanted) and '"SELECT 1 FROM ONLY' in wanted.message:
+            # The manual says that a key's checks need nothing.
+            wanted = self.expect(role, sql, first + "GRANT ALL ON doc TO PUBLIC")
+        self.require(agree(wanted), what, wanted, got)
 
     def apply(self, sql: str) -> bool:
         wanted = ask(self.postgres, sql)
-        if "for schema back" in wanted.message and "ON FUNCTION back." in sql:
-            self.tally["grant in a closed schema"] += 1  # A known issue: Baton would make it.
-            return False
         got = ask(self.admin, sql)
         # One server may refuse what the other accepts and ignores. Later statements show if it did.
         is_idle = (any(call.startswith("no privileges") for call in got.calls)

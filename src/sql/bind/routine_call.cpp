@@ -272,6 +272,13 @@ ExprPtr expected_record(Binder& binder, const std::vector<RecordField>& fields) 
                    TypeId::kRecord);
 }
 
+// Whether it could be in a view's column that the reader leaves out (plan/view_calls.h).
+bool may_go_unread(const Binder& binder, const Routine& routine) {
+  const bool is_in_policy =
+      !binder.open_policies.empty() && binder.open_policies.back().second == binder.inside_view;
+  return binder.inside_view != catalog::kNoOid && !is_in_policy && !routine.is_volatile();
+}
+
 ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine& routine,
                       ExprList args) {
   Binder& binder = scope.binder;
@@ -291,27 +298,15 @@ ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine
       {int_constant(routine.oid + (is_in_list ? bound::kCallIsInSelectList : 0), TypeId::kInt8),
        has_fields ? expected_record(binder, fields) : null_constant(TypeId::kRecord)});
   ExprPtr result = make_expr(bound::Call{runner_of(binder, routine)}, type, std::move(args));
+  if (may_go_unread(binder, routine) && binder.open_policies.empty()) {
+    binder.statement.calls_in_views.push_back(result);
+  }
   scope.last_call = {&call, fields.size() == 1 && !has_fields ? fields[0].name : ""};
   if (!routine.returns_set) {
     return result;
   }
   const std::vector<RecordField>* columns = is_in_list ? nullptr : binder.fields_of(type);
   return add_set_call(scope, call, result, columns ? *columns : std::vector<RecordField>());
-}
-
-// A reader needs no right for a view's column that it leaves out. So there a call checks for
-// itself, unless it is volatile and cannot be left out, or an index could answer in its place.
-bool is_checked_at_start(const Binder& binder, const Routine& routine) {
-  const auto calls_it = [&](const catalog::Index& index) {
-    return std::ranges::count(catalog::objects_used_by(index), routine.oid) != 0;
-  };
-  if (binder.inside_view == catalog::kNoOid || routine.is_volatile()) {
-    return true;
-  }
-  return std::ranges::any_of(binder.catalog.users_of(routine.oid), [&](catalog::Oid user) {
-    const catalog::Table* table = binder.catalog.find_table(user);
-    return table != nullptr && std::ranges::any_of(table->indexes, calls_it);
-  });
 }
 
 }  // namespace
@@ -356,7 +351,7 @@ ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const Exp
   const Routine& routine = *chosen->routine;
   binder.need_schema(call.name.schema);
   if (std::ranges::count(binder.statement.routines, &routine) == 0 &&
-      is_checked_at_start(binder, routine)) {
+      !may_go_unread(binder, routine)) {
     binder.statement.routines.push_back(&routine);
   }
   if (binder.recording != nullptr) {

@@ -26,16 +26,20 @@ ExprPtr connected(ExprList parts) {
 }
 
 ExprPtr bind_row_test(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
-                      const catalog::RowTest& test) {
+                      const catalog::RowTest& test, bound::PolicyCalls::Test& calls) {
   const std::pair opened(&test, binder.inside_view);
   if (std::ranges::count(binder.open_policies, opened) != 0) {
     return ask_about_role(binder, "baton_ends_policies", table.oid);
   }
   binder.open_policies.push_back(opened);
-  // Only a role that the policy binds needs its functions, so each call checks for itself.
-  const absl::Cleanup end = [&, listed = binder.statement.routines.size()] {
+  const auto swap_lists = [&] {
+    binder.statement.routines.swap(calls.routines);
+    binder.statement.policies.swap(calls.policies);
+  };
+  swap_lists();
+  const absl::Cleanup end = [&] {
     binder.open_policies.pop_back();
-    binder.statement.routines.resize(listed);
+    swap_lists();
   };
   return binder.in_stored_text([&] {
     const Binder::Nesting nesting = binder.enter_query();
@@ -52,6 +56,10 @@ ExprPtr bind_row_test(Binder& binder, const catalog::Table& table, std::span<con
 void add_policies(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
                   char command, bool is_new, ExprList& all) {
   ExprList any;
+  ExprList permitted_roles;
+  ExprList restrictions;
+  bound::PolicyCalls calls{&table, binder.inside_view};
+  bool has_calls = false;
   for (const catalog::Policy& policy : table.row_security.policies) {
     const catalog::RowTest& test = is_new && command != 'r' && !policy.of_new_rows.query.empty()
                                        ? policy.of_new_rows
@@ -65,12 +73,31 @@ void add_policies(Binder& binder, const catalog::Table& table, std::span<const C
                           ? bool_constant(true)
                           : ask_about_role(binder, "baton_acts_with_role", role));
     }
-    (policy.permissive ? any : all)
-        .push_back(make_expr(bound::Case{}, TypeId::kBool,
-                             {connected<bound::Or>(roles), bind_row_test(binder, table, row, test),
-                              bool_constant(!policy.permissive)}));
+    bound::PolicyCalls::Test& own = calls.tests.emplace_back();
+    const ExprPtr holds = bind_row_test(binder, table, row, test, own);
+    const auto* constant = holds->as<bound::Constant>();
+    own.policy = &policy;
+    own.is_decisive = constant != nullptr && constant->value.is_true() == policy.permissive;
+    has_calls = has_calls || !own.routines.empty() || !own.policies.empty();
+    if (policy.permissive) {
+      permitted_roles.insert(permitted_roles.end(), roles.begin(), roles.end());
+    }
+    ExprList& kin = policy.permissive ? any : restrictions;
+    kin.insert(own.is_decisive ? kin.begin() : kin.end(),
+               make_expr(bound::Case{}, TypeId::kBool,
+                         {connected<bound::Or>(roles), holds, bool_constant(!policy.permissive)}));
   }
-  all.push_back(any.empty() ? bool_constant(false) : connected<bound::Or>(any));
+  const auto any_of = [](const ExprList& parts) {
+    return parts.empty() ? bool_constant(false) : connected<bound::Or>(parts);
+  };
+  if (has_calls) {
+    binder.statement.policies.push_back(std::move(calls));
+    if (!restrictions.empty()) {
+      all.push_back(any_of(permitted_roles));  // Any other role calls nothing.
+    }
+  }
+  all.insert(all.end(), restrictions.begin(), restrictions.end());
+  all.push_back(any_of(any));
 }
 
 ExprPtr allows_row(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,

@@ -29,6 +29,20 @@ struct OutputColumn {
   std::int16_t number = 0;
 };
 
+// A table's policies for one command. A role needs EXECUTE only in those that decide its rows.
+struct PolicyCalls {
+  struct Test {
+    const catalog::Policy* policy = nullptr;
+    bool is_decisive = false;  // A permissive one that is just true, or a restrictive false one.
+    std::vector<const catalog::Routine*> routines;
+    std::vector<PolicyCalls> policies;  // Of the tables that it reads.
+  };
+
+  const catalog::Table* table = nullptr;
+  catalog::Oid through_view = catalog::kNoOid;
+  std::vector<Test> tests;
+};
+
 // All of it that can be copied. A copy still points into the arena of the original.
 struct StatementParts {
   Command command = Command::kSelect;
@@ -44,6 +58,8 @@ struct StatementParts {
   std::vector<catalog::Need> needs;         // The privileges that running it takes.
   std::vector<catalog::Oid> named_schemas;  // It takes USAGE on these, for functions and types.
   std::vector<const catalog::Routine*> routines;  // And EXECUTE on these, even if an index answers.
+  std::vector<ExprPtr> calls_in_views;  // Planning adds the routines of those that are needed.
+  std::vector<PolicyCalls> policies;
 };
 
 struct Statement : StatementParts {

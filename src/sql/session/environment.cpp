@@ -8,6 +8,7 @@
 #include "log/frame.h"
 #include "sql/ddl/temporary_meanings.h"
 #include "sql/exec/key_overflow.h"
+#include "sql/session/access/row_security.h"
 #include "sql/session/unfinished_restore.h"
 
 namespace baton::sql {
@@ -262,6 +263,10 @@ bool Environment::takes_data_as_stored() const {
 void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   const catalog::Authority& role = identity.authority_of(actor);
   identity.require(plan.statement, *plan.catalog, role);
+  require_policy_routines(identity, plan.statement.policies, *plan.catalog, role);
+  if (used_rights != nullptr) [[unlikely]] {
+    used_rights->note_statement(identity, plan.statement, *plan.catalog, role);
+  }
   refuse_writes_to_half_restored(plan.statement.needs, *plan.catalog, role);
   frame_->reader = role.role().oid;
   for (const catalog::Need& need : plan.statement.needs) {

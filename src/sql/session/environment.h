@@ -143,6 +143,11 @@ class Environment final : public system::Host,
   const catalog::SessionFacts& facts() override { return *this; }
   void require_writable(std::string_view command) override { block.require_writable(command); }
   void note_irreversible() override { replies.note_irreversible(); }
+  void note_answer(const catalog::UsedRight& right) override {
+    if (used_rights != nullptr && (right.role == current_role() || right.role == session_role())) {
+      used_rights->note_answer(right);
+    }
+  }
 
   catalog::Oid current_role() const override { return identity.current_role(); }
   catalog::Oid session_role() const override { return identity.session_role(); }
@@ -166,6 +171,7 @@ class Environment final : public system::Host,
   catalog::Session catalogs;
   SizeWatch sizes{transaction};
   Identity identity;
+  UsedRights* used_rights = nullptr;  // Of the cursor that is making rows.
   Activity activity;
   types::Context functions;
   SettingScopes settings;

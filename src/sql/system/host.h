@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/session.h"
+#include "catalog/used_right.h"
 #include "catalog/virtual_table.h"
 #include "types/enum.h"
 #include "types/registry.h"
@@ -27,6 +28,8 @@ class Host : public types::EnumHost {
   virtual void require_writable(std::string_view command) = 0;
   // Call after an effect that no rollback undoes, so that no error takes the place of its reply.
   virtual void note_irreversible() = 0;
+  // An inquiry has found that the role has it.
+  virtual void note_answer(const catalog::UsedRight& /*right*/) {}
 
   std::optional<std::string> object_name(types::TypeId kind, types::Oid oid) final;
   types::Oid object_oid(types::TypeId kind, std::string_view name) final;

@@ -18,6 +18,7 @@ using catalog::Authority;
 using catalog::Privileges;
 using catalog::Securable;
 using catalog::Table;
+using catalog::UsedRight;
 using types::Call;
 using types::Oid;
 using types::Row;
@@ -45,10 +46,10 @@ std::vector<std::string> split_privileges(std::string_view list) {
   return names;
 }
 
-// `list` is such as 'select, update with grant option'. One of them is enough.
-bool has_any(const Holding& holding, std::string_view list) {
+// `list` is such as 'select, update with grant option'. Gives those of them that are held.
+Privileges held_among(const Holding& holding, std::string_view list) {
   constexpr std::string_view kOption = " WITH GRANT OPTION";
-  bool found = false;
+  Privileges found = 0;
   for (const std::string_view name : split_privileges(list)) {
     const bool option = name.ends_with(kOption);
     const auto privilege =
@@ -56,7 +57,7 @@ bool has_any(const Holding& holding, std::string_view list) {
     if (!privilege || (*privilege & holding.possible) == 0) {
       throw unknown_privilege(name);
     }
-    found = found || ((option ? holding.grantable : holding.held) & *privilege) != 0;
+    found |= (option ? holding.grantable : holding.held) & *privilege;
   }
   return found;
 }
@@ -142,33 +143,37 @@ class Inquiry {
     }
     Holding holding = on(found->oid, kind);
     holding.held = role().held(*found);
-    return has_any(holding, privileges());
+    return has_any(holding, {.object = found->oid});
   }
 
   std::optional<bool> about_any_column() const {
     const Table* found = table();
-    return found ? std::optional(has_any(on(*found, found->live_columns()), privileges()))
+    return found ? std::optional(has_any(on(*found, found->live_columns()),
+                                         {.on = UsedRight::On::kAnyColumn, .object = found->oid}))
                  : std::nullopt;
   }
 
   std::optional<bool> about_column() const {
     const Table* found = table();
     const auto position = found != nullptr ? column(*found) : std::nullopt;
-    return position ? std::optional(has_any(on(*found, std::array{*position}), privileges()))
-                    : std::nullopt;
+    return position
+               ? std::optional(has_any(
+                     on(*found, std::array{*position}),
+                     {.on = UsedRight::On::kColumn, .object = found->oid, .column = *position}))
+               : std::nullopt;
   }
 
   std::optional<bool> about_schema() const {
     const Oid schema = object(kRegNamespace);
     return host_.catalog_of_names().find_schema(schema) != nullptr
-               ? std::optional(has_any(on(schema, Securable::kSchema), privileges()))
+               ? std::optional(has_any(on(schema, Securable::kSchema), {.object = schema}))
                : std::nullopt;
   }
 
   std::optional<bool> about_function() const {
     const Oid routine = object(kRegProcedure);
     return host_.catalog_of_names().find_routine(routine) != nullptr
-               ? std::optional(has_any(on(routine, Securable::kRoutine), privileges()))
+               ? std::optional(has_any(on(routine, Securable::kRoutine), {.object = routine}))
                : std::nullopt;
   }
 
@@ -179,7 +184,8 @@ class Inquiry {
                      given.as_bytes());
     }
     return is_name(first_) || given.as_int() == catalog::kDatabase
-               ? std::optional(has_any(on(catalog::kDatabase, Securable::kDatabase), privileges()))
+               ? std::optional(has_any(on(catalog::kDatabase, Securable::kDatabase),
+                                       {.object = catalog::kDatabase}))
                : std::nullopt;
   }
 
@@ -192,14 +198,30 @@ class Inquiry {
       if (!is_admin && name != "USAGE" && name != "MEMBER") {
         throw unknown_privilege(name);
       }
-      found = found || (is_admin          ? role().is_admin_of(other)
-                        : name == "USAGE" ? role().has_privileges_of(other)
-                                          : role().is_member_of(other));
+      using enum UsedRight::On;
+      const UsedRight right{.on = is_admin          ? kAdmin
+                                  : name == "USAGE" ? kInherited
+                                                    : kMember,
+                            .object = other};
+      found = found || answer(right.is_role_of(role()), right);
     }
     return found;
   }
 
  private:
+  bool has_any(const Holding& holding, UsedRight right) const {
+    right.any_of = held_among(holding, privileges());
+    return answer(right.any_of != 0, right);
+  }
+
+  bool answer(bool is_held, UsedRight right) const {
+    if (is_held) {
+      right.role = role().role().oid;
+      host_.note_answer(right);
+    }
+    return is_held;
+  }
+
   bool is_name(std::size_t argument) const {
     const TypeId type = row_.type(argument).id;
     return type == kText || type == kName;

@@ -45,8 +45,10 @@ class Identity {
   }
 
   // As of the last refresh, like all that is const here.
+  const catalog::Catalog& newest() const { return *catalog_; }
   const catalog::Rights& rights() const { return catalog_->rights(); }
   const catalog::Authority& login() const { return rights().acting(login_); }
+  std::uint64_t changes() const { return changes_; }  // Rises whenever newest() changes.
 
   void assume(AssumedRoles assumed, const std::vector<std::string>& written_path);
   AssumedRoles assumed() const { return assumed_; }
@@ -59,6 +61,11 @@ class Identity {
   Actor actor() const { return {assumed_, acts_as_owner() ? owner_acted_for() : catalog::kNoOid}; }
   // Its newest owner. If it has gone without a trace, the one that it has in `seen_in`.
   catalog::Oid owner_of(catalog::Oid object, const catalog::Catalog& seen_in) const;
+  // The view's owner, or with no view `own`.
+  const catalog::Authority& reader_through(catalog::Oid view, const catalog::Catalog& seen_in,
+                                           catalog::Oid own) const {
+    return rights().acting(view == catalog::kNoOid ? own : owner_of(view, seen_in));
+  }
 
   // These throw 42501 if the session is no longer entitled to the role.
   const catalog::Authority& authority() const { return authority_of(actor()); }

@@ -5,9 +5,7 @@ namespace {
 
 // The running plan's role, or the owner of the view that it reads through.
 const catalog::Authority& reader_through(Environment& env, catalog::Oid view) {
-  return env.identity.rights().acting(view == catalog::kNoOid
-                                          ? env.frame().reader
-                                          : env.identity.owner_of(view, env.statement_catalog()));
+  return env.identity.reader_through(view, env.statement_catalog(), env.frame().reader);
 }
 
 // A dump turns the setting off, and must not quietly lack rows.
@@ -29,29 +27,68 @@ const catalog::Table& secured_table(const types::Call& call, catalog::Oid oid) {
                                            "relation with OID {} does not exist", oid);
 }
 
+bool applies_to(const catalog::Policy& policy, const catalog::Authority& reader) {
+  return std::ranges::any_of(policy.roles, [&](catalog::Oid each) {
+    return each == catalog::kNoOid || reader.has_privileges_of(each);
+  });
+}
+
 }  // namespace
+
+void require_policy_routines(const Identity& identity, std::span<const bound::PolicyCalls> policies,
+                             const catalog::Catalog& bound_in, const catalog::Authority& role) {
+  for (const bound::PolicyCalls& calls : policies) {
+    const catalog::Authority& reader =
+        identity.reader_through(calls.through_view, bound_in, role.role().oid);
+    const auto has_one = [&](bool permissive, bool only_decisive) {
+      return std::ranges::any_of(calls.tests, [&](const bound::PolicyCalls::Test& test) {
+        return test.policy->permissive == permissive && (test.is_decisive || !only_decisive) &&
+               applies_to(*test.policy, reader);
+      });
+    };
+    const bool refuses_all = !has_one(true, false) || has_one(false, true);
+    if (refuses_all || !reader.is_bound_by_policies(*calls.table)) {
+      continue;
+    }
+    const bool permits_all = has_one(true, true);
+    for (const bound::PolicyCalls::Test& test : calls.tests) {
+      if (!(permits_all && test.policy->permissive) && applies_to(*test.policy, reader)) {
+        for (const catalog::Routine* routine : test.routines) {
+          identity.require(*routine, bound_in, role);
+        }
+        require_policy_routines(identity, test.policies, bound_in, role);
+      }
+    }
+  }
+}
+
+void add_policy_allowances(const catalog::Table& table, const catalog::Authority& reader,
+                           std::vector<bool>& allowances) {
+  const bool is_free = !reader.is_bound_by_policies(table);
+  allowances.push_back(is_free);
+  for (const catalog::Policy& policy : table.row_security.policies) {
+    allowances.push_back(is_free || applies_to(policy, reader) == policy.permissive);
+  }
+}
 
 std::vector<bool> policy_allowances(const Identity& identity, const plan::Plan& plan,
                                     const catalog::Authority& role) {
   std::vector<bool> allowances;
   for (const catalog::Need& need : plan.statement.needs) {
-    if (!need.table->row_security.enabled) [[likely]] {
-      continue;
-    }
-    const catalog::Authority& reader =
-        need.through_view == catalog::kNoOid
-            ? role
-            : identity.rights().acting(identity.owner_of(need.through_view, *plan.catalog));
-    const bool is_free = !reader.is_bound_by_policies(*need.table);
-    allowances.push_back(is_free);
-    for (const catalog::Policy& policy : need.table->row_security.policies) {
-      const bool applies = std::ranges::any_of(policy.roles, [&](catalog::Oid each) {
-        return each == catalog::kNoOid || reader.has_privileges_of(each);
-      });
-      allowances.push_back(is_free || applies == policy.permissive);
+    if (need.table->row_security.enabled) [[unlikely]] {
+      add_policy_allowances(
+          *need.table, identity.reader_through(need.through_view, *plan.catalog, role.role().oid),
+          allowances);
     }
   }
   return allowances;
+}
+
+void require_no_fewer_allowances(const std::vector<bool>& before, const std::vector<bool>& now) {
+  if (!std::ranges::equal(before, now, std::less_equal<bool>())) {
+    throw SqlError(sqlstate::kInsufficientPrivilege,
+                   "permission denied for rows that row-level security let the cursor read");
+  }
 }
 
 void require_no_policies(const Environment& env, const catalog::Table& table) {

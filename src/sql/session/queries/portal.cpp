@@ -146,15 +146,30 @@ void Portal::require_rights(Environment& env) {
   env.authorize(plan, started_as_);
   std::vector<bool> now =
       policy_allowances(env.identity, plan, env.identity.authority_of(started_as_));
-  if (!std::ranges::equal(allowances_, now, std::less_equal<bool>())) {
-    throw SqlError(sqlstate::kInsufficientPrivilege,
-                   "permission denied for rows that row-level security let the cursor read");
-  }
+  require_no_fewer_allowances(allowances_, now);
   allowances_ = std::move(now);
   for (const catalog::Routine* routine : plan.statement.routines) {
     if (query_ && routine->security_definer) {
       env.identity.require_still_lent(*routine, *plan.catalog);
     }
+  }
+  used_rights()->require(env.identity);
+}
+
+std::shared_ptr<UsedRights> Portal::used_rights() {
+  if (!used_rights_) {
+    used_rights_ = std::make_shared<UsedRights>(planned_ ? &planned_->plan->statement : nullptr);
+  }
+  return used_rights_;
+}
+
+void Portal::note_used_rights(Environment& env, absl::FunctionRef<void()> work) {
+  const std::shared_ptr<UsedRights> own = used_rights();  // The work may close the portal.
+  UsedRights* const outer = std::exchange(env.used_rights, own.get());
+  const absl::Cleanup end = [&] { env.used_rights = outer; };
+  work();
+  if (outer != nullptr && outer != own.get()) {
+    outer->add(*own);
   }
 }
 
@@ -175,13 +190,15 @@ void Portal::run_as_opener(absl::FunctionRef<void()> work) {
   const absl::Cleanup restore = [&rows, outer = std::exchange(rows, opener_->transition_rows)] {
     rows = outer;
   };
-  run_for(*opener_->env, opener_->role, *opener_->settings, work);
+  Environment& env = *opener_->env;
+  note_used_rights(env, [&] { run_for(env, opener_->role, *opener_->settings, work); });
 }
 
-void Portal::reads_from(const Portal& cursor) {
+void Portal::reads_from(Portal& cursor) {
   planned_ = cursor.planned_;
   started_as_ = cursor.started_as_;
   allowances_ = cursor.allowances_;
+  used_rights_ = cursor.used_rights();
 }
 
 exec::Batch Portal::next(std::size_t limit) {
@@ -291,6 +308,7 @@ void Portal::close() {
   has_failed_ = false;
   scrollable_rows.reset();
   opener_.reset();
+  used_rights_.reset();
   body.reset();
   state_ = State::kClosed;
 }

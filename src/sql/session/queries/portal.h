@@ -21,6 +21,7 @@
 #include "runtime/heap_kept.h"
 #include "runtime/heap_sizes.h"
 #include "sql/session/access/identity.h"
+#include "sql/session/access/used_rights.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/queries/stored_rows.h"
 #include "sql/session/settings/settings.h"
@@ -68,7 +69,9 @@ class Portal final : public exec::RowSource {
   // Its rows are that plan's, which the current role has just been authorized for.
   void reads_from(Environment& env, const PlannedQueryPtr& planned);
   // For a FETCH, whose rows are then subject to the cursor's privileges.
-  void reads_from(const Portal& cursor);
+  void reads_from(Portal& cursor);
+  // For work that makes rows which may be left for a later fetch.
+  void note_used_rights(Environment& env, absl::FunctionRef<void()> work);
 
   // Any error closes the portal.
   exec::Batch next(std::size_t limit) override;
@@ -111,6 +114,7 @@ class Portal final : public exec::RowSource {
   };
 
   void note_query(Environment& env, const PlannedQueryPtr& planned);
+  std::shared_ptr<UsedRights> used_rights();
   void keep_role(Environment& env);
   void run_as_opener(absl::FunctionRef<void()> work);
   void failing_on_error(absl::FunctionRef<void()> work);
@@ -124,7 +128,8 @@ class Portal final : public exec::RowSource {
   std::optional<QueryRun> query_;
   PlannedQueryPtr planned_;  // Outlasts `query_`, as its stored rows do.
   Actor started_as_;
-  std::vector<bool> allowances_;  // Its policy_allowances(), when last asked.
+  std::vector<bool> allowances_;             // Its policy_allowances(), when last asked.
+  std::shared_ptr<UsedRights> used_rights_;  // A FETCH has its cursor's.
   std::unique_ptr<exec::RowSource> rows_;
   bool stored_ = false;
   bool has_failed_ = false;  // An error closed it, so its owner has yet to.

@@ -40,6 +40,9 @@ Activation::Activation(Environment& session, const catalog::Routine& routine, co
     require_same_definer(env, routine);
     as_definer_.emplace(env.catalogs, env.identity.owner_of(routine.oid, env.statement_catalog()));
     frame_.is_in_definer = true;
+    if (env.used_rights != nullptr) {
+      env.used_rights->note_definer(routine.oid, env.current_role());
+    }
   }
   // Under READ COMMITTED an outdated one is that of a running statement, which may finish.
   if (frame_.is_in_definer && routine.oid != catalog::kNoOid &&

@@ -28,6 +28,9 @@ const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
   if ((oid_and_mark & kCallIsGranted) == 0 &&
       (index == nullptr || std::ranges::count(catalog::objects_used_by(*index), oid) == 0)) {
     env.identity.require(*routine, catalog, env.authority());
+    if (env.used_rights != nullptr) {
+      env.used_rights->note_call(env.current_role(), oid);
+    }
   }
   return *routine;
 }

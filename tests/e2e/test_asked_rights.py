@@ -1,7 +1,6 @@
-"""Rights that PostgreSQL asks for, and Baton does not."""
+"""The rights that cascades, policies, views and cursors ask for."""
 
 import psycopg
-from expected import bug, known_issue
 
 GUARDED = """CREATE ROLE app; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
     GRANT ALL ON t TO app; ALTER TABLE t ENABLE ROW LEVEL SECURITY;"""
@@ -15,8 +14,6 @@ def is_refused(session, sql):
     return False
 
 
-@known_issue("If a policy calls pg_has_role, a SCROLL cursor goes on showing the rows of a role "
-             "that has been revoked")
 def test_a_revocation_binds_an_inquiry(standalone):
     with standalone.connect() as admin, standalone.connect() as session:
         admin.execute(f"""{GUARDED} CREATE ROLE staff; GRANT staff TO app;
@@ -30,52 +27,42 @@ def test_a_revocation_binds_an_inquiry(standalone):
             rows = session.execute("FETCH ALL c").fetchall()
         except (psycopg.errors.InsufficientPrivilege, psycopg.errors.SerializationFailure):
             rows = []
-        with bug():
-            assert rows == []
+        assert rows == []
 
 
-@known_issue("A write needs no EXECUTE on a policy's function until a row reaches the call")
 def test_a_write_needs_its_policys_function(standalone):
     with standalone.connect() as session:
         session.execute(f"""{GUARDED}
             CREATE FUNCTION f(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
             REVOKE EXECUTE ON FUNCTION f FROM PUBLIC;
             CREATE POLICY p ON t USING (id > 0 OR f(id)); SET ROLE app""")
-        with bug():
-            assert is_refused(session, "INSERT INTO t VALUES (2)")
+        assert is_refused(session, "INSERT INTO t VALUES (2)")
 
 
-@known_issue("A cascade changes a table whose owner has no USAGE on its schema")
 def test_a_cascade_needs_the_childs_schema(standalone):
     with standalone.connect() as session:
         session.execute(f"""{GUARDED} CREATE SCHEMA back;
             CREATE TABLE back.child (id int REFERENCES t ON DELETE CASCADE);
             INSERT INTO back.child VALUES (1); ALTER TABLE back.child OWNER TO app""")
-        with bug():
-            assert is_refused(session, "DELETE FROM t")
+        assert is_refused(session, "DELETE FROM t")
 
 
-@known_issue("A function's owner can grant it without USAGE on its schema")
 def test_a_grant_needs_the_functions_schema(standalone):
     with standalone.connect() as session:
         session.execute("""CREATE ROLE app; CREATE ROLE other; CREATE SCHEMA back;
             CREATE FUNCTION back.f() RETURNS int LANGUAGE sql AS 'SELECT 1';
             ALTER FUNCTION back.f OWNER TO app; SET ROLE app""")
-        with bug():
-            assert is_refused(session, "GRANT EXECUTE ON FUNCTION back.f TO other")
+        assert is_refused(session, "GRANT EXECUTE ON FUNCTION back.f TO other")
 
 
-@known_issue("A cascade changes a table whose owner has no privilege for the change")
 def test_a_cascade_needs_the_owners_privilege(standalone):
     with standalone.connect() as session:
         session.execute(f"""{GUARDED} CREATE TABLE child (id int REFERENCES t ON DELETE CASCADE);
             INSERT INTO child VALUES (1); ALTER TABLE child OWNER TO app;
             REVOKE DELETE ON child FROM app""")
-        with bug():
-            assert is_refused(session, "DELETE FROM t")
+        assert is_refused(session, "DELETE FROM t")
 
 
-@known_issue("A SCROLL cursor's first fetch shows what a function read before a revocation")
 def test_a_revocation_binds_a_cursors_function(standalone):
     with standalone.connect() as admin, standalone.connect() as session:
         admin.execute(f"""{GUARDED} CREATE POLICY p ON t USING (true);
@@ -83,5 +70,28 @@ def test_a_revocation_binds_a_cursors_function(standalone):
               'BEGIN RETURN QUERY TABLE t; END'""")
         session.execute("BEGIN; SET ROLE app; DECLARE c SCROLL CURSOR FOR SELECT * FROM f()")
         admin.execute("REVOKE ALL ON t FROM app")
-        with bug():
-            assert is_refused(session, "FETCH ALL c")
+        assert is_refused(session, "FETCH ALL c")
+
+
+def test_a_cascade_lends_no_rights_of_a_partitions_owner(standalone):
+    standalone.psql("""CREATE ROLE shop; CREATE ROLE other; GRANT CREATE ON SCHEMA public TO shop;
+        CREATE TABLE seen (who text); GRANT INSERT ON seen TO PUBLIC; SET ROLE shop;
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO public.seen VALUES (current_user); RETURN OLD; END';
+        CREATE TABLE account (id int PRIMARY KEY);
+        CREATE TABLE entry (id int REFERENCES account ON DELETE CASCADE) PARTITION BY LIST (id);
+        CREATE TABLE part PARTITION OF entry DEFAULT;
+        CREATE TRIGGER note BEFORE DELETE ON entry FOR EACH ROW EXECUTE FUNCTION note();
+        INSERT INTO account VALUES (1); INSERT INTO entry VALUES (1);
+        RESET ROLE; ALTER TABLE part OWNER TO other; SET ROLE shop; DELETE FROM account""")
+    assert standalone.rows("TABLE seen") == [("shop",)]
+
+
+def test_an_unread_column_needs_no_right(standalone):
+    standalone.psql("""CREATE ROLE app; CREATE TABLE t AS SELECT 1 AS id;
+        CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE INDEX ON t (f(id)); CREATE VIEW v AS SELECT id, f(id) FROM t;
+        REVOKE EXECUTE ON FUNCTION f FROM PUBLIC; GRANT SELECT ON v TO app""")
+    with standalone.connect() as session:
+        session.execute("SET ROLE app")
+        session.execute("SELECT id FROM v")
