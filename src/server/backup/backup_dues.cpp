@@ -12,6 +12,7 @@ constexpr unsigned kUsualBackupsKept = 7;
 constexpr std::size_t kMostLayers = 7;
 // A restore that keeps more from being pruned has probably been stopped and forgotten.
 constexpr std::size_t kMostBackupsHeld = 2;
+constexpr Duration kLeeway = std::chrono::minutes(1);
 
 // A restore then reads at most about three times the data, and a damaged file costs a week at most.
 bool is_worth_building_on(const BackupManifest& base) {
@@ -91,13 +92,17 @@ BackupDues find_dues(const Config& config, Schedule schedule, const Vault& vault
   if (!dues.flaw.empty()) {
     dues.until_backup = Duration::zero();
   }
+  const auto interval = backup_interval_of(config);
+  // One that a wrong clock has dated far ahead must not put the next off.
+  const std::chrono::microseconds age(std::abs(absl::ToUnixMicros(absl::Now()) - newest.began));
+  if (interval && dues.has_backups && dues.flaw.empty()) {
+    dues.until_overdue = 2 * *interval + kLeeway - age;
+  }
   if (!dues.flaw.empty() || schedule == Schedule::kNotYet) {
     return dues;
   }
   dues.may_be_incremental = is_worth_building_on(newest);
-  if (const auto interval = backup_interval_of(config)) {
-    // One that a wrong clock has dated far ahead must not put the next off.
-    const std::chrono::microseconds age(std::abs(absl::ToUnixMicros(absl::Now()) - newest.began));
+  if (interval) {
     dues.until_backup = *interval - age;
   }
   if (!newest.layers.empty()) {  // It is read back first, so it must be in today's form.

@@ -13,6 +13,8 @@ struct BackupDues {
   BackupManifest newest;
   std::string flaw;  // What keeps the newest backup from joining the archive's end, if anything.
   Duration until_backup = Duration::max();
+  // Until the newest backup is so old that a whole turn of the schedule has been missed.
+  Duration until_overdue = Duration::max();
   bool may_be_incremental = false;
   std::vector<Lsn> to_prune_to;  // The backups that stay, if others are to go.
   std::string obstacle;          // What keeps more from going.

@@ -1,6 +1,5 @@
 #include "server/backup/backup_keeper.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "log/frame.h"
@@ -34,11 +33,11 @@ class BackupKeeper::Rounds {
       : config_(std::move(config)), stop_(stop), vault_(config_.archive, stop) {}
 
   const Config& config() const { return config_; }
-  Alarms alarms() const { return {has_flaw_ || has_no_backup_, is_held_up_}; }
-  // While it copies, the nodes may have nothing to send for a long time, and have limits of their
-  // own.
-  bool is_copying() const { return is_copying_; }
-  std::uint64_t progress() const { return vault_.depot().progress(); }
+  Alarms alarms() const { return {has_flaw_ || has_no_backup_, is_held_up_ || is_overdue()}; }
+  // This goes by the vault, so it holds even if each attempt ends with its node.
+  bool is_overdue() const { return Clock::now() > overdue_at_.load(); }
+  void forget_newest() { overdue_at_ = kNever; }
+  std::uint64_t progress() const { return vault_.depot().headway() + parts_given_; }
 
   // Returns how long nothing will be due.
   Duration run(Schedule schedule, const ArchiveHead& head) {
@@ -46,7 +45,9 @@ class BackupKeeper::Rounds {
     const auto look = [&] { return note(find_dues(config_, schedule, vault_, head, patrol_)); };
     const Deadline began = Clock::now();
     BackupDues dues = look();
-    const Duration looking = Clock::now() - began;  // A large folder is listed less often.
+    // A large folder is listed less often. One slow look may only have met a passing fault.
+    const Duration look_before = std::exchange(last_look_, Clock::now() - began);
+    const Duration looking = std::min(look_before, last_look_);
     if (!dues.has_any() && dues.has_backups && !patrol_.go_on(dues.newest)) {
       dues = look();
     }
@@ -79,6 +80,7 @@ class BackupKeeper::Rounds {
 
  private:
   BackupDues note(BackupDues dues) {
+    overdue_at_ = dues.until_overdue == Duration::max() ? kNever : after(dues.until_overdue);
     if (!has_flaw_.exchange(!dues.flaw.empty()) && has_flaw_) {
       spdlog::error("the newest commits cannot be restored until the next backup: {}", dues.flaw);
     }
@@ -111,11 +113,10 @@ class BackupKeeper::Rounds {
   void take(const BackupDues& dues, std::size_t jobs, BackupChecker& checker, Depot::Lock& lock) {
     spdlog::info("taking a backup, since {}", dues.flaw.empty() ? "one is due" : dues.flaw);
     BackupOrder order{.jobs = jobs, .is_scheduled = true, .stop = stop_};
+    order.on_headway = [this] { ++parts_given_; };
     if (dues.may_be_incremental) {
       order.base = find_sound_base(vault_, checker);
     }
-    is_copying_ = true;
-    const absl::Cleanup has_copied = [&] { is_copying_ = false; };
     const TakenBackup taken = take_backup(config_, vault_, lock, order);
     spdlog::info("backed up {} at {}", taken.node, log::format_position(taken.manifest.facts.end));
   }
@@ -132,10 +133,12 @@ class BackupKeeper::Rounds {
   const Vault vault_;
   Patrol patrol_{vault_};
   Deadline waits_since_ = kNever;
+  Duration last_look_{};
   std::atomic<bool> has_flaw_ = false;
   std::atomic<bool> has_no_backup_ = false;
   std::atomic<bool> is_held_up_ = false;
-  std::atomic<bool> is_copying_ = false;
+  std::atomic<Deadline> overdue_at_ = kNever;
+  std::atomic<std::uint64_t> parts_given_ = 0;
 };
 
 BackupKeeper::BackupKeeper(Config config)
@@ -150,15 +153,21 @@ BackupKeeper::~BackupKeeper() {
 
 void BackupKeeper::attend(const ArchiveHead& head, bool has_gap) {
   const std::scoped_lock lock(mutex_);
-  attended_ = Clock::now();
+  const Deadline last_attended = std::exchange(attended_, Clock::now());
   collect();
+  if (attended_ > last_attended + kAttendanceLapse && !outcome_.valid()) {
+    rounds_->forget_newest();  // Another node may have taken one.
+  }
+  if (!std::exchange(was_overdue_, rounds_->is_overdue()) && was_overdue_) {
+    spdlog::error("cannot take or prune backups: the newest is over twice backup_interval old");
+  }
   if (outcome_.valid()) {
     const std::uint64_t progress = rounds_->progress();
-    if (std::exchange(progress_, progress) != progress || rounds_->is_copying()) {
+    if (std::exchange(progress_, progress) != progress) {
       progressed_ = attended_;
     }
     if (!std::exchange(hangs_, attended_ > progressed_ + kLongestQuietWait) && hangs_) {
-      spdlog::error("cannot take or prune backups: their folder does not answer");
+      spdlog::error("cannot take or prune backups: their folder or a node does not answer");
     }
     return;
   }

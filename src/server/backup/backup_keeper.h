@@ -54,6 +54,7 @@ class BackupKeeper {
   std::uint64_t progress_ GUARDED_BY_LOCK(mutex_) = 0;
   Deadline progressed_ GUARDED_BY_LOCK(mutex_){};
   bool hangs_ GUARDED_BY_LOCK(mutex_) = false;
+  bool was_overdue_ GUARDED_BY_LOCK(mutex_) = false;
   int failures_ GUARDED_BY_LOCK(mutex_) = 0;  // In a row.
 };
 

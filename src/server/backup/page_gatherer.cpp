@@ -95,6 +95,7 @@ PageLayer PageGatherer::gather(const std::string& copy, Lsn since, Lsn redo) {
         if (is_given_up_ || stop.stop_requested()) {
           throw SqlError(sqlstate::kQueryCanceled, "the backup has been given up");
         }
+        order_.on_headway();
         bytes += batch.size();
         parts.add(batch);
       });

@@ -106,10 +106,14 @@ BackupManifest copy_node(const Config& any_node, const std::string& source, cons
     seam.see(chunk);
     parts.add(chunk);
   };
-  do {
+  log.catch_up([&](std::string_view chunk) {
+    order.on_headway();
+    take_chunk(chunk);
+  });
+  while (layer.wait_for(std::chrono::seconds(1)) != std::future_status::ready) {
     order.throw_if_stopped();
     log.catch_up(take_chunk);
-  } while (layer.wait_for(std::chrono::seconds(1)) != std::future_status::ready);
+  }
   manifest.layers = std::move(base.layers);
   manifest.layers.insert(manifest.layers.begin(), layer.get());
   std::tie(manifest.facts, manifest.proof) = log.finish(pages.proofs(), take_chunk);

@@ -1,6 +1,7 @@
 // Taking a backup from a running node, for an operator's command and for a node's own schedule.
 #pragma once
 
+#include <functional>
 #include <stop_token>
 #include <string>
 
@@ -17,6 +18,8 @@ struct BackupOrder {
   BackupManifest base;
   bool is_scheduled = false;
   std::stop_token stop;
+  // Runs, on any thread, for each part of the data that a node has given. New log is no such part.
+  std::function<void()> on_headway = [] {};
 
   // A machine with room for more jobs has more data too, and so gets fewer, larger files.
   std::size_t part_bytes() const { return std::min<std::size_t>(jobs, 4) * (2 << 20); }

@@ -232,6 +232,7 @@ class BucketDepot final : public Depot {
     return client_.describe(client_.key_of(name));
   }
   std::uint64_t progress() const override { return client_.progress(); }
+  std::uint64_t headway() const override { return client_.headway(); }
 
   bool exists(const std::string& name) const override { return peek(name).error != "NoSuchKey"; }
 

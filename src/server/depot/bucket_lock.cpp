@@ -55,7 +55,9 @@ class BucketLock final : public Depot::Lock {
   }
 
  private:
-  S3Response fetch() { return client_.send({.key = key_, .expected_errors = {"NoSuchKey"}}); }
+  S3Response fetch() {
+    return client_.send({.key = key_, .expected_errors = {"NoSuchKey"}, .is_headway = false});
+  }
   bool is_ours(const S3Response& found) const {
     return found.error.empty() && found.body.starts_with(holder_);
   }
@@ -72,7 +74,8 @@ class BucketLock final : public Depot::Lock {
                .key = key_,
                .headers = {unless_changed(found)},
                .body = body,
-               .expected_errors = {"PreconditionFailed", "NoSuchKey"}})
+               .expected_errors = {"PreconditionFailed", "NoSuchKey"},
+               .is_headway = false})
         .error.empty();
   }
 

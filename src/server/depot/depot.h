@@ -53,6 +53,8 @@ class Depot {
   virtual std::string full_name(const std::string& name = {}) const = 0;
   // Rises whenever bytes or names move, also within a call.
   virtual std::uint64_t progress() const = 0;
+  // The same, but not for what is only sent again, or only keeps a lock.
+  virtual std::uint64_t headway() const { return progress(); }
 
   virtual bool exists(const std::string& name) const = 0;
   // The files and folders directly in it that come after `after`, in any order. `visit` may remove

@@ -155,6 +155,7 @@ class FolderDepot final : public Depot {
   }
   void put(const std::string& name, std::string_view bytes) const override {
     io::write_private_file(path_of(name), bytes);
+    ++progress_;
   }
 
   bool put_with_folder(const std::string& name, std::string_view bytes) const override {

@@ -1,6 +1,7 @@
 #include "server/depot/s3_client.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
@@ -63,7 +64,7 @@ struct TransferWatch {
   bool is_silent() const { return Clock::now() > silent_at; }
 
   const std::stop_token& stop;
-  std::atomic<std::uint64_t>& progress;
+  absl::FunctionRef<void(std::int64_t)> note_moved;
   curl_off_t moved = 0;
   Deadline silent_at = after(kS3SilenceLimit);
 };
@@ -73,7 +74,7 @@ int watch_transfer(void* state, curl_off_t /*to_receive*/, curl_off_t received,
   TransferWatch& watch = *static_cast<TransferWatch*>(state);
   if (std::exchange(watch.moved, received + sent) != received + sent) {
     watch.silent_at = after(kS3SilenceLimit);
-    ++watch.progress;
+    watch.note_moved(watch.moved);
   }
   return watch.stop.stop_requested() || watch.is_silent() ? 1 : 0;
 }
@@ -171,7 +172,7 @@ S3Client::Handle S3Client::take_handle() {
   return handle;
 }
 
-S3Client::Attempt S3Client::attempt(const S3Request& request) {
+S3Client::Attempt S3Client::attempt(const S3Request& request, std::int64_t& furthest) {
   std::vector<std::string> lines = request.headers;
   // The store refuses a body that does not match this.
   lines.push_back("x-amz-content-sha256: " + absl::BytesToHexString(sha256(request.body)));
@@ -219,7 +220,14 @@ S3Client::Attempt S3Client::attempt(const S3Request& request) {
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
   set(CURLOPT_SOCKOPTFUNCTION, keep_little_unsent);
-  TransferWatch watch{stop_, progress_};
+  const auto note_moved = [&](std::int64_t bytes) {
+    ++progress_;
+    if (bytes > furthest && request.is_headway) {
+      furthest = bytes;
+      ++headway_;
+    }
+  };
+  TransferWatch watch{stop_, note_moved};
   set(CURLOPT_NOPROGRESS, 0L);
   set(CURLOPT_XFERINFOFUNCTION, watch_transfer);
   set(CURLOPT_XFERINFODATA, &watch);
@@ -272,8 +280,9 @@ void S3Client::note_outcome(const S3Request& request, bool keeps_failing) {
 S3Response S3Client::send(const S3Request& request) {
   thread_local std::minstd_rand jitter(std::random_device{}());
   auto pause = kFirstS3Pause;
+  std::int64_t furthest = 0;
   for (int left = attempts_for(request) - 1;; --left, pause *= 2) {
-    Attempt done = attempt(request);
+    Attempt done = attempt(request, furthest);
     if (done.problem.empty() || std::ranges::count(request.expected_errors, done.response.error)) {
       note_outcome(request, false);
       return std::move(done.response);

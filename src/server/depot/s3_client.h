@@ -28,6 +28,7 @@ struct S3Request {
   std::string_view body;
   std::vector<std::string> expected_errors;  // Codes that the caller wants back, such as NoSuchKey.
   bool may_repeat = true;
+  bool is_headway = true;
 };
 
 // What failed in a way that should have passed, but did not.
@@ -55,6 +56,7 @@ class S3Client {
   // read that has used up its tries gets only one from then on, until it works.
   S3Response send(const S3Request& request);
   std::uint64_t progress() const { return progress_; }
+  std::uint64_t headway() const { return headway_; }
 
  private:
   using Handle = std::unique_ptr<void, void (*)(void*)>;
@@ -64,7 +66,8 @@ class S3Client {
     bool may_pass = false;
   };
 
-  Attempt attempt(const S3Request& request);
+  // `furthest` is the most bytes that any attempt at this request has moved.
+  Attempt attempt(const S3Request& request, std::int64_t& furthest);
   std::string url_of(const S3Request& request) const;
   Handle take_handle();
   int attempts_for(const S3Request& request);
@@ -76,6 +79,7 @@ class S3Client {
   bool is_on_loopback_ = false;
   std::stop_token stop_;
   std::atomic<std::uint64_t> progress_ = 0;
+  std::atomic<std::uint64_t> headway_ = 0;
   ThreadMutex mutex_;
   std::vector<Handle> idle_ GUARDED_BY_LOCK(mutex_);  // Each keeps its connection open.
   std::set<std::string> unreadable_ GUARDED_BY_LOCK(mutex_);

@@ -1,0 +1,37 @@
+"""The alarm rises when backups get nowhere, though none of them has failed."""
+
+import threading
+
+import pytest
+import test_object_storage as stored
+from harness import wait_until
+from test_archive_outcome import cannot_keep_backups
+from test_backup import restart_with_clock
+from test_unreliable_store import PAGES, meddle
+
+vault, seaweedfs = stored.vault, stored.seaweedfs
+
+
+@pytest.fixture
+def node(standalone, vault):
+    vault.receive_from(standalone, "backup_interval = '5min'")
+    wait_until(lambda: vault.keys("taken") and not standalone.status()[0]["archive_broken"]
+               and not any(key.endswith("/lock") for key in vault.keys("")), "it has a backup")
+    return standalone
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("minutes_later", [6, 12], ids=["due", "overdue"])
+def test_a_backup_that_gets_nowhere_raises_the_alarm(node, vault, minutes_later):
+    """A restart cuts a backup short without an error, so a node that has just started goes by the
+    newest one's age. Setting the clock ahead stands in for waiting."""
+    answers = threading.Event()
+    writes = meddle(vault, "PUT", PAGES, lambda _, pass_on: answers.wait() and pass_on(), 10**6)
+    try:
+        restart_with_clock(node, 60 * minutes_later)
+        wait_until(lambda: writes, "the next backup has begun")
+        assert cannot_keep_backups(node) or minutes_later < 11
+        wait_until(lambda: cannot_keep_backups(node) or answers.wait(1), "it says so")
+    finally:
+        answers.set()
+    wait_until(lambda: not node.status()[0]["archive_broken"], "the alarm is over")
