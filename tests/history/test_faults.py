@@ -107,16 +107,17 @@ def test_nodes_end_equal_after_faults_within_faults(build, tmp_path):
 
 @pytest.mark.skipif(not can_cut_links_and_power(), reason="it needs root and loop devices")
 @pytest.mark.parametrize("seed, mode, faults", [
-    (8, [], "isolate_primary,power_loss_everywhere,cut_one_way_primary,fail_disk_primary,"
+    (8, ["--disks"], "isolate_primary,power_loss_everywhere,cut_one_way_primary,fail_disk_primary,"
      "power_loss_and_empty_primary"),
-    (9, ["--page-servers=4", "--page-copies=3", "--memory=32MB"],
+    (9, ["--disks", "--page-servers=4", "--page-copies=3", "--memory=32MB"],
      "isolate_pages,power_loss_pages,isolate_primary,power_loss_everywhere"),
-], ids=["full_copies", "three_page_copies"])
+    (12, ["--disks=log"], "fail_disk_primary,power_loss_everywhere"),
+], ids=["full_copies", "three_page_copies", "log_device"])
 @pytest.mark.long
 def test_promises_hold_through_partitions_and_power_cuts(build, tmp_path, seed, mode, faults):
     out = tmp_path / "history"
     run("local", f"--baton={build / 'baton'}", f"--out={out}", f"--seed={seed}", "--once", *mode,
-        "--partitions", "--disks", "--stream", f"--nodes={NODES}", f"--faults={faults}")
+        "--partitions", "--stream", f"--nodes={NODES}", f"--faults={faults}")
     counts = checker.tally(records.load(out))
     for wanted in ["scans", "streamed commits", *(f"fault {fault}" for fault in faults.split(","))]:
         assert counts[wanted] > 0, wanted

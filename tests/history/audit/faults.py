@@ -436,12 +436,15 @@ class Nemesis:
         """The running primary's only readers of a record are replicas that were away."""
         primary, away = self.one("primary"), self.one("sync")
         copies = self.lab.count_in_log(primary, "replacing this node's data")
-        with self.killed(away):
-            victim = int(self.status_of(primary)["appended"]) + 100
-            pushed_out = victim + LOG_IN_MEMORY_BYTES
-            self.wait_for(lambda: int(self.status_of(primary)["durable"]) > pushed_out,
-                          "the log stood still")
-            self.lab.flip_log_at(primary, victim)
+        with self.killed(*self.roles["replica"]):  # Or one could be given the absent voter's place.
+            with self.killed(away):
+                victim = int(self.status_of(primary)["appended"]) + 100
+                pushed_out = victim + LOG_IN_MEMORY_BYTES
+                self.wait_for(lambda: int(self.status_of(primary)["durable"]) > pushed_out,
+                              "the log stood still")
+                self.lab.flip_log_at(primary, victim)
+            self.wait_for(lambda: int(self.status_of(away)["durable"]) > pushed_out,
+                          f"{away} did not get past damage to the primary's log")
         self.wait_for(lambda: self.lab.count_in_log(primary, "replacing this node's data") > copies,
                       f"{primary} was not copied again after damage to its log")
 

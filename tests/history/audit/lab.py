@@ -72,7 +72,8 @@ class Lab:
                    "etcd": [f"http://{self.endpoint(member)}" for member in ETCD]}
         security = self.make_certificate() if tls else "tls = false\n"
         for name in self.nodes:
-            node = {"name": name, "data_dir": str(self.disks.data(name)),
+            node = {"name": name,
+                    **{key: str(path) for key, path in self.disks.places(name).items()},
                     "host": self.network.address(name), "port": self.ports[name],
                     "peer_port": self.ports[name] + 1, "workers": 3,
                     "password_verifier": self.verifier, "page_server": name in self.servers,
@@ -182,7 +183,10 @@ class Lab:
 
     def empty_disk(self, name: str) -> None:
         self.note(f"empty {name}")
-        shutil.rmtree(self.disks.data(name))
+        for setting, place in self.disks.places(name).items():
+            shutil.rmtree(place)
+            if setting == "log_dir":
+                place.mkdir()
         self.disks.flush(name)
 
     def damage_pages(self, name: str) -> None:
@@ -247,13 +251,14 @@ class Lab:
         return self.log_of(name).count(words)
 
     def copy_disk(self, name: str) -> None:
-        data = self.disks.data(name)
-        subprocess.run(["cp", "-a", data, data.with_suffix(".old")], check=True)
+        for place in self.disks.places(name).values():
+            subprocess.run(["cp", "-a", place, place.with_suffix(".old")], check=True)
 
     def put_back_disk(self, name: str) -> None:
         self.empty_disk(name)
         self.note(f"put back the old disk of {name}")
-        self.disks.data(name).with_suffix(".old").rename(self.disks.data(name))
+        for place in self.disks.places(name).values():
+            place.with_suffix(".old").rename(place)
         self.disks.flush(name)
 
     def close(self, keep_data: bool) -> None:

@@ -64,8 +64,9 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--partitions", action="store_true",
                        help="give each process a network namespace; needs root and nftables")
     local.add_argument("--zones", action="store_true", help="three, each with a member of etcd")
-    local.add_argument("--disks", action="store_true",
-                       help="give each node a disk that can be made to fail; needs root")
+    local.add_argument("--disks", nargs="?", const="sole", choices=["sole", "data", "log"],
+                       help="give each node a disk that can be made to fail, or one for its data "
+                            "and one for its log, of which this one fails; needs root")
     record.add_argument("--hosts", type=lambda text: text.split(","), required=True,
                         metavar="HOST:PORT,...", help="every node but page servers")
     record.add_argument("--gone", type=int, nargs="*", default=[], metavar="N",
@@ -102,7 +103,7 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
     nodes, folder = node_names(options.nodes), options.out.absolute()
     servers = node_names(options.nodes + options.page_servers)[options.nodes:]
     network = Namespaces(nodes + servers + ETCD) if options.partitions else Loopback()
-    disks = LoopDisks(folder, nodes + servers) if options.disks else Folders(folder)
+    disks = LoopDisks(folder, nodes + servers, options.disks) if options.disks else Folders(folder)
     sizes = {"memory": options.memory}
     if options.retention:
         sizes["retention"] = options.retention
