@@ -4,16 +4,25 @@ import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
 from deployment import Deployment
 from driver.processes import ROOT
 from harness import LocalCluster
+from log_devices import devices_to_try
 
 
 def pytest_addoption(parser):
     parser.addoption("--build", type=Path, default=ROOT / "build", help="the build to test")
+    parser.addoption("--each-device", action="store_true", help="see tests/e2e/log_devices.py")
+
+
+def pytest_generate_tests(metafunc):
+    if mark := metafunc.definition.get_closest_marker("each_device"):
+        metafunc.parametrize("faulty_device", devices_to_try(
+            metafunc.config.getoption("--each-device"), **mark.kwargs))
 
 
 def pytest_configure(config):
@@ -47,13 +56,26 @@ def baton(build):
 
 
 @pytest.fixture
-def start_cluster(build, tmp_path):
+def faulty_device():
+    return "sole"
+
+
+@pytest.fixture
+def device():
+    """A folder on another file system. Ask for it before the cluster, which then stops first."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+@pytest.fixture
+def start_cluster(build, tmp_path, faulty_device):
     """Starts clusters, and afterwards fails the test if any of their nodes hit a bug."""
     clusters = []
 
     def start(replicas=2, memory="128MB", options=(), program="baton"):
         cluster = LocalCluster(build / program, tmp_path / f"cluster{len(clusters)}", replicas,
                                [f"--memory={memory}", *options])
+        cluster.faulty_device = faulty_device
         clusters.append(cluster)
         cluster.start()
         return cluster

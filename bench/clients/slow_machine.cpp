@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -13,8 +14,9 @@ namespace {
 struct Settings {
   int pid;
   int sql_port;
-  int disk_us;  // Added to each sync.
-  int link_us;  // Added to each message that is not for a client.
+  int disk_us;   // Added to each sync. While it is negative, none ends.
+  int link_us;   // Added to each message that is not for a client.
+  dev_t device;  // The only disk that is slow, or zero.
 };
 
 const auto* const settings = static_cast<const volatile Settings*>(
@@ -22,9 +24,13 @@ const auto* const settings = static_cast<const volatile Settings*>(
          open(std::getenv("SLOW_MACHINE"), O_RDONLY | O_CLOEXEC), 0));
 const int own_pid = getpid();
 
-void delay_sync() {
-  if (settings->pid == own_pid && settings->disk_us != 0) {
-    usleep(settings->disk_us);
+void delay_sync(int file) {
+  struct stat status{};
+  if (settings->pid == own_pid && settings->disk_us != 0 &&
+      (settings->device == 0 || (fstat(file, &status) == 0 && status.st_dev == settings->device))) {
+    do {
+      usleep(std::abs(settings->disk_us));
+    } while (settings->disk_us < 0);
   }
 }
 
@@ -38,13 +44,13 @@ bool is_for_client(int socket) {
 }  // namespace
 
 extern "C" int fsync(int file) {
-  delay_sync();
+  delay_sync(file);
   return syscall(SYS_fsync, file);
 }
 
 extern "C" ssize_t pwritev2(int file, const iovec* parts, int count, off_t offset, int flags) {
   if ((flags & RWF_DSYNC) != 0) {
-    delay_sync();
+    delay_sync(file);
   }
   return syscall(SYS_pwritev2, file, parts, count, offset, 0L, flags);
 }

@@ -7,12 +7,13 @@ import signal
 import psycopg
 import pytest
 from harness import wait_until
+from log_devices import each_device
 from payers import Payers
 from small_disks import RUN_THRICE, filled, move_to_small_disk, needs_own_mounts
 
 ACCOUNTS = 5_000
 
-pytestmark = needs_own_mounts
+pytestmark = [needs_own_mounts, each_device]
 
 
 def is_refused(session):
@@ -24,6 +25,7 @@ def is_refused(session):
 
 
 @pytest.mark.parametrize("leave", [0, 32 << 20], ids=["wholly", "nearly"])
+@each_device(always=["log"])
 def test_a_full_primary_hands_over_and_comes_back_when_there_is_room(cluster, baton, leave):
     cluster.load_night(ACCOUNTS)
     folder = move_to_small_disk(cluster, 1)

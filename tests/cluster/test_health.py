@@ -6,6 +6,7 @@ import urllib.request
 import pytest
 from driver.processes import free_ports
 from harness import wait_until
+from log_devices import each_device
 from small_disks import filled, move_to_small_disk, needs_own_mounts as needs_mounts
 
 
@@ -34,6 +35,7 @@ def test_a_replica_fails_while_its_primary_has_stepped_aside(cluster, port):
 
 
 @needs_mounts
+@each_device
 def test_a_primary_fails_while_it_refuses_writes(start_cluster, port):
     disk = move_to_small_disk(start_cluster(replicas=0, options=[f"--http-port={port}"]), 0)
     wait_until(lambda: passes(port, "primary"), "it passes")
@@ -43,6 +45,7 @@ def test_a_primary_fails_while_it_refuses_writes(start_cluster, port):
 
 
 @needs_mounts
+@each_device(but=["data"])
 def test_a_replica_fails_while_it_has_no_room_for_log(cluster, port):
     disk = move_to_small_disk(cluster, 3)
     wait_until(lambda: passes(port + 3), "it passes")

@@ -8,7 +8,7 @@ import tempfile
 
 from etcd_faults import says
 from harness import wait_until
-from test_log_device import set_log_dir
+from log_devices import set_log_dir
 
 
 def test_it_is_no_protection_meanwhile(cluster):

@@ -8,9 +8,10 @@ import psutil
 import psycopg
 import pytest
 from harness import paused, wait_until
-from small_disks import RUN_THRICE, filled, move_to_small_disk, needs_own_mounts
+from log_devices import each_device
+from small_disks import RUN_THRICE, filled, log_folder, move_to_small_disk, needs_own_mounts
 
-pytestmark = needs_own_mounts
+pytestmark = [needs_own_mounts, each_device]
 
 WAIT_SECONDS = 120  # What these tests look for would never end.
 REWRITE = "UPDATE book SET words = reverse(words)"
@@ -52,7 +53,7 @@ def filled_at_once(cluster, folder, leave):
 
 
 def has_few_spares(folder):
-    return all(len(list((folder / log).glob("0*"))) <= 4 for log in ("log", "mirror"))
+    return all(len(list(log.glob("0*"))) <= 4 for log in (log_folder(folder), folder / "mirror"))
 
 
 def load_until_refused(session, table):
@@ -85,6 +86,7 @@ def on_small_disks(start_cluster):
         yield start
 
 
+@each_device(but=["log"])
 def test_dropping_the_table_that_filled_the_disk_gives_room(on_small_disks):
     _, session, _ = on_small_disks([0], 320, replicas=0, memory="384MB")
     for _ in range(3):  # How much is dirty at the end varies, so one round could be lucky.
@@ -93,6 +95,7 @@ def test_dropping_the_table_that_filled_the_disk_gives_room(on_small_disks):
         drop_for_room(session, "glut")
 
 
+@each_device(but=["log"])
 def test_a_drop_gives_room_while_dirty_pages_have_none(on_small_disks):
     cluster, session, (folder,) = on_small_disks([0], 704, replicas=0, memory="384MB")
     session.execute("CREATE TABLE glut (words text)")
@@ -105,6 +108,7 @@ def test_a_drop_gives_room_while_dirty_pages_have_none(on_small_disks):
         assert session.execute("SELECT count(*) FROM book").fetchone() == (60_000 + more,)
 
 
+@each_device(but=["log"])
 def test_a_drop_gives_room_on_a_disk_with_none_at_all(on_small_disks):
     _, session, (folder,) = on_small_disks([0], 448, replicas=0)
     session.execute("CREATE TABLE glut (words text)")
@@ -224,6 +228,7 @@ def test_writes_are_refused_while_every_page_server_is_full(on_small_disks):
 @pytest.mark.parametrize("nodes, options", [
     ([3, 4], {"options": ["--page-servers=2", "--page-copies=2"]}), ([1], {"replicas": 1}),
 ], ids=["page_servers", "voter"])
+@each_device(but=["log"])
 def test_a_load_is_refused_before_it_takes_the_last_room_of_others(on_small_disks, nodes, options):
     _, session, _ = on_small_disks(nodes, 448, memory="128MB", **options)
     session.execute("CREATE TABLE glut (words text)")
@@ -231,6 +236,7 @@ def test_a_load_is_refused_before_it_takes_the_last_room_of_others(on_small_disk
     drop_for_room(session, "glut")
 
 
+@each_device(but=["log"])
 def test_a_forgotten_snapshot_is_ended_before_it_fills_a_smaller_voter(on_small_disks):
     cluster, session, _ = on_small_disks([1], 768, replicas=1, memory="32MB")
     session.execute(load("book", 10_000))

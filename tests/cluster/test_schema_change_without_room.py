@@ -6,9 +6,10 @@ import time
 
 import psycopg
 from harness import PATIENCE_SECONDS, wait_until
+from log_devices import each_device
 from small_disks import answers_within, filled, needs_own_mounts, small_node
 
-pytestmark = needs_own_mounts
+pytestmark = [needs_own_mounts, each_device]
 
 
 def test_clients_log_in_while_a_schema_change_waits_for_room(start_cluster):

@@ -2,10 +2,11 @@
 
 import pytest
 from harness import wait_until
+from log_devices import each_device
 from overfilled import filled_and_dropped
 from small_disks import needs_own_mounts
 
-pytestmark = needs_own_mounts
+pytestmark = [needs_own_mounts, each_device(but=["log"])]
 
 
 @pytest.mark.parametrize("node, options", [

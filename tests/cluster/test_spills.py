@@ -3,9 +3,10 @@
 import psycopg
 import pytest
 from harness import wait_until
+from log_devices import each_device
 from small_disks import filled, move_to_small_disk, needs_own_mounts
 
-pytestmark = needs_own_mounts
+pytestmark = [needs_own_mounts, each_device(but=["log"])]
 
 SORT = "SELECT repeat('x', 1000) || i FROM generate_series(1, {}) AS i ORDER BY md5(i::text)"
 

@@ -8,9 +8,10 @@ from pathlib import Path
 
 import psutil
 from harness import PATIENCE_SECONDS, is_running, paused, wait_until
+from log_devices import each_device
 from small_disks import answers_within, filled, needs_own_mounts, small_node
 
-pytestmark = needs_own_mounts
+pytestmark = [needs_own_mounts, each_device]
 TICK_SECONDS = 0.02
 
 
@@ -48,6 +49,7 @@ def ended(cluster, how=signal.SIGTERM):
         yield
 
 
+@each_device(always=["data", "log"])
 def test_a_node_starts_a_second_time(start_cluster):
     with small_node(start_cluster) as (cluster, folder), filled(folder, leave=0) as top_up:
         for start in ("first", "second"):

@@ -2,18 +2,9 @@
 
 import pytest
 from harness import wait_until
-from small_disks import MOUNT, RUN_ONCE, move_to_small_disk, needs_own_mounts
-from test_log_device import set_log_dir
+from small_disks import move_to_small_disk, needs_own_mounts
 
 pytestmark = needs_own_mounts
-
-
-def give_two_devices(cluster, node, data_megabytes, log_megabytes):
-    home = cluster.folder / f"node{node}.device"
-    home.mkdir()
-    set_log_dir(cluster, node, home)
-    device = MOUNT.replace('"$1"', '"$1.device"').replace("$3", str(log_megabytes))
-    return move_to_small_disk(cluster, node, f"{device} && {RUN_ONCE}", data_megabytes)
 
 
 def megabytes_for_a_slot(cluster, at_most):
@@ -30,12 +21,12 @@ def megabytes_for_a_slot(cluster, at_most):
                          ids=["voter", "page server"])
 def test_a_slot_may_fill_the_log_device(start_cluster, node, options):
     cluster = start_cluster(memory="32MB", options=options)
-    give_two_devices(cluster, node, 400, 1200)
+    move_to_small_disk(cluster, node, megabytes=400, log_megabytes=1200)
     assert megabytes_for_a_slot(cluster, 1200) > 700
 
 
 def test_old_versions_may_fill_the_data_device(cluster):
-    give_two_devices(cluster, 2, 4000, 400)
+    move_to_small_disk(cluster, 2, megabytes=4000, log_megabytes=400)
     megabytes_for_a_slot(cluster, 400)
     cluster.psql("CREATE TABLE t AS SELECT repeat('a', 1000) AS v FROM generate_series(1, 20000)")
     with cluster.connect() as reader:

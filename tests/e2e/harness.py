@@ -58,6 +58,8 @@ def paused(pid):
 
 
 class LocalCluster(BatonUp):
+    faulty_device = "sole"  # See log_devices.py.
+
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
         self.restarted = []  # Nodes that we started ourselves, which `baton up` does not stop.

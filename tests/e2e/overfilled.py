@@ -22,7 +22,8 @@ def filled_and_dropped(start_cluster, node, **options):
         others = re.sub(r"(?m)^retention.*", "", settings.read_text())
         settings.write_text(f'retention = "4MB"\n{others}')
     cluster.start()
-    disk = move_to_small_disk(cluster, node, megabytes=320)
+    holds_log = cluster.faulty_device == "sole"
+    disk = move_to_small_disk(cluster, node, megabytes=320 if holds_log else 160)
     log = cluster.folder / f"node{node}.log"
 
     def has_caught_up():

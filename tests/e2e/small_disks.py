@@ -9,7 +9,10 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
+from log_devices import set_log_dir
 
+ROOMY_MEGABYTES = 8000
+RESERVE_BYTES = 2 << 20  # Without the room for replay.
 IN_OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
 MOUNT = 'mount -t tmpfs -o size=$3m,mode=700 none "$1"'
 RUN_ONCE = MOUNT + ' && exec "$2" serve --config "$1.toml"'
@@ -23,9 +26,20 @@ needs_own_mounts = pytest.mark.skipif(
     reason="this system does not allow mount namespaces")
 
 
-def move_to_small_disk(cluster, node, script=RUN_ONCE, megabytes=256):
-    """Starts it again with an empty folder, and returns where we can see that."""
+def move_to_small_disk(cluster, node, script=RUN_ONCE, megabytes=256, log_megabytes=None):
+    """Starts it again with an empty folder, and returns where we can see that.
+
+    If only one of its two devices is to fail, `megabytes` is the size of that one.
+    """
     folder = cluster.folder / f"node{node}"
+    megabytes, log_megabytes = {"sole": (megabytes, log_megabytes),
+                                "data": (megabytes, ROOMY_MEGABYTES),
+                                "log": (ROOMY_MEGABYTES, megabytes)}[cluster.faulty_device]
+    if log_megabytes:
+        folder.with_suffix(".device").mkdir()
+        set_log_dir(cluster, node, folder.with_suffix(".device"))
+        mount = MOUNT.replace("$1", "$1.device").replace("$3", str(log_megabytes))
+        script = f"{mount} && {script}"
     cluster.kill(node)
     (folder / "contact").unlink()
     with folder.with_suffix(".log").open("a") as log:
@@ -39,10 +53,25 @@ def move_to_small_disk(cluster, node, script=RUN_ONCE, megabytes=256):
     return seen
 
 
+def smaller_device(folder):
+    return min(filter(Path.exists, [folder, folder.with_suffix(".device")]),
+               key=lambda device: shutil.disk_usage(device).total)
+
+
+def log_folder(folder):
+    """The node's own link leads there only in its own mounts."""
+    return next(folder.with_suffix(".device").glob("*-*"), folder / "log")
+
+
 @contextlib.contextmanager
-def filled(folder, leave):
-    """Gives a function that takes what has come free since."""
+def filled(folder, leave, takes_replays_room=True):
+    """Fills the smaller device. Gives a function that takes what has come free since."""
+    folder = smaller_device(folder)
+
     def has_filled(filler):
+        with contextlib.suppress(FileNotFoundError):
+            if takes_replays_room and (folder / "reserve").stat().st_size > RESERVE_BYTES:
+                os.truncate(folder / "reserve", RESERVE_BYTES)
         space = os.statvfs(folder)
         if (excess := space.f_bavail * space.f_frsize - leave) > 0:
             with contextlib.suppress(OSError):  # The node has taken some of it meanwhile.

@@ -8,6 +8,7 @@ import psutil
 import psycopg
 import pytest
 from harness import RANDOM_TEXT, wait_until
+from log_devices import each_device
 from waiting import HangingDisk, has_answer, outcome, send, slow_writers, until_waiting
 
 ACCOUNTS = f"""CREATE TABLE account (id int PRIMARY KEY, balance int, note text);
@@ -18,8 +19,10 @@ PARTITIONS = """CREATE TABLE t (n int) PARTITION BY LIST (n);
 
 
 @pytest.mark.parametrize("timeout", [0, 300])
-def test_a_wait_for_pages_that_are_read_ahead_can_be_ended(start_cluster, tmp_path, timeout):
-    disk = HangingDisk(start_cluster, tmp_path, ACCOUNTS % 5000)
+@each_device(but=["log"])
+def test_a_wait_for_pages_that_are_read_ahead_can_be_ended(device, start_cluster, tmp_path,
+                                                           timeout):
+    disk = HangingDisk(start_cluster, tmp_path, device, ACCOUNTS % 5000)
     with disk.node.connect() as session, disk.node.connect() as watcher:
         watcher.execute("TABLE pg_stat_activity")
         session.pgconn.prepare(b"pay", b"UPDATE account SET balance = 1 WHERE id = $1")
@@ -34,8 +37,10 @@ def test_a_wait_for_pages_that_are_read_ahead_can_be_ended(start_cluster, tmp_pa
     assert disk.node.rows("SELECT id FROM account WHERE balance = 1") == [(2000,)]
 
 
-def test_a_cancel_in_a_rollback_to_a_savepoint_spares_the_transaction(start_cluster, tmp_path):
-    disk = HangingDisk(start_cluster, tmp_path, ACCOUNTS % 50_000)
+@each_device(but=["log"])
+def test_a_cancel_in_a_rollback_to_a_savepoint_spares_the_transaction(device, start_cluster,
+                                                                      tmp_path):
+    disk = HangingDisk(start_cluster, tmp_path, device, ACCOUNTS % 50_000)
     with disk.node.connect() as session, disk.node.connect() as other:
         session.execute("""BEGIN; INSERT INTO account VALUES (0, 7); SAVEPOINT s;
                            UPDATE account SET balance = 1 WHERE id <= 2000""")

@@ -2,24 +2,9 @@
 
 import re
 import shutil
-import tempfile
-from pathlib import Path
 
-import pytest
 from driver.processes import free_ports
-
-
-@pytest.fixture
-def device():
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        yield Path(folder)
-
-
-def set_log_dir(cluster, node, home):
-    settings = cluster.folder / f"node{node}.toml"
-    others = re.sub(r"log_dir = .*\n", "", settings.read_text())
-    settings.write_text((f"log_dir = '{home}'\n" if home else "") + others)
-    return settings
+from log_devices import set_log_dir
 
 
 def restart(cluster, node, home):

@@ -9,11 +9,10 @@ import urllib.request
 import pytest
 from driver.processes import free_ports
 from harness import paused, wait_until
-from small_disks import (MOUNT, RUN_THRICE, answers_within, filled, move_to_small_disk,
+from small_disks import (ROOMY_MEGABYTES, RUN_THRICE, answers_within, filled, move_to_small_disk,
                          needs_own_mounts)
-from test_log_device import restart, set_log_dir
+from test_log_device import restart
 
-ON_A_SMALL_LOG_DEVICE = RUN_THRICE.replace(MOUNT, MOUNT.replace('"$1"', '"$1.device"'))
 PEEK = """SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
     's', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
     WHERE get_byte(data, 0) = ascii('I')"""
@@ -27,12 +26,9 @@ def http_port():
 @pytest.fixture
 def small_device(standalone, http_port):
     """Its node starts again whenever it has ended."""
-    home = standalone.folder / "node0.device"
-    home.mkdir()
-    settings = set_log_dir(standalone, 0, home)
+    settings = standalone.folder / "node0.toml"
     settings.write_text(re.sub("http_port = .*", f"http_port = {http_port}", settings.read_text()))
-    seen = move_to_small_disk(standalone, 0, MOUNT.replace("$3", "8000") + " && "
-                              + ON_A_SMALL_LOG_DEVICE, megabytes=600)
+    seen = move_to_small_disk(standalone, 0, RUN_THRICE, ROOMY_MEGABYTES, log_megabytes=600)
     yield seen.with_suffix(".device")
     standalone.restarted[-1].kill()
 

@@ -1,13 +1,15 @@
 """A write that waits for a page can be cancelled, and holds up no reader."""
 
 from harness import RANDOM_TEXT
+from log_devices import each_device
 from waiting import HangingDisk, outcome, send, until_waiting
 
 INSERT = "INSERT INTO t SELECT g, repeat('x', 500) FROM generate_series(%d, %d) g"
 
 
-def test_a_split_that_waits_for_the_disk_can_be_cancelled(start_cluster, tmp_path):
-    disk = HangingDisk(start_cluster, tmp_path,
+@each_device(but=["log"])
+def test_a_split_that_waits_for_the_disk_can_be_cancelled(device, start_cluster, tmp_path):
+    disk = HangingDisk(start_cluster, tmp_path, device,
                        "CREATE TABLE t (id int PRIMARY KEY, v text);" + INSERT % (1, 5000))
     with disk.node.connect() as writer, disk.node.connect() as watcher:
         watcher.execute("""UPDATE t SET v = repeat('y', 500) WHERE id = 4990;
@@ -23,9 +25,10 @@ def test_a_split_that_waits_for_the_disk_can_be_cancelled(start_cluster, tmp_pat
     assert disk.node.rows("SELECT count(*), baton_check('t') FROM t") == [(5101, [])]
 
 
-def test_a_write_of_cached_rows_needs_no_other_page(start_cluster, tmp_path):
+@each_device(but=["log"])
+def test_a_write_of_cached_rows_needs_no_other_page(device, start_cluster, tmp_path):
     """Neither its lane's evicted page of old versions, nor those that tell a table's size."""
-    disk = HangingDisk(start_cluster, tmp_path, "".join(
+    disk = HangingDisk(start_cluster, tmp_path, device, "".join(
         f"""CREATE TABLE {table} (id int PRIMARY KEY, note text);
             INSERT INTO {table} SELECT g, {RANDOM_TEXT} FROM generate_series(1, {rows}) g;"""
         for table, rows in [("hot", 6), ("unread", 1000), ("filler", 50_000)]))

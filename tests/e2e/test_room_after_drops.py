@@ -3,6 +3,7 @@
 import time
 
 from harness import wait_until
+from log_devices import each_device
 from small_disks import filled, move_to_small_disk, needs_own_mounts
 
 
@@ -34,6 +35,7 @@ def drop_on_a_full_disk(node, folder):
 
 
 @needs_own_mounts
+@each_device(but=["log"])
 def test_with_no_room_for_the_journal(start_cluster):
     node = start_cluster(replicas=0, memory="512MB")
     folder = move_to_small_disk(node, 0, megabytes=700)
@@ -48,6 +50,7 @@ def test_with_no_room_for_the_journal(start_cluster):
 
 
 @needs_own_mounts
+@each_device(but=["log"])
 def test_with_gaps_that_no_page_fits(start_cluster):
     node = start_cluster(replicas=0, memory="48MB")
     folder = move_to_small_disk(node, 0, megabytes=600)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
+from log_devices import lodge_logs
 from psycopg.pq import DiagnosticField
 
 
@@ -57,13 +58,14 @@ def slow_writers(node, *writes):
 class HangingDisk:
     """Its `node` has run `setup`, and has then been restarted."""
 
-    def __init__(self, start_cluster, folder, setup):
+    def __init__(self, start_cluster, folder, device, setup):
         library, self.flag = folder / "disk.so", folder / "hung"
         subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("hanging_disk.c"),
                         "-o", library], check=True)
         self.node = start_cluster(replicas=0, memory="32MB")
         self.node.psql(f"{setup}; CHECKPOINT")
         self.node.stop()
+        lodge_logs(self.node, device)
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("LD_PRELOAD", str(library))
             patch.setenv("HUNG", str(self.flag))
