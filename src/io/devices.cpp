@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "io/reserve.h"
+
 namespace baton::io {
 
 namespace fs = std::filesystem;
@@ -25,10 +27,17 @@ fs::path device_of(const fs::path& data_dir, const fs::path& file) {
   return file.parent_path() == last ? last : data_dir;
 }
 
+std::optional<fs::space_info> space_at(const fs::path& path) {
+  std::error_code error;
+  fs::space_info space = fs::space(path, error);
+  space.available += replays_room(path);
+  return error ? std::nullopt : std::optional(space);
+}
+
 // An error reads as endless room. Whatever caused it will fail a write too.
 std::uint64_t free_bytes_at(const fs::path& path) {
-  std::error_code ignored;
-  return fs::space(path, ignored).available;
+  const std::optional<fs::space_info> space = space_at(path);
+  return space ? space->available : UINT64_MAX;
 }
 
 std::uint64_t free_bytes_on_fuller_device(const fs::path& data_dir) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 namespace baton::io {
@@ -16,7 +17,9 @@ std::vector<std::filesystem::path> devices_of(const std::filesystem::path& data_
 std::filesystem::path device_of(const std::filesystem::path& data_dir,
                                 const std::filesystem::path& file);
 
-// For the file system that holds `path`.
+// For the file system that holds `path`. If that is a data folder, replay's room (reserve.h) counts
+// as available. Nothing after an error.
+std::optional<std::filesystem::space_info> space_at(const std::filesystem::path& path);
 std::uint64_t free_bytes_at(const std::filesystem::path& path);
 std::uint64_t free_bytes_on_fuller_device(const std::filesystem::path& data_dir);
 

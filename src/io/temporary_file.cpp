@@ -18,6 +18,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/error.h"
+#include "io/reserve.h"
 #include "io/waiting_disk.h"
 #include "runtime/task.h"
 
@@ -49,7 +50,8 @@ std::uint64_t draw_salt() {
 
 }  // namespace
 
-TemporaryFile::TemporaryFile(const std::filesystem::path& folder) : salt_(draw_salt()) {
+TemporaryFile::TemporaryFile(const std::filesystem::path& folder)
+    : folder_(folder), salt_(draw_salt()) {
   if (!runtime::has_descriptors_for(runtime::DescriptorUse::kTemporaryFile)) {
     throw SqlError(sqlstate::kInsufficientResources,
                    "could not create temporary file: the node is short of file descriptors");
@@ -82,6 +84,9 @@ void TemporaryFile::require_room(std::size_t bytes) const {
   const std::uint64_t kept = 2 * io::WaitingDisk::kMarginBytes +
                              std::min(disk.f_blocks * disk.f_frsize / 32, kMostForGrowth);
   if (disk.f_bavail * disk.f_frsize < kept + bytes) {
+    if (release_replays_room(folder_)) {
+      return require_room(bytes);
+    }
     throw SqlError(sqlstate::kDiskFull,
                    "could not write to temporary file: the disk's last {} bytes are kept for data",
                    kept);

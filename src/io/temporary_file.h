@@ -41,6 +41,7 @@ class TemporaryFile {
  private:
   std::uint64_t checksum(std::uint64_t offset, std::string_view block) const;
 
+  const std::filesystem::path folder_;
   const std::uint64_t salt_;
   runtime::ClientDescriptor counted_;
   runtime::Descriptor file_;

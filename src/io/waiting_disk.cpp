@@ -80,6 +80,9 @@ auto WaitingDisk::when_room(const Path& path, const Change& change) {
       if (error.state != sqlstate::kDiskFull) {
         throw;
       }
+      if (!data_dir_.empty() && release_replays_room(device_of(data_dir_, path))) {
+        continue;
+      }
       if (!may_wait_ || is_told_to_end()) {
         throw GaveUpOnRoom(error);
       }

@@ -89,11 +89,26 @@ void Room::settle(Mark pages, Lsn checkpoint) {
   if ((is_past_start || free_ >= kReserveToStartOn) && !disk_.allows(io::DiskUse::kNewData)) {
     io::regain_reserve(dir_);
   }
+  keep_room_for_replay();
+}
+
+// Replay holds the same changes in other forms, so only a part of the pool is sure to fit again. It
+// needs no more room than the pool has, since what was stored before the crash has its own.
+void Room::keep_room_for_replay() const {
+  if (keeps_pages_) {
+    const std::uint64_t pool = frames_.capacity() * kPageBytes;
+    const auto room_for = [&](std::uint64_t owed) {
+      return std::min(excess(owed, pool / 4), pool);
+    };
+    const std::uint64_t owed = debt();
+    io::keep_replays_room(dir_, room_for(owed), room_for(2 * owed));
+  }
 }
 
 void Room::look() {
   if (Clock::now() >= next_look_.load()) {
     measure();
+    keep_room_for_replay();
     if (!wants_checkpoint()) {
       relieved_at_ = Clock::now();
     }
@@ -111,9 +126,8 @@ void Room::measure() {
                  : excess(available_, kMarginBytes) +
                        std::max(std::min(free, kMarginBytes) / 4, kLeastAllowedBytes);
   const auto room_at = [&](const std::filesystem::path& folder) {
-    std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(folder, error);
-    return error ? DeviceRoom{} : DeviceRoom{space.capacity, excess(space.available, owed)};
+    const auto space = io::space_at(folder);
+    return space ? DeviceRoom{space->capacity, excess(space->available, owed)} : DeviceRoom{};
   };
   const std::vector<std::filesystem::path> folders = io::devices_of(dir_);
   const DeviceRoom data = room_at(folders.front());

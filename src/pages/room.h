@@ -10,6 +10,8 @@
 // Invariant: unless something else fills the disk, the debt fits in what is free. So when writes
 // are refused, a checkpoint still gets through, and rollback and cleanup go on between checkpoints.
 //
+// If something else does fill it, a start still has the room that replay needs (io/reserve.h).
+//
 // With no room at all it is useless to wait for a checkpoint. Changes then go on in memory, for as
 // long as they leave readers some frames.
 #pragma once
@@ -120,6 +122,7 @@ class Room {
   bool outruns_peers() const { return log_.batched() > peers_limit(); }
   void note_delay(Cause cause, Duration delay);
   void measure();
+  void keep_room_for_replay() const;
 
   io::Disk& disk_;
   const std::filesystem::path dir_;

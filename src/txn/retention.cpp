@@ -33,9 +33,9 @@ std::uint64_t limit(const Core& core, std::uint64_t configured, Kept what, std::
   if (what == Kept::kLog || core.options.storage.keeping != pages::Keeping::kNothing || !least) {
     const auto devices = io::devices_of(core.options.storage.dir);
     const auto& device = what == Kept::kLog ? devices.back() : devices.front();
-    std::error_code error;
-    if (const auto own = std::filesystem::space(device, error); !error) {
-      fit(own.capacity, own.available - std::min(own.available, room.promised()), pages::kShards);
+    if (const auto own = io::space_at(device)) {
+      fit(own->capacity, own->available - std::min(own->available, room.promised()),
+          pages::kShards);
     }
   }
   return std::min(configured, least.value_or(configured));
