@@ -62,6 +62,10 @@ def test_a_node_ends_cleanly_and_starts_again_on_a_wholly_full_disk(start_cluste
     with filled(seen, leave=0):
         with contextlib.suppress(psycopg.errors.DiskFull), cluster.connect(0) as session:
             session.execute("DROP TABLE other")
+        if cluster.faulty_device == "data":  # Nothing else needs room there for minutes.
+            with contextlib.suppress(psycopg.errors.QueryCanceled), cluster.connect(node) as own:
+                own.execute("SET statement_timeout = '1s'")
+                own.execute("CHECKPOINT")
         wait_until(lambda: "waiting for room" in folder.with_suffix(".log").read_text(),
                    "it misses the room")
         end(runs=1)
