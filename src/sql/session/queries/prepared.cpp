@@ -224,6 +224,10 @@ std::vector<types::TypeId> Prepared::types_to_plan_with() const {
   return types;
 }
 
+PlannedQueryPtr Prepared::likely_plan(const PlanCache& shared) const {
+  return planned_ || !shares_plans_ ? planned_ : shared.find(*text_, types_to_plan_with());
+}
+
 void Prepared::sleep() {
   if (planned_) {
     unplanned_parameters_ = planned_->plan->statement.parameters;
@@ -240,7 +244,7 @@ void Prepared::wake(Environment& env) {
   if (!is_query() || *statement_->as<ast::QueryPtr>()) [[likely]] {
     return;
   }
-  if (const PlannedQueryPtr known = env.plans.find(*text_, types_to_plan_with())) {
+  if (const PlannedQueryPtr known = likely_plan(env.plans)) {
     statement_->node = known->query;
     return;
   }

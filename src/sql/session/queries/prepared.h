@@ -55,8 +55,10 @@ class Prepared {
   void follow_pattern(Environment& env, std::unique_ptr<PatternUse> use, Arena& arena,
                       std::vector<types::Value>& values);
 
-  // The rest is for queries. The first is null until one is planned.
+  // The rest is for queries. The first is null until one is planned, and while it is asleep.
   const PlannedQueryPtr& planned() const { return planned_; }
+  // The plan that it will probably run with, if there is one yet.
+  PlannedQueryPtr likely_plan(const PlanCache& shared) const;
   ColumnsPtr columns() const { return planned_ ? planned_->columns : columns_asleep_; }
   // Throws 0A000 if a new plan has other columns than the client was told of.
   const plan::Plan& plan_for(Environment& env, const txn::View& view);
