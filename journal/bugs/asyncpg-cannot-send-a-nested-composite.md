@@ -16,5 +16,5 @@ column that holds a row type's number from before the upgrade no longer joins to
 
 **Test.** `tests/e2e/test_binary_composites.py` and `tests/sql/cases/values/rules_of_records.case`.
 
-**Left.** A type that is made after 67 million OIDs have been used can have a high one again. So can any in PostgreSQL,
+**Left.** A type from before cluster version 5 [keeps its OID](regtype-renumbering.md). A type that is made after 67 million OIDs have been used can have a high one again. So can any in PostgreSQL,
 after two billion.

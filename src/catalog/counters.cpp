@@ -10,12 +10,14 @@
 #include "base/error.h"
 #include "catalog/keys.h"
 #include "txn/core.h"
+#include "types/type_oids.h"
 
 namespace baton::catalog {
 namespace {
 
 constexpr std::uint8_t kCounterFormat = 1;
 constexpr CounterId kOidCounter{0};
+constexpr ClusterVersion kVersionOfNewerObjects{5};
 
 // A reserve that lasts less than kBusyInterval doubles the next one. So a busy counter logs
 // rarely, and a restart skips few values of a quiet one.
@@ -195,6 +197,12 @@ Oid Counters::new_oid(txn::Transaction& transaction) {
   const std::optional<std::int64_t> oid = find(kOidCounter).next(transaction, kOids);
   if (!oid) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "all object identifiers have been used");
+  }
+  if (*oid < types::kNewerObjectBit &&
+      transaction.store().log().version() >= kVersionOfNewerObjects) {
+    // By a sum, so that what a loss has made the counter skip is still skipped.
+    find(kOidCounter).skip_through(transaction, *oid + types::kNewerObjectBit - 1);
+    return new_oid(transaction);
   }
   if (is_temporary(*oid)) {
     find(kOidCounter).skip_through(transaction, txn::kLastPrivateTable);

@@ -85,3 +85,24 @@ def test_the_upgrade_guesses_no_time_zone(start_cluster, build):
         session.execute("REINDEX TABLE t")
         assert "by_day" in str(session.execute(f"EXPLAIN {lookup}").fetchall())
         assert session.execute(lookup).fetchall() == [(1,)]
+
+
+def test_a_type_keeps_its_oid(start_cluster, build):
+    kept = "SELECT typname FROM kept JOIN pg_type USING (oid) ORDER BY 1"
+    make = "CREATE DOMAIN {0} AS int; INSERT INTO kept VALUES ('{0}'::regtype), ('{0}[]'::regtype)"
+    cluster = start_cluster(program="baton-previous")
+    cluster.psql("CREATE TABLE kept (oid oid);" + make.format("a"))
+    change_program(cluster, build / "baton")
+    cluster.psql(make.format("b"))
+    assert cluster.psql(kept).split() == ["_a", "_b", "a", "b"]
+    change_program(cluster, build / "baton-previous")
+    assert cluster.psql(kept).split() == ["_a", "_b", "a", "b"]
+
+
+def test_only_a_new_type_gets_a_signed_oid(start_cluster, build):
+    node = start_cluster(replicas=0, program="baton-previous")
+    node.psql("CREATE TYPE price AS (n int); CREATE TABLE t AS SELECT 'price'::regtype::oid")
+    change_program(node, build / "baton")
+    node.psql("CREATE TYPE fee AS (n int)")
+    assert node.rows("SELECT typname FROM t JOIN pg_type USING (oid)") == [("price",)]
+    assert node.rows("SELECT 'fee'::regtype::int > 0") == [(True,)]

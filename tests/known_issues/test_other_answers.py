@@ -14,18 +14,6 @@ def test_an_exclusion_error_has_its_details(standalone):
         assert error.value.diag.schema_name == "public" and error.value.diag.message_detail
 
 
-@known_issue("A composite type's or domain's OID that 0.4.0 stored in an `oid` column no longer "
-             "joins to `pg_type`")
-def test_a_kept_oid_names_its_type(start_cluster, build):
-    node = start_cluster(replicas=0, program="baton-previous")
-    node.psql("CREATE TYPE price AS (n int); CREATE TABLE t AS SELECT 'price'::regtype::oid")
-    node.stop()
-    node.program = build / "baton"
-    node.start()
-    with bug():
-        assert node.rows("SELECT typname FROM t JOIN pg_type USING (oid)") == [("price",)]
-
-
 @known_issue("At cluster version 4, a policy with `SELECT *` from a function that has a composite "
              "column is refused, though 0.4.0 took it")
 def test_a_policy_that_the_previous_release_took_is_taken(start_cluster, build):
