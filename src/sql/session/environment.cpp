@@ -10,6 +10,7 @@
 #include "sql/exec/key_overflow.h"
 #include "sql/session/access/row_security.h"
 #include "sql/session/unfinished_restore.h"
+#include "types/scan.h"
 
 namespace baton::sql {
 namespace {
@@ -389,7 +390,8 @@ void Environment::set(std::string_view name, std::optional<std::string_view> tex
     assume(name, text, local);
   } else {
     require_may_set(name);
-    if (name == "plpgsql.extra_errors" && text && !text->empty() && *text != "none") {
+    if (types::equals_ignoring_case(name, "plpgsql.extra_errors") && text && !text->empty() &&
+        !types::equals_ignoring_case(*text, "none")) {
       throw unsupported("plpgsql.extra_errors");
     }
     settings.set(name, text, local);
