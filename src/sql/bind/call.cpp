@@ -195,11 +195,15 @@ ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPt
                    scope.clause.name);
   }
   ++scope.set_calls;
+  if (!scope.clause.sets_are_tables) {
+    scope.written_sets.push_back(&syntax);
+  }
   Binder& binder = scope.binder;
   const bool is_row = scope.clause.sets_are_tables && binder.fields_of(call->type) != nullptr &&
                       bound::called_routine(*call) != 0;
-  auto set = std::ranges::find_if(
-      scope.sets, [&](const PendingSet& other) { return equal(other.call.call, call); });
+  auto set = std::ranges::find_if(scope.sets, [&](const PendingSet& other) {
+    return scope.shares_sets && equal(other.call.call, call);
+  });
   if (set == scope.sets.end()) {
     PendingSet added{{call}, generation_after(scope, *call), &syntax, std::move(columns)};
     for (const RecordField& column : added.columns) {
@@ -227,6 +231,29 @@ ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPt
     return if_else(all_of(std::move(nulls)), null_constant(record->type), record);
   }
   return is_row ? make_expr(record->node, call->type, record->args) : record;
+}
+
+void separate_sets(Scope& scope, std::span<const ast::Expr* const> targets,
+                   absl::FunctionRef<void(std::size_t)> bind_again) {
+  const auto is_volatile = [](const PendingSet& set) {
+    return volatility_of(*set.call.call) == types::Volatility::kVolatile;
+  };
+  const auto is_set = [&](const ast::Expr* target) {
+    return target != nullptr &&
+           std::ranges::count(scope.written_sets, target->as<ast::FunctionCall>()) != 0;
+  };
+  if (scope.sets.size() == scope.written_sets.size() || scope.sets_beneath_grouping != 0 ||
+      std::ranges::none_of(scope.sets, is_volatile) ||
+      std::ranges::count_if(targets, is_set) != std::ssize(scope.written_sets)) {
+    return;
+  }
+  scope.sets.clear();
+  const Override apart(scope.shares_sets, false);
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    if (is_set(targets[index])) {
+      bind_again(index);
+    }
+  }
 }
 
 void refuse_aggregate_syntax(const ast::FunctionCall& call) {

@@ -1,6 +1,8 @@
 // Calls by name: plain functions, aggregates and set-returning functions.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "sql/bind/scope.h"
 
 namespace baton::sql::binding {
@@ -23,5 +25,9 @@ ExprPtr add_set_call(Scope& scope, const ast::FunctionCall& syntax, const ExprPt
 
 // Runs the set-returning calls over `input`.
 RelPtr expand_sets(RelPtr input, std::span<const PendingSet> sets);
+// As in PostgreSQL, equal calls of a volatile set run apart if every call of a set is a whole
+// target. Call once all are bound. A target from a star is null.
+void separate_sets(Scope& scope, std::span<const ast::Expr* const> targets,
+                   absl::FunctionRef<void(std::size_t)> bind_again);
 
 }  // namespace baton::sql::binding

@@ -127,6 +127,14 @@ class RowBinder {
         const catalog::ColumnPosition position = positions[given_.size()];
         given_.push_back({position, bind_cell(cell, table_.columns[position])});
       }
+      if (!scope_.sets.empty()) {
+        std::vector<const ast::Expr*> written(row.size());
+        std::ranges::transform(row, written.begin(),
+                               [](const Cell& cell) { return &*cell.written; });
+        separate_sets(scope_, written, [&](std::size_t index) {
+          given_[index].value = bind_cell(row[index], table_.columns[positions[index]]);
+        });
+      }
       return expand_sets(one_empty_row(), scope_.sets);
     }
     bound::Values result;

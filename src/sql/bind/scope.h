@@ -102,7 +102,7 @@ struct KeySource {
 
 // How a grouped query's subqueries of one text are known again, so that they can match a key.
 struct Wording {
-  std::string text;
+  std::string text;          // With columns in place of their names.
   std::uint32_t number = 0;  // Subquery::wording.
   // One of them read a column that is not grouped, which is wrong unless a key holds it.
   std::shared_ptr<SqlError> ungrouped_use;
@@ -150,6 +150,8 @@ struct Scope {
   // A subquery read a column that is not grouped, which is wrong only if this query aggregates.
   std::unique_ptr<SqlError> ungrouped_use;
   std::vector<Wording> wordings;
+  // While a subquery is bound for its wording: which column each name in it has found.
+  Substitutions* found_columns = nullptr;
 
   std::vector<ast::Window> named_windows;
   std::vector<PendingWindow> windows;
@@ -160,6 +162,8 @@ struct Scope {
   // The last call of a user's function, and the name of its only output.
   std::pair<const ast::FunctionCall*, std::string_view> last_call;
   std::vector<PendingSet> sets;
+  std::vector<const ast::FunctionCall*> written_sets;
+  bool shares_sets = true;                // Equal calls are then one.
   std::size_t set_calls = 0;              // Counts repeated ones too.
   std::size_t sets_beneath_grouping = 0;  // The first ones, which GROUP BY asked for.
 };

@@ -250,6 +250,7 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
                             ? bind_distinct(scope.binder, targets)
                             : bind_distinct_on(targets, select.distinct_on, ordering);
   }
+  targets.separate_sets();
   if (outer_lock || !query.locking.empty()) {
     check_lockable(scope, select,
                    outer_lock ? outer_lock->strength : query.locking.front().strength);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
@@ -147,6 +148,19 @@ void TargetList::bind_all() {
   for (std::size_t i = 0; i < result_width_; ++i) {
     bind(i);
   }
+}
+
+void TargetList::separate_sets() {
+  if (scope_.sets.empty()) {
+    return;
+  }
+  std::vector<const ast::Expr*> written(syntax_.size());
+  std::ranges::transform(syntax_, written.begin(), [](const ast::Target* target) {
+    return target != nullptr ? target->expr.get() : nullptr;
+  });
+  binding::separate_sets(scope_, written, [&](std::size_t index) {
+    values_[index].expr = bind_expr(scope_, *written[index]);
+  });
 }
 
 std::size_t TargetList::settle(std::size_t index) {

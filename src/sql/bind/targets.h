@@ -21,6 +21,8 @@ class TargetList {
   ExprPtr bind_group_key(const ast::Expr& item, KeySource* source);
   // An item of ORDER BY or DISTINCT ON. Returns its index, after adding it if it is no target.
   std::size_t find_or_add(const ast::Expr& item, std::string_view clause);
+  // Call last. See call.h.
+  void separate_sets();
 
   // The targets, then the items that were added.
   std::vector<NamedValue>& values() { return values_; }
