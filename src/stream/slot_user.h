@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <string>
 #include <utility>
@@ -72,7 +73,13 @@ class SlotUser {
     Lsn commit{};  // The last one that it has returned whole.
     Lsn restart{};
   };
-  void note_given(const Given& given) { given_ = given; }
+  void note_given(const Given& given) {
+    given_ = given;
+    if (all_given != nullptr) {
+      all_given->push_back(given);
+    }
+  }
+  std::deque<Given>* all_given = nullptr;                   // If set, it gets each.
   Given take_given() { return std::exchange(given_, {}); }  // All zero if there is no news.
   // Undoes the slot's progress since the mark, as far as that goes beyond `kept`.
   void give_back(const Mark& mark, const Given& kept);

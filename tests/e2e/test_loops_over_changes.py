@@ -42,3 +42,27 @@ def test_a_commit_in_a_loop_under_a_limit_consumes_no_later_rounds(session):
                 n = n + 1; ASSERT n = 1, 'second round'; COMMIT;
             END LOOP; END$$""")
     assert commits_left(session) >= 99
+
+
+def leave_early(session, query, rounds, step=""):
+    session.execute(f"""DO $$DECLARE r record; n int = 0; BEGIN
+        FOR r IN {query} LOOP n = n + 1; {step} EXIT WHEN n = {rounds}; END LOOP; END$$""")
+
+
+def test_a_query_that_reads_ahead_of_its_loop_keeps_the_rest(session):
+    left = 100
+    for query, consumed in [
+            (f"SELECT * FROM {COMMITS} ORDER BY lsn", 3),
+            (f"SELECT data, lsn FROM (SELECT * FROM {COMMITS} LIMIT 9) s ORDER BY lsn", 3),
+            (f"WITH c AS (SELECT * FROM {COMMITS}) SELECT xid, lsn FROM c ORDER BY lsn", 3),
+            (f"WITH c AS (SELECT * FROM {COMMITS}) SELECT data, lsn FROM c", 3),
+            (f"SELECT lsn, count(*) OVER () FROM {COMMITS}", 3),
+            (f"SELECT lsn FROM t JOIN (SELECT * FROM {COMMITS}) c ON id = length(data)", 3),
+            (f"SELECT * FROM {COMMITS} ORDER BY lsn DESC", 0),
+            (f"SELECT data FROM {COMMITS} ORDER BY lsn", 0)]:
+        for step in ("", "COMMIT;"):
+            leave_early(session, query, 3, step)
+            left -= consumed
+            assert commits_left(session) == left, (query, step)
+    leave_early(session, f"SELECT data FROM {COMMITS} ORDER BY lsn", left)
+    assert commits_left(session) == 0

@@ -2,19 +2,6 @@
 
 import psycopg
 from expected import bug, known_issue
-from test_slots import GET, inserts, publish
-
-
-@known_issue("A sort or join between a slot's changes and a loop's early `EXIT` consumes changes "
-             "that the loop never reached")
-def test_a_sorted_loop_that_leaves_early_keeps_the_rest(standalone):
-    """PostgreSQL consumes them all. Baton keeps the rest where there is no sort."""
-    publish(standalone).psql("INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)")
-    with standalone.connect() as session:
-        session.execute(f"""DO $$DECLARE r record; BEGIN
-            FOR r IN SELECT * FROM {GET} ORDER BY lsn LOOP EXIT; END LOOP; END$$""")
-        with bug():
-            assert inserts(session) == 2
 
 
 @known_issue("A cursor over a SQL set function ends early after `ROLLBACK TO` undoes rows that the "

@@ -34,7 +34,7 @@ struct Contents {
   void add(const Expr& expr) {
     if (const auto* call = expr.as<bound::Call>()) {
       has_volatile_call |= call->function->volatility == types::Volatility::kVolatile;
-      consumes_changes |= call->function->name == "pg_logical_slot_get_binary_changes";
+      consumes_changes |= plan::consumes_changes(expr);
       for (const catalog::Oid oid : {bound::called_routine(expr), types::object_of(expr.type.id),
                                      types::object_of(expr.type.domain)}) {
         if (oid != catalog::kNoOid && std::ranges::count(objects, oid) == 0) {
@@ -166,6 +166,11 @@ bool only_feeds_a_total(const Plan& plan, Suspects suspects) {
 }
 
 }  // namespace
+
+bool consumes_changes(const Expr& expr) {
+  const auto* call = expr.as<bound::Call>();
+  return call != nullptr && call->function->name == "pg_logical_slot_get_binary_changes";
+}
 
 void allow_for_side_effects(Plan& plan) {
   const catalog::Catalog& catalog = *plan.catalog;

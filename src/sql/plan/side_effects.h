@@ -14,4 +14,7 @@ void allow_for_side_effects(Plan& plan);
 // What it may do to its table. A MERGE, which has several writers, is listed twice.
 std::vector<catalog::RowChanges> writers_of(const bound::Modify& change);
 
+// Whether it is the call that takes a slot's changes.
+bool consumes_changes(const bound::Expr& expr);
+
 }  // namespace baton::sql::plan

@@ -1,5 +1,7 @@
 #include "sql/session/routines/loop_rows.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/bytes.h"
 
 namespace baton::sql::routines {
@@ -10,7 +12,15 @@ LoopRows::LoopRows(Environment& env, EmbeddedStatement& statement, bool is_over_
       statement_(statement),
       width_(statement.shape()->size()),
       consumes_changes_(statement.plan() && statement.plan()->planned->plan->consumes_changes),
-      reads_ahead_(!env.frame().may_commit && !is_over_cursor && !consumes_changes_) {}
+      reads_ahead_(!env.frame().may_commit && !is_over_cursor && !consumes_changes_) {
+  if (consumes_changes_) {
+    path_ = change_path(*statement.plan()->planned->plan);
+  }
+  if (path_.lead != ChangePath::Lead::kNone) {
+    commits_.emplace();
+    before_loop_ = env.slots.mark();
+  }
+}
 
 void LoopRows::note_reads_since(std::uint64_t reads) {
   if (env_.slots.reads() != reads && !unfinished_) {
@@ -21,9 +31,14 @@ void LoopRows::note_reads_since(std::uint64_t reads) {
 exec::Batch LoopRows::read(std::size_t wanted, Given& given) {
   const std::uint64_t before = env_.slots.reads();
   env_.slots.take_given();
+  const absl::Cleanup restore =
+      [this, outer = std::exchange(env_.slots.all_given, commits_ ? &*commits_ : nullptr)] {
+        env_.slots.all_given = outer;
+      };
   const exec::Batch batch = statement_.next(wanted);
   given = consumes_changes_ ? env_.slots.take_given() : Given();
   note_reads_since(before);
+  has_led_ |= batch && commits_ && (path_.lead == ChangePath::Lead::kAny || unfinished_);
   return batch;
 }
 
@@ -74,8 +89,41 @@ void LoopRows::store_rest() {
   rest_ = std::move(rows);
 }
 
+// The lowest `lsn` among the rows that the loop has not taken. Zero if that cannot be told.
+Lsn LoopRows::first_position_left() {
+  if (!rest_ && path_.has_other_effects) {
+    return {};
+  }
+  Lsn first{UINT64_MAX};
+  while (const exec::Batch batch = next()) {
+    const Value position = path_.position ? batch.columns[*path_.position][0] : Value::null();
+    if (position.is_null()) {
+      return {};
+    }
+    first = std::min(first, Lsn{static_cast<std::uint64_t>(position.as_int())});
+    runtime::yield_point();
+  }
+  return first;
+}
+
 void LoopRows::stop_early() {
-  if (rest_ && consumes_changes_ && rest_->next(1)) {
+  if (has_led_) {
+    const Lsn first_left = first_position_left();
+    statement_.end();  // A reader that a LIMIT has stopped hands over only now.
+    if (first_left == Lsn{UINT64_MAX}) {
+      return;
+    }
+    reached_.clear();
+    for (const Given& given : *commits_) {
+      Given& reached = reached_.try_emplace(given.slot, Given{given.slot}).first->second;
+      if (env_.engine.store.log().numbering().number_of(given.commit) < first_left) {
+        reached = given;
+      }
+    }
+    for (const auto& [slot, given] : reached_) {
+      env_.slots.give_back(before_loop_, given);
+    }
+  } else if (rest_ && consumes_changes_ && rest_->next(1)) {
     for (const auto& [slot, given] : reached_) {
       env_.slots.give_back(before_storing_, given);
     }
