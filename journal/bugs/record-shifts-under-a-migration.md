@@ -19,5 +19,4 @@ remembers which tables it has altered.
 
 **Test.** `tests/sql/cases/values/records_across_migrations.case`.
 
-**Left.** A row that is kept as text has no names to go by. And a row follows a drop before it is assigned to a variable
-of another table. Both are in `tests/known_issues/test_rows_across_migrations.py`.
+**Later.** [A later fix](kept-rows-were-known-by-their-names.md) replaced the guess from names.

@@ -8,6 +8,6 @@
 
 **Fix.** After the body's own change, a record with the right number of fields goes by position, as in PostgreSQL.
 
-**Left.** The guess from names is still made after another session's change, and the tester once saw it give a NULL there. A record would have to carry its age.
+**Later.** [A later fix](kept-rows-were-known-by-their-names.md) replaced the guess from names.
 
 **Test.** `tests/e2e/test_reloaded_rows.py`.

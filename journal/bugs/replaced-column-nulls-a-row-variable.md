@@ -19,3 +19,5 @@ It also went by the name even if the variable had a value for the new column its
 value now stays if the function made the change. If another session did, two different values get 40001.
 
 **Test.** `tests/sql/cases/values/records_across_migrations.case`.
+
+**Later.** [A later fix](kept-rows-were-known-by-their-names.md) stopped passing values on by name.

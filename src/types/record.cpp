@@ -67,12 +67,16 @@ std::optional<Value> realigned(const RowShape& given, std::span<const Value> val
                                   : std::optional(make_record(fields, *context.arena));
 }
 
+void realign(std::vector<Field>& fields, TypeId row_type, const RowShape& shape, Context& context) {
+  if (EnumHost* host = realigning_host(row_type, context)) [[unlikely]] {
+    host->realign(fields, row_type, shape, context);
+  }
+}
+
 Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Context& context) {
   const RowShape shape = find_row_shape(to, context);
   std::vector<Field> fields = record_fields(record);
-  if (EnumHost* host = realigning_host(to, context)) [[unlikely]] {
-    host->realign(fields, to, shape, context);
-  }
+  realign(fields, to, shape, context);
   if (fields.size() != shape.size()) {
     throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to a type of {} fields",
                    shape.size())

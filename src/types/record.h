@@ -31,6 +31,9 @@ Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Cont
 std::optional<Value> realigned(const RowShape& given, std::span<const Value> values,
                                TypeId row_type, const RowShape& shape, Context& context);
 
+// The same in place. The fields of a row's text have no names.
+void realign(std::vector<Field>& fields, TypeId row_type, const RowShape& shape, Context& context);
+
 // These throw 42804 unless two records can be compared.
 void require_as_many_fields(std::size_t left, std::size_t right);
 void require_like_fields(TypeId left, TypeId right, std::size_t index);

@@ -32,6 +32,8 @@ struct Context {
       run_in;
   // Throws 55006 if a statement that this one runs inside is changing the table's rows.
   std::function<void(const catalog::Table&)> require_unused;
+  // If set, it gets each relation that is saved, and its last version unless it is new.
+  std::function<void(const catalog::Table* before, const catalog::Table& after)> will_save;
   // For routines: checks a setting and gives it as "name=value", and throws if a body cannot run.
   std::function<std::string(const ast::RoutineOptions::Setting&)> stored_setting;
   std::function<void(const catalog::Routine&)> check_body;

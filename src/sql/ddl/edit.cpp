@@ -489,6 +489,9 @@ void Edit::save(Table& table) {
   mark_corrected_keys(table, *catalog());
   ++table.revision;
   note_saved(table.oid);
+  if (context_.will_save) {
+    context_.will_save(catalog()->find_table(table.oid), table);
+  }
   catalog::write_shape(context_.session, table);
   // The catalog now answers for these names, and a later step may give one up.
   claimed_.erase({table.schema, table.name});

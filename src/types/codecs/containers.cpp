@@ -309,18 +309,28 @@ Value read_record(std::string_view input, Type type, Context& context) {
   };
   require(rest.starts_with('('));
   rest.remove_prefix(1);
+  constexpr std::size_t kMoreThanAnyRowHas = 2000;
+  std::vector<Field> items;
+  while (items.empty() ? !shape.empty()
+                       : rest.starts_with(',') && items.size() < kMoreThanAnyRowHas) {
+    rest.remove_prefix(items.empty() ? 0 : 1);
+    const std::optional<std::string> item = take_record_item(rest);
+    items.push_back(
+        {"", TypeId::kUnknown, item ? Value::of_bytes(context.arena->copy(*item)) : Value()});
+  }
+  if (rest == ")") {
+    realign(items, type.id, shape, context);
+  }
   std::vector<Value> values;
   for (const RowField& field : shape) {
-    if (!values.empty()) {
-      require(rest.starts_with(','));
-      rest.remove_prefix(1);
-    }
-    const std::optional<std::string> item = take_record_item(rest);
+    require(values.size() < items.size());
+    const Field& item = items[values.size()];
+    const bool is_text = item.type == TypeId::kUnknown && !item.value.is_null();
     values.push_back(
-        fit_domain(item ? from_text(context.arena->copy(*item), field.type, context) : Value(),
+        fit_domain(is_text ? from_text(item.value.as_bytes(), field.type, context) : item.value,
                    field.type, context));
   }
-  require(rest == ")");
+  require(rest == ")" && values.size() == items.size());
   return make_record(shape, values, *context.arena);
 }
 

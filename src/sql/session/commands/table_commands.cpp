@@ -168,6 +168,9 @@ ddl::Context ddl_context(Environment& env) {
           table.name);
     }
   };
+  if (env.running_body != nullptr) {
+    context.will_save = std::bind_front(&OwnChanges::note, &env.block.own_changes);
+  }
   context.stored_setting = [&env](const auto& setting) { return stored_setting(env, setting); };
   context.check_body = [&env](const auto& routine) { check_body_if_asked(env, routine); };
   context.variables = env.frame().variables;

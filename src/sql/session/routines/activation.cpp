@@ -194,8 +194,8 @@ void Activation::give(TypedValue given) {
       return give_fields(shape, values, false);
     }
     const ShapePtr found =
-        given.shape != nullptr
-            ? split_record(given.value, *given.shape, values, true)
+        given.variable != nullptr && given.type.id == TypeId::kRecord
+            ? split_record(given.value, given.variable->shape(), values, true)
             : split_record(given.value, shape, values,
                            types::is_row_type(type.id) && given.type.id == type.id);
     return give_fields(found, values, given.type.domain != type.domain);

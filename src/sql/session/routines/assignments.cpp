@@ -1,19 +1,54 @@
 // How the interpreter evaluates expressions and sets variables.
+#include "sql/bind/routine_names.h"
 #include "sql/session/routines/carry_over.h"
 #include "sql/session/routines/interpreter.h"
 #include "types/io.h"
 #include "types/json/assignment.h"
 
 namespace baton::sql::routines {
+namespace {
 
-[[gnu::noinline]] TypedValue Interpreter::evaluate_slowly(pl::SqlId id, Type wanted) {
-  const auto simple =
-      evaluate_simple(around_, program_.sql[id], compiled_.plans[id], wanted, call_.context());
+// Then the field is set as the variable has it, whatever has become of its column.
+bool has_value_for(const Variable& variable, const pl::Target& part) {
+  return !part.fields.empty() && variable.has_fields() && !variable.is_null() &&
+         std::ranges::count(*variable.shape(), part.fields.front(), &types::RowField::name) != 0;
+}
+
+}  // namespace
+
+[[gnu::noinline]] TypedValue Interpreter::evaluate_slowly(pl::SqlId id, Type wanted,
+                                                          Reading reading) {
+  const auto simple = evaluate_simple(around_, program_.sql[id], compiled_.plans[id], wanted,
+                                      call_.context(), reading);
   if (!simple) {
     return evaluate_query(id);
   }
   call_.take_from(env_.frame().catalog(env_.catalogs));
-  return {simple->value, simple->type, shape_of_record(*compiled_.plans[id])};
+  return *simple;
+}
+
+// A variable's value is passed on as of the time when it was set, and follows its columns later.
+[[gnu::noinline]] TypedValue Interpreter::pass_on(TypedValue outdated, Keeper keeper,
+                                                  const Type& to) {
+  const catalog::CatalogPtr then = outdated.variable->catalog_or(compiled_.catalog);
+  const catalog::Table* was = relation_of_type(to.id, *then);
+  const catalog::Table* now = relation_of_type(to.id, *call_.source());
+  const bool goes_by_position =
+      types::is_row_type(to.id) && to.id != outdated.type.id && types::is_record(outdated.type.id);
+  // A body that has changed a variable's columns means the new ones.
+  const bool can_wait = goes_by_position ? was != nullptr && now != nullptr &&
+                                               (keeper == Keeper::kCaller ||
+                                                !env_.block.own_changes.explain(*was, *now))
+                                         : to.id == outdated.type.id || to.id == TypeId::kRecord;
+  if (can_wait && !to.has_domain() && !outdated.value.is_null()) {
+    call_.take_from(then);
+  } else {
+    outdated.value =
+        carry_over(outdated.value, goes_by_position ? TypeId::kRecord : outdated.type.id, *then,
+                   *call_.source(), call_.context());
+    outdated.type = goes_by_position ? TypeId::kRecord : outdated.type;
+  }
+  return outdated;
 }
 
 [[gnu::noinline]] TypedValue Interpreter::evaluate_query(pl::SqlId id) {
@@ -54,12 +89,22 @@ std::size_t Interpreter::field_of(const pl::Target& target) const {
   return variables_[target.variable].find_field(name, target.fields.front());
 }
 
+void Interpreter::prepare_to_change(const pl::Target& part) {
+  Variable& variable = variables_[part.variable];
+  if (!variable.goes_by(call_.source()) &&
+      (!has_value_for(variable, part) ||
+       !is_unchanged(type_of(part).id, *variable.catalog(), *call_.source()))) {
+    variable.follow(call_.source(), call_.context());
+  }
+}
+
 void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape,
-                      std::span<const Value> row) {
+                      std::span<const Value> row, catalog::Oid origin) {
   if (Variable& first = variables_[targets[0].variable];
       targets.size() == 1 && targets[0].fields.empty() && first.has_fields()) {
-    return first.take(call_.source(),
-                      [&](Variable& variable) { variable.set_row(shape, row, call_.context()); });
+    return first.take(call_.source(), [&](Variable& variable) {
+      variable.set_row(shape, row, call_.context(), origin);
+    });
   }
   for (std::size_t i = 0; i < targets.size(); ++i) {
     set(targets[i], i < row.size() ? TypedValue{row[i], (*shape)[i].type}
@@ -70,8 +115,8 @@ void Interpreter::set(std::span<const pl::Target> targets, const ShapePtr& shape
 [[gnu::noinline]] Value Interpreter::with_element(const pl::Assign& step, Type type) {
   const pl::Target& target = step.target;
   const auto whole = [&] {
-    Variable& variable = variables_[target.variable];
-    variable.follow(call_.source(), call_.context());
+    const Variable& variable = variables_[target.variable];
+    prepare_to_change(target);
     if (type_of(target) != type) {
       throw types::outdated_record();
     }
@@ -128,12 +173,13 @@ Interpreter::Flow Interpreter::run(const pl::Assign& step) {
   }
   // The field may be newer than the variable's value.
   if (!step.target.fields.empty() && around_.is_volatile &&
-      !env_.catalogs.is_current(variable.catalog())) {
+      !env_.catalogs.is_current(variable.catalog()) && !has_value_for(variable, step.target)) {
     variable.follow(env_.catalogs.snapshot_catalog(), call_.context());
   }
   const Type type = type_of(step.target);
   if (step.target.subscripts.empty()) {
-    set(step.target, evaluate(step.value, type));
+    set(step.target, step.target.fields.empty() ? evaluate_for(Keeper::kVariable, step.value, type)
+                                                : evaluate(step.value, type));
   } else {  // In an array of a domain, only the new element needs its check.
     set(step.target,
         {with_element(step, type), types::is_row_type(type.domain) ? type.base() : type});

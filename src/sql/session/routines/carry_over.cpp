@@ -9,38 +9,61 @@ namespace {
 
 using catalog::ColumnPosition;
 
-// The column of `from` that has the value for this one of `to`: itself, or one whose name it took.
-std::optional<ColumnPosition> source_of(ColumnPosition position, const catalog::Table& from,
-                                        const catalog::Table& to,
-                                        absl::FunctionRef<types::Value(ColumnPosition)> value_of,
-                                        bool is_own) {
-  const auto is_in_both = [&](ColumnPosition each) {
-    return from.oid == to.oid && each < std::min(from.columns.size(), to.columns.size()) &&
-           !from.columns[each].dropped && !to.columns[each].dropped;
-  };
-  const auto itself = is_in_both(position) ? std::optional(position) : std::nullopt;
-  const std::optional<ColumnPosition> named = from.find_column(to.columns[position].name);
-  if (!named || (is_in_both(*named) && (itself || is_own))) {
-    return itself;
+bool is_own_change(const catalog::Table& from, const catalog::Table& to,
+                   const types::Context& context) {
+  return context.host_as<Environment>().block.own_changes.explain(from, to);
+}
+
+types::Value missing_value_of(const catalog::Column& column, Arena& arena) {
+  if (!column.missing_value) {
+    return {};
   }
-  if (itself && !value_of(position).is_null()) {
-    // It may be the converted value, or only a default that has been filled in since.
-    if (!is_own && !value_of(position).identical(value_of(*named))) {
-      throw catalog::outdated_shape(to.name);
-    }
-    return itself;
+  ByteReader in(*column.missing_value);
+  return types::unpack_value(in).copy_to(arena);
+}
+
+// A row that goes back to an older statement loses its newer columns, so it cannot come forward
+// again.
+void note_cut(const catalog::Table& table, const types::Context& context) {
+  if (const Interpreter* body = context.host_as<Environment>().running_body) {
+    body->tables_of_cut_rows().insert(table.oid);
   }
-  const bool fits = types::can_cast(from.columns[*named].type.id, to.columns[position].type.id,
-                                    types::CastContext::kAssignment);
-  return fits || !is_own ? named : itself;
+}
+
+types::Field added_field(const catalog::Table& table, ColumnPosition position,
+                         types::Context& context) {
+  if (const Interpreter* body = context.host_as<Environment>().running_body;
+      body != nullptr && body->tables_of_cut_rows().contains(table.oid)) {
+    throw catalog::outdated_shape(table.name);
+  }
+  const catalog::Column& column = table.columns[position];
+  return {context.arena->copy(column.name), column.type.id,
+          missing_value_of(column, *context.arena)};
+}
+
+types::Field kept_field(const types::Field& field, ColumnPosition position,
+                        const catalog::Table& from, const catalog::Table& to,
+                        types::Context& context) {
+  const types::Type was = from.columns[position].type;
+  const types::Type now = to.columns[position].type;
+  types::Field kept{context.arena->copy(to.columns[position].name), now.id};
+  if (field.value.is_null()) {
+    return kept;
+  }
+  if (!types::can_cast(was.id, now.id, types::CastContext::kAssignment)) {
+    throw is_own_change(from, to, context) ? types::outdated_record()
+                                           : catalog::outdated_shape(to.name);
+  }
+  kept.value =
+      types::convert_loosely(field.value, field.type == was.id ? was : field.type, now, context);
+  if (to.revision < from.revision &&  // The older type may round it.
+      !types::convert_loosely(kept.value, now, was, context).identical(field.value)) {
+    throw catalog::outdated_shape(to.name);
+  }
+  return kept;
 }
 
 }  // namespace
-
-bool is_own_change(const catalog::Table& table, const types::Context& context) {
-  const Interpreter* body = context.host_as<Environment>().running_body;
-  return body != nullptr && body->altered_tables().contains(table.name);
-}
 
 std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
                                          const catalog::Table& from, const catalog::Table& to,
@@ -52,32 +75,39 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
   const auto field_of = [&](ColumnPosition each) -> const types::Field& {
     return fields[std::ranges::lower_bound(live, each) - live.begin()];
   };
-  const auto value_of = [&](ColumnPosition each) { return field_of(each).value; };
-  const bool is_own = is_own_change(to, context);
   std::vector<types::Field> carried;
   for (const ColumnPosition position : to.live_columns()) {
-    const catalog::Column& column = to.columns[position];
-    types::Value value;
-    if (const std::optional<ColumnPosition> source =
-            source_of(position, from, to, value_of, is_own)) {
-      const types::Field& field = field_of(*source);
-      const types::Type declared = from.columns[*source].type;
-      if (!field.value.is_null()) {
-        if (!types::can_cast(declared.id, column.type.id, types::CastContext::kAssignment)) {
-          throw types::outdated_record();
-        }
-        value = types::convert_loosely(
-            field.value, field.type == declared.id ? declared : field.type, column.type, context);
-      }
-    } else if (from.oid != to.oid || position < from.columns.size()) {
+    const bool is_added = position >= from.columns.size();
+    if (!is_added && from.columns[position].dropped) {
       throw catalog::outdated_shape(to.name);
-    } else if (column.missing_value) {
-      ByteReader in(*column.missing_value);
-      value = types::unpack_value(in).copy_to(*context.arena);
     }
-    carried.push_back({context.arena->copy(column.name), column.type.id, value});
+    carried.push_back(is_added ? added_field(to, position, context)
+                               : kept_field(field_of(position), position, from, to, context));
+    if (const std::optional<ColumnPosition> named = from.find_column(carried.back().name);
+        named && named != position && !field_of(*named).value.identical(carried.back().value) &&
+        !is_own_change(from, to, context)) {
+      throw catalog::outdated_shape(to.name);
+    }
+  }
+  for (const ColumnPosition position : live) {
+    if (position >= to.columns.size() && !field_of(position).value.identical(missing_value_of(
+                                             from.columns[position], *context.arena))) {
+      note_cut(to, context);
+    }
   }
   return carried;
+}
+
+void fit_width(std::vector<types::Field>& fields, const catalog::Table& to,
+               types::Context& context) {
+  const std::vector<ColumnPosition> live = to.live_columns();
+  if (fields.size() > live.size()) {
+    note_cut(to, context);
+    fields.resize(live.size());
+  }
+  while (fields.size() < live.size()) {
+    fields.push_back(added_field(to, live[fields.size()], context));
+  }
 }
 
 bool may_hold_rows(types::TypeId type) {
@@ -98,7 +128,7 @@ bool is_unchanged(types::TypeId type, const catalog::Catalog& from, const catalo
 
 types::Value carry_over(types::Value value, types::TypeId type, const catalog::Catalog& from,
                         const catalog::Catalog& to, types::Context& context) {
-  if (&from == &to || value.is_null() || !may_hold_rows(type)) {
+  if (&from == &to || value.is_null() || is_unchanged(type, from, to)) {
     return value;
   }
   if (types::is_array(type)) {

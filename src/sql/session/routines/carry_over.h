@@ -9,15 +9,12 @@ namespace baton::sql::routines {
 
 bool may_hold_rows(types::TypeId type);
 
-// Whether the running function has altered it. Another session would wait in PostgreSQL.
-bool is_own_change(const catalog::Table& table, const types::Context& context);
-
 // Whether no value of the type can need carrying over.
 bool is_unchanged(types::TypeId type, const catalog::Catalog& from, const catalog::Catalog& to);
 
-// Each field follows its column, through a change of name or type, or goes to a column that has
-// taken its name in its place. Throws 42804 if its type has no cast to the new one, and 40001 if
-// `to` still has a column that `from` has dropped.
+// Each field follows its column, through a change of name or type. Throws 42804 if the session's
+// own change has left its type no cast to the new one. Throws 40001 if another's has, or has given
+// its name to a column with another value, or if `to` has a column whose value has been let go.
 types::Value carry_over(types::Value value, types::TypeId type, const catalog::Catalog& from,
                         const catalog::Catalog& to, types::Context& context);
 
@@ -25,5 +22,9 @@ types::Value carry_over(types::Value value, types::TypeId type, const catalog::C
 std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
                                          const catalog::Table& from, const catalog::Table& to,
                                          types::Context& context);
+
+// For a row from the other side of ADD COLUMN, whose fields are in their places.
+void fit_width(std::vector<types::Field>& fields, const catalog::Table& to,
+               types::Context& context);
 
 }  // namespace baton::sql::routines

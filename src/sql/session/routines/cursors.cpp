@@ -144,11 +144,13 @@ Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
   }();
   row_count_ = rows->size();
   if (!step.into.empty()) {
+    catalog::Oid origin = catalog::kNoOid;
     if (cursor->planned()) {
       call_.take_from(cursor->planned()->plan->catalog);
+      origin = origin_of(cursor->planned()->plan->statement.output);
     }
     set(step.into, shape_of(*cursor->columns),
-        row_count_ != 0 ? row_of(rows->next(1), 0, cursor->columns->size()) : Row());
+        row_count_ != 0 ? row_of(rows->next(1), 0, cursor->columns->size()) : Row(), origin);
   }
   set_found(row_count_ != 0);
   return Flow::kNext;

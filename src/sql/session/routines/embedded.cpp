@@ -5,26 +5,36 @@
 
 #include "runtime/heap.h"
 #include "sql/bind/expr_tools.h"
+#include "sql/bind/routine_names.h"
 #include "sql/bind/scope.h"
 #include "sql/bind/variables.h"
 #include "sql/bound/routine_call.h"
 #include "sql/exec/readable.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/routines/row_versions.h"
 
 namespace baton::sql::routines {
 
 namespace {
 
-// The whole variable, or one field.
+// A variable stays as it was set, unless it lacks the field, or its value has outlived its type.
 void prepare_to_read(Variable& variable, const std::string* field,
                      const catalog::CatalogPtr& catalog, const Environment& env) {
-  const auto is_plain = [&](const types::RowField& each) {
-    return each.name == *field && !may_hold_rows(each.type.id);
-  };
-  if (!variable.goes_by(catalog) && (field == nullptr || !variable.shape() ||
-                                     std::ranges::none_of(*variable.shape(), is_plain))) {
+  if (variable.goes_by(catalog) || !types::is_row_type(variable.present_type().id)) {
+    return;
+  }
+  if (field != nullptr ? std::ranges::count(*variable.shape(), *field, &types::RowField::name) == 0
+                       : relation_of_type(variable.present_type().id, *catalog) == nullptr) {
     variable.follow(catalog, env.functions);
   }
+}
+
+Value read_use(const EmbeddedPlan::Use& use, const Surroundings& around,
+               const catalog::CatalogPtr& catalog, Arena& arena) {
+  Variable& variable = around.variables[use.variable];
+  return variable.goes_by(catalog)
+             ? use.value_in(variable, arena)
+             : variable.read_in(catalog, use.field, around.env.functions, arena);
 }
 
 // One use can make a variable follow a change after another has chosen a field by its place.
@@ -47,8 +57,8 @@ class BodyVariables final : public Variables {
   Use use(std::span<const std::string> path) override {
     const auto [id, parts] = *find(path);
     Variable& variable = around_.variables[id];
-    prepare_to_read(variable, parts < path.size() ? &path[parts] : nullptr,
-                    around_.env.frame().catalog(around_.env.catalogs), around_.env);
+    const catalog::CatalogPtr catalog = around_.env.frame().catalog(around_.env.catalogs);
+    prepare_to_read(variable, parts < path.size() ? &path[parts] : nullptr, catalog, around_.env);
     EmbeddedPlan::Use used{id, std::nullopt, variable.present_type(), variable.shape()};
     Use result{parts, variable.present_type(), variable.shape().get()};
     if (parts < path.size()) {
@@ -56,7 +66,7 @@ class BodyVariables final : public Variables {
       result = {parts + 1, (*variable.shape())[*used.field].type};
     }
     if (as_ == As::kConstants) {
-      result.constant = used.value_in(variable, constants_);
+      result.constant = read_use(used, around_, catalog, constants_);
       return result;
     }
     result.parameter = std::ranges::find(uses, used) - uses.begin();
@@ -71,7 +81,14 @@ class BodyVariables final : public Variables {
     return found != around_.transition_tables.end() ? &*found : nullptr;
   }
 
+  void note_star(std::uint32_t parameter) override {
+    if (parameter < uses.size() && !uses[parameter].field) {
+      stars.push_back(uses[parameter].variable);
+    }
+  }
+
   std::vector<EmbeddedPlan::Use> uses;
+  std::vector<pl::VariableId> stars;
 
  private:
   std::optional<pl::Program::Found> find(std::span<const std::string> path) const {
@@ -116,6 +133,7 @@ EmbeddedPlanPtr new_plan(const Environment& env, const catalog::CatalogPtr& cata
                          BodyVariables& variables, const bound::Statement& statement) {
   return boost::make_local_shared<EmbeddedPlan>(EmbeddedPlan{
       .uses = std::move(variables.uses),
+      .stars = std::move(variables.stars),
       .catalog = catalog,
       .search_path = {env.search_path().begin(), env.search_path().end()},
       .path_version = env.path_version(),
@@ -137,6 +155,7 @@ EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
   }
   EmbeddedPlanPtr plan = new_plan(env, catalog, variables, bound);
   plan->shape = bound.returns_rows ? shape_of(bound.output) : nullptr;
+  plan->origin = origin_of(bound.output);
   plan->planned = std::make_shared<PlannedQuery>(PlannedQuery{
       .plan = plan::make_plan(std::move(bound), std::move(catalog), view, &env.engine.statistics),
       .sizes_checked = env.functions.statement_start,
@@ -192,7 +211,7 @@ EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type
 Value run_simple(const Surroundings& around, const EmbeddedPlan& plan, types::Context& context) {
   absl::InlinedVector<Value, kMostPlainUses> parameters;
   for (const EmbeddedPlan::Use& use : plan.uses) {
-    parameters.push_back(use.value_in(around.variables[use.variable], *context.arena));
+    parameters.push_back(read_use(use, around, plan.catalog, *context.arena));
   }
   return plan.expression->evaluate(parameters.data(), context).copy_to(*context.arena);
 }
@@ -215,7 +234,7 @@ ClockAndStyle ClockAndStyle::of(const Environment& env) {
 
 std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::Sql& sql,
                                           EmbeddedPlanPtr& kept, Type wanted,
-                                          types::Context& context) {
+                                          types::Context& context, Reading reading) {
   Environment& env = around.env;
   if (kept && kept->planned) {
     return std::nullopt;
@@ -244,6 +263,10 @@ std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::
     env.refresh_identity();
     env.identity.require(plan->statement, *plan->catalog, env.authority());
   }
+  if (plan->is_row_variable && reading == Reading::kAsSet) {
+    const Variable& variable = around.variables[plan->uses[0].variable];
+    return TypedValue{variable.get(*context.arena).copy_to(*context.arena), plan->type, &variable};
+  }
   if (!plan->needs_view) [[likely]] {
     view.reset();
     return TypedValue{run_simple(around, *plan, context), plan->type};
@@ -258,6 +281,15 @@ ShapePtr shape_of(const Columns& columns) {
     shape->push_back({column.name, column.type});
   }
   return shape;
+}
+
+catalog::Oid origin_of(const Columns& columns) {
+  const auto breaks_order = [](const bound::OutputColumn& one, const bound::OutputColumn& next) {
+    return one.table != next.table || one.number >= next.number;
+  };
+  return !columns.empty() && std::ranges::adjacent_find(columns, breaks_order) == columns.end()
+             ? columns.front().table
+             : catalog::kNoOid;
 }
 
 ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql) {
@@ -305,9 +337,12 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
   };
   // The variables may change while a loop reads its rows.
   const auto parameters = [&]() -> std::span<const Value> {
+    for (const pl::VariableId star : plan_->stars) {
+      require_star_in_place(env, around.variables[star], *plan_->planned->plan);
+    }
     const runtime::heap::Refusable refusable;
     for (const EmbeddedPlan::Use& use : plan_->uses) {
-      parameters_.push_back(use.value_in(around.variables[use.variable], arena_).copy_to(arena_));
+      parameters_.push_back(read_use(use, around, plan_->catalog, arena_).copy_to(arena_));
     }
     return parameters_;
   };

@@ -50,6 +50,7 @@ struct EmbeddedPlan {
   };
 
   std::vector<Use> uses;
+  std::vector<pl::VariableId> stars;  // Those that it expands with `.*`.
   catalog::CatalogPtr catalog;
   std::vector<std::string> search_path;
   std::uint64_t path_version = 0;
@@ -68,6 +69,7 @@ struct EmbeddedPlan {
   // or a query.
   PlannedQueryPtr planned;
   ShapePtr shape;
+  catalog::Oid origin = catalog::kNoOid;  // As Variable::origin().
 };
 using EmbeddedPlanPtr = boost::local_shared_ptr<EmbeddedPlan>;  // It stays on one worker.
 inline constexpr std::size_t kMostPlainUses = 6;
@@ -91,14 +93,19 @@ struct Surroundings {
 struct TypedValue {
   Value value;
   Type type;
-  const ShapePtr* shape = nullptr;  // Of a record variable, with the domains that its value omits.
+  // If it is just this one, which knows the domains and columns that the value omits.
+  const Variable* variable = nullptr;
 };
+
+// What an expression that is just a variable gives: rows of its own catalog, or of the variable's.
+enum class Reading : bool { kCarried, kAsSet };
 
 // Nothing if it needs a query: if it is more than the SELECT of one plain expression. It may
 // already have the `wanted` type, if that is set. Its bytes are in the context's arena.
 std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::Sql& sql,
                                           EmbeddedPlanPtr& kept, Type wanted,
-                                          types::Context& context);
+                                          types::Context& context,
+                                          Reading reading = Reading::kCarried);
 
 // These two are the short way to that, for a plain plan that plainly still holds.
 inline bool holds_plainly(const Surroundings& around, const EmbeddedPlan* plan,
@@ -131,6 +138,7 @@ inline Value evaluate_plain(const Surroundings& around, EmbeddedPlanPtr plan,
 }
 
 ShapePtr shape_of(const Columns& columns);
+catalog::Oid origin_of(const Columns& columns);
 
 // Binds a query and runs nothing. Gives the shape of its rows, or null if it has none.
 ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql);
@@ -143,6 +151,7 @@ class EmbeddedStatement final : public exec::RowSource {
 
   const ShapePtr& shape() const { return shape_; }       // Null if it returns no rows.
   const EmbeddedPlanPtr& plan() const { return plan_; }  // Null unless it is a query.
+  catalog::Oid origin() const { return plan_ ? plan_->origin : catalog::kNoOid; }
   const pl::Sql& sql() const { return sql_; }
   const Surroundings& surroundings() const { return around_; }  // While its call lasts.
   bool is_query() const { return !portal_; }

@@ -58,15 +58,6 @@ void Interpreter::resume(EmbeddedStatement& last_query, std::size_t rows) try {
   throw;
 }
 
-void Interpreter::note_alteration(const pl::Sql& sql) const {
-  const auto* ddl = sql.statement ? sql.statement->as<ast::Ddl>() : nullptr;
-  if (const auto* alter = std::get_if<ast::AlterTable>(ddl)) {
-    altered_tables().insert(alter->name.name);
-  } else if (const auto* rename = std::get_if<ast::Rename>(ddl)) {
-    altered_tables().insert(rename->name.name);
-  }
-}
-
 std::string Interpreter::call_stack() const {
   std::string text = place();
   for (const Interpreter* outer = caller_; outer != nullptr; outer = outer->caller_) {
@@ -133,7 +124,7 @@ Interpreter::Flow Interpreter::run(const pl::Block& block) {
   for (const pl::VariableId id : block.variables) {
     variables_[id].declare(compiled_.variables[id]);
     if (const pl::SqlId initial = program_.variables[id].initial; initial != pl::kNone) {
-      set(id, evaluate(initial, variables_[id].type()));
+      set(id, evaluate_for(Keeper::kVariable, initial, variables_[id].type()));
     } else if (variables_[id].type().has_domain()) {
       types::fit_domain(Value(), variables_[id].type(), call_.context());
     }
@@ -211,27 +202,11 @@ const Variable* Interpreter::returned_row(pl::SqlId id) const {
   return found && found->variable <= kOldRow ? &variables_[found->variable] : nullptr;
 }
 
-// A variable goes back to the caller's catalog by itself, since it may still have what a schema
-// change has taken from its value.
-void Interpreter::give_value_of(pl::SqlId id) {
-  TypedValue result = evaluate(id, call_.result_type().type);
-  if (const EmbeddedPlan& plan = *compiled_.plans[id];
-      plan.is_row_variable && call_.source() != compiled_.catalog &&
-      variables_[plan.uses[0].variable].first_catalog() == compiled_.catalog.get()) [[unlikely]] {
-    Variable copy;
-    copy.copy_from(variables_[plan.uses[0].variable]);
-    copy.follow(compiled_.catalog, call_.context());
-    result.value = copy.get(call_.scratch).copy_to(call_.scratch);
-    call_.take_from(compiled_.catalog);
-  }
-  call_.give(result);
-}
-
 Interpreter::Flow Interpreter::run(const pl::Return& step) {
   if (step.value != pl::kNone) {
     call_.returned_row = returned_row(step.value);
     if (call_.returned_row == nullptr && !give_plainly(step.value)) {
-      give_value_of(step.value);
+      call_.give(evaluate_for(Keeper::kCaller, step.value, call_.result_type().type));
     }
   } else if (step.is_next) {
     compiled_.outputs.empty() ? call_.give({Value::of_bytes(""), TypeId::kVoid})

@@ -24,9 +24,9 @@ class Interpreter {
 
   const Activation& call() const { return call_; }
   const Interpreter* caller() const { return caller_; }
-  // The names of those that the outermost body, or any that it has called, has altered itself.
-  std::set<std::string>& altered_tables() const {
-    return caller_ != nullptr ? caller_->altered_tables() : altered_tables_;
+  // Of the outermost body, and all that it has called. See carry_over.cpp.
+  std::set<catalog::Oid>& tables_of_cut_rows() const {
+    return caller_ != nullptr ? caller_->tables_of_cut_rows() : tables_of_cut_rows_;
   }
 
   void run();
@@ -34,6 +34,7 @@ class Interpreter {
 
  private:
   enum class Flow : std::uint8_t { kNext, kExit, kContinue, kReturn };
+  enum class Keeper : bool { kVariable, kCaller };
   using Routine = catalog::Routine;
   using Row = absl::InlinedVector<Value, 16>;
   using Visit = absl::FunctionRef<void(EmbeddedStatement&)>;
@@ -55,7 +56,6 @@ class Interpreter {
   Flow run_with_handlers(const pl::Block& block);
   Flow run(const pl::Choice& choice);
   const Variable* returned_row(pl::SqlId id) const;
-  void give_value_of(pl::SqlId id);
   Flow run(const pl::Return& step);
   bool give_batch(EmbeddedStatement& statement, bool may_be_whole, std::size_t rows);
   void give_rows(EmbeddedStatement& statement, bool may_be_whole);
@@ -67,22 +67,26 @@ class Interpreter {
   Flow run(const pl::GetDiagnostics& step);
 
   // assignments.cpp
-  TypedValue evaluate(pl::SqlId id, const Type& wanted = {}) {
+  TypedValue evaluate(pl::SqlId id, const Type& wanted = {}, Reading reading = Reading::kCarried) {
     const EmbeddedPlanPtr& plan = compiled_.plans[id];
     if (!holds_plainly(around_, plan.get(), wanted)) {
-      return evaluate_slowly(id, wanted);
+      return evaluate_slowly(id, wanted, reading);
     }
     const Type type = plan->type;
     call_.take_from(plan->catalog);
-    const ShapePtr* shape = shape_of_record(*plan);
-    return {evaluate_plain(around_, plan, call_.context()), type, shape};
+    const Variable* variable =
+        plan->is_row_variable ? &variables_[plan->uses[0].variable] : nullptr;
+    return {evaluate_plain(around_, plan, call_.context()), type, variable};
   }
-  const ShapePtr* shape_of_record(const EmbeddedPlan& plan) const {
-    return plan.is_row_variable && plan.type.id == TypeId::kRecord
-               ? &variables_[plan.uses[0].variable].shape()
-               : nullptr;
+  TypedValue evaluate_slowly(pl::SqlId id, Type wanted, Reading reading);
+  // Afterwards call_.source() is the value's catalog.
+  TypedValue evaluate_for(Keeper keeper, pl::SqlId id, const Type& type) {
+    const TypedValue given = evaluate(id, type, Reading::kAsSet);
+    return given.variable == nullptr || given.variable->goes_by(call_.source())
+               ? given
+               : pass_on(given, keeper, type);
   }
-  TypedValue evaluate_slowly(pl::SqlId id, Type wanted);
+  TypedValue pass_on(TypedValue outdated, Keeper keeper, const Type& to);
   TypedValue evaluate_query(pl::SqlId id);
   Value evaluate_as(pl::SqlId id, const Type& type) {
     if (const EmbeddedPlanPtr& plan = compiled_.plans[id];
@@ -107,10 +111,11 @@ class Interpreter {
     }
     types::Context& context = call_.context();
     variables_[id].take(call_.source(), [&](Variable& variable) {
-      if (given.shape != nullptr && variable.has_fields() && !given.value.is_null()) {
+      if (given.variable != nullptr && given.type.id == TypeId::kRecord && variable.has_fields() &&
+          !given.value.is_null()) {
         std::vector<Value> values;
-        const ShapePtr shape = split_record(given.value, *given.shape, values, true);
-        variable.set_row(shape, values, context);
+        const ShapePtr shape = split_record(given.value, given.variable->shape(), values, true);
+        variable.set_row(shape, values, context, given.variable->origin());
       } else {
         variable.set(given.value, given.type, context);
       }
@@ -125,16 +130,18 @@ class Interpreter {
     const std::size_t field = field_of(target);  // It throws if there is no shape.
     return (*variable.shape())[field].type;
   }
+  void prepare_to_change(const pl::Target& part);
   // It leaves subscripts aside.
   void set(const pl::Target& target, TypedValue given) {
     if (target.fields.empty()) {
       return set(target.variable, given);
     }
-    variables_[target.variable].follow(call_.source(), call_.context());
+    prepare_to_change(target);
     variables_[target.variable].set_field(field_of(target), given.value, given.type,
                                           call_.context());
   }
-  void set(std::span<const pl::Target> targets, const ShapePtr& shape, std::span<const Value> row);
+  void set(std::span<const pl::Target> targets, const ShapePtr& shape, std::span<const Value> row,
+           catalog::Oid origin = catalog::kNoOid);
   Value with_element(const pl::Assign& step, Type type);
   Flow run(const pl::Assign& step);
 
@@ -147,7 +154,6 @@ class Interpreter {
   void repeat(const pl::OverArray& loop, Round go_round);
 
   // statements.cpp
-  void note_alteration(const pl::Sql& sql) const;
   void fetch_ahead();
   void take_from(const EmbeddedStatement& statement) {
     if (statement.plan()) {
@@ -181,7 +187,7 @@ class Interpreter {
   std::vector<Variable>& variables_;
   const Surroundings around_;
   const Interpreter* const caller_;
-  mutable std::set<std::string> altered_tables_;
+  mutable std::set<catalog::Oid> tables_of_cut_rows_;
   const pl::Step* step_ = nullptr;
   pl::NameId label_ = pl::kNone;  // That the EXIT or CONTINUE in progress names.
   const SqlError* handled_ = nullptr;

@@ -76,7 +76,7 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
       found = true;
       for (std::size_t row = 0; row < batch.rows; ++row) {
         take_from(statement);
-        set(loop.targets, shape, row_of(batch, row, shape->size()));
+        set(loop.targets, shape, row_of(batch, row, shape->size()), statement.origin());
         if (!go_round()) {
           return rows.stop_early();
         }

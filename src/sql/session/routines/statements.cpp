@@ -80,7 +80,6 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
   if (source.is_dynamic) {
     return open_dynamic(source, visit);
   }
-  note_alteration(program_.sql[source.sql]);
   EmbeddedStatement statement(around_, program_.sql[source.sql], compiled_.plans[source.sql]);
   visit(statement);
 }
@@ -109,7 +108,6 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
                       std::move(parsed), std::nullopt,
                       static_cast<pl::NameId>(arguments.size()) - 1};
     EmbeddedPlanPtr plan;
-    note_alteration(sql);
     std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan);
     if (statement->called_procedure() != catalog::kNoOid) {
       std::vector<std::size_t> places;
@@ -205,7 +203,7 @@ void Interpreter::take_into(const pl::Run& step, EmbeddedStatement& statement) {
     throw SqlError(kTooManyRowsFound, "query returned more than one row")
         .with_hint("Make sure the query returns a single row, or use LIMIT 1.");
   }
-  set(step.into, statement.shape(), row ? *row : Row());
+  set(step.into, statement.shape(), row ? *row : Row(), statement.origin());
   if (step.source.is_dynamic) {
     run_to_end(statement);
   }

@@ -43,6 +43,27 @@ void Variable::copy_from(const Variable& other) {
   std::ranges::for_each(fields_, [](Cell& cell) { cell.set(cell.get()); });
 }
 
+Value Variable::read_in(const catalog::CatalogPtr& catalog, std::optional<std::size_t> field,
+                        types::Context context, Arena& arena) {
+  const Value value = field ? fields_[*field].get() : get(arena);
+  const TypeId type = field ? (*shape_)[*field].type.id : present_type().id;
+  if (value.is_null() || is_unchanged(type, *catalog_, *catalog)) {
+    return value;
+  }
+  if (!carried_ || carried_->catalog != catalog) {
+    carried_ = std::make_shared<Carried>(Carried{catalog});
+  }
+  auto part = carried_->parts.find(field);
+  if (part == carried_->parts.end()) {
+    Arena scratch;
+    context.arena = &scratch;
+    const Value carried = carry_over(value, type, *catalog_, *catalog, context);
+    Cell::make_room(carried.as_bytes().size());
+    part = carried_->parts.emplace(field, carried.as_bytes()).first;
+  }
+  return Value::of_bytes(part->second);
+}
+
 void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context context) {
   if (is_unchanged(type_.id, *catalog_, *catalog)) {
     catalog_ = (kept_catalog_ = catalog).get();
@@ -52,17 +73,7 @@ void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context conte
   context.arena = &scratch;
   const TypeId held =
       relation_of_type(held_row_type_, *catalog) != nullptr ? held_row_type_ : type_.id;
-  Value value = get(scratch);
-  std::shared_ptr<Original> original;
-  if (!value.is_null()) {
-    original = std::make_shared<Original>(
-        original_ && original_->carried == value.as_bytes()
-            ? *original_
-            : Original{catalog_, kept_catalog_, std::string(value.as_bytes())});
-    value =
-        carry_over(Value::of_bytes(original->value), held, *original->catalog, *catalog, context);
-    original->carried = value.as_bytes();
-  }
+  const Value value = carry_over(get(scratch), held, *catalog_, *catalog, context);
   const ShapePtr shape = shape_;
   declare(type_, catalog);
   if (type_.id == TypeId::kRecord) {
@@ -76,7 +87,6 @@ void Variable::carry_to(const catalog::CatalogPtr& catalog, types::Context conte
   } else {
     whole_.set(value);
   }
-  original_ = std::move(original);
 }
 
 void Variable::take_anew(const catalog::CatalogPtr& catalog,
@@ -89,6 +99,7 @@ void Variable::take_anew(const catalog::CatalogPtr& catalog,
   if (has_fields()) {
     shape_ = fresh.shape_;
     held_row_type_ = fresh.held_row_type_;
+    origin_ = fresh.origin_;
     fields_.swap(fresh.fields_);
     is_null_row_ = fresh.is_null_row_;
   } else {
@@ -175,12 +186,14 @@ void Variable::set_field(std::size_t index, Value value, Type from, types::Conte
     types::fit_domain(types::make_record(*shape_, values, *context.arena), type_, context);
   }
   fields_[index].set(value);
+  carried_.reset();
   is_null_row_ = false;
 }
 
 void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
-                       types::Context& context) {
+                       types::Context& context, catalog::Oid origin) {
   set_fields(shape, values, true, context);
+  origin_ = origin;
 }
 
 void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain,
@@ -219,7 +232,7 @@ void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, 
   for (std::size_t i = 0; i < converted.size(); ++i) {
     fields_[i].set_within_room(converted[i]);
   }
-  original_.reset();
+  origin_ = catalog::kNoOid;
   is_null_row_ = false;
 }
 

@@ -3,8 +3,10 @@
 
 #include <absl/functional/function_ref.h>
 #include <functional>
+#include <map>
 #include <memory>
 #include <numeric>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -63,7 +65,9 @@ VariableType variable_type(Type type, const catalog::Catalog& catalog);
 
 // It must not move once it has a value. The contexts' arenas are for scratch.
 //
-// Invariant: the rows in it have the fields that their types have in catalog().
+// Invariant: the rows in it have the fields that their types have in catalog(). Reading it
+// changes neither, so a change that is undone, or is only a step of a migration, takes nothing
+// away.
 class Variable {
  public:
   // Leaves it NULL.
@@ -72,7 +76,8 @@ class Variable {
     held_row_type_ = TypeId::kInvalid;
     catalog_ = declared.catalog;
     whole_.borrow(Value::null());
-    original_.reset();
+    origin_ = catalog::kNoOid;
+    carried_.reset();
     if (has_fields()) {
       declare_fields(declared.shape);
     }
@@ -80,7 +85,7 @@ class Variable {
   // The same, for a catalog that may not last as long as the variable.
   void declare(Type type, const catalog::CatalogPtr& catalog);
   void copy_from(const Variable& other);
-  bool keeps_a_catalog() const { return kept_catalog_ != nullptr; }
+  bool keeps_a_catalog() const { return kept_catalog_ || carried_; }
   std::size_t kept_bytes() const {
     return std::transform_reduce(fields_.begin(), fields_.end(), whole_.kept_bytes(), std::plus(),
                                  std::mem_fn(&Cell::kept_bytes));
@@ -94,13 +99,18 @@ class Variable {
   bool is_null() const { return has_fields() ? is_null_row_ : whole_.get().is_null(); }
 
   const catalog::Catalog* catalog() const { return catalog_; }
-  const catalog::Catalog* first_catalog() const {
-    return original_ ? original_->catalog : catalog_;
+  catalog::CatalogPtr catalog_or(const catalog::CatalogPtr& declared_in) const {
+    return kept_catalog_.get() == catalog_ ? kept_catalog_ : declared_in;
+  }
+  // The relation whose columns its fields were read from, in their order. Maybe not all of them.
+  catalog::Oid origin() const {
+    const TypeId type = present_type().id;
+    return types::is_row_type(type) ? types::object_of(type) : origin_;
   }
   bool goes_by(const catalog::CatalogPtr& catalog) const {
     return catalog_ == nullptr || catalog_ == catalog.get();
   }
-  // Call before a statement with this catalog reads it, or sets a part of it.
+  // Moves it to that catalog for good.
   void follow(const catalog::CatalogPtr& catalog, const types::Context& context) {
     if (!goes_by(catalog)) [[unlikely]] {
       carry_to(catalog, context);
@@ -110,11 +120,15 @@ class Variable {
   template <typename Assign>
   void take(const catalog::CatalogPtr& catalog, const Assign& assign) {
     goes_by(catalog) ? assign(*this) : take_anew(catalog, assign);
+    carried_.reset();
   }
 
   Value get(Arena& arena) const { return has_fields() ? get_row(arena) : whole_.get(); }
   Cell& scalar() { return whole_; }  // If it has no fields.
   Value field(std::size_t index) const { return fields_[index].get(); }
+  // The whole or a field, for a statement with that catalog. It lasts until the next statement.
+  Value read_in(const catalog::CatalogPtr& catalog, std::optional<std::size_t> field,
+                types::Context context, Arena& arena);
   // Throws 55000 if it has no shape, and 42703 if it has no such field.
   std::size_t find_field(std::string_view variable_name, std::string_view name) const;
 
@@ -132,16 +146,14 @@ class Variable {
   void borrow_field(std::size_t index, Value value);
   void set_field(std::size_t index, Value value, Type from, types::Context& context);
   // A row type takes as many values as it has fields, and NULL for those that are missing.
-  void set_row(const ShapePtr& shape, std::span<const Value> values, types::Context& context);
+  void set_row(const ShapePtr& shape, std::span<const Value> values, types::Context& context,
+               catalog::Oid origin = catalog::kNoOid);
 
  private:
-  // Its value as it was set. Each carrying over starts from that, so that a change which is undone,
-  // or is only a step of a migration, takes nothing away.
-  struct Original {
-    const catalog::Catalog* catalog;
-    catalog::CatalogPtr kept_catalog;
-    std::string value;
-    std::string carried;  // Any other value has been set since.
+  // What read_in() has worked out since the variable was set.
+  struct Carried {
+    catalog::CatalogPtr catalog;
+    std::map<std::optional<std::size_t>, std::string> parts;
   };
 
   void declare_fields(const ShapePtr& shape);
@@ -155,13 +167,14 @@ class Variable {
 
   Type type_;
   TypeId held_row_type_ = TypeId::kInvalid;
+  catalog::Oid origin_ = catalog::kNoOid;
   const catalog::Catalog* catalog_ = nullptr;
   catalog::CatalogPtr kept_catalog_;
   Cell whole_;
   ShapePtr shape_;
   std::vector<Cell> fields_;
   bool is_null_row_ = true;
-  std::shared_ptr<const Original> original_;
+  std::shared_ptr<Carried> carried_;
 };
 
 // The shape and values of a record. `likely` is used if it is that shape. A record names only base

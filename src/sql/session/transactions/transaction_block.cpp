@@ -132,6 +132,9 @@ void TransactionBlock::ended(bool committed) {
   savepoints_.clear();
   timeout_.stop();
   parts_.end_transaction(committed);
+  if (env_.running_body == nullptr) {
+    own_changes.clear();
+  }
 }
 
 void TransactionBlock::commit_if_implicit() {

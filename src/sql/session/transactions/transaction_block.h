@@ -11,6 +11,7 @@
 #include "runtime/heap_kept.h"
 #include "runtime/task.h"
 #include "sql/ast/statement.h"
+#include "sql/session/transactions/own_changes.h"
 #include "sql/session/transactions/transaction_parts.h"
 
 namespace baton::sql {
@@ -82,6 +83,8 @@ class TransactionBlock {
   void require_block(std::string_view command) const;
   void warn_unless_block(std::string_view command) const;
   void require_alone(std::string_view command) const;
+
+  OwnChanges own_changes;  // They last until a transaction ends outside any function.
 
  private:
   struct Modes {
