@@ -10,6 +10,5 @@
 | `'ǅ' ~* 'ǅ'`, `FETCH` inside a loop over that cursor, and errors from rows that `OPEN` makes early | They differ, as the manual says |
 | `CREATE TABLE AS` with a data-changing `WITH` | It gets 0A000 |
 | Attaching a table to one whose foreign key refers to it | Baton takes it, and PostgreSQL gives 0A000 |
-| A grouped subquery that is written in two ways | It still gets 42803. See `tests/known_issues/test_grouping.py` |
 
 `plpgsql.extra_errors` was ignored, and `SET` of it now gets 0A000.

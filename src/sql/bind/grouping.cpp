@@ -9,6 +9,7 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/syntax_functions.h"
 #include "sql/bound/walk.h"
+#include "types/io.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -291,6 +292,19 @@ Scope& owner_of_grouping(Scope& scope, const ast::ExprList& arguments) {
   return *innermost->scope;
 }
 
+ExprPtr reworded(const ExprPtr& expr, std::uint32_t from, std::uint32_t to) {
+  ExprList args;
+  for (const ExprPtr& arg : expr->args) {
+    args.push_back(reworded(arg, from, to));
+  }
+  if (const auto* subquery = expr->as<bound::Subquery>(); subquery && subquery->wording == from) {
+    bound::Subquery changed = *subquery;
+    changed.wording = to;
+    return make_expr(std::move(changed), expr->type, std::move(args));
+  }
+  return args == expr->args ? expr : make_expr(expr->node, expr->type, std::move(args));
+}
+
 }  // namespace
 
 void bind_group_by(Scope& scope, const ast::Select& select, TargetList& targets) {
@@ -382,21 +396,42 @@ ExprPtr bind_with_wording(Scope& scope, const ast::Subquery& syntax,
   if (!scope.has_group_by) {
     return bind(0);
   }
-  std::string text = to_sql(*ast::make_expr(syntax));
-  const std::size_t index =
-      std::ranges::find(scope.wordings, text, &Wording::text) - scope.wordings.begin();
-  if (index == scope.wordings.size()) {
-    if (scope.clause.aggregates) {  // GROUP BY came first, and had none like it.
-      return bind(0);
-    }
-    scope.wordings.push_back({std::move(text), scope.binder.new_wording()});
-  }
+  Substitutions columns;
+  const Override noting(scope.found_columns,
+                        scope.found_columns != nullptr ? scope.found_columns : &columns);
   std::unique_ptr<SqlError> earlier = std::move(scope.ungrouped_use);
-  ExprPtr value = bind(scope.wordings[index].number);
-  if (auto own = std::exchange(scope.ungrouped_use, std::move(earlier))) {
-    scope.wordings[index].ungrouped_use = std::move(own);
+  const std::uint32_t fresh = scope.binder.new_wording();
+  const ExprPtr value = bind(fresh);
+  std::unique_ptr<SqlError> own = std::exchange(scope.ungrouped_use, std::move(earlier));
+  std::string text = to_sql(*ast::make_expr(syntax), *scope.found_columns);
+  auto wording = std::ranges::find(scope.wordings, text, &Wording::text);
+  if (wording == scope.wordings.end()) {
+    if (scope.clause.aggregates) {  // GROUP BY came first, and had none like it.
+      if (!scope.ungrouped_use) {
+        scope.ungrouped_use = std::move(own);
+      }
+      return reworded(value, fresh, 0);
+    }
+    wording = scope.wordings.insert(wording, {std::move(text), fresh});
   }
-  return value;
+  if (own) {
+    wording->ungrouped_use = std::move(own);
+  }
+  return reworded(value, fresh, wording->number);
+}
+
+void note_found_column(const Scope& user, const Scope& owner, const ScopeColumn& column,
+                       const ast::Expr& name) {
+  int levels_up = 0;
+  for (const Scope* level = &user; level != &owner; level = level->parent) {
+    ++levels_up;
+  }
+  for (const Scope* level = &user; level != nullptr && !column.merged; level = level->parent) {
+    if (level->found_columns != nullptr) {
+      (*level->found_columns)[&name] =
+          fmt::format("[{} {} {}]", levels_up, column.source, types::quote_identifier(column.name));
+    }
+  }
 }
 
 ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::size_t> target) {

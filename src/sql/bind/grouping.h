@@ -26,9 +26,11 @@ ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::siz
 ExprPtr read_group(Scope& scope, const ExprPtr& expr);
 ExprPtr read_group_from_subquery(Scope& scope, const ExprPtr& column, int offset);
 
-// Binds a subquery so that it equals one of the same text in GROUP BY. `bind` gets
-// Subquery::wording.
+// Binds a subquery so that it equals one in GROUP BY that differs only in how it names its
+// columns. `bind` gets Subquery::wording.
 ExprPtr bind_with_wording(Scope& scope, const ast::Subquery& syntax,
                           absl::FunctionRef<ExprPtr(std::uint32_t)> bind);
+void note_found_column(const Scope& user, const Scope& owner, const ScopeColumn& column,
+                       const ast::Expr& name);
 
 }  // namespace baton::sql::binding
