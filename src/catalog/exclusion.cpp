@@ -1,6 +1,7 @@
 #include "catalog/exclusion.h"
 
 #include "catalog/keys.h"
+#include "catalog/row_reader.h"
 #include "runtime/task.h"
 #include "txn/scan.h"
 #include "types/range.h"
@@ -46,16 +47,26 @@ std::optional<Exclusion::Claim> Exclusion::claim_of(std::string_view key) {
                std::string(upper)};
 }
 
-SqlError Exclusion::violation() const {
-  SqlError error(sqlstate::kExclusionViolation,
-                 "conflicting key value violates exclusion constraint \"{}\"", index_.name);
-  error.table = table_.name;
-  error.constraint = index_.name;
-  return error;
+// Empty if there is none.
+std::vector<types::Value> Exclusion::read_row(const txn::View& view, std::string_view row_key) {
+  std::string stored;
+  if (!view.read(table_.tree, row_key, stored)) {
+    return {};
+  }
+  std::vector<types::Value> row(table_.columns.size());
+  RowReader(table_, index_.uses)
+      .read_row({rows_.copy(row_key), rows_.copy(stored)}, view, rows_, row);
+  return row;
 }
 
-std::optional<std::string> Exclusion::find_rival(const txn::View& view, std::string_view key,
-                                                 const Claim& claim, txn::Direction direction) {
+std::vector<types::Value> Exclusion::parts_of(Violations::Values row) {
+  const Violations::Values parts = row.empty() ? row : entries_.parts_of(row, rows_);
+  return {parts.begin(), parts.end()};
+}
+
+std::optional<Exclusion::Rival> Exclusion::find_rival(const txn::View& view, std::string_view key,
+                                                      const Claim& claim,
+                                                      txn::Direction direction) {
   txn::KeyRange range{claim.prefix, key};
   std::string end = claim.prefix;
   if (direction == txn::Direction::kForward) {
@@ -68,14 +79,13 @@ std::optional<std::string> Exclusion::find_rival(const txn::View& view, std::str
     const txn::Entry& entry = found.front();
     const bool is_settled = !txn::Scan::is_unseen_change(entry);
     if (!is_settled && (++passed > kMostEntriesPassed || entry.key.starts_with(kOldPrefixLock))) {
-      return std::string(entry.key);
+      return Rival{std::string(entry.key)};
     }
     const std::optional<Claim> other = claim_of(entry.key);
     if (other && claim.conflicts_with(*other)) {
-      if (is_settled) {
-        throw violation();
-      }
-      return std::string(entry.key);
+      return Rival{
+          std::string(entry.key),
+          is_settled ? std::optional<std::string>(row_key_of(index_, entry)) : std::nullopt};
     }
     if (!other || is_settled || claim.precedes(*other)) {
       break;
@@ -84,7 +94,8 @@ std::optional<std::string> Exclusion::find_rival(const txn::View& view, std::str
   return std::nullopt;
 }
 
-void Exclusion::admit(std::string_view key, absl::FunctionRef<void()> insert) {
+void Exclusion::admit(std::string_view key, Violations::Values row,
+                      absl::FunctionRef<void()> insert) {
   const std::optional<Claim> claim = claim_of(key);
   if (!claim) {
     return insert();
@@ -92,7 +103,8 @@ void Exclusion::admit(std::string_view key, absl::FunctionRef<void()> insert) {
   // A prefix can be an entry's whole key, so an ID that no writer has keeps their locks apart.
   const txn::LockName prefix{index_.tree, claim->prefix, TxnId{UINT64_MAX}};
   for (;; runtime::yield_point()) {
-    std::optional<std::string> rival;
+    std::optional<Rival> rival;
+    std::vector<types::Value> existing;
     transaction_.run_alone(prefix, [&] {
       const txn::View view = transaction_.newest_view();
       rival = find_rival(view, key, *claim, txn::Direction::kForward);
@@ -101,12 +113,17 @@ void Exclusion::admit(std::string_view key, absl::FunctionRef<void()> insert) {
       }
       if (!rival) {
         insert();
+      } else if (rival->row_key) {
+        existing = read_row(view, *rival->row_key);
       }
     });
     if (!rival) {
       return;
     }
-    transaction_.outwait_writers(index_.tree, *rival);
+    if (rival->row_key) {
+      throw violations_.excluded(index_, parts_of(row), parts_of(existing));
+    }
+    transaction_.outwait_writers(index_.tree, rival->key);
   }
 }
 
@@ -115,13 +132,16 @@ void Exclusion::validate() {
   const txn::View view = transaction_.newest_view();
   txn::Scan scan(view, index_.tree, {}, txn::Direction::kForward);
   std::optional<Claim> previous;
+  std::string previous_row;
   for (std::span<const txn::Entry> batch; !(batch = scan.next(kEntriesAtOnce)).empty();) {
     for (const txn::Entry& entry : batch) {
       std::optional<Claim> claim = claim_of(entry.key);
       if (previous && claim && previous->conflicts_with(*claim)) {
-        throw violation();
+        throw violations_.existing_excluded(index_, parts_of(read_row(view, previous_row)),
+                                            parts_of(read_row(view, row_key_of(index_, entry))));
       }
       previous = std::move(claim);
+      previous_row = row_key_of(index_, entry);
     }
   }
 }

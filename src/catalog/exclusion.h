@@ -9,19 +9,21 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "catalog/shape.h"
+#include "catalog/index_entries.h"
+#include "catalog/violations.h"
 #include "txn/transaction.h"
 
 namespace baton::catalog {
 
 class Exclusion {
  public:
-  Exclusion(txn::Transaction& transaction, const Table& table, const Index& index)
-      : transaction_(transaction), table_(table), index_(index) {}
+  Exclusion(txn::Transaction& transaction, const Table& table, IndexEntries& entries,
+            const Violations& violations)
+      : transaction_(transaction), table_(table), entries_(entries), violations_(violations) {}
 
   // Calls `insert` once an entry with this key conflicts with nothing. It waits for those who have
   // added or removed one that would. Throws 23P01.
-  void admit(std::string_view key, absl::FunctionRef<void()> insert);
+  void admit(std::string_view key, Violations::Values row, absl::FunctionRef<void()> insert);
   // For a new tree. Throws 23P01.
   void validate();
 
@@ -38,17 +40,26 @@ class Exclusion {
     std::string upper;
   };
 
+  struct Rival {
+    std::string key;
+    std::optional<std::string> row_key;  // If its writer has finished, so that it stays.
+  };
+
   // Nothing for a key with a NULL or an empty range, which conflicts with none.
   std::optional<Claim> claim_of(std::string_view key);
-  // The key of a conflicting entry whose writer has not finished, on one side of `key`.
-  std::optional<std::string> find_rival(const txn::View& view, std::string_view key,
-                                        const Claim& claim, txn::Direction direction);
-  SqlError violation() const;
+  // A conflicting entry on one side of `key`.
+  std::optional<Rival> find_rival(const txn::View& view, std::string_view key, const Claim& claim,
+                                  txn::Direction direction);
+  std::vector<types::Value> read_row(const txn::View& view, std::string_view row_key);
+  std::vector<types::Value> parts_of(Violations::Values row);
 
   txn::Transaction& transaction_;
   const Table& table_;
-  const Index& index_;
+  IndexEntries& entries_;
+  const Index& index_ = entries_.index();
+  const Violations violations_;
   Arena arena_;
+  Arena rows_;  // For an error.
 };
 
 }  // namespace baton::catalog

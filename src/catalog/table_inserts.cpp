@@ -74,7 +74,7 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
                 : UnfinishedIndex(transaction, table_, index).put(entry);
   };
   if (shape.is_exclusion()) [[unlikely]] {
-    Exclusion(transaction, table_, shape).admit(entry.key, insert);
+    Exclusion(transaction, table_, index, violations(context)).admit(entry.key, row, insert);
   } else {
     insert();
   }

@@ -52,6 +52,12 @@ SqlError Violations::duplicate(const Index& index, Values parts) const {
                index.name, describe_key(index, parts) + " already exists.");
 }
 
+SqlError Violations::excluded(const Index& index, Values parts, Values existing) const {
+  return blame({sqlstate::kExclusionViolation,
+                "conflicting key value violates exclusion constraint \"{}\"", index.name},
+               index.name, describe_conflict(index, parts, "existing key", existing));
+}
+
 SqlError Violations::out_of_bounds(Values row) const {
   return blame({sqlstate::kCheckViolation,
                 "new row for relation \"{}\" violates partition constraint", table_.name},
@@ -105,6 +111,12 @@ SqlError Violations::existing_duplicate(const Index& index, Values parts) const 
                index.name, describe_key(index, parts) + " is duplicated.");
 }
 
+SqlError Violations::existing_excluded(const Index& index, Values parts, Values others) const {
+  return blame(
+      {sqlstate::kExclusionViolation, "could not create exclusion constraint \"{}\"", index.name},
+      index.name, describe_conflict(index, parts, "key", others));
+}
+
 SqlError Violations::blame(SqlError error, const std::string& constraint,
                            std::string detail) const {
   error.schema = catalog_.schema_name(table_.schema);
@@ -123,6 +135,16 @@ SqlError Violations::child_error(const ForeignKey& key, std::string detail) cons
 
 std::string Violations::print(types::Value value, types::Type type) const {
   return value.is_null() ? "null" : types::to_text(value, type.id, printing_);
+}
+
+std::string Violations::describe_conflict(const Index& index, Values parts,
+                                          std::string_view other_noun, Values others) const {
+  if (parts.empty() || others.empty()) {
+    return "Key conflicts with existing key.";
+  }
+  const std::string other = describe_key(index, others);
+  return fmt::format("{} conflicts with {} {}.", describe_key(index, parts), other_noun,
+                     other.substr(other.find('(')));
 }
 
 std::string Violations::describe_row(Values row) const {

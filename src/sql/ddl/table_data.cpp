@@ -270,6 +270,14 @@ SqlError duplicate_error(Edit& edit, const Table& table, const Index& index,
       .existing_duplicate(index, entries.parts_of(row, arena));
 }
 
+void validate_exclusion(Edit& edit, const Table& table, const Index& index) {
+  const CatalogPtr newest = edit.catalog();
+  exec::ShapeCompiler compiler(*newest, edit.context().functions);
+  catalog::IndexEntries entries(table, index, compiler);
+  catalog::Exclusion(edit.transaction(), table, entries, {*newest, table, edit.context().functions})
+      .validate();
+}
+
 // Whether the old rows come with strictly rising new keys, as those of a fresh load often do.
 bool keeps_order(const txn::View& view, const RowSource& source, const Table& table) {
   const Index* key = table.primary_key();
@@ -516,7 +524,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   // Giving back that much memory would hold up the worker's other sessions.
   runtime::run_blocking([&] { sorters.clear(); });
   if (index.is_exclusion()) {
-    catalog::Exclusion(edit.transaction(), table, index).validate();
+    validate_exclusion(edit, table, index);
   }
 }
 
