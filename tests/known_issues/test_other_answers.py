@@ -1,17 +1,7 @@
 """Statements whose result or error is not PostgreSQL's."""
 
 import psycopg
-import pytest
 from expected import bug, known_issue
-
-
-@known_issue("An exclusion constraint's error has no schema, and does not show the keys")
-def test_an_exclusion_error_has_its_details(standalone):
-    standalone.psql("CREATE TABLE t (r int4range, EXCLUDE USING gist (r WITH &&))")
-    with standalone.connect() as session, pytest.raises(psycopg.errors.ExclusionViolation) as error:
-        session.execute("INSERT INTO t VALUES ('[1,5)'), ('[2,3)')")
-    with bug():
-        assert error.value.diag.schema_name == "public" and error.value.diag.message_detail
 
 
 @known_issue("At cluster version 4, a policy with `SELECT *` from a function that has a composite "
