@@ -7,11 +7,11 @@
 **Cause.** A cursor makes rows before they are fetched, and a fetch checked only what its own plan lists.
 
 **Fix.** While it makes rows, it notes the privileges, policies, definers and inquiries that are used. A fetch after any change of
-the catalog asks for them again.
+the catalog asks for them again. That missed a cursor which had yet to run, and whose catalog still called a function a definer.
 
 Running a `SCROLL` cursor only at its first fetch was rejected, since batches, sorts and `WITH HOLD` also run ahead. So was counting every
 inquiry: a script that lists a role's tables and revokes each would fail.
 
-**Test.** `tests/sql/cases/roles/cursors_over_functions.case` and `tests/e2e/test_asked_rights.py`.
+**Test.** `Protocol.ARevocationBindsTheRowsThatAPortalsFunctionHasRead`, `tests/sql/cases/roles/cursors_over_functions.case` and `tests/e2e/test_asked_rights.py`.
 
 **Cost.** A change of the policies of a table that a cursor's function has read ends the cursor, even if it shows more.

@@ -84,6 +84,7 @@ class History:
     holders: list[Session]
     tally: Counter[str]
     script: list[str] = field(default_factory=list)
+    writing: str = ""
 
     def require(self, holds: bool, what: str, wanted: Answer, got: Answer) -> None:
         if not holds:
@@ -93,9 +94,20 @@ class History:
         """PostgreSQL's kept plans can outlive a change of rights."""
         return try_out(self.postgres, role, f"DISCARD PLANS; {sql}", first)
 
+    def upserted_by_any_writer(self, role: str, refusal: str, sql: str) -> str:
+        """PostgreSQL 15 forgets pg_write_all_data if one of an upsert's privileges is granted."""
+        upsert = re.match(r"INSERT INTO (\S+) .* DO UPDATE",
+                          self.writing if sql == "EXECUTE writing" else sql)
+        inquiry = f"SELECT pg_has_role('{role}', 'pg_write_all_data', 'USAGE')"
+        return upsert[1] if (upsert and "denied for table" in refusal
+                             and ask(self.postgres, inquiry).rows == [("t",)]) else ""
+
     def judge(self, role: str, sql: str, got: Answer, agree: Callable[[Answer], bool],
               what: str, first: str = "") -> None:
         wanted = self.expect(role, sql, first)
+        if not agree(wanted) and (table := self.upserted_by_any_writer(role, wanted.message, sql)):
+            first += f"GRANT INSERT, UPDATE ON {table} TO {role};"
+            wanted = self.expect(role, sql, first)
         if not agree(wanted) and '"SELECT 1 FROM ONLY' in wanted.message:
             # The manual says that a key's checks need nothing.
             wanted = self.expect(role, sql, first + "GRANT ALL ON doc TO PUBLIC")
@@ -127,8 +139,9 @@ class History:
         for session in self.holders:
             ask(session, "ROLLBACK")
         assert self.apply(";\n".join(generator.set_up()))
-        self.script.append(f"DEALLOCATE ALL; PREPARE reading AS {generator.query()}; "
-                           f"PREPARE writing AS {generator.write()}")
+        reading, self.writing = generator.query(), generator.write()
+        self.script.append(f"DEALLOCATE ALL; PREPARE reading AS {reading}; "
+                           f"PREPARE writing AS {self.writing}")
         for session in self.postgres, self.user:
             session.execute(self.script[-1].encode())
         for _ in range(ROUNDS):

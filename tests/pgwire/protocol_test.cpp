@@ -91,6 +91,17 @@ TEST_F(Protocol, APortalResumesWithTheSnapshotThatItWasBoundIn) {
             "1 2 C(COMMIT) E(34000) Z(I)");
 }
 
+TEST_F(Protocol, ARevocationBindsTheRowsThatAPortalsFunctionHasRead) {
+  client.exchange(
+      query("CREATE ROLE app; GRANT SELECT ON t TO app; INSERT INTO t VALUES (1), (2);"
+            "CREATE FUNCTION f() RETURNS SETOF t STABLE LANGUAGE sql AS 'TABLE t'; SET ROLE app"));
+  // After one run, its query starts only at Execute.
+  client.exchange(parse("s", "SELECT * FROM f()") + bind("", "s") + execute() + sync());
+  EXPECT_EQ(client.exchange(bind("", "s") + execute("", 1) + message('H'), 's'), "2 D(1) s");
+  RawClient(database.conninfo()).exchange(query("REVOKE SELECT ON t FROM app"));
+  EXPECT_EQ(client.exchange(execute("", 1) + sync()), "E(42501) Z(I)");
+}
+
 TEST_F(Protocol, AWriteIsWholeThoughOnlyOneOfItsRowsIsFetched) {
   EXPECT_EQ(
       client.exchange(parse("", "INSERT INTO t SELECT generate_series(1, 2000) RETURNING id") +

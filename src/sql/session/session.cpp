@@ -400,7 +400,7 @@ void Session::bind(std::string_view portal_name, std::string_view statement_name
 
 PlannedQueryPtr Session::likely_plan(std::string_view statement_name) const {
   const auto statement = env_.statements.find(statement_name);
-  return statement ? statement->planned() : nullptr;
+  return statement ? statement->likely_plan(env_.plans) : nullptr;
 }
 
 // A lone statement has no lock to wait under.
@@ -457,7 +457,9 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   } else {
     portal->reauthorize(env_);
   }
-  const std::optional<std::string> tag = send_result(*portal, max_rows);
+  std::optional<std::string> tag;
+  const auto send = [&] { tag = send_result(*portal, max_rows); };
+  max_rows != 0 && portal->columns ? portal->note_used_rights(env_, send) : send();
   if (tag) {
     count(*portal, *portal->statement(), portal->statement()->log_entry);
     complete(*tag);

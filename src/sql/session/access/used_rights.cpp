@@ -44,7 +44,8 @@ void UsedRights::note_statement(const Identity& identity, const bound::Statement
   }
   for (const catalog::Need& need : statement.needs) {
     const catalog::Table& table = *need.table;
-    if (table.kind == catalog::TableKind::kSystem) {  // A transition table has its table's OID.
+    // A write is over, and a transition table only has its table's OID.
+    if ((need.privilege & catalog::kSelect) == 0 || table.kind == catalog::TableKind::kSystem) {
       continue;
     }
     const auto note = [&](UsedRight::On on, catalog::ColumnPosition column) {
@@ -67,6 +68,13 @@ void UsedRights::note_statement(const Identity& identity, const bound::Statement
     note_policies({own, table.oid, need.through_view}, table.row_security, allowances);
     has_hidden_rows_ |= may_hide_rows(need);
   }
+}
+
+void UsedRights::note_definer(catalog::Oid routine, catalog::Oid owner) {
+  if (former_definers_.contains(routine)) {
+    throw right_has_ended();
+  }
+  definers_.emplace(routine, owner);
 }
 
 void UsedRights::note_policies(const Reading& reading, const catalog::RowSecurity& security,
@@ -100,7 +108,7 @@ void UsedRights::require_policies(const catalog::Catalog& newest) const {
   }
 }
 
-void UsedRights::require(const Identity& identity) {
+void UsedRights::require(const Identity& identity, const catalog::Catalog& of_cursor) {
   if (changes_seen_ == identity.changes()) [[likely]] {
     return;
   }
@@ -116,6 +124,16 @@ void UsedRights::require(const Identity& identity) {
     throw right_has_ended();
   }
   require_policies(newest);
+  former_definers_.clear();
+  if (&of_cursor != &newest) {
+    for (const catalog::Routine& routine : of_cursor.routines()) {
+      const catalog::Routine* now =
+          routine.security_definer ? newest.find_routine(routine.oid) : nullptr;
+      if (now != nullptr && !now->security_definer) {
+        former_definers_.insert(routine.oid);
+      }
+    }
+  }
   changes_seen_ = identity.changes();
 }
 

@@ -26,12 +26,13 @@ class UsedRights {
   void note_call(catalog::Oid role, catalog::Oid routine) {
     privileges_.insert({.role = role, .object = routine, .any_of = catalog::kExecute});
   }
-  void note_definer(catalog::Oid routine, catalog::Oid owner) { definers_.emplace(routine, owner); }
+  // Throws 42501 if it had become an invoker before this fetch, which the cursor's catalog lacks.
+  void note_definer(catalog::Oid routine, catalog::Oid owner);
   // A yes of pg_has_role or its kin. It counts only if a policy or a view could have asked.
   void note_answer(const catalog::UsedRight& right) { answers_.insert(right); }
 
   // Throws 42501 if one has been lost.
-  void require(const Identity& identity);
+  void require(const Identity& identity, const catalog::Catalog& of_cursor);
 
  private:
   // A role, a table, and the view that it was read through.
@@ -48,6 +49,7 @@ class UsedRights {
   std::set<catalog::UsedRight> privileges_;
   std::set<catalog::UsedRight> answers_;
   std::set<std::pair<catalog::Oid, catalog::Oid>> definers_;
+  std::set<catalog::Oid> former_definers_;
   std::multimap<Reading, Policies> policies_;
   bool has_hidden_rows_ = false;  // A policy or a view may have.
   std::uint64_t changes_seen_ = 0;

@@ -153,7 +153,7 @@ void Portal::require_rights(Environment& env) {
       env.identity.require_still_lent(*routine, *plan.catalog);
     }
   }
-  used_rights()->require(env.identity);
+  used_rights()->require(env.identity, *plan.catalog);
 }
 
 std::shared_ptr<UsedRights> Portal::used_rights() {
