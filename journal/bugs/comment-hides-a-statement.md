@@ -11,4 +11,4 @@ only the rest of that comment. Text that ends inside a quote cannot run, and is 
 
 **Test.** `tests/sql/parse/redact_test.cpp`.
 
-**Cost.** None. A `DO` block is one constant, so the word still hides the rest of one.
+**Cost.** None.

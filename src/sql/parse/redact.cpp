@@ -30,6 +30,11 @@ std::string cut_at(std::string_view text, std::size_t end) {
   return std::string(text.substr(0, end)).append(" ").append(kMark);
 }
 
+// As drivers and quote_literal do. Any other escape could stand for a quote.
+bool escapes_only_backslashes(std::string_view text) {
+  return !absl::StrContains(absl::StrReplaceAll({text.data(), text.size()}, {{R"(\\)", ""}}), '\\');
+}
+
 std::string redacted(std::string_view text, int depth);
 
 class Redactor {
@@ -84,19 +89,25 @@ class Redactor {
   // A body is statements, which the word must not hide. False if its quotes are of another kind.
   bool add_body(std::string_view piece) {
     constexpr int kMostDepth = 16;
+    const bool has_escapes = piece.starts_with("E'") || piece.starts_with("e'");
+    const std::string_view prefix = piece.substr(0, has_escapes ? 1 : 0);
+    piece.remove_prefix(prefix.size());
     const bool is_plain = piece.starts_with('\'');
     const std::string_view quote = piece.substr(0, is_plain ? 1 : piece.find('$', 1) + 1);
-    if (depth_ == kMostDepth || !(is_plain || quote.starts_with('$'))) {
+    if (depth_ == kMostDepth || !(is_plain || quote.starts_with('$')) ||
+        (has_escapes && !escapes_only_backslashes(piece))) {
       return false;
     }
     piece.remove_prefix(quote.size());
     const std::string_view closing = piece.ends_with(quote) ? quote : "";
     const std::string body(piece.substr(0, piece.size() - closing.size()));
-    shown_.append(quote)
-        .append(is_plain ? absl::StrReplaceAll(
-                               redacted(absl::StrReplaceAll(body, {{"''", "'"}}), depth_ + 1),
-                               {{"'", "''"}})
-                         : redacted(body, depth_ + 1))
+    const char* const backslash = has_escapes ? R"(\\)" : R"(\)";
+    const char* const inner_quote = is_plain ? "''" : "'";
+    const std::string safe =
+        redacted(absl::StrReplaceAll(body, {{inner_quote, "'"}, {backslash, R"(\)"}}), depth_ + 1);
+    shown_.append(prefix)
+        .append(quote)
+        .append(absl::StrReplaceAll(safe, {{"'", inner_quote}, {R"(\)", backslash}}))
         .append(closing);
     hides_constants_ |= end_of_word(body) != std::string::npos;
     return true;

@@ -35,6 +35,7 @@ TEST(Redact, ABodyIsReadAsStatements) {
         "DO LANGUAGE plpgsql $a$ BEGIN ALTER ROLE r PASSWORD $$hunter$$; DELETE FROM ledger",
         "DO 'BEGIN ALTER ROLE r PASSWORD ''hunter''; DELETE FROM ledger; END'",
         "DO $$ BEGIN EXECUTE 'ALTER ROLE r PASSWORD ''hunter'''; DELETE FROM ledger; END $$",
+        R"(DO E'BEGIN ALTER ROLE r PASSWORD E''a\\'' hunter''; DELETE FROM ledger; END')",
         "CREATE PROCEDURE p() AS $$ -- password: hunter\n DELETE FROM ledger $$ LANGUAGE sql"}) {
     EXPECT_THAT(shown_text(text, 1000), HasSubstr("DELETE FROM ledger"));
     for (std::size_t bytes = 0; bytes < 100; ++bytes) {
