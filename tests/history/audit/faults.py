@@ -54,7 +54,7 @@ class Nemesis:
         self.roles: dict[str, list[str]] = {}
         self.may_cause: set[str] = set()  # By the fault in hand.
         self.epoch = 0  # When the cluster was last whole.
-        self.recovery_began = 0.0
+        self.recovery_began = self.recovery_ended = 0.0  # Its first command, and its last.
         has_relay = len(lab.nodes) - len(lab.servers) > NODES_WITHOUT_A_RELAY
         roles = ROLES + ["relay"] * has_relay + ["pages"] * bool(lab.servers)
         self.faults: dict[str, Callable[[], None]] = {
@@ -125,10 +125,11 @@ class Nemesis:
                     f"{node['name']} is {node['role']} ({node['detail']})" for node in status))
             if intact and needs_recovery(status):
                 self.operate(*self.begin_recovery(intact))
+                self.recovery_ended = time.monotonic()
             time.sleep(0.1)
         epoch, self.epoch = self.epoch, status[0]["epoch"]
         if self.recovery_began:
-            self.lab.journal.add(Fault("recover", self.recovery_began, time.monotonic(),
+            self.lab.journal.add(Fault("recover", self.recovery_began, self.recovery_ended,
                                        passed_over_an_epoch=self.epoch > epoch + 1))
             self.recovery_began = 0
 
@@ -352,6 +353,7 @@ class Nemesis:
                 if self.chance.random() < 0.5:
                     command.kill()
                 self.linger(0, 4)
+        self.recovery_ended = time.monotonic()
         self.wait_until_whole(intact)
 
     def rolling_restart(self) -> None:

@@ -184,19 +184,22 @@ def recording(load: Load) -> Iterator[None]:
 def read_final(host: str, node: int, lsn: str, token: str) -> Final:
     with caught_up(host, lsn) as session:
         session.ask("SET baton.max_replicas_per_query = 0")  # Or its peers would answer for it.
-        session.ask(clients.BEGIN_READ, f"SET TRANSACTION SNAPSHOT '{token}'")
+        session.ask(clients.BEGIN_READ)  # The clients' tables must be right in its own snapshot.
         entries = session.ask(statements.ENTRIES)[0].rows
-        return Final(node, sorted([int(value) for value in row] for row in entries),
-                     clients.read_view(session, with_scans=True),
-                     int(session.row(statements.ENTRIES_BY_INDEX)[0]),
-                     [int(total) for total in session.row(statements.BOOKS)],
-                     int(session.row(statements.QUEUED_BYTES)[0]),
-                     {table: " ".join(session.row(statements.digest(table)))
-                      for table, in session.ask(statements.TABLES)[0].rows})
+        final = Final(node, sorted([int(value) for value in row] for row in entries),
+                      clients.read_view(session, with_scans=True),
+                      int(session.row(statements.ENTRIES_BY_INDEX)[0]),
+                      [int(total) for total in session.row(statements.BOOKS)],
+                      int(session.row(statements.QUEUED_BYTES)[0]))
+        session.ask("COMMIT")
+        session.ask(clients.BEGIN_READ, f"SET TRANSACTION SNAPSHOT '{token}'")
+        final.tables = {table: " ".join(session.row(statements.digest(table)))
+                        for table, in session.ask(statements.TABLES)[0].rows}
+        return final
 
 
 def record_finals(load: Load, journal: Journal, gone: list[int]) -> None:
-    """All read one snapshot, since a session whose client has left may yet commit to some table."""
+    """Digests are of one snapshot, since a session whose client has left may yet commit."""
     hosts = {node: host for node, host in enumerate(load.hosts) if node not in gone}
     in_turn = itertools.cycle(hosts.values())
     try:
