@@ -27,3 +27,7 @@ They also caught a mistake in one of these fixes within minutes. Two differences
 waits or fails less, and each ends about one other seed in 500. An insert that clashes in a unique index does not
 wait for an update of that row's other columns. And a cascade does not fail over a child that another
 transaction has deleted since the snapshot.
+
+Of seeds 40001 to 41500, five differed. In four, a REPEATABLE READ writer goes on where PostgreSQL gives 40001: past such a child, or
+under a parent whose other unique key has changed. Every key holds afterwards, so adding the error would only cost retries. In the
+fifth, Baton reports a deadlock while PostgreSQL still waits for another holder of the row.

@@ -17,8 +17,7 @@ dropped after its file has been lost. The result is a catalog of its own, which 
 **What a temporary table uses is not protected.** A primary cannot know what sessions on replicas have made, and replay never waits. So the same
 holds on the primary: the drop succeeds and the use fails. A first test of that crashed in `pg_get_triggerdef`.
 
-**No tombstones.** An erased row leaves no stamp. If a statement meets a row twice, having deleted it, and its trigger has deleted another row of the
-table, it gets 27000 where a stored table would skip the row.
+**No tombstones.** An erased row leaves no stamp. So [some keys are kept](bugs/temporary-row-met-twice.md) while two running statements erase from one table.
 
 ## Speed
 

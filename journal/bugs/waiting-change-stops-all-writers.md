@@ -17,6 +17,7 @@ since a rewrite of a child would then stop the writers of its parent.
 A tester (a model) broke the first version twice. One `lock_timeout` for all tries ran out among writers that were each far quicker, so
 each wait now has its own, and the growing patience reaches it. And a migration's later statement let in writers who then waited for
 its earlier locks, which deadlocked. So such a statement keeps its locks, and still has the bug: see `tests/known_issues/test_waits.py`.
+It does give way if the transaction holds only tables that it has made, since no writer can wait for those.
 
 **Cost.** A statement can run more than once, and so skip values of a sequence that a new default calls. One that has called a routine
 keeps its locks, because queued triggers and settings are not undone with the rows.

@@ -36,6 +36,8 @@ def run(session, sql):
 @pytest.mark.parametrize("change, busy, other", [
     (NEW_KEY + " NOT VALID", "account", "note"),
     ("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1;" + NEW_KEY, "account", "note"),
+    ("CREATE TABLE audit (id serial); INSERT INTO audit DEFAULT VALUES;" + NEW_KEY
+     + "; SELECT 1 / count(*) FROM audit", "account", "note"),
     ("CREATE TABLE entry_3 PARTITION OF entry FOR VALUES IN (3)", "account", "entry"),
     ("DROP TABLE entry_1", "account", "entry"),
     ("CREATE INDEX ON entry (account)", "entry_1", "entry"),
@@ -109,11 +111,14 @@ def test_a_change_that_has_called_a_function_does_not_call_it_again(sessions):
 
 
 def test_a_publication_gets_its_turn_among_slow_writers(standalone):
-    standalone.psql("CREATE TABLE a (n int); CREATE TABLE b (n int)")
+    """Time is counted in the 16 writers' turns. Their sleeps alone make 50 each last 7.5 s."""
+    standalone.psql("CREATE TABLE a (n int); CREATE TABLE b (n int); CREATE SEQUENCE turns")
     # They hold their tables between requests too, so a pause of the disk or client leaves no gap.
-    writes = [f"ROLLBACK; BEGIN; INSERT INTO {table} VALUES (1)" for table in "ab"]
+    writes = [f"ROLLBACK; BEGIN; INSERT INTO {table} VALUES (nextval('turns'))" for table in "ab"]
     with contextlib.closing(standalone.connect()) as changer, slow_writers(standalone, *writes):
-        assert run(changer, "CREATE PUBLICATION both_tables FOR TABLE a, b") is None
+        assert run(changer, """BEGIN; SELECT setval('turns', 1); COMMIT;
+            CREATE PUBLICATION both_tables FOR TABLE a, b; SELECT nextval('turns')""") is None
+        assert changer.execute("SELECT currval('turns')").fetchone()[0] < 16 * 50
 
 
 @pytest.mark.parametrize("bound, meanwhile, expected", [

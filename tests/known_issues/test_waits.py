@@ -5,14 +5,14 @@ from psycopg.errors import LockNotAvailable
 from waiting import send, until_waiting
 
 
-@known_issue("A schema change that follows a write or another change in its transaction, and waits "
-             "for a second table, stops the writers of the first")
+@known_issue("A schema change that follows a write or change to an existing table in its "
+             "transaction, and waits for a second table, stops the writers of the first")
 def test_a_later_foreign_key_that_waits_lets_writers_pass(standalone):
     standalone.psql("CREATE TABLE account (id int PRIMARY KEY); CREATE TABLE note (account int)")
     with (standalone.connect() as changer, standalone.connect() as slow,
           standalone.connect() as writer):
         slow.execute("BEGIN; INSERT INTO account VALUES (1)")
-        send(changer, """CREATE TABLE audit (n int);
+        send(changer, """UPDATE note SET account = NULL;
                          ALTER TABLE note ADD FOREIGN KEY (account) REFERENCES account""")
         until_waiting(writer)
         writer.execute("SET lock_timeout = '1s'")

@@ -132,6 +132,19 @@ class Notices {
   std::size_t next_ = 0;
 };
 
+// No writer can wait for a table that the transaction has made itself.
+bool holds_committed_table(catalog::Session& session) {
+  txn::Transaction& transaction = session.transaction();
+  if (transaction.table_lock_count() == 0) {
+    return false;
+  }
+  const CatalogPtr committed = session.manager().committed(transaction.newest_committed_view());
+  return std::ranges::any_of(transaction.table_locks(), [&](const auto& held) {
+    return held.table >= catalog::kFirstUserOid && std::in_range<Oid>(held.table) &&
+           committed->find_table(static_cast<Oid>(held.table)) != nullptr;
+  });
+}
+
 }  // namespace
 
 std::string execute(const ast::Ddl& statement, const Context& context) try {
@@ -143,6 +156,7 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
     }
   };
   txn::Transaction& transaction = context.session.transaction();
+  const bool holds_tables = holds_committed_table(context.session);
   for (const txn::Savepoint start = transaction.savepoint();;) {
     Edit edit(terse, is_temporary(statement, context) ? Edit::Of::kTemporary : Edit::Of::kAnything);
     try {
@@ -150,7 +164,7 @@ std::string execute(const ast::Ddl& statement, const Context& context) try {
       edit.run_step([&] {
         notices.start_again();
         // Writers that it let in could come to wait for what earlier statements have locked.
-        if (start.table_locks != 0) {
+        if (holds_tables) {
           edit.keep_work();
         }
         completed = run(edit, statement);
