@@ -95,6 +95,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
 
 // Peers take a closed port to mean that this node answers no client, so the port closes last.
 Node::~Node() {
+  tell([this]() REQUIRES_LOCK(mutex_) { stopping_ = true; });
   role_runner_.take_last_checkpoint();
   registrar_.request_stop();
   driver_ = {};
@@ -143,6 +144,7 @@ void Node::drive(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     step_due_ = false;
     Facts facts = role_runner_.facts();
+    facts.stopping = stopping_;
     for (Link& link : links_) {
       link.add_round_trip(facts);
     }

@@ -89,6 +89,7 @@ class Node {
   Protocol protocol_ GUARDED_BY_LOCK(mutex_);
   std::string registry_problem_ GUARDED_BY_LOCK(mutex_);
   bool step_due_ GUARDED_BY_LOCK(mutex_) = false;
+  bool stopping_ GUARDED_BY_LOCK(mutex_) = false;
   std::optional<RegistryRequest> request_ GUARDED_BY_LOCK(mutex_);
   enum class Haste : std::uint8_t {
     kFollowing,

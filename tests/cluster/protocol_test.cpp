@@ -458,6 +458,48 @@ TEST_P(Failover, ASwitchoverReachesItsTargetWithinHalfASecond) {
   EXPECT_EQ(world.primary(), &n2);
 }
 
+TEST_P(Failover, ASwitchoverPassesOverAVoterThatIsStopping) {
+  n1.process->stopping = true;
+  world.run_for(100ms);
+  EXPECT_THROW(n0.process->protocol.begin_switchover("n1"), SqlError);
+  EXPECT_EQ(n0.process->protocol.begin_switchover(""), "n2");
+  EXPECT_TRUE(resumes_within(500ms));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
+TEST_P(Failover, ASwitchoverTurnsToTheOtherVoterIfItsChoiceBeginsToStop) {
+  const bool chose_n1 = n0.process->protocol.begin_switchover("") == "n1";
+  (chose_n1 ? n1 : n2).process->stopping = true;
+  (chose_n1 ? n1 : n2).disk_hung_until = world.now + 100ms;
+  EXPECT_TRUE(resumes_within(1s));
+  EXPECT_EQ(world.primary(), chose_n1 ? &n2 : &n1);
+}
+
+TEST_P(Failover, ASwitchoverIsCalledOffIfItsNamedTargetIsGone) {
+  n0.process->protocol.begin_switchover("n1");
+  world.kill(n1);
+  n0.process->streams.erase("n1");
+  world.run_for(100ms);
+  EXPECT_TRUE(keeps_saving_for(200ms));
+  EXPECT_TRUE(keeps_saving_for(4s));
+}
+
+TEST_P(Failover, AmongEqualLogsAVoterThatStaysIsElected) {
+  world.writing = false;
+  n1.process->stopping = true;
+  world.run_for(1s);
+  world.kill(n0);
+  EXPECT_TRUE(resumes_within(1s));
+  EXPECT_EQ(world.primary(), &n2);
+}
+
+TEST_P(Failover, VotersThatAreAllStoppingElectNobody) {
+  n1.process->stopping = n2.process->stopping = true;
+  world.run_for(100ms);
+  world.kill(n0);
+  EXPECT_FALSE(resumes_within(5s));
+}
+
 TEST_P(Failover, ASwitchoverWithoutEtcdOnlyPausesThePrimary) {
   cut_off_etcd();
   n0.process->protocol.begin_switchover("n2");

@@ -35,7 +35,8 @@ Vote vote_of(const Beacon& beacon, bool bound) {
           .tip = beacon.tip,
           .replayed = beacon.replayed,
           .trusted = beacon.trusted && !bound,
-          .intact = beacon.intact && !bound};
+          .intact = beacon.intact && !bound,
+          .stopping = beacon.stopping};
 }
 
 // Whether the sender of `beacon` shows that the primary of `record` takes no clients any more.
@@ -248,17 +249,26 @@ std::string Protocol::begin_switchover(const std::string& target, ClusterVersion
   const Beacon* heir = find_heir(target);
   if (heir == nullptr) {
     throw refusal(
-        "the synchronous replica is down, has not caught up, is damaged or has a full disk");
+        "the synchronous replica is down or stopping, has not caught up, is damaged or has a full "
+        "disk");
   }
   const bool keeps_lead = version > record_.version && would_crowd_any_heir(zones_, record_);
   if (!tenure_->begin_switchover(heir->from, heir->incarnation, awake_, version, keeps_lead)) {
     throw refusal("another change of voters is under way");
   }
+  any_heir_will_do_ = target.empty();
   return keeps_lead ? name_ : heir->from;
 }
 
 bool Protocol::can_vote(const Heard& voter) const {
   return voter.beacon.trusted && awake_ - voter.awake < kBeaconLifetime;
+}
+
+// One that has just ended, or begun a copy, is no follower any more, though its last beacon may
+// still say that it can vote.
+bool Protocol::can_carry_on(const Heard& voter) const {
+  return can_vote(voter) && followers_.contains(voter.beacon.from) && !voter.beacon.stopping &&
+         !voter.beacon.full && !has_hung_device(voter.beacon);
 }
 
 // Of those that could open at once, one with a zone to itself, and then the least to replay.
@@ -269,8 +279,7 @@ const Beacon* Protocol::find_heir(const std::string& target) const {
   const Beacon* heir = nullptr;
   for (const auto& [voter, heard] : voters_) {
     const Beacon& beacon = heard.beacon;
-    const bool ready = can_vote(heard) && !beacon.damaged && !beacon.full &&
-                       !has_hung_device(beacon) &&
+    const bool ready = can_carry_on(heard) && !beacon.damaged &&
                        beacon.replayed + kMostHeirBacklogBytes >= tenure_->saved();
     if (ready && (target.empty() || voter == target) &&
         (heir == nullptr || merit(beacon) > merit(*heir))) {
@@ -280,14 +289,21 @@ const Beacon* Protocol::find_heir(const std::string& target) const {
   return heir;
 }
 
+void Protocol::replace_lost_heir() {
+  const std::string heir = tenure_->heir();
+  const auto heard = voters_.find(heir);
+  if (!heir.empty() &&
+      (!followers_.contains(heir) || heard == voters_.end() || heard->second.beacon.stopping)) {
+    tenure_->change_heir(any_heir_will_do_ ? find_heir({}) : nullptr, awake_);
+  }
+  any_heir_will_do_ &= tenure_->switching_over();
+}
+
 // A damaged node drops its data, and so its vote, and a full one may be unable to write. Either way
-// the others must be able to go on without it. One that has just begun a copy is no follower any
-// more, though its last beacon may still say that it can vote.
-void Protocol::hand_over_if_others_can_elect(const Facts& facts) {
-  const auto votes = [&](const std::string& voter) {
-    return voters_.contains(voter) && can_vote(voters_.at(voter)) &&
-           !voters_.at(voter).beacon.full && !has_hung_device(voters_.at(voter).beacon) &&
-           facts.followers.contains(voter);
+// the others must be able to go on without it.
+void Protocol::hand_over_if_others_can_elect() {
+  const auto votes = [this](const std::string& voter) {
+    return voters_.contains(voter) && can_carry_on(voters_.at(voter));
   };
   const Beacon* heir = find_heir({});
   if (heir != nullptr && std::ranges::count_if(tenure_->counted(), votes) == 2) {
@@ -336,6 +352,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   }
   needs_damaged_log_ = facts.needs_damaged_log;
   zones_ = facts.zones;
+  followers_ = facts.followers;
   if (std::exchange(device_probes_, facts.device_probes) != facts.device_probes ||
       !device_probes_) {
     device_heard_ = awake_;
@@ -406,11 +423,12 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     if (facts.open) {
       lapsed_ = facts.lapsed;
     }
+    replace_lost_heir();
     // Giving up the lead closes the store, which must be able to open again.
     const bool is_unfit =
         facts.damaged || (!tenure_->slow_part().empty() && !would_crowd_any_heir(zones_, record_));
     if (((is_unfit && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
-      hand_over_if_others_can_elect(facts);
+      hand_over_if_others_can_elect();
     }
     tenure_->step(facts, !last_request_failed_, awake_);
     const bool hangs = hangs_alone();
@@ -468,6 +486,10 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
   }
   if (auto missing = why_no_quorum(votes, record_, note_, vouched_)) {
     obstacle_ = std::move(*missing);
+    return std::nullopt;
+  }
+  if (std::ranges::all_of(votes, &Vote::stopping)) {
+    obstacle_ = "the voters are shutting down";
     return std::nullopt;
   }
   const Vote& best = best_vote(votes, record_);
@@ -531,7 +553,8 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .round_trip = round_trip_.value().count(),
           .disk_traffic = facts.disk_traffic,
           .room = facts.room,
-          .device_silence = (awake_ - device_heard_).count()};
+          .device_silence = (awake_ - device_heard_).count(),
+          .stopping = facts.stopping};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.
@@ -548,7 +571,7 @@ Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
 std::optional<Beacon> Protocol::beacon_if_due(Beacon beacon, Duration interval, Deadline now) {
   const auto news = [](const Beacon& b) {
     return std::tuple(b.record.revision, b.stance, b.fenced, b.trusted, b.damaged, b.promised,
-                      b.unheard.size(), b.lacks_etcd);
+                      b.unheard.size(), b.lacks_etcd, b.stopping);
   };
   // A quiet voter keeps time with its primary, so that a lease is returned while it is fresh.
   if (interval == kQuietBeaconInterval && !tenure_) {

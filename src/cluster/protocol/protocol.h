@@ -79,11 +79,13 @@ class Protocol {
   bool holds_name(const std::string& name, Serial serial) const;
   void hear_primary(const Beacon& beacon, Deadline now);
   bool can_vote(const Heard& voter) const;
+  bool can_carry_on(const Heard& voter) const;
   Names unheard() const;
   Names thought_lapsed() const;
   bool are_all_full(const Names& voters) const;
   const Beacon* find_heir(const std::string& target) const;
-  void hand_over_if_others_can_elect(const Facts& facts);
+  void replace_lost_heir();
+  void hand_over_if_others_can_elect();
   bool may_replace_damaged(const Facts& facts) const;
   bool hangs_alone() const;
   void decide_stance(const Facts& facts, Deadline now);
@@ -126,9 +128,11 @@ class Protocol {
   Tip witnessed_;  // The furthest saved log on a member that is not a voter.
 
   std::optional<Tenure> tenure_;
-  bool needs_damaged_log_ = false;  // As of the last step.
-  Zones zones_;                     // The same.
-  Epoch led_{};                     // The last epoch that this process won.
+  bool needs_damaged_log_ = false;        // As of the last step.
+  Zones zones_;                           // The same.
+  std::map<std::string, Lsn> followers_;  // The same.
+  bool any_heir_will_do_ = false;         // For the operator's switchover, while that lasts.
+  Epoch led_{};                           // The last epoch that this process won.
 
   std::optional<std::uint64_t> device_probes_;
   Duration device_heard_{};

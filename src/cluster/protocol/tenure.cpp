@@ -78,6 +78,18 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
 
 bool Tenure::switching_over() const { return change_ && change_->record.epoch != record_.epoch; }
 
+std::string Tenure::heir() const {
+  return switching_over() && !change_->sent ? change_->joining : "";
+}
+
+void Tenure::change_heir(const Beacon* other, Duration awake) {
+  const Record wanted = std::exchange(change_, std::nullopt)->record;
+  if (other != nullptr) {
+    begin_switchover(other->from, other->incarnation, awake, wanted.version,
+                     wanted.primary == record_.primary);
+  }
+}
+
 void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   const bool waits_to_be_cleared = facts.on_probation && facts.replayed >= facts.tip.end;
   const bool idle = (facts.open || waits_to_be_cleared) && facts.saved >= facts.tip.end;
@@ -243,6 +255,7 @@ void Tenure::advance_change(const Facts& facts, Duration awake) {
   }
   if (change_->mark && holds(facts, change_->joining, *change_->mark)) {
     proposal_ = change_->record;
+    change_->sent |= switching_over();
   }
 }
 

@@ -48,6 +48,10 @@ class Tenure {
   bool begin_switchover(const std::string& target, Incarnation incarnation, Duration awake,
                         ClusterVersion version = {}, bool keeps_lead = false);
   bool switching_over() const;
+  // The target of a switchover that has yet to be proposed. Otherwise empty.
+  std::string heir() const;
+  // Gives that switchover another target, or with none calls it off.
+  void change_heir(const Beacon* other, Duration awake);
 
   // While etcd is away no replacement begins, and one that was never sent to it is called off. It
   // would leave a voter uncounted until etcd is back.

@@ -149,6 +149,7 @@ struct Beacon {
   Traffic disk_traffic;
   pages::RoomReport room;
   Duration::rep device_silence = 0;  // Since its data device last answered.
+  bool stopping = false;
 };
 
 // What the node's log is used for.
@@ -172,6 +173,7 @@ struct Facts {
   bool needs_damaged_log = false;  // To open its folder again, until its next checkpoint.
   bool full = false;               // Its disk has too little room for more writes.
   bool on_probation = false;       // It cannot open until its pages have been compared.
+  bool stopping = false;           // It ends once it has taken its last checkpoint.
   // Since it started or last dropped its log, it has led, or has durably held a primary's log up
   // to where that primary had appended when they connected.
   bool trusted = false;

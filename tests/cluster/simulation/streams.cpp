@@ -39,6 +39,7 @@ Facts World::facts(const Machine& machine) const {
       .damaged = machine.log_is_damaged,
       .needs_damaged_log = machine.needs_damaged_log,
       .full = now < machine.disk_full_until,
+      .stopping = process.stopping,
       .trusted = process.trusted,
       .intact = process.intact,
       .readable = process.readable || process.open(),

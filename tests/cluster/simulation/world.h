@@ -54,6 +54,7 @@ struct Process {
   bool trusted = false;
   bool intact = false;
   bool readable = false;
+  bool stopping = false;
 
   // On a follower.
   std::uint64_t session = 0;
