@@ -3,10 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "replication/secret.h"
 #include "runtime/tls.h"
 
 namespace baton::cluster {
+
+// A follower that is told to stop first takes a checkpoint, for at most this long.
+inline constexpr Duration kLongestLastCheckpoint = std::chrono::seconds(25);
 
 // The same on every node of one cluster.
 struct Settings {

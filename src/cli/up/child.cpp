@@ -13,27 +13,30 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "cluster/settings.h"
 
 namespace baton::cli {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTimeToStop = 15s;
+constexpr Duration kTimeToStop = cluster::kLongestLastCheckpoint + 15s;
 constexpr std::size_t kTailLines = 10;
 
 // Runs in the new process.
 [[noreturn]] void become(const std::vector<char*>& arguments, const std::filesystem::path& log,
                          const cpu_set_t& cores, pid_t parent) {
-  sigset_t none;
-  sigemptyset(&none);
+  // A node can do nothing about SIGHUP until its libraries have been loaded.
+  sigset_t held_back;
+  sigemptyset(&held_back);
+  sigaddset(&held_back, SIGHUP);
   const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   // In a process group of its own, it misses the terminal's Ctrl-C, and we choose when it stops.
   const bool prepared = output >= 0 && dup2(output, STDOUT_FILENO) >= 0 &&
                         dup2(output, STDERR_FILENO) >= 0 && setpgid(0, 0) == 0 &&
                         prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent &&
                         sched_setaffinity(0, sizeof(cores), &cores) == 0 &&
-                        sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
+                        sigprocmask(SIG_SETMASK, &held_back, nullptr) == 0;
   if (prepared) {
     execvp(arguments[0], arguments.data());
   }

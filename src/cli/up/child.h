@@ -21,7 +21,7 @@ class Child {
         const cpu_set_t& cores);
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
-  // Asks it to stop, and kills it if it has not within a few seconds.
+  // Asks it to stop, and kills it if it has not within 40 s.
   ~Child();
 
   // Lets many children stop side by side, before their destructors wait for them.

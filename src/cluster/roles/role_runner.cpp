@@ -5,12 +5,12 @@
 
 #include "base/error.h"
 #include "cluster/recovery/rescue.h"
+#include "cluster/settings.h"
 
 namespace baton::cluster {
 namespace {
 
 constexpr std::uint64_t kLogWorthLastCheckpoint = 32 << 20;
-constexpr Duration kLongestLastCheckpoint = std::chrono::seconds(25);
 
 }  // namespace
 
