@@ -119,10 +119,10 @@ void forget(const Config& config, const std::string& name) {
   if (cluster::contains(contents.state.record.voters, name)) {
     throw refusal("{} is a voter; stop it, and wait until a replica has taken its place", name);
   }
-  if (status_of(config, member->second).role != "down") {
+  if (status_of(config, member->second).role != "down" ||
+      registry_of(config).strike_off(name, contents.enrolled_at.at(name)).members.contains(name)) {
     throw refusal("{} is running; stop it first", name);
   }
-  registry_of(config).strike_off(name);
 }
 
 }  // namespace baton::server

@@ -13,6 +13,7 @@ namespace {
 
 // Running nodes ask etcd every second, and a call to an endpoint that is gone can take two.
 constexpr Duration kFoundingDelay = std::chrono::seconds(3);
+constexpr std::size_t kMostForgotten = 2048;
 
 // Serials need no clock while etcd or the folder remembers the last. If neither does, running peers
 // still might, and the time of day is then the best guess at a higher one.
@@ -66,6 +67,10 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
     bring_members_back();
   }
   has_brought_members_back_ = may_lack_members;
+  if (may_lack_members && !forgotten_.empty()) {
+    require_same_cluster(contents);
+    strike_forgotten_off(registry_.read_all_members());
+  }
   if (contents.cluster_id.empty()) {
     stay_enrolled(contents);
     contents = found_if_agreed(std::move(contents));
@@ -96,6 +101,7 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   }
   peers_.learn(contents);
   if (!may_lack_members) {
+    strike_forgotten_off(contents);
     remember_members(state.record.voters);
   }
   state.serial = serial_;
@@ -106,19 +112,45 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
 }
 
 // Only a voter reads every change to the list, so any other might bring forgotten members back. The
-// entries name no process, so whichever runs takes its name at once, and inherits no receipt.
+// entries name no process, and have a serial below the last one's. So whichever runs takes its name
+// at once, and inherits no receipt.
 void Membership::remember_members(const Names& voters) {
-  voteless_.clear();
-  if (contains(voters, peers_.self().name)) {
-    for (auto [name, member] : peers_.members()) {
-      member.incarnation = {};
-      member.serial = 0;
-      if (!contains(voters, name)) {
-        voteless_.push_back(std::move(member));
-      }
+  const std::map<std::string, Member> members = peers_.members();
+  const bool votes = contains(voters, peers_.self().name);
+  for (const Member& member : std::exchange(voteless_, {})) {
+    if (votes && !members.contains(member.name)) {
+      forgotten_[member.name] = member.serial;
     }
   }
-  memory_.keep_voteless(voteless_);
+  for (auto [name, member] : members) {
+    if (is_forgotten(member)) {
+      continue;
+    }
+    forgotten_.erase(name);
+    if (votes && !contains(voters, name)) {
+      member.serial -= std::exchange(member.incarnation, {}) != Incarnation{} ? 1 : 0;
+      voteless_.push_back(std::move(member));
+    }
+  }
+  while (forgotten_.size() > kMostForgotten) {
+    forgotten_.erase(std::ranges::min_element(forgotten_, {}, &Holders::value_type::second));
+  }
+  memory_.keep_members(voteless_, forgotten_);
+}
+
+bool Membership::is_forgotten(const Member& member) const {
+  const auto forgotten = forgotten_.find(member.name);
+  return member.incarnation == Incarnation{} && forgotten != forgotten_.end() &&
+         member.serial <= forgotten->second;
+}
+
+// A voter that was down for `baton forget` brings those back too.
+void Membership::strike_forgotten_off(const RegistryContents& contents) {
+  for (const auto& [name, member] : contents.members) {
+    if (is_forgotten(member)) {
+      registry_.strike_off(name, revision_of_entry(contents, name));
+    }
+  }
 }
 
 // One that is down may have the only copy of some commits, and needs log kept for it.

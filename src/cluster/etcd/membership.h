@@ -38,6 +38,8 @@ class Membership {
   void stay_enrolled(const RegistryContents& contents);
   void remember_members(const Names& voters);
   void bring_members_back();
+  bool is_forgotten(const Member& member) const;
+  void strike_forgotten_off(const RegistryContents& contents);
   RegistryContents found_if_agreed(RegistryContents contents);
 
   const Names first_voters_;
@@ -49,6 +51,7 @@ class Membership {
   EtcdRegistry registry_;
   Roster roster_;
   std::vector<Member> voteless_ = memory_.at_start().voteless;
+  Holders forgotten_ = memory_.at_start().forgotten;
   bool has_brought_members_back_ = false;  // Since etcd last had a working record.
   Serial serial_ = 0;                      // Once this process has held its name.
   std::string generation_;                 // Once it has joined.

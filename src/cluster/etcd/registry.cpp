@@ -150,8 +150,9 @@ RegistryContents EtcdRegistry::enrol(const Member& member, std::uint64_t revisio
   return transact({{key, member}, {"enrolment", random_hex(8)}}, {{key, revision}});
 }
 
-RegistryContents EtcdRegistry::strike_off(const std::string& name) {
-  return transact({{std::string(kMembers) + name, nullptr}}, {});
+RegistryContents EtcdRegistry::strike_off(const std::string& name, std::uint64_t revision) {
+  const std::string key = std::string(kMembers) + name;
+  return transact({{key, nullptr}}, {{key, revision}});
 }
 
 RegistryContents EtcdRegistry::set_password(const std::string& sealed) {

@@ -76,7 +76,8 @@ class EtcdRegistry {
                             std::uint64_t revision);
   // Replaces the name's entry of that revision, or none for zero.
   RegistryContents enrol(const Member& member, std::uint64_t revision);
-  RegistryContents strike_off(const std::string& name);
+  // Removes the name's entry of that revision.
+  RegistryContents strike_off(const std::string& name, std::uint64_t revision);
   RegistryContents set_password(const std::string& sealed);
   // Changes nothing in another generation, and swaps no record while there is an objector.
   RegistryContents perform(const RegistryRequest& request, const std::string& generation);

@@ -13,7 +13,8 @@ namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Password, number, verifier, retired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, folder, serial, record, password,
-                                                configured, placement, cleared, copied, voteless)
+                                                configured, placement, cleared, copied, voteless,
+                                                forgotten)
 
 namespace {
 
@@ -105,9 +106,11 @@ void Memory::keep_cleared(bool cleared) {
   }
 }
 
-void Memory::keep_voteless(const std::vector<Member>& members) {
+void Memory::keep_members(const std::vector<Member>& voteless, const Holders& forgotten) {
   const ThreadLock lock(mutex_);
-  if (std::exchange(kept_.voteless, members) != members) {
+  if (kept_.voteless != voteless || kept_.forgotten != forgotten) {
+    kept_.voteless = voteless;
+    kept_.forgotten = forgotten;
     write();
   }
 }

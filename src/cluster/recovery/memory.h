@@ -34,6 +34,7 @@ struct Recollection {
   bool cleared = false;          // As in probation.h. Release 0.4.0 drops this as it starts.
   bool copied = false;           // The same.
   std::vector<Member> voteless;  // The members that are not voters, if this node is one.
+  Holders forgotten;             // Those that it has seen taken off the list.
 };
 
 class Memory {
@@ -52,7 +53,7 @@ class Memory {
   void keep(const Password& password, const std::string& configured);
   void keep_placement(const std::string& placement);
   void keep_cleared(bool cleared);  // Only a copy takes that back.
-  void keep_voteless(const std::vector<Member>& members);
+  void keep_members(const std::vector<Member>& voteless, const Holders& forgotten);
   // Marks the folder as replaced by the process `successor`, until an operator removes the mark.
   // Throws SqlError, to say so.
   [[noreturn]] void give_up_name(Serial successor, const std::string& why);
