@@ -12,6 +12,7 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | Voters and etcd are all put back with their memory | They were put back, or they were only paused. With etcd intact, asking it before each reply would close the last second, but commits must go on without etcd |
 | The cluster opens on an old log while all that know better are down | A member that is down has later commits, or is gone for good. Waiting for it would let any dead replica keep a restarted cluster shut. It keeps its commits when it returns |
 | Two voters lose their disks; every copy of a page is lost; a standalone node loses its disk | The bytes are gone. Only more copies help |
+| Two voters with the same skipped log open while the third is down | They are sound, and the third is gone for good, or they are not. It keeps its data when it returns |
 | Damage to the very last write before a crash | It was damaged, or never finished |
 | A killed `baton recover` still opens the cluster | The voters cannot tell it from a slow one, and any proposal may be on its way. The word [ends after 30 s](bugs/frozen-voter-kept-the-operators-word.md) |
 | A sequence repeats a value after a loss | The lost history drew one value, or all of them. Only refusing `nextval` for good is right for both |
@@ -19,6 +20,9 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | A pooler answers a saved commit with an error | The pooler writes that error, after the node has died |
 | A node that is cut off takes an old superuser's password | The password has changed since, or has not. One that lacks only etcd could learn it from its peers, and does not |
 | Wrong passwords from an address hold up that user's right ones from there | A login is a guess or is not, and only the verdict tells. Behind a proxy, all clients have one address |
+
+A node that has skipped log and still runs 0.4.0 can lead for another reason: two voters on 0.4.0 make a primary with none of this release's code.
+If only one is left, its log may have the only copy of a commit, so it must be able to win. `tests/known_issues/test_nodes.py` shows both limits.
 
 ## A fix is possible, and was not made
 

@@ -11,7 +11,6 @@
 counts for nobody. Discounting it only in its own verdict was not enough, since its source would have counted it next.
 The first try counted it again when no voter differed, and so the moment that the sound one stopped for its upgrade.
 
-**Not fixed.** Nothing records a copy that 0.4.0 made. And an elected node counts its own copy if the third voter has been down
-throughout, since waiting for that would keep the cluster shut.
+Nothing records a copy that 0.4.0 made, so that mark gave way to [a rule that counts no votes](two-damaged-voters-outvote-a-sound-one.md).
 
 **Test.** `test_a_copy_is_no_second_witness_for_its_source` in `tests/cluster/test_probation.py`.

@@ -21,6 +21,8 @@ node upgraded. A rolling upgrade has its switchover before that.
 - A record that does not fit a page shuts the folder, while 0.4.0 may be the cause. It is copied only from a primary
   that has been cleared.
 
+The last two rules [proved too trusting](two-damaged-voters-outvote-a-sound-one.md).
+
 **Options that lost.** Digests of rows, as in `baton check`, send almost nothing. But 0.4.0 cannot give one, and they
 miss a skipped purge or split, which is what makes a log not fit. A copy for every upgraded node spreads the damage
 if the primary has it. Letting an unproven winner open, to keep a failover short, is the very risk.

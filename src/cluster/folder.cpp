@@ -159,7 +159,7 @@ void Folder::set_rescued(bool rescued) { set_lasting_mark(kRescuedFile, rescued_
 
 void Folder::set_disowned(bool disowned) { set_lasting_mark(kDisownedFile, disowned_, disowned); }
 
-void Folder::set_misfit(bool misfit) { set_lasting_mark(kMisfitFile, misfit_, misfit); }
+void Folder::set_misfit() { set_lasting_mark(kMisfitFile, misfit_, true); }
 
 void Folder::set_lasting_mark(const char* file, std::atomic<bool>& mark, bool wanted) const {
   set_mark(file, mark, wanted);

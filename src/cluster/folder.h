@@ -50,7 +50,7 @@ class Folder {
   // Some of its log does not fit its pages, and either may be the sound one. It is neither opened
   // nor replaced. Otherwise as above.
   bool misfit() const { return misfit_; }
-  void set_misfit(bool misfit);
+  void set_misfit();
 
   // Lets commands on this machine find the node without etcd.
   void publish_peer_port(std::uint16_t port) const;

@@ -38,7 +38,6 @@ struct NodeStatus {
   bool stranded = false;          // Its history has parted from the cluster's.
   bool refuses_writes = false;    // For lack of room, though it is the primary.
   bool cleared = false;           // Its pages are known to lack no log (recovery/probation.h).
-  bool copied = false;            // They are a copy that has yet to be cleared.
   Epoch epoch{};
   Lsn appended{};
   Lsn durable{};
@@ -82,6 +81,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     unprotected, record_went_back, epoch, appended, durable, saved, published, holders,
     retained_bytes, cleanup_bytes, transactions, connections, requests, counters, damaged_pages,
     shards, shards_to_copy, archive_backlog_bytes, archive_broken, archived, zone, release,
-    cluster_version, newest_version, stranded, refuses_writes, cleared, copied)
+    cluster_version, newest_version, stranded, refuses_writes, cleared)
 
 }  // namespace baton::cluster

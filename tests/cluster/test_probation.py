@@ -1,12 +1,13 @@
 """An upgraded node finds out by itself whether 0.4.0 has left its pages without some log."""
 
 import contextlib
+import shutil
 
 import psycopg
 import pytest
 from etcd_faults import Etcd, says
 from harness import wait_until
-from lost_disks import begin_recover, make_durable_everywhere
+from lost_disks import begin_recover, make_durable_everywhere, start, wipe
 from payers import Payers
 from test_rolling_upgrade import install
 from test_skipped_log import skip
@@ -59,6 +60,36 @@ def set_aside(cluster):
     return [each.parent.name for each in cluster.folder.glob("node*/given-up-*")]
 
 
+def replace_folder(cluster, node):
+    """As the runbook says, for the node that is wrong."""
+    cluster.kill(node)
+    wipe(cluster, node)
+    cluster.start_node(node)
+
+
+def copy_folder(cluster, source, target):
+    """As a copy by 0.4.0 does, of which nothing keeps a record."""
+    make_durable_everywhere(cluster)
+    cluster.kill(source, target)
+    theirs, ours = (cluster.folder / f"node{node}" for node in (source, target))
+    for name in "log", "pages":
+        shutil.rmtree(ours / name)
+        shutil.copytree(theirs / name, ours / name)
+    shutil.copy(theirs / "checkpoint", ours)
+    for node in source, target:
+        cluster.start_node(node)
+    cluster.wait_until_all_serve()
+
+
+def verdict(cluster, node):
+    def ask():
+        status = cluster.status()[node]
+        return ("serves" if status["serving"] else "gives up" if set_aside(cluster)
+                else "waits" if "its pages differ" in status["detail"] else None)
+
+    return wait_until(ask, f"node{node} has compared its pages")
+
+
 def test_a_node_that_skipped_log_gives_no_wrong_answer(old, build):
     skip(old, 2, "UPDATE t SET n = 1")
     assert first_total(old, 2) == 0
@@ -67,7 +98,7 @@ def test_a_node_that_skipped_log_gives_no_wrong_answer(old, build):
     assert set_aside(old) == ["node2"]
 
 
-def test_one_that_is_elected_does_not_open_until_a_third_voter_has_settled_it(old, build):
+def test_one_that_is_elected_does_not_open_while_a_voter_differs(old, build):
     skip_without_proof(old, 2)
     wait_until(lambda: old.switch_over(2), "node2 leads, and so wins among equal logs")
     make_durable_everywhere(old)
@@ -80,24 +111,31 @@ def test_one_that_is_elected_does_not_open_until_a_third_voter_has_settled_it(ol
     says(old, 2, "detail", "its pages differ from those of node1")
     command.kill()
     assert not any(node["serving"] for node in old.status()) and not set_aside(old)
-    old.start_node(0, build / "baton")
+    old.program = build / "baton"
+    old.start_node(0)
+    says(old, 2, "detail", "its pages differ from those of node0 and node1")
+    assert [verdict(old, node) for node in range(3)] == ["waits"] * 3
+    replace_folder(old, 2)
     assert [first_total(old, node) for node in (2, 1, 0)] == [2, 2, 2]
-    assert set_aside(old) == ["node2"]
 
 
-def test_one_that_the_log_no_longer_fits_is_copied_from_a_sound_primary(old, build):
+def test_one_that_the_log_no_longer_fits_stays_shut_until_its_folder_is_replaced(old, build):
     skip(old, 2, "INSERT INTO t SELECT generate_series(3, 9), 0")
     old.kill(2)
     old.psql("UPDATE t SET n = 1 WHERE id = 9")
     upgrade(old, build, 0, 1)
-    old.start_node(2, build / "baton")
+    old.program = build / "baton"
+    old.start_node(2)
+    wait_until(lambda: "may be the ones that lack log" in (old.folder / "node2.log").read_text(),
+               "it refuses a copy")
+    assert not old.status()[2]["serving"] and not set_aside(old)
+    replace_folder(old, 2)
     assert first_total(old, 2) == 1
-    assert set_aside(old) == ["node2"]
 
 
 def test_a_sound_node_keeps_its_data_if_one_that_skipped_leads_under_the_old_release(old, build):
-    skip(old, 2, "INSERT INTO t VALUES (0, 0)")
     install(old, 1, build / "baton")
+    skip(old, 2, "INSERT INTO t VALUES (0, 0)")
     wait_until(lambda: old.switch_over(2), "node2 leads")
     old.kill(0)
     with contextlib.closing(old.connect(2)) as session:
@@ -134,6 +172,61 @@ def test_a_copy_is_no_second_witness_for_its_source(old, build):
         upgrade(old, build, node)
         says(old, node, "detail", "its pages differ")
     assert not any(node["cleared"] for node in old.status()) and not set_aside(old)
+
+
+def test_two_voters_with_the_same_damage_do_not_outvote_the_third(old, build):
+    skip_without_proof(old, 2)
+    copy_folder(old, 2, 1)
+    old.program = build / "baton"
+    for node in 2, 1, 0:
+        upgrade(old, build, node)
+        assert verdict(old, node) == "waits"
+    old.kill(1, 2)
+    wipe(old, 1, 2)
+    start(old, 1, 2)
+    says(old, 1, "detail", "recover")
+    begin_recover(old, "node0")
+    assert [first_total(old, node) for node in range(3)] == [2, 2, 2]
+
+
+def test_two_whose_pages_are_older_are_both_copied(old, build):
+    skip(old, 2, "UPDATE t SET n = 1")
+    copy_folder(old, 2, 1)
+    upgrade(old, build, 1, 2)
+    assert [first_total(old, node) for node in (1, 2)] == [2, 2]
+
+
+def test_a_third_that_was_away_keeps_its_data_and_holds_up_no_failover(old, build):
+    skip_without_proof(old, 2)
+    make_durable_everywhere(old)
+    old.kill(2)
+    old.program = build / "baton"
+    upgrade(old, build, 1)
+    wait_until(lambda: old.status()[1]["trusted"], "node1 has caught up")
+    upgrade(old, build, 0)
+    assert [first_total(old, node) for node in (0, 1)] == [2, 2]
+    old.start_node(2)
+    assert verdict(old, 2) == "waits"
+
+    primary = old.primary()
+    old.kill(1 - primary)
+    old.psql("UPDATE t SET n = 5")  # So node2 has the best log.
+    old.kill(primary)
+    old.start_node(1 - primary)
+    assert old.rows("SELECT sum(n) FROM t") == [(10,)]
+    assert verdict(old, 2) == "waits"
+
+
+def test_a_switchover_prefers_a_voter_that_has_been_cleared(old, build):
+    old.program = build / "baton"
+    install(old, 2, old.program)
+    wait_until(lambda: old.switch_over(2), "node2 leads")
+    install(old, 1, old.program)
+    wait_until(lambda: old.switch_over(1), "node1 leads")
+    wait_until(lambda: old.switch_over(2), "node2 leads again")
+    old.wait_until_all_serve()
+    wait_until(lambda: not old.status()[2]["unprotected"], "it has heard from both")
+    assert old.run(old.program, "switchover", "--dir", old.folder) == "node1 is the primary\n"
 
 
 def test_the_old_release_hands_over_to_no_node_that_has_yet_to_pass(old, build):

@@ -36,7 +36,8 @@ Vote vote_of(const Beacon& beacon, bool bound) {
           .replayed = beacon.replayed,
           .trusted = beacon.trusted && !bound,
           .intact = beacon.intact && !bound,
-          .stopping = beacon.stopping};
+          .stopping = beacon.stopping,
+          .cleared = beacon.cleared};
 }
 
 // Whether the sender of `beacon` shows that the primary of `record` takes no clients any more.
@@ -271,10 +272,11 @@ bool Protocol::can_carry_on(const Heard& voter) const {
          !voter.beacon.full && !has_hung_device(voter.beacon);
 }
 
-// Of those that could open at once, one with a zone to itself, and then the least to replay.
+// Of those that could open at once, one that has been cleared, then one with a zone to itself, and
+// then the least to replay.
 const Beacon* Protocol::find_heir(const std::string& target) const {
   const auto merit = [this](const Beacon& of) {
-    return std::pair(crowding(zones_, record_, of.from, of.from) == 0, of.replayed);
+    return std::tuple(of.cleared, crowding(zones_, record_, of.from, of.from) == 0, of.replayed);
   };
   const Beacon* heir = nullptr;
   for (const auto& [voter, heard] : voters_) {
@@ -297,6 +299,15 @@ void Protocol::replace_lost_heir() {
     tenure_->change_heir(any_heir_will_do_ ? find_heir({}) : nullptr, awake_);
   }
   any_heir_will_do_ &= tenure_->switching_over();
+}
+
+// Its comparison may take hours, or wait for an operator. The first to open under a new record must
+// skip transaction IDs, which an heir would not know.
+void Protocol::hand_over_from_probation() {
+  const Beacon* heir = find_heir({});
+  if (heir != nullptr && heir->cleared && !is_remade(record_, note_)) {
+    tenure_->begin_switchover(heir->from, heir->incarnation, awake_);
+  }
 }
 
 // A damaged node drops its data, and so its vote, and a full one may be unable to write. Either way
@@ -430,6 +441,9 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     if (((is_unfit && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
       hand_over_if_others_can_elect();
     }
+    if (facts.on_probation && !last_request_failed_) {
+      hand_over_from_probation();
+    }
     tenure_->step(facts, !last_request_failed_, awake_);
     const bool hangs = hangs_alone();
     stance_ = hangs || tenure_->ailing(awake_) ? Stance::kAiling : Stance::kLeading;
@@ -554,7 +568,8 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .disk_traffic = facts.disk_traffic,
           .room = facts.room,
           .device_silence = (awake_ - device_heard_).count(),
-          .stopping = facts.stopping};
+          .stopping = facts.stopping,
+          .cleared = !facts.on_probation};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.

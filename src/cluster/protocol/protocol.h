@@ -85,6 +85,7 @@ class Protocol {
   bool are_all_full(const Names& voters) const;
   const Beacon* find_heir(const std::string& target) const;
   void replace_lost_heir();
+  void hand_over_from_probation();
   void hand_over_if_others_can_elect();
   bool may_replace_damaged(const Facts& facts) const;
   bool hangs_alone() const;

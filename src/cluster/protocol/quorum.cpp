@@ -72,7 +72,7 @@ std::optional<std::string> why_no_quorum(const std::vector<Vote>& votes, const R
 const Vote& best_vote(const std::vector<Vote>& votes, const Record& record) {
   return *std::ranges::max_element(votes, {}, [&](const Vote& vote) {
     const auto earliness = record.voters.end() - std::ranges::find(record.voters, vote.name);
-    return std::tuple(vote.tip, !vote.stopping, vote.trusted ? vote.replayed : Lsn{},
+    return std::tuple(vote.tip, !vote.stopping, vote.cleared, vote.trusted ? vote.replayed : Lsn{},
                       vote.name == record.primary, earliness);
   });
 }

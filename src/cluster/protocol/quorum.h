@@ -24,6 +24,7 @@ struct Vote {
   bool trusted = false;
   bool intact = false;
   bool stopping = false;
+  bool cleared = false;
 };
 
 // Returns nothing if the votes are enough, and otherwise what is missing, in an operator's words.
@@ -39,8 +40,9 @@ bool rests_on_restarted_disks(const std::vector<Vote>& votes, const Record& reco
 // Whether a majority of the voters show, with no help from the note, that no disk has gone back.
 bool has_whole_majority(const std::vector<Vote>& votes, const Record& record);
 
-// The best log. Among equals it prefers one that stays, then a running replica with the least left
-// to replay, then the last primary, then the record's order. There must be a vote.
+// The best log. Among equals it prefers one that stays, then one that has been cleared, then a
+// running replica with the least left to replay, then the last primary, then the record's order.
+// There must be a vote.
 const Vote& best_vote(const std::vector<Vote>& votes, const Record& record);
 
 }  // namespace baton::cluster

@@ -150,6 +150,7 @@ struct Beacon {
   pages::RoomReport room;
   Duration::rep device_silence = 0;  // Since its data device last answered.
   bool stopping = false;
+  bool cleared = false;  // It is past probation, which one that runs 0.4.0 never is.
 };
 
 // What the node's log is used for.

@@ -13,8 +13,7 @@ namespace baton::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Password, number, verifier, retired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recollection, folder, serial, record, password,
-                                                configured, placement, cleared, copied, voteless,
-                                                forgotten)
+                                                configured, placement, cleared, voteless, forgotten)
 
 namespace {
 
@@ -100,8 +99,7 @@ void Memory::keep_placement(const std::string& placement) {
 
 void Memory::keep_cleared(bool cleared) {
   const ThreadLock lock(mutex_);
-  if (std::exchange(kept_.cleared, cleared) != cleared || kept_.copied == cleared) {
-    kept_.copied = !cleared;
+  if (std::exchange(kept_.cleared, cleared) != cleared) {
     write();
   }
 }

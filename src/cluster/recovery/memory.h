@@ -32,7 +32,6 @@ struct Recollection {
   std::string configured;        // The verifier that its own settings had.
   std::string placement;         // The newest that it saw, as etcd had it.
   bool cleared = false;          // As in probation.h. Release 0.4.0 drops this as it starts.
-  bool copied = false;           // The same.
   std::vector<Member> voteless;  // The members that are not voters, if this node is one.
   Holders forgotten;             // Those that it has seen taken off the list.
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 
+#include "cluster/protocol/tenure.h"
 #include "log/frame.h"
 #include "runtime/thread.h"
 
@@ -43,10 +44,6 @@ NodeStatus status_of_peer(Peers& peers, const std::string& name) try {
 
 }  // namespace
 
-bool is_cleared(Peers& peers, const std::string& name) {
-  return status_of_peer(peers, name).cleared;
-}
-
 Probation::Probation(Memory& memory, Peers& peers, PageService& pages, Callbacks callbacks)
     : memory_(memory),
       peers_(peers),
@@ -64,7 +61,6 @@ void Probation::attach(txn::Store& store, const std::string& source) {
 }
 
 void Probation::begin_again() {
-  is_copy_ = true;
   is_over_ = false;
   memory_.keep_cleared(false);
   show({});
@@ -89,7 +85,7 @@ void Probation::show(std::string progress) {
 void Probation::examine(txn::Store& store, const std::string& source, const std::stop_token& stop) {
   runtime::describe_thread("probation");
   // While 0.4.0 may run, a part of the copy may be from such a node.
-  if (store.log().version() > kFirstClusterVersion && is_cleared(peers_, source)) {
+  if (store.log().version() > kFirstClusterVersion && status_of_peer(peers_, source).cleared) {
     return clear();
   }
   spdlog::info("this node compares its pages with the voters' before it answers or leads");
@@ -109,59 +105,60 @@ void Probation::examine(txn::Store& store, const std::string& source, const std:
       !stopped.wait_for(lock, stop, kBetweenComparisons, [&] { return stop.stop_requested(); }));
 }
 
-// One voter that has been cleared settles it. Otherwise it takes a majority, and all are asked,
-// since two may have the same damage if one was copied from the other. So no known copy helps to
-// outvote anyone, nor stands in for a voter that is down, unless the cluster would stay shut.
+// No count of voters tells who is right, since 0.4.0 may have copied one's damage to another. So
+// all must agree, or one that has been cleared. And only a page that is older than a voter's makes
+// a node give its data up.
 bool Probation::agrees_with_voters(txn::Store& store, const std::stop_token& stop) {
   const Voters voters = callbacks_.list_voters();
   std::vector<Member> others = peers_.find_others(voters.all);
   std::map<std::string, NodeStatus> said;
   for (const Member& voter : others) {
     said[voter.name] = status_of_peer(peers_, voter.name);
-  }
-  const auto unproven = std::ranges::stable_partition(
-      others, [&](const Member& voter) { return said.at(voter.name).cleared; });
-  std::size_t agreeing = contains(voters.all, peers_.self().name) ? 1 : 0;
-  std::size_t originals = is_copy_ ? 0 : agreeing;
-  Names differing;
-  bool lacks_log = false;
-  for (auto voter = others.begin(); voter != others.end() && !stop.stop_requested(); ++voter) {
-    const bool is_sound = voter < unproven.begin();
-    if (is_sound && seen_cleared_.insert(voter->name).second) {
-      likenesses_.erase(voter->name);  // It may have been cleared by taking a copy.
+    if (!said.at(voter.name).name.empty() || !heard_at_.contains(voter.name)) {
+      heard_at_[voter.name] = Clock::now();
     }
-    const paging::Likeness likeness = compare_with(*voter, is_sound || lacks_log, store, stop);
+  }
+  const Deadline asked_at = Clock::now();
+  std::ranges::stable_partition(others,
+                                [&](const Member& voter) { return said.at(voter.name).cleared; });
+  std::size_t agreeing = contains(voters.all, peers_.self().name) ? 1 : 0;
+  Names differing;
+  Names awaited;
+  bool lacks_log = false;
+  for (const Member& voter : others) {
+    const bool is_sound = said.at(voter.name).cleared;
+    if (is_sound && seen_cleared_.insert(voter.name).second) {
+      likenesses_.erase(voter.name);  // It may have been cleared by taking a copy.
+    }
+    const paging::Likeness likeness = compare_with(voter, lacks_log, store, stop);
+    if (stop.stop_requested()) {
+      return false;
+    }
     if (likeness.unlike) {
-      differing.push_back(voter->name);
-      lacks_log |= likeness.lacks_a_change || is_sound;
-    } else if (likeness.is_complete && is_sound && !lacks_log) {
+      differing.push_back(voter.name);
+      lacks_log |= likeness.lacks_a_change;
+    } else if (!likeness.is_complete) {
+      awaited.push_back(voter.name);
+    } else if (is_sound && !lacks_log) {
       return true;
-    } else if (likeness.is_complete) {
-      const NodeStatus& status = said.at(voter->name);
+    } else {
       ++agreeing;
-      originals += status.name.empty() || status.copied ? 0 : 1;
     }
     // A copy from a primary that has the same pages would mend nothing.
-    if (lacks_log && (voters.followed.empty() || contains(differing, voters.followed))) {
+    if (lacks_log && (voters.leads || contains(differing, voters.followed))) {
       callbacks_.disown();
     }
   }
-  const auto has_differed = [this](const Member& voter) {
-    return likenesses_[voter.name].unlike.has_value();
+  show(differing.empty() ? "it is waiting for every voter to compare its pages with"
+                         : fmt::format("its pages differ from those of {}; see the runbook",
+                                       fmt::join(differing, " and ")));
+  const auto is_gone = [&](const std::string& voter) {
+    return asked_at - heard_at_.at(voter) > kReplaceAfter && !likenesses_[voter].unlike;
   };
-  const bool counts_copies =
-      agreeing == voters.all.size() ||
-      (voters.followed.empty() && std::ranges::none_of(others, has_differed));
-  const std::size_t witnesses = counts_copies ? agreeing : originals;
-  const bool agrees = 2 * witnesses > voters.all.size() && !lacks_log && !stop.stop_requested();
-  const std::string names = fmt::format("{}", fmt::join(differing, " and "));
-  if (agrees && !differing.empty()) {
-    spdlog::warn("the pages of {} differ from two voters'; upgrade it before it leads", names);
-  }
-  show(differing.empty()
-           ? "it is waiting for a voter to compare its pages with"
-           : fmt::format("its pages differ from those of {}; see the runbook", names));
-  return agrees;
+  const bool cluster_would_stay_shut =
+      voters.leads && differing.empty() && std::ranges::all_of(awaited, is_gone);
+  return cluster_would_stay_shut ? 2 * agreeing > voters.all.size()
+                                 : agreeing > 0 && agreeing == voters.all.size();
 }
 
 // What it found earlier counts only once the voter has confirmed it, so a failure gives nothing.

@@ -23,14 +23,12 @@ namespace baton::cluster {
 // folder had heard of.
 bool has_unopened_epoch(const log::History& history, Epoch known);
 
-// Whether that node says that its pages are beyond doubt. One that runs 0.4.0 never does.
-bool is_cleared(Peers& peers, const std::string& name);
-
 class Probation {
  public:
   struct Voters {
     Names all;
-    std::string followed;  // Empty if this node has the epoch.
+    std::string followed;
+    bool leads = false;
   };
   struct Callbacks {
     std::function<Voters()> list_voters;
@@ -47,8 +45,6 @@ class Probation {
 
   void clear();
   bool is_over() const { return is_over_; }
-  // Such pages are no second witness for those of their source.
-  bool is_of_a_copy() const { return is_copy_ && !is_over_; }
   // In an operator's words.
   std::string progress() const;
 
@@ -64,10 +60,10 @@ class Probation {
   PageService& pages_;
   const Callbacks callbacks_;
   std::atomic<bool> is_over_;
-  std::atomic<bool> is_copy_ = memory_.at_start().copied;
   // The thread's own, by voter.
   std::map<std::string, paging::Likeness> likenesses_;
   std::set<std::string> seen_cleared_;
+  std::map<std::string, Deadline> heard_at_;  // Or first asked.
 
   mutable ThreadMutex mutex_;
   std::string progress_ GUARDED_BY_LOCK(mutex_);

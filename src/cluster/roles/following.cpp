@@ -168,11 +168,7 @@ void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json&
     throw runtime::NetworkError("it does not lead yet");
   }
   if (folder_.misfit()) {
-    if (!is_cleared(peers_, duty.follow)) {
-      throw runtime::NetworkError("its pages may be the ones that lack log");
-    }
-    folder_.set_disowned(true);
-    folder_.set_misfit(false);
+    throw runtime::NetworkError("its pages may be the ones that lack log");
   }
   RoleLock lock(role_state_);
   const KnownPast own = tell_past();

@@ -30,7 +30,8 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folde
                  {.list_voters =
                       [this] {
                         const RoleLock lock(role_state_);
-                        return Probation::Voters{role_state_.voters, role_state_.duty.follow};
+                        return Probation::Voters{role_state_.voters, role_state_.duty.follow,
+                                                 role_state_.duty.lead};
                       },
                   .disown = std::bind_front(&StoreKeeper::disown_data, this)}) {
   pages_.configure(options_.storage);
@@ -289,7 +290,6 @@ void StoreKeeper::describe(NodeStatus& status, const std::function<void()>& add_
   status.mention(!open_failure_.empty(), open_failure_);
   status.mention(folder_.damaged(), "its data is damaged, and is to be replaced");
   status.cleared = probation_.is_over() && store_;
-  status.copied = probation_.is_of_a_copy();
   const std::string comparing = probation_.progress();
   status.mention(!comparing.empty(), comparing);
   add_notes();
@@ -403,7 +403,7 @@ void StoreKeeper::disown_data() {
 void StoreKeeper::shut_for_misfit() try {
   if (may_follow_old_release_ || !probation_.is_over()) {
     const std::scoped_lock alone(shutting_);
-    folder_.set_misfit(true);
+    folder_.set_misfit();
     spdlog::error("this node's log does not fit its pages, so it restarts and keeps them shut");
     runtime::restart_process();
   }
