@@ -213,7 +213,8 @@ void Planner::plan_subquery(const Expr& expr, double uses) {
   planned.repeatable = !is_unrepeatable(usage);
   if (subquery.kind == kAny && planned.repeatable && planned.outer_references.empty()) {
     planned.keys = split_equalities(expr.args[0], needed).keys;
-    const bool is_lazy = planned.keys.empty() && usage_of(*subquery.query).is_volatile;
+    const bool is_lazy = planned.keys.empty() && (usage_of(*subquery.query).is_volatile ||
+                                                  volatile_ctes_.are_read_by(*subquery.query));
     planned.root = make_node(passing(Materialize{is_lazy}, planned.root));
   } else if (subquery.kind == kExists && planned.repeatable && !planned.outer_references.empty()) {
     // A scan that finds no row reads them all.

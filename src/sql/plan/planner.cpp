@@ -115,7 +115,7 @@ void Planner::plan_statement() {
 }
 
 NodePtr Planner::plan_tree(const RelPtr& rel, ColumnSet needed, double goal) {
-  const RelPtr unnested = unnest_subqueries(rel, statement());
+  const RelPtr unnested = unnest_subqueries(rel, statement(), volatile_ctes_);
   if (unnested != rel) {
     plan_.rewritten.push_back(unnested);
   }

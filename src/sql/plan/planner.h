@@ -31,6 +31,13 @@ struct Request {
 bool is_sorted_by(const Node& node, std::span<const SortKey> keys);
 ColumnSet columns_of(std::span<const SortKey> keys);
 
+// Those of which it shows how far they are read.
+struct VolatileCtes {
+  bool are_read_by(const bound::Rel& query) const;
+
+  std::vector<bound::CteId> ids;
+};
+
 class Planner {
  public:
   // Of CTEs that each read the one before, no more than `most_links` are planned as one query.
@@ -175,6 +182,7 @@ class Planner {
   bool in_partitions_ = false;
   bool modifies_ = false;
   absl::flat_hash_map<bound::CteId, CteUse> ctes_;
+  VolatileCtes volatile_ctes_;
   absl::flat_hash_map<ColumnId, ExprPtr> computed_sort_keys_;
   absl::flat_hash_map<RelPtr, double> subquery_costs_;
   absl::flat_hash_map<RelPtr, double> grouped_costs_;
@@ -201,8 +209,8 @@ std::vector<ColumnId> keep_needed(std::span<const ColumnId> columns, const Colum
 // Null if a condition cannot be put in its terms.
 RelPtr lift_conditions(RelPtr query, Conditions& conditions);
 
-// Turns IN, EXISTS and NOT EXISTS in WHERE into joins where it can.
-RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement);
+// Turns IN, EXISTS and NOT EXISTS in WHERE into joins where it can. It adds to `ctes`.
+RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement, VolatileCtes& ctes);
 
 txn::Reveals what_count_reveals(const Plan& plan);
 

@@ -45,7 +45,8 @@ RelPtr join_with_distinct(const RelPtr& input, const RelPtr& query, const ExprPt
 }
 
 // Works if the query reads the enclosing row only in the filters at its top.
-RelPtr join_to_test(JoinKind kind, const RelPtr& input, RelPtr query, const ExprPtr& test) {
+RelPtr join_to_test(JoinKind kind, const RelPtr& input, RelPtr query, const ExprPtr& test,
+                    const VolatileCtes& ctes) {
   Conditions conditions;
   add_conditions(test, conditions);
   query = lift_conditions(std::move(query), conditions);
@@ -53,11 +54,19 @@ RelPtr join_to_test(JoinKind kind, const RelPtr& input, RelPtr query, const Expr
   if (!query || free_columns(*query).overlaps(outer) || !columns_of(conditions).overlaps(outer)) {
     return nullptr;
   }
+  // A join reads all of the query. With nothing to hash, PostgreSQL stops at the first match.
+  if (ctes.are_read_by(*query) && std::ranges::none_of(conditions, [&](const ExprPtr& each) {
+        return free_columns(*each).overlaps(outer) &&
+               as_equality(*each, outer, usage_of(*query).defined);
+      })) {
+    return nullptr;
+  }
   return make_rel(bound::Join{kind, input, query, all_of(std::move(conditions))});
 }
 
 // Null if the condition has to stay as it is.
-RelPtr as_join(const RelPtr& input, const Expr& condition, bound::Statement& statement) {
+RelPtr as_join(const RelPtr& input, const Expr& condition, bound::Statement& statement,
+               const VolatileCtes& ctes) {
   const bool negated = condition.as<bound::Not>() != nullptr;
   const Expr& tested = negated ? *condition.args[0] : condition;
   const auto* subquery = tested.as<bound::Subquery>();
@@ -65,14 +74,15 @@ RelPtr as_join(const RelPtr& input, const Expr& condition, bound::Statement& sta
     return nullptr;
   }
   if (subquery->kind == bound::SubqueryKind::kExists) {
-    return join_to_test(negated ? JoinKind::kAnti : JoinKind::kSemi, input, subquery->query, {});
+    return join_to_test(negated ? JoinKind::kAnti : JoinKind::kSemi, input, subquery->query, {},
+                        ctes);
   }
   if (subquery->kind != bound::SubqueryKind::kAny || negated) {
     return nullptr;
   }
   return free_columns(*subquery->query).empty()
              ? join_with_distinct(input, subquery->query, tested.args[0], statement)
-             : join_to_test(JoinKind::kSemi, input, subquery->query, tested.args[0]);
+             : join_to_test(JoinKind::kSemi, input, subquery->query, tested.args[0], ctes);
 }
 
 }  // namespace
@@ -93,7 +103,18 @@ RelPtr lift_conditions(RelPtr query, Conditions& conditions) {
   }
 }
 
-RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement) {
+bool VolatileCtes::are_read_by(const bound::Rel& query) const {
+  return !ids.empty() && std::ranges::find_first_of(ids, usage_of(query).cte_scans) != ids.end();
+}
+
+RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement, VolatileCtes& ctes) {
+  if (const auto* with = rel->as<bound::With>()) {
+    for (const bound::Cte& cte : with->ctes) {
+      if (usage_of(*cte.query.rel).is_volatile || ctes.are_read_by(*cte.query.rel)) {
+        ctes.ids.push_back(cte.id);
+      }
+    }
+  }
   const auto* filter = rel->as<bound::Filter>();
   if (filter != nullptr && filter->condition && usage_of(*filter->condition).has_subquery) {
     Conditions conditions;
@@ -102,20 +123,21 @@ RelPtr unnest_subqueries(const RelPtr& rel, bound::Statement& statement) {
     int joins = 0;
     std::erase_if(conditions, [&](const ExprPtr& condition) {
       const RelPtr joined =
-          joins < kMaxJoinsForEachFilter ? as_join(input, *condition, statement) : nullptr;
+          joins < kMaxJoinsForEachFilter ? as_join(input, *condition, statement, ctes) : nullptr;
       if (joined) {
         input = joined;
         ++joins;
       }
       return joined != nullptr;
     });
-    input = unnest_subqueries(input, statement);
+    input = unnest_subqueries(input, statement, ctes);
     return conditions.empty() && !filter->hides_rows
                ? input
                : make_rel(
                      bound::Filter{input, conjunction(std::move(conditions)), filter->hides_rows});
   }
-  return map_inputs(rel, [&](const RelPtr& input) { return unnest_subqueries(input, statement); });
+  return map_inputs(rel,
+                    [&](const RelPtr& input) { return unnest_subqueries(input, statement, ctes); });
 }
 
 }  // namespace baton::sql::plan
