@@ -95,19 +95,41 @@ void run_function(const types::Call& call, Value* out) {
   }
 }
 
+class KeptCall {
+ public:
+  explicit KeptCall(const types::Call& call) : values_(call.args.size()), type_(call.result_type) {
+    for (Value* value = values_.data(); const types::Argument& argument : call.args) {
+      *value = argument[0].copy_to(arena_);
+      arguments_.push_back(types::Argument::constant(value++, argument.type));
+    }
+  }
+  types::Call in(types::Context& context) const { return {context, arguments_, type_}; }
+
+ private:
+  Arena arena_;
+  std::vector<Value> values_;
+  std::vector<types::Argument> arguments_;
+  Type type_;
+};
+
 // Between two batches of a query that was left unread, the session is as the caller has it. So each
 // takes a new activation, with the function's frame, role and settings.
 class ReturnedRows final : public types::RowSource {
  public:
-  explicit ReturnedRows(Activation& call)
-      : env_(call.env),
-        compiled_(call.compiled),
-        rows_(call.take_rows()),
-        unread_(std::move(call.unread)) {}
+  explicit ReturnedRows(const types::Call& call) : env_(env_of(call)) {
+    start(call);
+    if (unread_ && compiled_->program->steps.size() > 1) {
+      call_.emplace(call);
+    }
+  }
 
   std::size_t next(types::Context& context, std::span<Value* const> columns,
                    std::size_t capacity) override {
-    exec::Batch batch = rows_->next(capacity);
+    // As in PostgreSQL, it starts again if its earlier statements have been undone.
+    if (call_ && work_.expired()) {
+      start(call_->in(context));
+    }
+    exec::Batch batch = rows_ ? rows_->next(capacity) : exec::Batch();
     if (!batch && unread_) {
       read_on(capacity);
       env_.put_settings_in(context);
@@ -120,6 +142,19 @@ class ReturnedRows final : public types::RowSource {
   }
 
  private:
+  void start(const types::Call& call) {
+    unread_.reset();
+    std::optional<Activation> activation;
+    if (call_for_row(env_, routine_of(env_, call), call, 0, activation)) {
+      compiled_ = activation->compiled;
+      rows_ = activation->take_rows();
+      unread_ = std::move(activation->unread);
+    }
+    if (unread_ || call_) {
+      work_ = env_.block.present_work();
+    }
+  }
+
   void read_on(std::size_t rows) {
     // A rollback to a savepoint between two fetches may have let these go.
     for (const catalog::Oid table : unread_->plan()->planned->plan->written_tables) {
@@ -131,17 +166,15 @@ class ReturnedRows final : public types::RowSource {
   }
 
   Environment& env_;
-  const CompiledPtr compiled_;
+  std::optional<KeptCall> call_;
+  std::weak_ptr<const void> work_;
+  CompiledPtr compiled_;
   std::unique_ptr<StoredRows> rows_;
-  const std::unique_ptr<EmbeddedStatement> unread_;
+  std::unique_ptr<EmbeddedStatement> unread_;
 };
 
 std::unique_ptr<types::RowSource> open_set(const types::Call& call) {
-  Environment& env = env_of(call);
-  std::optional<Activation> activation;
-  return call_for_row(env, routine_of(env, call), call, 0, activation)
-             ? std::make_unique<ReturnedRows>(*activation)
-             : nullptr;
+  return std::make_unique<ReturnedRows>(call);
 }
 
 }  // namespace

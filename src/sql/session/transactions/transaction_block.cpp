@@ -130,6 +130,7 @@ void TransactionBlock::ended(bool committed) {
   env_.engine.usage.count(committed ? exec::Usage::kCommit : exec::Usage::kRollback);
   active_ = false;
   savepoints_.clear();
+  work_.clear();
   timeout_.stop();
   parts_.end_transaction(committed);
   if (env_.running_body == nullptr) {
@@ -308,7 +309,14 @@ void TransactionBlock::push_savepoint(const std::string& name) {
   if (savepoints_.size() >= kUsualDepth) {
     kept = runtime::heap::Kept(sizeof(Savepoint) + name.size());
   }
-  savepoints_.push_back({name, parts_.mark(), modes_.read_only, std::move(kept)});
+  savepoints_.push_back({name, parts_.mark(), modes_.read_only, std::move(kept), work_.size()});
+}
+
+std::weak_ptr<const void> TransactionBlock::present_work() {
+  if (work_.size() == (savepoints_.empty() ? 0 : savepoints_.back().earlier_work)) {
+    work_.push_back(std::make_shared<char>());
+  }
+  return work_.back();
 }
 
 std::vector<TransactionBlock::Savepoint>::iterator TransactionBlock::find_savepoint(
@@ -329,6 +337,7 @@ void TransactionBlock::undo_to_last_savepoint() {
   const Savepoint& savepoint = savepoints_.back();
   parts_.rollback_to(savepoint.parts);
   modes_.read_only = savepoint.read_only;
+  work_.resize(savepoint.earlier_work);
 }
 
 void TransactionBlock::import_snapshot(std::string_view token) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -75,6 +76,9 @@ class TransactionBlock {
   // A new transaction_timeout counts from now.
   void follow_settings();
 
+  // The result expires if a rollback to a savepoint goes back past this moment.
+  std::weak_ptr<const void> present_work();
+
   void import_snapshot(std::string_view token);
   std::string export_snapshot(const txn::View& view);
 
@@ -98,6 +102,7 @@ class TransactionBlock {
     TransactionParts::Mark parts;
     bool read_only;
     runtime::heap::Kept kept;
+    std::size_t earlier_work;
   };
 
   Modes default_modes() const;
@@ -125,6 +130,7 @@ class TransactionBlock {
   std::uint64_t statements_ = 0;
   Modes modes_;
   std::vector<Savepoint> savepoints_;
+  std::vector<std::shared_ptr<const void>> work_;
   Lsn last_commit_{};
   runtime::Timeout timeout_;
   std::optional<Duration> time_limit_;
