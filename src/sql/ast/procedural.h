@@ -116,7 +116,7 @@ struct OverRows {
   std::vector<Target> targets;
   Source source;
   std::vector<Assign> arguments;  // Of a cursor.
-  bool is_over_cursor = false;
+  VariableId cursor = kNone;
 };
 struct OverArray {
   std::vector<Target> targets;

@@ -176,7 +176,7 @@ void Parser::read_for(pl::Loop& loop) {
                       : std::nullopt;
     if (named && cursors_.contains(named->variable)) {
       const BoundCursor& cursor = cursors_.at(named->variable);
-      pl::OverRows over{{}, {cursor.query}, read_cursor_arguments(cursor), true};
+      pl::OverRows over{{}, {cursor.query}, read_cursor_arguments(cursor), named->variable};
       over.targets.push_back({declare({.name = std::move(row),
                                        .kind = pl::Variable::Kind::kNamed,
                                        .type = {{"pg_catalog", "record"}}})});

@@ -3,6 +3,7 @@
 
 #include "sql/session/commands/cursor_commands.h"
 #include "sql/session/routines/interpreter.h"
+#include "sql/session/routines/loop_rows.h"
 
 namespace baton::sql::routines {
 namespace {
@@ -131,10 +132,47 @@ Interpreter::Flow Interpreter::run(const pl::OpenCursor& step) {
   return Flow::kNext;
 }
 
+const Interpreter::RunningLoop* Interpreter::loop_over(pl::VariableId cursor) const {
+  const RunningLoop* loop = innermost_loop_;
+  while (loop != nullptr && loop->cursor != cursor) {
+    loop = loop->outer;
+  }
+  return loop;
+}
+
+// A loop keeps no rows.
+void Interpreter::move_on(const RunningLoop& loop, const ast::Fetch& fetch,
+                          std::span<const pl::Target> into) {
+  using enum ast::Fetch::Direction;
+  const std::int64_t count = fetch.count.value_or(INT64_MAX);
+  if (count <= 0 || (fetch.direction != kForward && fetch.direction != kRelative)) {
+    throw unsupported("moving a cursor other than forward inside a loop over it");
+  }
+  exec::Batch batch;
+  std::int64_t moved = 0;
+  for (; moved < count; ++moved, runtime::yield_point()) {
+    batch = loop.rows.next();
+    if (!batch) {
+      break;
+    }
+  }
+  row_count_ = fetch.direction == kForward ? moved : batch.rows;
+  if (!into.empty()) {
+    const ShapePtr& shape = loop.statement.shape();
+    take_from(loop.statement);
+    set(into, shape, batch ? row_of(batch, 0, shape->size()) : Row(), loop.statement.origin());
+  }
+  set_found(row_count_ != 0);
+}
+
 Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
   ast::Fetch fetch = step.fetch;
   if (step.count != pl::kNone) {
     fetch.count = evaluate_integer(step.count, "relative or absolute cursor position");
+  }
+  if (const RunningLoop* loop = loop_over(step.cursor)) {
+    move_on(*loop, fetch, step.into);
+    return Flow::kNext;
   }
   const PortalPtr cursor = env_.portals.get(name_of_open_cursor(step.cursor), "cursor");
   cursor->require_rights(env_);
@@ -157,6 +195,10 @@ Interpreter::Flow Interpreter::run(const pl::MoveCursor& step) {
 }
 
 Interpreter::Flow Interpreter::run(const pl::CloseCursor& step) {
+  if (loop_over(step.cursor) != nullptr) {
+    throw SqlError(SqlState{"24000"}, "cannot close cursor \"{}\" inside a loop over it",
+                   program_.variables[step.cursor].name);
+  }
   env_.portals.close(name_of_open_cursor(step.cursor));
   return Flow::kNext;
 }

@@ -8,6 +8,8 @@
 
 namespace baton::sql::routines {
 
+class LoopRows;
+
 class Interpreter {
  public:
   explicit Interpreter(Activation& call)
@@ -39,6 +41,12 @@ class Interpreter {
   using Row = absl::InlinedVector<Value, 16>;
   using Visit = absl::FunctionRef<void(EmbeddedStatement&)>;
   using Round = absl::FunctionRef<bool()>;
+  struct RunningLoop {
+    pl::VariableId cursor;
+    const EmbeddedStatement& statement;
+    LoopRows& rows;
+    const RunningLoop* outer;
+  };
 
   // interpreter.cpp
   void clear_scratch() {
@@ -176,6 +184,8 @@ class Interpreter {
 
   // cursors.cpp
   std::string name_of_open_cursor(pl::VariableId id);
+  const RunningLoop* loop_over(pl::VariableId cursor) const;
+  void move_on(const RunningLoop& loop, const ast::Fetch& fetch, std::span<const pl::Target> into);
   Flow run(const pl::OpenCursor& step);
   Flow run(const pl::MoveCursor& step);
   Flow run(const pl::CloseCursor& step);
@@ -188,6 +198,7 @@ class Interpreter {
   const Surroundings around_;
   const Interpreter* const caller_;
   mutable std::set<catalog::Oid> tables_of_cut_rows_;
+  const RunningLoop* innermost_loop_ = nullptr;
   const pl::Step* step_ = nullptr;
   pl::NameId label_ = pl::kNone;  // That the EXIT or CONTINUE in progress names.
   const SqlError* handled_ = nullptr;

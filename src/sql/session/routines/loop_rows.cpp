@@ -47,8 +47,16 @@ exec::Batch LoopRows::next() {
   constexpr std::size_t kLaterRows = 50;
   const std::size_t wanted = !reads_ahead_ ? 1 : has_begun_ ? kLaterRows : kFirstRows;
   has_begun_ = true;
+  if (has_ended_) {
+    return {};
+  }
+  if (std::exchange(has_failed_, true)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "the query of this loop has failed");
+  }
   Given given;
   const exec::Batch batch = rest_ ? rest_->next(wanted) : read(wanted, given);
+  has_failed_ = false;
+  has_ended_ = !batch;
   if (batch && rest_ && consumes_changes_) {
     given = load<Given>(batch.columns[width_][0].as_bytes().data());
   }

@@ -37,6 +37,8 @@ class LoopRows {
   const bool consumes_changes_;
   const bool reads_ahead_;
   bool has_begun_ = false;
+  bool has_ended_ = false;
+  bool has_failed_ = false;  // In a FETCH, whose error was handled.
   ChangePath path_;
   bool has_led_ = false;  // The query has read further than the rows that it gave.
   std::optional<std::deque<Given>> commits_;  // That it has read, if it may do so.

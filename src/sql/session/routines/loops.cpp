@@ -68,10 +68,15 @@ void Interpreter::repeat(const pl::OverIntegers& loop, Round go_round) {
   bool found = false;
   open(loop.source, [&](EmbeddedStatement& statement) {
     const ShapePtr shape = require_rows(statement);
-    LoopRows rows(env_, statement, loop.is_over_cursor);
+    LoopRows rows(env_, statement, loop.cursor != pl::kNone);
+    const RunningLoop running{loop.cursor, statement, rows, innermost_loop_};
     const auto hold = [&] { rows.store_rest(); };
     env_.portals.loops.emplace_back(hold);
-    const absl::Cleanup leave = [&] { env_.portals.loops.pop_back(); };
+    innermost_loop_ = &running;
+    const absl::Cleanup leave = [&] {
+      env_.portals.loops.pop_back();
+      innermost_loop_ = running.outer;
+    };
     while (const exec::Batch batch = rows.next()) {
       found = true;
       for (std::size_t row = 0; row < batch.rows; ++row) {
