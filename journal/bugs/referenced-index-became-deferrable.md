@@ -8,8 +8,8 @@
 key is refused, but the same state could be reached from the index's side.
 
 **Fix.** That statement gets 55000 too. PostgreSQL 15 allows it, though it refuses to create such a foreign key, as a restore must.
-A table that is in that state already stays so: drop the constraint with CASCADE, and add both again without DEFERRABLE.
+For a table that is in that state already, the foreign key also looks among the entries aside, and a superuser's restore may make it again.
 
-**Test.** `test_an_index_that_is_referred_to_cannot_become_deferrable` in `tests/e2e/test_key_changes.py`.
+**Test.** `test_an_index_that_is_referred_to_cannot_become_deferrable` in `tests/e2e/test_key_changes.py`, and `tests/formats/test_old_definitions.py`.
 
 **Cost.** One more difference from PostgreSQL.

@@ -6,6 +6,7 @@
 #include "catalog/row_reader.h"
 #include "catalog/violations.h"
 #include "runtime/task.h"
+#include "txn/scan.h"
 
 namespace baton::catalog {
 namespace {
@@ -13,6 +14,13 @@ namespace {
 std::string key_aside(const txn::Entry& entry) { return std::string(entry.key) += entry.value; }
 
 }  // namespace
+
+bool is_set_aside(const txn::View& view, const Index& index, std::string_view key) {
+  const std::string first = std::string(key) + '\0';
+  txn::Scan scan(view, index.tree, {first}, txn::Direction::kForward);
+  const std::span<const txn::Entry> next = scan.next(1);
+  return !next.empty() && next.front().key.starts_with(key);
+}
 
 void DeferrableKey::set_aside(const txn::Entry& entry, std::uint64_t turn,
                               KeyQueue& immediate) const {

@@ -28,4 +28,7 @@ class DeferrableKey {
   const Index& index_;
 };
 
+// Whether an entry with this key lies aside. Then the view's own transaction has written its row.
+bool is_set_aside(const txn::View& view, const Index& index, std::string_view key);
+
 }  // namespace baton::catalog

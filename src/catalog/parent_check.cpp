@@ -5,6 +5,7 @@
 
 #include "catalog/child_finder.h"
 #include "catalog/child_forecast.h"
+#include "catalog/deferrable_key.h"
 #include "catalog/keys.h"
 #include "catalog/partitions.h"
 #include "catalog/postponed.h"
@@ -81,7 +82,8 @@ bool ParentFinder::make_key(std::span<const Value> values) {
 }
 
 bool ParentFinder::exists(const txn::View& view, std::span<const Value> values) {
-  return make_key(values) && view.read(index_->tree, key_, unused_);
+  return make_key(values) && (view.read(index_->tree, key_, unused_) ||
+                              (index_->is_deferrable() && is_set_aside(view, *index_, key_)));
 }
 
 bool ParentFinder::lock(const WriteContext& context, std::span<const Value> values) {
@@ -90,9 +92,17 @@ bool ParentFinder::lock(const WriteContext& context, std::span<const Value> valu
   if (referenced_.partitioning) {
     context.session.require_same_partition(catalog_, *parent_);
   }
-  return may_exist && (transaction.isolation() == txn::Isolation::kReadCommitted
-                           ? lock_newest(transaction, context.view)
-                           : lock_in_snapshot(transaction));
+  if (!may_exist) {
+    return false;
+  }
+  // Release 0.2.0 let a referenced key become deferrable.
+  if (index_->is_deferrable() && is_set_aside(transaction.newest_view(), *index_, key_))
+      [[unlikely]] {
+    return true;
+  }
+  return transaction.isolation() == txn::Isolation::kReadCommitted
+             ? lock_newest(transaction, context.view)
+             : lock_in_snapshot(transaction);
 }
 
 // A newer version of the parent's other columns does no harm.

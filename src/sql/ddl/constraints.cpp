@@ -238,7 +238,8 @@ std::vector<ColumnPosition> foreign_key_columns(const Table& table, const ast::N
   return columns;
 }
 
-void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& names) {
+void resolve_parent(const Edit& edit, ForeignKey& key, const Table& parent,
+                    const ast::Names& names) {
   key.parent = parent.oid;
   if (names.empty()) {
     const Index* primary = parent.declared_primary_key();
@@ -254,7 +255,7 @@ void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& name
     return;
   }
   key.parent_columns = foreign_key_columns(parent, names);
-  const auto found = std::ranges::find_if(parent.indexes, [&](const Index& index) {
+  auto found = std::ranges::find_if(parent.indexes, [&](const Index& index) {
     return index.unique && index.has_every_key() && !index.is_partial() &&
            index.parts.size() == key.parent_columns.size() &&
            std::ranges::is_permutation(index.uses, key.parent_columns) &&
@@ -262,15 +263,18 @@ void resolve_parent(ForeignKey& key, const Table& parent, const ast::Names& name
                                [](const auto& part) { return part.column.has_value(); });
   });
   if (found == parent.indexes.end()) {
-    if (std::ranges::any_of(parent.indexes, [&](const Index& index) {
-          return index.is_deferrable() &&
-                 std::ranges::is_permutation(index.uses, key.parent_columns);
-        })) {
+    found = std::ranges::find_if(parent.indexes, [&](const Index& index) {
+      return index.is_deferrable() && std::ranges::is_permutation(index.uses, key.parent_columns);
+    });
+    if (found == parent.indexes.end()) {
+      throw SqlError(
+          sqlstate::kInvalidForeignKey,
+          "there is no unique constraint matching given keys for referenced table \"{}\"",
+          parent.name);
+    }
+    if (!edit.context().is_restoring) {  // Release 0.2.0 let a referenced key become deferrable.
       throw deferrable_parent(parent, "unique constraint");
     }
-    throw SqlError(sqlstate::kInvalidForeignKey,
-                   "there is no unique constraint matching given keys for referenced table \"{}\"",
-                   parent.name);
   }
   key.parent_index = found->oid;
 }
@@ -338,7 +342,7 @@ void add_foreign_key(Edit& edit, Table& table, const ast::Constraint& constraint
                  .timing = timing_of(constraint.timing),
                  .validated = !constraint.not_valid};
   require_settable(table, key);
-  resolve_parent(key, parent, constraint.referenced_columns);
+  resolve_parent(edit, key, parent, constraint.referenced_columns);
   edit.authority(*edit.catalog())
       .require(
           {&parent, catalog::kReferences, {key.parent_columns.begin(), key.parent_columns.end()}});
