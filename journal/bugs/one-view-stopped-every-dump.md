@@ -9,9 +9,9 @@
 with one failed too, and so did renaming a column under such a view, and a rename of the object broke the
 view.
 
-**Fix.** They are stored as OIDs and shown as names, like a `regclass`. Names in older text are looked up in
-the catalog.
+**Fix.** They are stored as OIDs and shown as names, like a `regclass`. The upgrade puts OIDs for the roles and schemas
+in older text.
 
-**Test.** `test_names_in_literals_follow_their_objects`, in tests/e2e/test_dump_fidelity.py.
+**Test.** `test_names_in_literals_follow_their_objects`, in tests/e2e/test_dump_fidelity.py, and `tests/formats/test_old_definitions.py`.
 
-**Cost.** None. A view by 0.2.0 still has the name, until it is made again.
+**Cost.** None. A `regclass[]` by 0.2.0 keeps its names, whose schemas are not known.

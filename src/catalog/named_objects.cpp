@@ -45,6 +45,22 @@ void for_each_quote(std::string_view sql, char quote, auto visit) {
   }
 }
 
+// Those of users' objects, in literals that are cast to a type whose name starts so.
+std::vector<Oid> oids_in_literals(std::string_view sql, std::string_view type) {
+  std::vector<Oid> oids;
+  for_each_quote(sql, '\'', [&](std::string_view rest) {
+    const Oid oid = stored_oid(rest, "");
+    types::take_digits(rest);
+    for (const std::string_view cast : {"'::", "'::pg_catalog."}) {
+      if (oid >= kFirstUserOid && rest.starts_with(cast) &&
+          rest.substr(cast.size()).starts_with(type)) {
+        oids.push_back(oid);
+      }
+    }
+  });
+  return oids;
+}
+
 }  // namespace
 
 bool names_routine(std::string_view sql) {
@@ -61,7 +77,7 @@ Oid stored_oid(std::string_view name, std::string_view prefix) {
 }
 
 std::vector<Oid> objects_in(std::string_view sql) {
-  std::vector<Oid> oids;
+  std::vector<Oid> oids = oids_in_literals(sql, "regproc");
   for_each_quote(sql, '"', [&](std::string_view rest) {
     for (const auto prefix : {types::kEnumNamePrefix, types::kRowNamePrefix, kRoutineNamePrefix}) {
       if (const Oid oid = stored_oid(rest, prefix); oid >= kFirstUserOid) {
@@ -123,18 +139,7 @@ std::vector<Oid> objects_used_by(const Routine& routine) {
   return uses;
 }
 
-std::vector<Oid> relations_in(std::string_view sql) {
-  std::vector<Oid> oids;
-  for_each_quote(sql, '\'', [&](std::string_view rest) {
-    const Oid oid = stored_oid(rest, "");
-    types::take_digits(rest);
-    if (oid >= kFirstUserOid &&
-        (rest.starts_with("'::regclass") || rest.starts_with("'::pg_catalog.regclass"))) {
-      oids.push_back(oid);
-    }
-  });
-  return oids;
-}
+std::vector<Oid> relations_in(std::string_view sql) { return oids_in_literals(sql, "regclass"); }
 
 std::vector<Oid> relations_named_by(const Routine& routine) {
   return relations_in_all(stored_texts(routine));

@@ -1,5 +1,5 @@
 // The enums, row types and routines that shapes use. Stored text names each by its OID, in quotes:
-// "enum#16390", "row#16391", "routine#16392".
+// "enum#16390", "row#16391", "routine#16392". A literal can name a routine too: '16392'::regproc.
 #pragma once
 
 #include <string_view>

@@ -60,6 +60,29 @@ KINDS = [
     "DEFAULT PARTITION BY LIST (({f}(n) > 0)); CREATE TABLE {new}_p PARTITION OF {new}_h "
     "FOR VALUES IN (true); CREATE INDEX ON {new} (n) WHERE {f}(n) % 2 = 0" + FILL,
 ]
+# Literals that name the earlier function {f} and relation {old}, a role and a schema.
+NAMES = {"regclass": "{old}", "regproc": "{f}", "regprocedure": "{signature}", "regtype": "int4",
+         "regrole": "{owner}", "regnamespace": "{owner}", "regclass[]": "{{{old},pg_class}}",
+         "regproc[]": "{{{f},NULL}}", "regprocedure[]": '{{"{signature}"}}',
+         "regtype[]": "{{{old},{old}[]}}", "regrole[]": "{{{owner}}}",
+         "regnamespace[]": "{{{owner}}}", "handler": "{f}", "names": "({old},{f},{old},{owner})",
+         "names[]": '{{"({old},{f},,)"}}'}
+# Each makes the relation {new}, which gives such a {literal} of that {type} as its column x.
+NAMERS = [
+    "CREATE VIEW {new} AS SELECT {literal}::{type} AS x",
+    "CREATE MATERIALIZED VIEW {new} AS SELECT {literal}::{type} AS x",
+    "CREATE TABLE {new} (n int, x {type} DEFAULT {literal} CHECK (x = {literal}::{type}))" + FILL,
+    "CREATE DOMAIN {new}_d AS {type} DEFAULT {literal} CHECK (VALUE = {literal}::{type});"
+    "CREATE TABLE {new} (n int, x {new}_d)" + FILL,
+    "CREATE FUNCTION {new}_f(x {type} = {literal}) RETURNS text LANGUAGE sql AS 'SELECT x::text';"
+    "CREATE VIEW {new} AS SELECT {new}_f() AS x",
+    "CREATE TABLE {new} AS SELECT {literal}::{type} AS x;"
+    "CREATE POLICY p ON {new} USING (x = {literal}::{type}); CREATE TRIGGER t BEFORE INSERT "
+    "ON {new} FOR EACH ROW WHEN (NEW.x = {literal}::{type}) EXECUTE FUNCTION refuse()",
+]
+IMMUTABLE_NAMER = (
+    "CREATE TABLE {new} (n int, x {type} GENERATED ALWAYS AS ({literal}) STORED);"
+    "CREATE INDEX ON {new} (n) WHERE x = {literal}::{type}" + FILL)
 RIGHTS = """
     SELECT rolname, c.oid::regclass::text, what FROM pg_roles r, pg_class c,
       unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE,TRIGGER,REFERENCES}'::text[]) what
@@ -190,3 +213,28 @@ def test_it_restores_in_parallel_over_a_killed_restore(
     said = restore(baton, target, tmp_path / "dump")
     assert "warning" not in said, said
     assert_restored(standalone, target, functions)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_literals_name_the_same_objects(standalone, start_cluster, baton, tmp_path, seed):
+    pick = random.Random(seed).choice
+    with standalone.connect() as session:
+        relations, (_, *functions) = grow(session, seed, 6)
+        session.execute("""RESET ROLE; CREATE DOMAIN handler AS regproc;
+            CREATE TYPE names AS (r regclass, p handler, t regtype, o regrole)""")
+        for number, (kind, text) in enumerate(2 * [*NAMES.items()]):
+            (signature,), = session.execute("SELECT %s::regproc::oid::regprocedure::text",
+                                            [function := pick(functions)])
+            literal = text.format(old=pick(relations), f=function, signature=signature,
+                                  owner=pick(OWNERS))
+            session.execute(pick(NAMERS + [IMMUTABLE_NAMER] * kind.startswith("reg")).format(
+                new=f"n{number}", type=kind, literal=f"'{literal}'"))
+        session.execute(f"ALTER FUNCTION {functions[-1]} RENAME TO renamed;"
+                        "ALTER ROLE ann RENAME TO anna")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    said = restore(baton, target := start_cluster(replicas=0), tmp_path / "dump")
+    assert "warning" not in said, said
+    assert_same(standalone, target)
+    probe = "".join(f"SELECT x FROM n{number};" for number in range(2 * len(NAMES)))
+    assert target.psql(probe) == standalone.psql(probe)
+    target.run(target.program, "check")

@@ -2,7 +2,9 @@
 
 import json
 
+from driver.processes import RunError
 from expected import bug, known_issue
+from test_definitions_across_releases import change_program
 
 
 @known_issue("A dump by 0.4.0 is refused if a view reads a function that returns that view's rows")
@@ -34,15 +36,13 @@ def test_a_named_index_with_misfits_is_restored(standalone, start_cluster, baton
         assert done.returncode == 0, done.stderr
 
 
-@known_issue("A `regproc` literal that 0.4.0 stored without its schema stops a restore")
-def test_an_old_regproc_literal_is_restored(start_cluster, build, baton, tmp_path):
+@known_issue("`pg_dump`'s script fails on a `regproc` or composite literal in which 0.4.0 stored a "
+             "name without its schema")
+def test_pg_dump_carries_an_old_regproc_literal(start_cluster, build):
     node = start_cluster(replicas=0, program="baton-previous")
     node.psql("""CREATE FUNCTION handle() RETURNS int LANGUAGE sql AS 'SELECT 1';
-                 CREATE TABLE job (handler regproc DEFAULT 'handle'::regproc)""")
-    node.stop()
-    node.program = build / "baton"
-    node.start()
-    node.run(node.program, "dump", "-f", tmp_path / "dump")
-    done = baton("restore", "-f", tmp_path / "dump", env=start_cluster(replicas=0).environment())
-    with bug():
-        assert done.returncode == 0, done.stderr
+                 CREATE TABLE job (handler regproc DEFAULT 'handle')""")
+    change_program(node, build / "baton")
+    script, target = node.run("pg_dump"), start_cluster(replicas=0)
+    with bug(RunError):
+        target.psql(script)

@@ -174,10 +174,27 @@ std::optional<ClientError> Definer::unless_made_before(const Step& step,
   return step.sql.starts_with("CREATE VIEW ") ? attempt(replacing(step).sql) : std::nullopt;
 }
 
+// An earlier release kept some names in literals as they were written, for each use to look up.
+// Such a one may lack its schema, or its object. That is known only once waiting has not helped.
+std::vector<RefusedStep> Definer::retry_with_unknown_names(const std::vector<RefusedStep>& refused,
+                                                           StepAttempt attempt) {
+  if (refused.empty()) {
+    return {};
+  }
+  connection_.query("SET LOCAL baton_restore.unknown_names = on");
+  std::vector<RefusedStep> left = run_in_rounds(refused, attempt);
+  connection_.query("SET LOCAL baton_restore.unknown_names = off");
+  return left;
+}
+
 std::vector<RefusedStep> Definer::try_all(const Steps& steps) {
-  return run_in_rounds(steps, [&](const Step& step) {
+  const auto attempt = [&](const Step& step) {
     return is_needless(step) ? std::nullopt : attempt_step(step);
-  });
+  };
+  const std::vector<RefusedStep> refused = run_in_rounds(steps, attempt);
+  return std::ranges::any_of(refused, makes_table, &RefusedStep::step)
+             ? retry_with_unknown_names(refused, attempt)
+             : refused;
 }
 
 void Definer::report(const std::vector<RefusedStep>& refused) {
@@ -318,7 +335,8 @@ Definer::Notes Definer::take_over() {
 // Its owner may have lost a right since, or its query fail on today's rows. The rest is whole.
 void Definer::refresh(const Steps& steps, const RowWork& work) {
   const auto attempt = [&](const Step& step) { return attempt_work([&] { work.refresh(step); }); };
-  for (const RefusedStep& refused : run_in_rounds(steps, attempt)) {
+  for (const RefusedStep& refused :
+       retry_with_unknown_names(run_in_rounds(steps, attempt), attempt)) {
     connection_.query(refused.step.sql + " WITH NO DATA");  // It may have been filled for an index.
     fmt::print(stderr, "warning: a materialized view is left without rows: {}\n",
                with_statement(refused.error, refused.step.sql));
@@ -376,13 +394,14 @@ void Definer::finish(const RowWork& work) {
     left = those_refused(joined({plan_.refreshes_for_indexes, left}));
   }
   strict.clear();
-  report(
-      run_in_rounds(joined({left, plan_.refreshes_for_indexes, plan_.computed_indexes}), attempt));
+  const auto run_for_good = [&](const Steps& steps) {
+    report(retry_with_unknown_names(run_in_rounds(steps, attempt), attempt));
+  };
+  run_for_good(joined({left, plan_.refreshes_for_indexes, plan_.computed_indexes}));
   work.load_the_rest();
   refresh(plan_.refreshes, work);
-  report(run_in_rounds(joined({plan_.checks, plan_.foreign_keys, plan_.last, exact_grants(),
-                               plan_.database_privileges}),
-                       attempt));
+  run_for_good(joined(
+      {plan_.checks, plan_.foreign_keys, plan_.last, exact_grants(), plan_.database_privileges}));
   report(try_all(plan_.event_triggers));
   require_no_failure();
 }

@@ -54,6 +54,8 @@ class Definer {
   std::optional<ClientError> attempt_or_widen_identity(const std::string& sql);
   std::optional<ClientError> unless_made_before(const Step& step, std::optional<ClientError> error);
   bool is_needless(const Step& step) const;
+  std::vector<RefusedStep> retry_with_unknown_names(const std::vector<RefusedStep>& refused,
+                                                    StepAttempt attempt);
   std::vector<RefusedStep> try_all(const Steps& steps);
   void report(const std::vector<RefusedStep>& refused);
   void create_roles();

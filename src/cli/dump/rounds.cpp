@@ -22,12 +22,12 @@ Step stand_in_for(const Step& step) {
 
 class Rounds {
  public:
-  Rounds(const Steps& steps, StepAttempt attempt) : attempt_(attempt) {
-    for (const Step& step : steps) {
-      waiting_.push_back({&step});
-      if (makes_routine(step)) {
-        unmade_routines_.insert(name_made_by(step));
-      }
+  explicit Rounds(StepAttempt attempt) : attempt_(attempt) {}
+
+  void add(const Step& step, bool is_bare) {
+    waiting_.push_back({&step, is_bare});
+    if (makes_routine(step) && !is_bare) {
+      unmade_routines_.insert(name_made_by(step));
     }
   }
 
@@ -136,7 +136,20 @@ class Rounds {
 }  // namespace
 
 std::vector<RefusedStep> run_in_rounds(const Steps& steps, StepAttempt attempt) {
-  return Rounds(steps, attempt).run();
+  Rounds rounds(attempt);
+  for (const Step& step : steps) {
+    rounds.add(step, false);
+  }
+  return std::move(rounds).run();
+}
+
+std::vector<RefusedStep> run_in_rounds(const std::vector<RefusedStep>& refused,
+                                       StepAttempt attempt) {
+  Rounds rounds(attempt);
+  for (const RefusedStep& each : refused) {
+    rounds.add(each.step, each.is_bare);
+  }
+  return std::move(rounds).run();
 }
 
 Step replacing(Step step) {

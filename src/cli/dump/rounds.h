@@ -24,6 +24,9 @@ struct RefusedStep {
 // `attempt` gives the error of a step that failed, and undoes it.
 using StepAttempt = absl::FunctionRef<std::optional<ClientError>(const Step&)>;
 std::vector<RefusedStep> run_in_rounds(const Steps& steps, StepAttempt attempt);
+// Goes on where that has stopped.
+std::vector<RefusedStep> run_in_rounds(const std::vector<RefusedStep>& refused,
+                                       StepAttempt attempt);
 
 // For the step that makes a view or a routine.
 Step replacing(Step step);

@@ -33,6 +33,7 @@ struct Recording {
   Substitutions substitutions;
   std::map<catalog::Oid, std::set<catalog::ColumnPosition>> uses;
   TextUses fields;
+  std::vector<const ast::Expr*> by_name;  // The literals that have the name of a role or schema.
   // The literals that were read as constants, by the expression that stood for each.
   std::map<ExprPtr, const ast::Expr*> literals;
   bool for_view = false;
@@ -128,6 +129,7 @@ class Binder {
   bound::Statement statement;
   types::Context session;  // Allocates in the statement's arena.
   Variables* variables;
+  const NamesInLiterals names_in_literals;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   bool will_run = true;                        // False while a view is only defined or described.
@@ -138,6 +140,7 @@ class Binder {
   std::map<ExprPtr, ExprPtr> untyped_fields;
   // The policies that are being expanded: each one's test, and the view that it is read through.
   std::vector<std::pair<const catalog::RowTest*, catalog::Oid>> open_policies;
+  const catalog::Table* unpopulated = nullptr;  // A materialized view that the innermost one reads.
 
  private:
   const catalog::Authority* author_;

@@ -1,7 +1,7 @@
 #include "sql/bind/coerce.h"
 
 #include <absl/cleanup/cleanup.h>
-
+#include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -128,17 +128,74 @@ ExprPtr read_enum(Binder& binder, const ExprPtr& literal, std::string_view text,
   return make_expr(bound::Constant{value}, type);
 }
 
-bool has_times(Binder& binder, TypeId type) {
-  if (types::is_array(type) || types::is_range(type)) {
-    return has_times(binder,
-                     types::is_array(type) ? types::element_of(type) : types::bound_type_of(type));
+bool is_date_or_time(TypeId type) {
+  return types::type_info(type).category == types::Category::kDateTime;
+}
+
+// Nothing if a name in the literal is unknown, and may be.
+std::optional<Value> unless_unknown(const Binder& binder, absl::FunctionRef<Value()> read) try {
+  return read();
+} catch (const SqlError& error) {
+  const bool is_about_a_name = std::string_view(error.state.code).starts_with("42") ||
+                               error.state == sqlstate::kInvalidSchemaName;
+  if (!binder.names_in_literals.keeps_unknown || !is_about_a_name) {
+    throw;
   }
-  const std::vector<RecordField>* fields = binder.fields_of(type);
-  const Binder::Nesting nesting = binder.enter_expression();
-  return fields == nullptr ? types::type_info(type).category == types::Category::kDateTime
-                           : std::ranges::any_of(*fields, [&](const RecordField& field) {
-                               return has_times(binder, field.type.id);
-                             });
+  return std::nullopt;
+}
+
+ExprPtr read_when_run(const ExprPtr& literal, Type type) {
+  return apply_cast(*types::find_cast(TypeId::kText, type, CastContext::kExplicit),
+                    make_expr(literal->node, TypeId::kText), type);
+}
+
+// Has the literal stored so that it keeps its objects. False if only a session can read that.
+bool record_objects(Binder& binder, const ExprPtr& literal, Value value, Type type) {
+  Recording& recording = *binder.recording;
+  const std::string_view written = literal->as<bound::Constant>()->value.as_bytes();
+  const auto needs_no_session = [&](std::string_view text) {
+    return read_object_literal(text, type, binder.catalog, binder.statement.arena).has_value();
+  };
+  if (type.id == TypeId::kRegType && types::object_of(static_cast<TypeId>(value.as_int())) != 0) {
+    throw unsupported("a user's type as a regtype in a view or stored expression");
+  }
+  const TypeId kind = types::is_array(type.id) ? types::element_of(type.id) : type.id;
+  if (!recording.literals.contains(literal) ||
+      (kind == TypeId::kRegType && needs_no_session(written))) {
+    return true;
+  }
+  if ((type.id == TypeId::kRegProc || type.id == TypeId::kRegProcedure) &&
+      binder.catalog.find_routine(value.as_int()) == nullptr) {
+    if (value.as_int() >= catalog::kFirstUserOid) {  // In quotes it would be a dependency.
+      recording.substitutions[recording.literals[literal]] =
+          fmt::format("({})::{}", value.as_int(), type_name(type));
+    }
+    return true;
+  }
+  const std::string text =
+      stored_object_literal(value, type.id, binder.catalog,
+                            binder.names_in_literals.all_by_oid || binder.session.host == nullptr);
+  record_literal(binder, literal, text, type);
+  if ((kind == TypeId::kRegRole || kind == TypeId::kRegNamespace) && text != written) {
+    recording.by_name.push_back(recording.literals[literal]);
+  }
+  return needs_no_session(text);
+}
+
+ExprPtr read_objects(Binder& binder, const ExprPtr& literal, Type type) {
+  const bound::Constant& written = *literal->as<bound::Constant>();
+  const std::optional<Value> value =
+      binder.session.host == nullptr
+          ? read_object_literal(written.value.as_bytes(), type, binder.catalog,
+                                binder.statement.arena)
+          : unless_unknown(binder, [&] { return read_in_session(binder, written, type); });
+  if (!value) {  // What is only being stored does not run.
+    return binder.recording != nullptr ? null_constant(type) : read_when_run(literal, type);
+  }
+  if (binder.recording != nullptr && !record_objects(binder, literal, *value, type)) {
+    return read_when_run(literal, type);  // So no index can have it.
+  }
+  return make_expr(bound::Constant{*value}, type);
 }
 
 // The session's names and types, without its checks of domains.
@@ -180,17 +237,25 @@ Value read_row_literal(Binder& binder, const bound::Constant& written, Type type
 // need it.
 ExprPtr fix_row_literal(Binder& binder, const ExprPtr& literal, Type type) {
   const bound::Constant& written = *literal->as<bound::Constant>();
-  if (!written.is_stored && binder.session.host != nullptr) {
-    if (const Value value = read_row_literal(binder, written, type); has_times(binder, type.id)) {
-      const std::string text = types::to_text(value, type.id, {.host = binder.session.host});
-      binder.statement.reads_session = true;
-      if (binder.recording != nullptr) {
-        record_literal(binder, literal, text, type);
-      }
-      return binder.text_constant(text);
-    }
+  const std::optional<Value> value =
+      written.is_stored || binder.session.host == nullptr
+          ? std::nullopt
+          : unless_unknown(binder, [&] { return read_row_literal(binder, written, type); });
+  if (value && binder.recording != nullptr && has_part(type.id, binder.catalog, is_object_name)) {
+    const std::string text =
+        stored_object_literal(*value, type.id, binder.catalog, binder.names_in_literals.all_by_oid);
+    record_literal(binder, literal, text, type);
+    return binder.text_constant(text);
   }
-  return make_expr(literal->node, TypeId::kText);
+  if (value && has_part(type.id, binder.catalog, is_date_or_time)) {
+    const std::string text = types::to_text(*value, type.id, {.host = binder.session.host});
+    binder.statement.reads_session = true;
+    if (binder.recording != nullptr) {
+      record_literal(binder, literal, text, type);
+    }
+    return binder.text_constant(text);
+  }
+  return literal;
 }
 
 ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
@@ -209,20 +274,12 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     if (text.find('(') != text.npos) {  // An array may have no row in it.
       record_filled_row(binder, type.id);
     }
-    const ExprPtr kept = fix_row_literal(binder, literal, type);
-    return apply_cast(*types::find_cast(kept->type, type, CastContext::kExplicit), kept, type);
+    return read_when_run(fix_row_literal(binder, literal, type), type);
   }
-  const bool names_objects = is_object_literal(type.id);
-  const Value value = names_objects && binder.session.host == nullptr
-                          ? read_object_literal(text, type, binder.catalog, binder.statement.arena)
-                          : read_in_session(binder, *literal->as<bound::Constant>(), type);
-  if (names_objects && binder.recording != nullptr) {
-    record_literal(binder, literal, stored_object_literal(value, type.id, binder.catalog), type);
+  if (is_object_literal(type.id)) {
+    return read_objects(binder, literal, type);
   }
-  if (binder.recording != nullptr && type.id == TypeId::kRegType &&
-      types::object_of(static_cast<TypeId>(value.as_int())) != 0) {
-    throw unsupported("a user's type as a regtype in a view or stored expression");
-  }
+  const Value value = read_in_session(binder, *literal->as<bound::Constant>(), type);
   if (depends_on_session(text, type.id)) {
     binder.statement.reads_session = true;
     if (binder.recording != nullptr) {

@@ -5,6 +5,7 @@
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
+#include "sql/bind/object_literals.h"
 #include "sql/bind/query.h"
 #include "sql/bind/routine_call.h"
 #include "sql/bind/split_stars.h"
@@ -101,6 +102,49 @@ Recording record_stored_view(const catalog::Table& view, const catalog::Catalog&
   return recording;
 }
 
+BindContext for_stored_text(const BindContext& context) {
+  return {.catalog = context.catalog,
+          .session = context.session,
+          .names_in_literals = context.names_in_literals};
+}
+
+struct RecordedText {
+  ast::QueryPtr query;
+  ast::ExprPtr expr;  // If it is no query.
+  Recording recording;
+};
+
+// Not for a trigger's condition.
+RecordedText record_text(const catalog::StoredText& text, const catalog::Table& holder,
+                         const catalog::Catalog& catalog) {
+  const types::Context any_session;
+  RecordedText recorded;
+  if (text.is_query()) {
+    recorded.query = parse_query(*text.sql);
+    record_view(*recorded.query, {catalog, {}, any_session}, recorded.recording);
+    return recorded;
+  }
+  Binder binder({catalog, {}, any_session});
+  binder.recording = &recorded.recording;
+  recorded.expr = parse_expression(*text.sql);
+  const ExprPtr value = bind_over_row(binder, *recorded.expr, holder, "stored expressions");
+  if (types::holds_rows(text.type.id) || is_object_literal(text.type.id)) {
+    coerce(binder, value, text.type.base(), types::CastContext::kAssignment);
+  }
+  return recorded;
+}
+
+// Nothing if the text that it binds can no longer be bound.
+template <typename Work>
+std::optional<std::invoke_result_t<Work>> unless_broken(const Work& work) try {
+  return work();
+} catch (const SqlError& error) {
+  if (!catalog::is_about_data(error)) {
+    throw;
+  }
+  return std::nullopt;
+}
+
 Rename relation_namer(const catalog::Catalog& catalog, catalog::SearchPath search_path) {
   return [&catalog, search_path](const std::string& oid) {
     const catalog::Relation relation =
@@ -152,30 +196,32 @@ bound::RowExpr bind_stored_expression(std::string_view sql, const catalog::Table
 }
 
 std::optional<TextUses> uses_of(const catalog::StoredText& text, const catalog::Table& holder,
-                                const catalog::Catalog& catalog) try {
-  const types::Context any_session;
-  Recording recording;
-  if (text.is_query()) {
-    record_view(*parse_query(*text.sql), {catalog, {}, any_session}, recording);
-  } else if (text.kind == catalog::StoredText::Kind::kTrigger) {
-    return define_trigger_condition(*parse_expression(*text.sql), holder,
-                                    {catalog, {}, any_session})
-        .fields;
-  } else {
-    Binder binder({catalog, {}, any_session});
-    binder.recording = &recording;
-    const ast::ExprPtr syntax = parse_expression(*text.sql);
-    const ExprPtr value = bind_over_row(binder, *syntax, holder, "stored expressions");
-    if (types::holds_rows(text.type.id)) {
-      coerce(binder, value, text.type.base(), types::CastContext::kAssignment);
+                                const catalog::Catalog& catalog) {
+  return unless_broken([&] {
+    const types::Context any_session;
+    if (text.kind == catalog::StoredText::Kind::kTrigger) {
+      return define_trigger_condition(*parse_expression(*text.sql), holder,
+                                      {catalog, {}, any_session})
+          .fields;
     }
-  }
-  return std::move(recording.fields);
-} catch (const SqlError& error) {
-  if (!catalog::is_about_data(error)) {
-    throw;
-  }
-  return std::nullopt;
+    return record_text(text, holder, catalog).recording.fields;
+  });
+}
+
+std::string with_oids_for_names(const catalog::StoredText& text, const catalog::Table& holder,
+                                const catalog::Catalog& catalog) {
+  const auto fix = [&] {
+    const auto [query, expr, recording] = record_text(text, holder, catalog);
+    Substitutions oids;
+    for (const ast::Expr* literal : recording.by_name) {
+      oids[literal] = recording.substitutions.at(literal);
+    }
+    return oids.empty() ? *text.sql : query ? to_sql(*query, oids) : to_sql(*expr, oids);
+  };
+  const bool may_have_any =
+      text.kind != catalog::StoredText::Kind::kTrigger &&
+      (text.sql->find("::reg") != std::string::npos || is_object_literal(text.type.id));
+  return may_have_any ? unless_broken(fix).value_or(*text.sql) : *text.sql;
 }
 
 std::string show_casts(std::string_view sql, const catalog::Table& table, types::Type type,
@@ -216,7 +262,7 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
   // A star can cover columns that cannot be named one by one, such as two of the same name.
   try {
     Recording again;
-    record_view(*parse_query(view.sql), {context.catalog, {}, context.session}, again);
+    record_view(*parse_query(view.sql), for_stored_text(context), again);
   } catch (const SqlError& error) {
     throw unsupported("a view whose query cannot be written without *").with_detail(error.message);
   }
@@ -237,7 +283,7 @@ std::optional<ViewDefinition> define_view_with_split_stars(const ast::Query& que
 }
 
 bound::Statement bind_materialized_view(const catalog::Table& view, const BindContext& context) {
-  Binder binder({context.catalog, {}, context.session});
+  Binder binder(for_stored_text(context));
   binder.inside_view = view.oid;
   return binder.in_stored_text([&] { return bind_statement(binder, *parse_query(view.view_sql)); });
 }
@@ -265,11 +311,16 @@ std::set<catalog::Oid> relations_read_by(const catalog::Table& view,
 
 std::string rename_in_view(const catalog::Table& view, const Renaming& renaming,
                            const catalog::Catalog& catalog) {
-  const ast::QueryPtr query = parse_query(view.view_sql);
-  const types::Context any_session;
-  Recording recording{.renaming = renaming};
-  record_view(*query, {catalog, {}, any_session}, recording);
-  return to_sql(*query, recording.substitutions);
+  const auto rewrite = [&](const std::string& sql, const Renaming& change) {
+    const ast::QueryPtr query = parse_query(sql);
+    const types::Context any_session;
+    Recording recording{.renaming = change};
+    record_view(*query, {catalog, {}, any_session}, recording);
+    return to_sql(*query, recording.substitutions);
+  };
+  // Release 0.4.0 stored a row's star as it was, so its fields are written out first.
+  const bool has_star = renaming.column && view.view_sql.find(").*") != std::string::npos;
+  return rewrite(has_star ? rewrite(view.view_sql, {}) : view.view_sql, renaming);
 }
 
 }  // namespace baton::sql

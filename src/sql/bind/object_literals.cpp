@@ -1,8 +1,14 @@
 #include "sql/bind/object_literals.h"
 
+#include <algorithm>
+#include <set>
+
+#include "catalog/misfit_index.h"
 #include "sql/bind/bind.h"
+#include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
 #include "types/io.h"
+#include "types/range.h"
 #include "types/search_path.h"
 
 namespace baton::sql {
@@ -14,17 +20,40 @@ bool names_routine(TypeId kind) {
   return kind == TypeId::kRegProc || kind == TypeId::kRegProcedure;
 }
 
-class CatalogNames final : public types::Host {
+// With their schemas where the path needs them. A regproc has its parameters if it is overloaded,
+// and under kExactly also if it may come to be.
+enum class Naming { kByOid, kByName, kExactly };
+
+class CatalogNames final : public types::EnumHost {
  public:
-  CatalogNames(const catalog::Catalog& catalog, catalog::SearchPath path)
-      : catalog_(catalog), path_(path) {}
+  CatalogNames(const catalog::Catalog& catalog, catalog::SearchPath path, Naming naming)
+      : catalog_(catalog), path_(path), naming_(naming) {}
+
+  std::optional<types::RowShape> find_row_shape(TypeId id) override {
+    const catalog::Table* table = relation_of_type(id, catalog_);
+    return table != nullptr ? std::optional(row_shape_of(*table)) : std::nullopt;
+  }
+
+  const types::EnumType* find_enum(TypeId id, types::EnumUse /*use*/) override {
+    return catalog_.find_enum(raw(id));
+  }
 
   std::optional<std::string> object_name(TypeId kind, types::Oid oid) override {
+    if (naming_ == Naming::kByOid) {
+      return std::nullopt;
+    }
     if (const catalog::Routine* routine =
             names_routine(kind) ? catalog_.find_routine(oid) : nullptr) {
       const bool is_exact =
-          kind == TypeId::kRegProcedure || catalog_.routines_named(routine->name).size() > 1;
+          naming_ == Naming::kExactly || kind == TypeId::kRegProcedure ||
+          find_routines({catalog_.schema_name(routine->schema), routine->name}, catalog_, {})
+                  .size() > 1;
       return (is_exact ? routine_signature : routine_name)(*routine, catalog_, path_);
+    }
+    if (const TypeId type{oid};
+        kind == TypeId::kRegType && (relation_of_type(type, catalog_) != nullptr ||
+                                     catalog_.find_enum(raw(types::enum_of(type))) != nullptr)) {
+      return type_display_name(type, catalog_, path_);
     }
     return name_of_object(kind, oid, catalog_, path_);
   }
@@ -34,8 +63,8 @@ class CatalogNames final : public types::Host {
       const std::string usual_path[] = {"public"};
       return resolve_regclass(text, catalog_, usual_path);
     }
-    if (names_routine(kind)) {
-      throw unsupported("naming a routine here");
+    if (kind != TypeId::kRegRole && kind != TypeId::kRegNamespace) {
+      throw unsupported("this name without a session");
     }
     const auto names = types::split_search_path(text).value_or(std::vector<std::string>());
     const std::string name = names.size() == 1 ? names[0] : std::string(text);
@@ -51,57 +80,93 @@ class CatalogNames final : public types::Host {
  private:
   const catalog::Catalog& catalog_;
   const catalog::SearchPath path_;
+  const Naming naming_;
 };
+
+TypeId scalar_of(TypeId type) { return types::is_array(type) ? types::element_of(type) : type; }
+
+std::string print_objects(types::Value value, TypeId type, CatalogNames names) {
+  Arena arena;
+  return types::to_text(value, type, types::Context{.arena = &arena, .host = &names});
+}
 
 }  // namespace
 
+bool is_object_name(TypeId type) { return types::is_object_id(type) && type != TypeId::kOid; }
+
 bool is_object_literal(TypeId type) {
-  const TypeId scalar = types::is_array(type) ? types::element_of(type) : type;
-  return scalar == TypeId::kRegNamespace || scalar == TypeId::kRegRole || names_routine(scalar) ||
-         (scalar == TypeId::kRegClass && scalar != type);
+  return is_object_name(scalar_of(type)) && type != TypeId::kRegClass;
 }
 
-types::Value read_object_literal(std::string_view text, types::Type type,
-                                 const catalog::Catalog& catalog, Arena& arena) {
-  CatalogNames names(catalog, {});
+bool has_part(TypeId type, const catalog::Catalog& catalog, bool (*is_such)(TypeId)) {
+  std::set<TypeId> seen;
+  for (std::vector<TypeId> left{type}; !left.empty();) {
+    const TypeId part = scalar_of(left.back());
+    left.pop_back();
+    if (is_such(types::is_range(part) ? types::bound_type_of(part) : part)) {
+      return true;
+    }
+    if (const catalog::Table* table = relation_of_type(part, catalog);
+        table != nullptr && seen.insert(part).second) {
+      for (const catalog::ColumnPosition position : table->live_columns()) {
+        left.push_back(table->columns[position].type.id);
+      }
+    }
+  }
+  return false;
+}
+
+std::optional<types::Value> read_object_literal(std::string_view text, types::Type type,
+                                                const catalog::Catalog& catalog, Arena& arena) try {
+  CatalogNames names(catalog, {}, Naming::kByOid);
   types::Context context{.arena = &arena, .host = &names};
   return types::from_text(text, type, context);
+} catch (const SqlError& error) {
+  if (!catalog::is_about_data(error)) {
+    throw;
+  }
+  return std::nullopt;
 }
 
-std::string stored_object_literal(types::Value value, TypeId type,
-                                  const catalog::Catalog& catalog) {
-  CatalogNames names(catalog, {});
-  const bool by_name = names_routine(types::is_array(type) ? types::element_of(type) : type);
-  return types::to_text(value, type == TypeId::kRegProc ? TypeId::kRegProcedure : type,
-                        types::Context{.host = by_name ? &names : nullptr});
+std::string stored_object_literal(types::Value value, TypeId type, const catalog::Catalog& catalog,
+                                  bool all_by_oid) {
+  const TypeId kind = scalar_of(type);
+  const bool by_oid = all_by_oid || kind == TypeId::kRegClass || kind == TypeId::kRegRole ||
+                      kind == TypeId::kRegNamespace;
+  return print_objects(value, type, {catalog, {}, by_oid ? Naming::kByOid : Naming::kExactly});
 }
 
 std::optional<std::string> show_object_literal(const ast::Cast& cast,
                                                const catalog::Catalog& catalog,
                                                catalog::SearchPath search_path) {
   const auto* literal = cast.argument->as<ast::Literal>();
-  const std::string& name = cast.type.name.name;
-  const auto type = name.starts_with("reg")
-                        ? types::parse_type_name(cast.type.is_array ? name + "[]" : name)
-                        : std::nullopt;
-  if (literal == nullptr || literal->kind != ast::Literal::Kind::kString || !type ||
-      !is_object_literal(type->id)) {
+  if (literal == nullptr || literal->kind != ast::Literal::Kind::kString) {
     return std::nullopt;
   }
-  CatalogNames names(catalog, search_path);
-  if (type->id == TypeId::kRegProc) {  // PostgreSQL takes no parameters in one.
+  const types::TypeInfo* built_in = types::find_type(cast.type.name.name);
+  const TypeId scalar =
+      built_in != nullptr ? built_in->id : find_enum_type(cast.type.name, catalog, {});
+  if (scalar == TypeId::kInvalid || resolve_domain(scalar, catalog).has_domain() ||
+      !has_part(scalar, catalog, is_object_name)) {
+    return std::nullopt;
+  }
+  const TypeId type = cast.type.is_array ? types::array_of(scalar) : scalar;
+  CatalogNames names(catalog, search_path, Naming::kByName);
+  Arena arena;
+  const auto value = read_object_literal(literal->text, type, catalog, arena);
+  // A row that an earlier release stored as it was written may have a time that each session reads.
+  if (value && (!types::holds_rows(type) ||
+                stored_object_literal(*value, type, catalog, true) == literal->text)) {
+    return print_objects(*value, type, names);
+  }
+  if (type == TypeId::kRegProc) {  // PostgreSQL takes no parameters in one.
     for (const catalog::Routine& routine : catalog.routines()) {
       if (routine_signature(routine, catalog, {}) == literal->text) {
-        return names.object_name(type->id, routine.oid);
+        return names.object_name(type, routine.oid);
       }
     }
   }
-  if (literal->text.find_first_not_of("0123456789{},-NUL") != std::string::npos) {
-    return std::nullopt;
-  }
-  Arena arena;
-  return types::to_text(read_object_literal(literal->text, *type, catalog, arena), type->id,
-                        types::Context{.arena = &arena, .host = &names});
+  return std::nullopt;
 }
 
 std::optional<std::string> name_of_object(TypeId kind, types::Oid oid,

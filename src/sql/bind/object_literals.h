@@ -1,5 +1,5 @@
-// Literals in stored text that name a schema, a role, a routine or several relations. They are
-// stored so that they mean the same under any search path.
+// Literals in stored text that name objects, other than a lone regclass. They are stored so that
+// they mean the same under any search path. Earlier releases stored some as they were written.
 #pragma once
 
 #include <optional>
@@ -13,13 +13,19 @@ namespace baton::sql {
 
 bool is_object_literal(types::TypeId type);
 
-// Needs no session, and checks no privilege. The text that release 0.2.0 stored has names.
-types::Value read_object_literal(std::string_view text, types::Type type,
-                                 const catalog::Catalog& catalog, Arena& arena);
+// Needs no session, and checks no privilege. Nothing if it has a name that is unknown, or that only
+// a session can look up.
+std::optional<types::Value> read_object_literal(std::string_view text, types::Type type,
+                                                const catalog::Catalog& catalog, Arena& arena);
 
-// OIDs, which follow renames. But a routine may be dropped and made again, so it has its full name.
+// With OIDs, which follow renames. Release 0.4.0 would dump those of routines and types, and any in
+// a row, as numbers. So unless `all_by_oid`, these have their full names.
 std::string stored_object_literal(types::Value value, types::TypeId type,
-                                  const catalog::Catalog& catalog);
+                                  const catalog::Catalog& catalog, bool all_by_oid);
+
+// Whether values of the type have such a part, however deep in their elements, bounds and fields.
+bool has_part(types::TypeId type, const catalog::Catalog& catalog, bool (*is_such)(types::TypeId));
+bool is_object_name(types::TypeId type);
 
 // The literal with names for its OIDs, if it is such a one.
 std::optional<std::string> show_object_literal(const ast::Cast& cast,

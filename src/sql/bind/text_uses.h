@@ -21,4 +21,8 @@ using TextUses = std::map<catalog::Oid, FieldUses>;  // By relation.
 std::optional<TextUses> uses_of(const catalog::StoredText& text, const catalog::Table& holder,
                                 const catalog::Catalog& catalog);
 
+// Releases before 0.3.0 stored the roles and schemas in literals by name.
+std::string with_oids_for_names(const catalog::StoredText& text, const catalog::Table& holder,
+                                const catalog::Catalog& catalog);
+
 }  // namespace baton::sql

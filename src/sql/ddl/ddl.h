@@ -45,6 +45,7 @@ struct Context {
   bool as_stored = false;
   // A superuser is restoring a dump, whose definitions a node has held before.
   bool is_restoring = false;
+  bool keeps_unknown_names = false;  // As in NamesInLiterals.
   // If set, it is called for each entry of a new tree, and may throw.
   std::function<void()> watch_room;
   // If set, it gets each relation, routine and schema that is saved.

@@ -98,8 +98,13 @@ Edit::~Edit() = default;
 
 BindContext Edit::binding(const catalog::Catalog& catalog) const {
   const catalog::Catalog& newest = **rights_used_.insert(context_.session.newest_catalog()).first;
-  return {catalog, context_.facts.search_path(), context_.functions, nullptr,
-          context_.is_restoring ? nullptr : &authority(newest)};
+  return {catalog,
+          context_.facts.search_path(),
+          context_.functions,
+          nullptr,
+          context_.is_restoring ? nullptr : &authority(newest),
+          {is_temporary() || catalog::writes_newest_shapes(context_.session),
+           context_.keeps_unknown_names}};
 }
 
 const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {

@@ -4,6 +4,7 @@
 
 #include "catalog/misfit_index.h"
 #include "sql/bind/definition.h"
+#include "sql/bind/text_uses.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql::ddl {
@@ -33,12 +34,18 @@ bool renew_uses(const std::string& query, std::vector<catalog::Dependency>& uses
 std::optional<catalog::Table> with_all_uses(const catalog::Table& table,
                                             const catalog::Catalog& catalog) {
   constexpr std::uint32_t kFormatWithoutThem = 4;
-  if (table.format != kFormatWithoutThem ||
-      (table.view_sql.empty() && table.row_security.policies.empty())) {
+  if (table.format > kFormatWithoutThem) {
     return std::nullopt;
   }
   catalog::Table mended = table;
-  bool has_changed = renew_uses(mended.view_sql, mended.view_uses, catalog);
+  bool has_changed = false;
+  for (const catalog::StoredText& text : catalog::stored_texts(mended)) {
+    std::string sql = with_oids_for_names(text, table, catalog);
+    has_changed |= sql != *text.sql;
+    const_cast<std::string&>(*text.sql) = std::move(sql);
+  }
+  has_changed |=
+      table.format == kFormatWithoutThem && renew_uses(mended.view_sql, mended.view_uses, catalog);
   for (catalog::Policy& policy : mended.row_security.policies) {
     for (catalog::RowTest* test : {&policy.of_old_rows, &policy.of_new_rows}) {
       has_changed |= renew_uses(test->query, test->uses, catalog);

@@ -1,4 +1,5 @@
-// Release 0.4.0 did not note which fields of a relation's row type a view or policy reads.
+// Release 0.4.0 did not note which fields of a relation's row type a view or policy reads. Before
+// 0.3.0, a literal had only the name of its role or schema.
 #pragma once
 
 #include <optional>

@@ -1,0 +1,42 @@
+"""Release 0.4.0 stored the names in some literals as they were written, for each use to look up."""
+
+import pytest
+from test_definitions_across_releases import change_program
+from test_dump_misfits import copy_of
+
+NAMED = """CREATE FUNCTION h(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+    CREATE TYPE mood AS ENUM (); CREATE TYPE names AS (p regproc, t regtype);
+    CREATE TABLE job (id int, a regproc DEFAULT 'h', b regprocedure DEFAULT 'h(int)'::regprocedure,
+      c names DEFAULT '(h,mood)');
+    CREATE FUNCTION given(fn regproc = 'h') RETURNS text LANGUAGE sql AS 'SELECT fn::text';
+    CREATE VIEW named AS SELECT 'h'::regproc, '{mood}'::regtype[]::text;
+    CREATE MATERIALIZED VIEW kept AS TABLE named;"""
+DANGLING = """CREATE FUNCTION gone() RETURNS int LANGUAGE sql AS 'SELECT 1';
+    CREATE TABLE orphan (fn regproc DEFAULT 'public.gone'); DROP FUNCTION gone"""
+
+
+def assert_named(node):
+    assert node.rows("SELECT *, given() FROM named NATURAL JOIN kept") == [("h", "{mood}", "h")]
+    assert node.rows("INSERT INTO job VALUES (1) RETURNING *") == [
+        (1, "h", "h(integer)", "(h,mood)")]
+
+
+@pytest.mark.parametrize("dumper", ["baton-previous", "baton"])
+def test_they_are_restored(start_cluster, build, baton, tmp_path, dumper):
+    source = start_cluster(replicas=0, program="baton-previous")
+    # That release could dump no such view.
+    source.psql((NAMED if dumper == "baton" else NAMED.replace("SELECT 'h'", "SELECT 'h'::text")
+                 .replace("{mood}'", "{mood}'::text")) + DANGLING)
+    change_program(source, build / dumper)
+    assert_named(copy_of(source, start_cluster, baton, tmp_path / "dump"))
+
+
+def test_that_release_gets_no_oids_to_dump(start_cluster, build, baton, tmp_path):
+    cluster = start_cluster(program="baton-previous")
+    change_program(cluster, build / "baton")
+    cluster.psql(NAMED)
+    assert_named(copy_of(cluster, start_cluster, baton, tmp_path / "dump"))
+    change_program(cluster, build / "baton-previous")
+    assert_named(cluster)
+    assert cluster.rows("SELECT pg_get_expr(adbin, adrelid) ~ 'public.h' FROM pg_attrdef") == [
+        (True,)] * 3
