@@ -37,4 +37,10 @@ void require_upgraded(const Table& table, ColumnPosition column) {
   }
 }
 
+SqlError not_populated(std::string_view view) {
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                  "materialized view \"{}\" has not been populated", view)
+      .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
+}
+
 }  // namespace baton::catalog

@@ -1,5 +1,5 @@
 // Parts of a table whose upgrade (sql/session/old_releases/table_upgrade.h) has been put off, as
-// for lack of room.
+// for lack of room, and materialized views whose rows have been.
 //
 // Invariant: they give no answer and enforce no key. What would need them fails with 55000, and the
 // rest of the table works.
@@ -17,5 +17,8 @@ bool is_postponed(const Table& table, const Index& index);
 
 void require_upgraded(const Table& table, const Index& index);
 void require_upgraded(const Table& table, ColumnPosition column);
+
+// For a materialized view that waits for its REFRESH.
+SqlError not_populated(std::string_view view);
 
 }  // namespace baton::catalog

@@ -106,3 +106,29 @@ def test_only_a_new_type_gets_a_signed_oid(start_cluster, build):
     node.psql("CREATE TYPE fee AS (n int)")
     assert node.rows("SELECT typname FROM t JOIN pg_type USING (oid)") == [("price",)]
     assert node.rows("SELECT 'fee'::regtype::int > 0") == [(True,)]
+
+
+def test_a_policy_that_the_previous_release_took_is_taken(start_cluster, build):
+    policy = "CREATE POLICY p{0} ON t USING (EXISTS (SELECT * FROM f() WHERE n + {0} = id))"
+    cluster = start_cluster(program="baton-previous")
+    cluster.psql("""CREATE TYPE price AS (amount int, currency text); CREATE ROLE ann;
+        CREATE TABLE t AS SELECT generate_series(1, 3) AS id; GRANT SELECT ON t TO ann;
+        CREATE FUNCTION f() RETURNS TABLE (p price, n int) LANGUAGE sql AS 'SELECT NULL::price, 2';
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY;""" + policy.format(0))
+    change_program(cluster, build / "baton")
+    assert cluster.psql("SET ROLE ann; TABLE t").split() == ["2"]
+    assert cluster.psql(policy.format(1) + "; SET ROLE ann; TABLE t").split() == ["2", "3"]
+    change_program(cluster, build / "baton-previous")
+    assert cluster.psql("SET ROLE ann; TABLE t").split() == ["2", "3"]
+
+
+def test_an_old_view_with_a_rows_star_follows_a_rename(start_cluster, build):
+    cluster = start_cluster(program="baton-previous")
+    cluster.psql("""CREATE TABLE t AS SELECT 1 AS a, 2 AS b;
+        CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql AS 'TABLE t';
+        CREATE VIEW v AS SELECT (f()).*; CREATE VIEW w AS SELECT a FROM (SELECT (f()).*) s""")
+    change_program(cluster, build / "baton")
+    cluster.psql("ALTER TABLE t RENAME a TO old; ALTER TABLE t RENAME b TO a")
+    assert cluster.rows("SELECT v.a, b, w.a FROM v, w") == [(1, 2, 1)]
+    change_program(cluster, build / "baton-previous")
+    assert cluster.rows("SELECT v.a, b, w.a FROM v, w") == [(1, 2, 1)]

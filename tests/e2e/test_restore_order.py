@@ -92,6 +92,11 @@ SCHEMAS = {
         + function("key(int) RETURNS int", "SELECT $1 * public.total()") + ROWS
         + "CREATE UNIQUE INDEX ON t (key(n)); ALTER TABLE t ADD CHECK (total() = 2)",
         LOOKUP.format("")),
+    "a policy that reads a materialized view of its table": (
+        """CREATE TABLE member AS SELECT 1 AS team; ALTER TABLE member ENABLE ROW LEVEL SECURITY;
+        CREATE MATERIALIZED VIEW teams AS SELECT DISTINCT team FROM member;
+        CREATE POLICY own ON member USING (team IN (SELECT team FROM teams))""",
+        "SELECT * FROM member, teams"),
     "functions that are no longer immutable": (
         TWICE + function("key(int) RETURNS int", "SELECT $1") + ROWS
         + "CREATE INDEX ON t (key(n));"

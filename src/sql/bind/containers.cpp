@@ -271,7 +271,11 @@ ExprPtr bind_node(Scope& scope, const ast::FieldSelection& selection) {
   if (ExprPtr column = bind_column_of_row(scope, selection)) {
     return column;
   }
-  return select_field(scope.binder, bind_expr(scope, *selection.argument), selection.name);
+  const ExprPtr row = bind_expr(scope, *selection.argument);
+  if (renamed_field(scope.binder, row->type.id, selection.name)) {
+    record_new_name(scope.binder, selection);
+  }
+  return select_field(scope.binder, row, selection.name);
 }
 
 ExprPtr select_field(Binder& binder, const ExprPtr& record, std::string_view name) {

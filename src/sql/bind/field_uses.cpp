@@ -1,6 +1,9 @@
 #include "sql/bind/field_uses.h"
 
+#include <algorithm>
+
 #include "sql/bind/routine_names.h"
+#include "types/io.h"
 
 namespace baton::sql::binding {
 
@@ -27,6 +30,27 @@ void record_filled_row(const Binder& binder, TypeId type) {
   if (binder.recording != nullptr && relation != nullptr && !relation->is_type()) {
     binder.recording->fields[relation->oid].fills_all = true;
   }
+}
+
+std::optional<std::size_t> renamed_field(const Binder& binder, TypeId type, std::string_view name) {
+  if (binder.recording == nullptr) {
+    return std::nullopt;
+  }
+  const Renaming& renaming = binder.recording->renaming;
+  if (!renaming.column || type != types::row_type_of(renaming.relation)) {
+    return std::nullopt;
+  }
+  const catalog::Table& relation = binder.catalog.table(renaming.relation);
+  if (relation.columns[*renaming.column].name != name) {
+    return std::nullopt;
+  }
+  const std::vector<catalog::ColumnPosition> live = relation.live_columns();
+  return std::ranges::find(live, *renaming.column) - live.begin();
+}
+
+void record_new_name(const Binder& binder, const ast::FieldSelection& selection) {
+  binder.recording->substitutions[&selection.name] =
+      types::quote_identifier(binder.recording->renaming.name);
 }
 
 }  // namespace baton::sql::binding

@@ -237,6 +237,9 @@ class FromBinder {
     const ExprPtr sample = syntax.sampled_percent ? bind_sample(syntax, scan.row) : nullptr;
     scope_.add_table(table, alias, scan.columns).row = {.name = "tableoid", .id = scan.row};
     binder_.statement.needs.back().only_for_columns = false;
+    if (!table.is_populated) {
+      binder_.unpopulated = &table;
+    }
     if (lock) {
       if (!table.is_base_table()) {
         throw SqlError(sqlstate::kWrongObjectType, "cannot lock rows in relation \"{}\"",
@@ -408,6 +411,7 @@ class FromBinder {
     entry.scalar = columns.size() == 1 && row_type == TypeId::kInvalid;
     if (calls.size() == 1 && !functions.with_ordinality && types::is_row_type(row_type)) {
       entry.row_type = row_type;
+      entry.aliased_columns = item.alias.columns.size();
     }
     if (binder_.recording != nullptr) {
       record_names(functions, item.alias, entry);

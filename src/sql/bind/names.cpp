@@ -183,7 +183,9 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   const Override unrecorded(user.binder.recording,
                             recording && recording->follows_columns ? nullptr : recording);
   for (ScopeColumn& column : found.entry->columns) {
-    refuse_renaming(*found.owner, column);
+    if (named == nullptr) {
+      refuse_renaming(*found.owner, column);
+    }
     fields.push_back(use_column(user, *found.owner, column, offset));
     if (const catalog::Table* table = found.entry->table) {
       fields.back().name = table->columns[column.origin.number - 1].name;  // Not its alias.
@@ -204,12 +206,11 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   return {found.entry->name, null_if_unmatched(user, found, std::move(row), offset)};
 }
 
-// Release 0.4.0 split a function's composite columns, so its views and dumps name their fields.
+// Release 0.4.0 split a function's composite columns, so its definitions name their fields.
 std::optional<NamedValue> split_field(Scope& user, const FoundEntry& found, std::string_view name,
                                       int offset) {
   Binder& binder = user.binder;
-  if (found.entry->kind != RangeEntry::Kind::kFunction ||
-      (binder.inside_view == catalog::kNoOid && !records_view(user))) {
+  if (found.entry->kind != RangeEntry::Kind::kFunction || !binder.binds_a_definition()) {
     return std::nullopt;
   }
   for (ScopeColumn& column : found.entry->columns) {
@@ -439,7 +440,9 @@ ExprPtr bind_column_of_row(Scope& scope, const ast::FieldSelection& selection) {
     return nullptr;
   }
   refuse_row_in_stored_expression(scope);
-  refuse_renaming(*found.owner, *column);
+  if (is_being_renamed(*found.owner, *column)) {
+    record_new_name(scope.binder, selection);
+  }
   return use_column(scope, *found.owner, *column, selection.argument->offset).expr;
 }
 
@@ -486,7 +489,11 @@ void record_use(Scope& scope, const ScopeColumn& column) {
 
 bool is_being_renamed(const Scope& scope, const ScopeColumn& column) {
   const Recording* recording = scope.binder.recording;
-  const catalog::Table* table = scope.entries[column.source].table;
+  const RangeEntry& source = scope.entries[column.source];
+  if (const auto place = renamed_field(scope.binder, source.row_type, column.name)) {
+    return *place >= source.aliased_columns && source.columns[*place].id == column.id;
+  }
+  const catalog::Table* table = source.table;
   // A column alias hides the change, and does not point into the catalog.
   return recording != nullptr && table != nullptr && recording->renaming.relation == table->oid &&
          recording->renaming.column == column.origin.number - 1 &&

@@ -8,7 +8,6 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/parse/parse.h"
-#include "types/io.h"
 
 namespace baton::sql {
 namespace binding {
@@ -41,7 +40,8 @@ ExprPtr bind_row_test(Binder& binder, const catalog::Table& table, std::span<con
     binder.open_policies.pop_back();
     swap_lists();
   };
-  return binder.in_stored_text([&] {
+  const Override<const catalog::Table*> own(binder.unpopulated, nullptr);
+  const ExprPtr holds = binder.in_stored_text([&] {
     const Binder::Nesting nesting = binder.enter_query();
     const ast::Query& query = *binder.view_queries.emplace_back(parse_query(test.query));
     Scope scope(binder, nullptr);
@@ -50,6 +50,11 @@ ExprPtr bind_row_test(Binder& binder, const catalog::Table& table, std::span<con
     }
     return bind_condition(scope, query.as<ast::Select>()->where, {.name = "POLICY"}, "POLICY");
   });
+  // It cannot be planned, which must not stop the roles that it does not bind.
+  return binder.unpopulated == nullptr
+             ? holds
+             : call_scalar(binder, "baton_refuse_unpopulated",
+                           {binder.text_constant(binder.unpopulated->name)});
 }
 
 // Any one permissive policy, and every restrictive one.
@@ -156,16 +161,6 @@ ExprPtr only_if(const ExprPtr& first, const ExprPtr& second) {
 }
 
 }  // namespace binding
-
-catalog::RowTest define_row_test(const ast::ExprPtr& expr, const catalog::Table& table,
-                                 const BindContext& context) {
-  ast::Query query = *parse_query(fmt::format(
-      "SELECT FROM {}.{}", types::quote_identifier(context.catalog.schema_name(table.schema)),
-      types::quote_identifier(table.name)));
-  std::get<ast::Select>(query.body).where = expr;
-  ViewDefinition view = define_view(query, context);
-  return {std::move(view.sql), std::move(view.uses)};
-}
 
 std::string expression_of(const catalog::RowTest& test) {
   return test.query.empty()

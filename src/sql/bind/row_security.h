@@ -7,8 +7,6 @@
 
 namespace baton::sql {
 
-catalog::RowTest define_row_test(const ast::ExprPtr& expr, const catalog::Table& table,
-                                 const BindContext& context);
 // As a check's text is stored. Empty if there is none.
 std::string expression_of(const catalog::RowTest& test);
 

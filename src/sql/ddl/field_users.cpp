@@ -58,6 +58,16 @@ std::map<Oid, TextSet> texts_using_field(const catalog::Catalog& catalog, Oid re
   return texts;
 }
 
+std::set<Oid> views_using_fields(const catalog::Catalog& catalog, Oid relation) {
+  std::set<Oid> views;
+  for (const FieldUser& user : field_users(catalog, relation)) {
+    if (user.text.kind == catalog::StoredText::Kind::kView) {
+      views.insert(user.holder);
+    }
+  }
+  return views;
+}
+
 void rely_on_fields(Edit& edit, const catalog::StoredText& text, const Table& holder,
                     const catalog::Catalog& seen) {
   for (const auto& [oid, fields] : uses_of(text, holder, seen).value_or(TextUses())) {
@@ -87,7 +97,9 @@ void require_fields_hold(const catalog::Catalog& before, const Table& changed) {
     if ((user.uses.fills_all &&
          !std::ranges::equal(old->columns, changed.columns, has_same_type)) ||
         !std::ranges::all_of(user.uses.read, [&](ColumnPosition at) {
-          return is_same(old->columns[at], changed.columns[at]);
+          return user.text.kind == catalog::StoredText::Kind::kView  // It follows a new name.
+                     ? has_same_type(old->columns[at], changed.columns[at])
+                     : is_same(old->columns[at], changed.columns[at]);
         })) {
       throw unsupported(
           fmt::format(R"(changing fields of "{}" that "{}" uses)", old->name, user.name))

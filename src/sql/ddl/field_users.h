@@ -15,6 +15,7 @@ using TextSet = std::set<std::string, std::less<>>;
 // The texts that need the column, by the relation or routine that has them.
 std::map<Oid, TextSet> texts_using_field(const catalog::Catalog& catalog, Oid relation,
                                          ColumnPosition column);
+std::set<Oid> views_using_fields(const catalog::Catalog& catalog, Oid relation);
 
 // For a new text that was bound in `seen`: keeps those relations as they were, or throws Outdated.
 void rely_on_fields(Edit& edit, const catalog::StoredText& text, const Table& holder,

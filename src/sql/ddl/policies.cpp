@@ -2,14 +2,23 @@
 
 #include <algorithm>
 
-#include "catalog/named_objects.h"
-#include "catalog/shape_rows.h"
 #include "sql/bind/row_security.h"
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/views.h"
 #include "sql/parse/parse.h"
+#include "types/io.h"
 
 namespace baton::sql::ddl {
 namespace {
+
+ast::Query query_of_test(const ast::ExprPtr& expr, const Table& table,
+                         const catalog::Catalog& catalog) {
+  ast::Query query = *parse_query(
+      fmt::format("SELECT FROM {}.{}", types::quote_identifier(catalog.schema_name(table.schema)),
+                  types::quote_identifier(table.name)));
+  std::get<ast::Select>(query.body).where = expr;
+  return query;
+}
 
 void set_policy(Edit& edit, const Table& table, catalog::Policy& policy,
                 const ast::Policy& statement) {
@@ -22,12 +31,9 @@ void set_policy(Edit& edit, const Table& table, catalog::Policy& policy,
   for (const auto& [expr, test] : {std::pair(statement.of_old_rows, &policy.of_old_rows),
                                    {statement.of_new_rows, &policy.of_new_rows}}) {
     if (expr) {
-      *test = define_row_test(expr, table, edit.binding(*newest));
-      if (!catalog::writes_newest_shapes(edit.context().session) &&
-          catalog::names_routine(test->query) &&
-          define_view(*parse_query(test->query), edit.binding(*newest)).needs_this_release) {
-        edit.require_raised_version("a policy that reads a function's composite column");
-      }
+      ViewDefinition view =
+          define_for_cluster(edit, query_of_test(expr, table, *newest), *newest, policy.name);
+      *test = {std::move(view.sql), std::move(view.uses)};
       std::ranges::for_each(
           test->uses, [&](const catalog::Dependency& use) { edit.rely_on(use.relation, *newest); });
     }

@@ -6,6 +6,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/field_users.h"
 #include "sql/ddl/inherited_actions.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
@@ -109,10 +110,19 @@ void rename_column(Edit& edit, Table& table, const std::string& from, const std:
   const Renaming renaming{.relation = table.oid, .column = position, .name = to};
   edit.will_rename_field(table);
   rename_in_triggers(edit, table, renaming);
-  std::vector<Table> views = renamed_views(edit, views_using(*edit.catalog(), table.oid), renaming);
+  const std::vector<Oid> users = edit.lock_listed(
+      [&](const catalog::Catalog& newest) { return views_naming_columns(newest, table.oid); });
+  std::vector<Table> views = renamed_views(edit, users, renaming);
   const CatalogPtr before = edit.catalog();
+  Table renamed = table;
+  renamed.columns[*position].name = to;
+  require_fields_hold(*before, renamed);  // A text that reads a rewritten view could not be bound.
   for (Table& view : views) {
-    edit.save(view);
+    if (view.oid == table.oid) {
+      table.view_sql = view.view_sql;
+    } else {
+      edit.save(view);
+    }
   }
   for (const catalog::StoredText& text : catalog::stored_texts(table)) {
     if (!text.is_query() && text.kind != catalog::StoredText::Kind::kTrigger) {

@@ -8,6 +8,7 @@
 #include "catalog/shape_rows.h"
 #include "sql/bind/split_stars.h"
 #include "sql/ddl/columns.h"
+#include "sql/ddl/field_users.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -95,22 +96,27 @@ bool view_uses(const Table& view, Oid relation, std::optional<ColumnPosition> co
   });
 }
 
-void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns) {
-  const CatalogPtr newest = edit.catalog();
-  ViewDefinition definition = define_view(query, edit.binding(*newest));
+ViewDefinition define_for_cluster(const Edit& edit, const ast::Query& query,
+                                  const catalog::Catalog& catalog, std::string_view name) {
+  ViewDefinition definition = define_view(query, edit.binding(catalog));
   if (definition.needs_this_release && !edit.is_temporary() &&
       !catalog::writes_newest_shapes(edit.context().session)) {
-    if (auto split = define_view_with_split_stars(query, edit.binding(*newest))) {
-      definition = *std::move(split);
+    if (auto split = define_view_with_split_stars(query, edit.binding(catalog))) {
       edit.context().warning(
           SqlError(sqlstate::kWarning,
-                   "in view \"{}\", * gives the fields of a function's composite column", view.name)
-              .with_hint("For the column itself, make the view again once the cluster's version is "
+                   "in \"{}\", * gives the fields of a function's composite column", name)
+              .with_hint("For the column itself, make it again once the cluster's version is "
                          "raised."));
-    } else {
-      edit.require_raised_version("storing a query that reads a function's composite column");
+      return *std::move(split);
     }
+    edit.require_raised_version("storing a query that reads a function's composite column");
   }
+  return definition;
+}
+
+void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns) {
+  const CatalogPtr newest = edit.catalog();
+  ViewDefinition definition = define_for_cluster(edit, query, *newest, view.name);
   for (const catalog::Dependency& use : definition.uses) {
     if (catalog::is_temporary(use.relation) && view.kind == TableKind::kView &&
         !view.is_temporary()) {
@@ -162,7 +168,8 @@ void create_view(Edit& edit, const ast::CreateView& statement) {
 void save_new_column_names(Edit& edit, Table& relation, const catalog::Catalog& before,
                            const Renaming& renaming) {
   edit.save(relation);
-  for (const Oid oid : views_using(before, relation.oid)) {
+  for (const Oid oid : renaming.column ? views_naming_columns(before, relation.oid)
+                                       : views_using(before, relation.oid)) {
     const CatalogPtr after = edit.catalog();
     const Table& was = before.table(oid);
     const Table* view = after->find_table(oid);
@@ -190,6 +197,12 @@ std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
     }
   }
   return views;
+}
+
+std::vector<Oid> views_naming_columns(const catalog::Catalog& catalog, Oid relation) {
+  std::set<Oid> views = views_using_fields(catalog, relation);
+  std::ranges::copy(views_using(catalog, relation), std::inserter(views, views.end()));
+  return {views.begin(), views.end()};
 }
 
 }  // namespace baton::sql::ddl

@@ -7,6 +7,11 @@
 
 namespace baton::sql::ddl {
 
+// As define_view, in a form that every release of the cluster's version reads alike. `name` is that
+// of the view or policy. Throws 0A000 if there is no such form.
+ViewDefinition define_for_cluster(const Edit& edit, const ast::Query& query,
+                                  const catalog::Catalog& catalog, std::string_view name);
+
 // Gives the shape its columns and its query, and relies on what that reads.
 void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns);
 
@@ -25,5 +30,7 @@ bool view_uses(const Table& view, Oid relation, std::optional<ColumnPosition> co
 // The views whose text names the relation, or that column of it.
 std::vector<Oid> views_using(const catalog::Catalog& catalog, Oid relation,
                              std::optional<ColumnPosition> column = std::nullopt);
+// With those that take fields from values of its row type.
+std::vector<Oid> views_naming_columns(const catalog::Catalog& catalog, Oid relation);
 
 }  // namespace baton::sql::ddl

@@ -236,7 +236,8 @@ class Printer {
         subscript.slice ? ":" : "", subscript.upper, "]");
   }
   void add(const ast::FieldSelection& field) {
-    put("(", field.argument, ").", field.name.empty() ? "*" : quote_identifier(field.name));
+    put("(", field.argument, ").");
+    put_if(!put_substitute(&field.name), field.name.empty() ? "*" : quote_identifier(field.name));
   }
   void add(const ast::Default& /*keyword*/) { put("DEFAULT"); }
   void add(const ast::GroupingSet& set) {

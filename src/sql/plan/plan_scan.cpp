@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/keys.h"
+#include "catalog/postponed.h"
 #include "sql/bind/corrections.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
@@ -375,9 +376,7 @@ class ScanPlanner {
 
 NodePtr Planner::plan_op(const bound::Scan& scan, Request request) {
   if (!scan.table->is_populated) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "materialized view \"{}\" has not been populated", scan.table->name)
-        .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
+    throw catalog::not_populated(scan.table->name);
   }
   if (scan.table->partitioning && !scan.only) {
     return plan_partitions(scan, std::move(request));

@@ -1,5 +1,7 @@
 #include "sql/session/access/row_security.h"
 
+#include "catalog/postponed.h"
+
 namespace baton::sql {
 namespace {
 
@@ -133,6 +135,10 @@ void add_row_security_functions(types::Registry& registry) {
             return true;
           })
       .stable();
+  registry
+      .function("baton_refuse_unpopulated", {kText}, kBool,
+                [](std::string_view view) -> bool { throw catalog::not_populated(view); })
+      .varying();
   registry
       .function("baton_require_policies", {kBool, kText}, kBool,
                 [](types::Row row) {
