@@ -95,3 +95,16 @@ def test_an_unread_column_needs_no_right(standalone):
     with standalone.connect() as session:
         session.execute("SET ROLE app")
         session.execute("SELECT id FROM v")
+
+
+def test_a_dump_carries_a_grant_whose_grantor_has_lost_the_schema(start_cluster, build, tmp_path):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.psql("""CREATE ROLE app; CREATE ROLE other; CREATE SCHEMA back;
+        CREATE FUNCTION back.f() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        GRANT USAGE ON SCHEMA back TO app; GRANT ALL ON FUNCTION back.f TO app WITH GRANT OPTION;
+        SET ROLE app; GRANT ALL ON FUNCTION back.f TO other;
+        RESET ROLE; REVOKE ALL ON SCHEMA back FROM app""")
+    source.run(build / "baton", "dump", "-f", tmp_path / "dump")
+    target.run(build / "baton", "restore", "-f", tmp_path / "dump")
+    assert ("other=X/app",) in target.rows(
+        "SELECT unnest(proacl)::text FROM pg_proc WHERE proname = 'f'")

@@ -11,6 +11,7 @@
 #include "sql/bind/from.h"
 #include "sql/bind/modify.h"
 #include "sql/bind/select.h"
+#include "sql/bind/skippable_part.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -276,8 +277,12 @@ BoundQuery bind_query(Binder& binder, Scope* parent, const ast::Query& query,
                       const QueryPlace& place) {
   const Binder::Nesting nesting = binder.enter_query();
   Scope scope(binder, parent);
+  const SkippablePart whole(binder);
   bind_with(scope, query, place);
   BoundQuery result = bind_body(scope, query, place);
+  if (!has_one_source(query)) {
+    whole.end();
+  }
   if (!scope.bound_tables.empty()) {
     result.rel = make_rel(bound::With{std::move(scope.bound_tables), std::move(result.rel)});
   }

@@ -272,13 +272,6 @@ ExprPtr expected_record(Binder& binder, const std::vector<RecordField>& fields) 
                    TypeId::kRecord);
 }
 
-// Whether it could be in a view's column that the reader leaves out (plan/view_calls.h).
-bool may_go_unread(const Binder& binder, const Routine& routine) {
-  const bool is_in_policy =
-      !binder.open_policies.empty() && binder.open_policies.back().second == binder.inside_view;
-  return binder.inside_view != catalog::kNoOid && !is_in_policy && !routine.is_volatile();
-}
-
 ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine& routine,
                       ExprList args) {
   Binder& binder = scope.binder;
@@ -298,9 +291,6 @@ ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine
       {int_constant(routine.oid + (is_in_list ? bound::kCallIsInSelectList : 0), TypeId::kInt8),
        has_fields ? expected_record(binder, fields) : null_constant(TypeId::kRecord)});
   ExprPtr result = make_expr(bound::Call{runner_of(binder, routine)}, type, std::move(args));
-  if (may_go_unread(binder, routine) && binder.open_policies.empty()) {
-    binder.statement.calls_in_views.push_back(result);
-  }
   scope.last_call = {&call, fields.size() == 1 && !has_fields ? fields[0].name : ""};
   if (!routine.returns_set) {
     return result;
@@ -350,8 +340,7 @@ ExprPtr bind_routine_call(Scope& scope, const ast::FunctionCall& call, const Exp
   }
   const Routine& routine = *chosen->routine;
   binder.need_schema(call.name.schema);
-  if (std::ranges::count(binder.statement.routines, &routine) == 0 &&
-      !may_go_unread(binder, routine)) {
+  if (std::ranges::count(binder.statement.routines, &routine) == 0) {
     binder.statement.routines.push_back(&routine);
   }
   if (binder.recording != nullptr) {

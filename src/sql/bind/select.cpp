@@ -8,6 +8,7 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/from.h"
 #include "sql/bind/grouping.h"
+#include "sql/bind/skippable_part.h"
 #include "sql/bind/targets.h"
 #include "sql/bind/window.h"
 #include "sql/bound/walk.h"
@@ -233,6 +234,7 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
   RelPtr rel = bind_from(scope, nullptr, select.from, {query.locking, outer_lock});
   rel = filtered(std::move(rel), bind_condition(scope, select.where, {.name = "WHERE"}, "WHERE"));
 
+  const SkippablePart columns(scope.binder);
   scope.clause = kSelectList;
   TargetList targets(scope, select.targets);
   if (!select.group_by.empty()) {
@@ -251,6 +253,7 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
                             : bind_distinct_on(targets, select.distinct_on, ordering);
   }
   targets.separate_sets();
+  columns.end();
   if (outer_lock || !query.locking.empty()) {
     check_lockable(scope, select,
                    outer_lock ? outer_lock->strength : query.locking.front().strength);

@@ -58,7 +58,7 @@ struct StatementParts {
   std::vector<catalog::Need> needs;         // The privileges that running it takes.
   std::vector<catalog::Oid> named_schemas;  // It takes USAGE on these, for functions and types.
   std::vector<const catalog::Routine*> routines;  // And EXECUTE on these, even if an index answers.
-  std::vector<ExprPtr> calls_in_views;  // Planning adds the routines of those that are needed.
+  std::vector<const catalog::Routine*> skippable_routines;  // On these only if one does.
   std::vector<PolicyCalls> policies;
 };
 

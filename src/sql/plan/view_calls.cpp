@@ -10,49 +10,47 @@
 #include "sql/plan/node.h"
 
 namespace baton::sql::plan {
+namespace {
 
-// A policy may call the same routine, so a call is known by its first argument, which its copies
-// share.
+bool answers_for(const Node& node, catalog::Oid routine) {
+  const auto* join = node.as<LookupJoin>();
+  const TableScan* scan = join != nullptr ? &join->lookup : node.as<TableScan>();
+  if (scan == nullptr || scan->index == nullptr ||
+      std::ranges::count(catalog::objects_used_by(*scan->index), routine) == 0) {
+    return false;
+  }
+  const auto is_call = [&](const Expr& expr) { return bound::called_routine(expr) == routine; };
+  return std::ranges::count(catalog::objects_in(scan->index->predicate_sql), routine) != 0 ||
+         std::ranges::any_of(scan->key_conditions, [&](const ExprPtr& test) {
+           return binding::any_node(*test, is_call);
+         });
+}
+
+}  // namespace
+
 void list_routines_of_views(Plan& plan) {
-  if (plan.statement.calls_in_views.empty()) [[likely]] {
+  std::vector<const catalog::Routine*> skippable =
+      std::exchange(plan.statement.skippable_routines, {});
+  if (skippable.empty()) [[likely]] {
     return;
   }
-  absl::flat_hash_set<const Expr*> made;
-  absl::flat_hash_set<catalog::Oid> in_predicates;
-  const auto note_call = [&](const Expr& expr) {
-    if (bound::called_routine(expr) != catalog::kNoOid) {
-      made.insert(expr.args[0].get());
-    }
-    return false;
-  };
   std::vector<const Node*> left{plan.root.get()};
   for (const auto& [query, subquery] : plan.subqueries) {
     left.push_back(subquery.root.get());
-    if (subquery.exists_test) {
-      binding::any_node(*subquery.exists_test, note_call);
-    }
   }
   for (absl::flat_hash_set<const Node*> seen; !left.empty();) {
     const Node& node = *left.back();
     left.pop_back();
-    for_each_expression(node, [&](const Expr& expr) { binding::any_node(expr, note_call); });
-    const auto* join = node.as<LookupJoin>();
-    if (const TableScan* scan = join != nullptr ? &join->lookup : node.as<TableScan>();
-        scan != nullptr && scan->index != nullptr) {
-      const std::vector<catalog::Oid> used = catalog::objects_in(scan->index->predicate_sql);
-      in_predicates.insert(used.begin(), used.end());
+    for (const catalog::Routine* routine : skippable) {
+      if (answers_for(node, routine->oid) &&
+          std::ranges::count(plan.statement.routines, routine) == 0) {
+        plan.statement.routines.push_back(routine);
+      }
     }
     for (const NodePtr& input : node.inputs) {
       if (seen.insert(input.get()).second) {
         left.push_back(input.get());
       }
-    }
-  }
-  for (const ExprPtr& call : std::exchange(plan.statement.calls_in_views, {})) {
-    const catalog::Routine* routine = plan.catalog->find_routine(bound::called_routine(*call));
-    if ((made.contains(call->args[0].get()) || in_predicates.contains(routine->oid)) &&
-        std::ranges::count(plan.statement.routines, routine) == 0) {
-      plan.statement.routines.push_back(routine);
     }
   }
 }
