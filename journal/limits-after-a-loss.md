@@ -13,6 +13,7 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | The cluster opens on an old log while all that know better are down | A member that is down has later commits, or is gone for good. Waiting for it would let any dead replica keep a restarted cluster shut. It keeps its commits when it returns |
 | Two voters lose their disks; every copy of a page is lost; a standalone node loses its disk | The bytes are gone. Only more copies help |
 | Two voters with the same skipped log open while the third is down | They are sound, and the third is gone for good, or they are not. It keeps its data when it returns |
+| `WAIT FOR LSN` takes a position of a history that no surviving node has met | The voters opened without the node that `recover` copies, or never did. Refusing every earlier position would break all slots at each recovery |
 | Damage to the very last write before a crash | It was damaged, or never finished |
 | A killed `baton recover` still opens the cluster | The voters cannot tell it from a slow one, and any proposal may be on its way. The word [ends after 30 s](bugs/frozen-voter-kept-the-operators-word.md) |
 | A sequence repeats a value after a loss | The lost history drew one value, or all of them. Only refusing `nextval` for good is right for both |
@@ -22,7 +23,7 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | Wrong passwords from an address hold up that user's right ones from there | A login is a guess or is not, and only the verdict tells. Behind a proxy, all clients have one address |
 
 A node that has skipped log and still runs 0.4.0 can lead for another reason: two voters on 0.4.0 make a primary with none of this release's code.
-If only one is left, its log may have the only copy of a commit, so it must be able to win. `tests/known_issues/test_nodes.py` shows both limits.
+If only one is left, its log may have the only copy of a commit, so it must be able to win. `tests/known_issues/test_nodes.py` shows this, and two rows above.
 
 ## A fix is possible, and was not made
 

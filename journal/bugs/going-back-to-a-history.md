@@ -14,5 +14,4 @@ kept too, for a second history that grows past it. The last transaction is sent 
 
 **Test.** `tests/cluster/test_publisher_regains_a_history.py`.
 
-**Cost.** Other consumers and `WAIT FOR LSN` give only a position, and the recovered cluster never saw the other history. So
-they cannot be told, as the runbook says.
+Other consumers and `WAIT FOR LSN` give only a position, and needed [another fix](other-historys-position-passed.md).

@@ -30,6 +30,7 @@ constexpr const char* kStrandedFile = "stranded";
 constexpr const char* kRescuedFile = "rescued";
 constexpr const char* kDisownedFile = "disowned";
 constexpr const char* kMisfitFile = "misfit";
+constexpr const char* kPartedFile = "parted";
 constexpr const char* kRestoringFile = "restoring";
 constexpr const char* kRestoredFile = "restored";
 
@@ -88,6 +89,13 @@ runtime::Descriptor create_and_lock(const fs::path& dir) {
   return lock;
 }
 
+Lsn read_parting(const fs::path& file) try {
+  return fs::exists(file) ? read_checked_json(file).value("position", log::kLogStart)
+                          : log::kNeverParted;
+} catch (const SqlError&) {
+  return log::kLogStart;
+}
+
 }  // namespace
 
 Folder::Folder(fs::path dir, std::string cluster_name)
@@ -103,6 +111,7 @@ Folder::Folder(fs::path dir, std::string cluster_name)
   rescued_ = fs::exists(dir_ / kRescuedFile);
   disowned_ = fs::exists(dir_ / kDisownedFile);
   misfit_ = fs::exists(dir_ / kMisfitFile);
+  parted_at_ = read_parting(dir_ / kPartedFile);
   cluster_id_ = read_cluster_id(dir_, cluster_name_);
   bound_ = !cluster_id_.empty();
   if (cluster_id_.empty() && !restored_ &&
@@ -160,6 +169,21 @@ void Folder::set_rescued(bool rescued) { set_lasting_mark(kRescuedFile, rescued_
 void Folder::set_disowned(bool disowned) { set_lasting_mark(kDisownedFile, disowned_, disowned); }
 
 void Folder::set_misfit() { set_lasting_mark(kMisfitFile, misfit_, true); }
+
+void Folder::note_parting(Lsn position) try {
+  if (position < parted_at_.load()) {
+    parted_at_ = position;
+    write_checked_json(dir_ / kPartedFile, {{"position", position}});
+  }
+} catch (const SqlError& error) {
+  spdlog::warn("a restart will forget where this node's history has parted: {}", error.message);
+}
+
+void Folder::forget_parting() {
+  if (parted_at_.exchange(log::kNeverParted) != log::kNeverParted) {
+    fs::remove(dir_ / kPartedFile);
+  }
+}
 
 void Folder::set_lasting_mark(const char* file, std::atomic<bool>& mark, bool wanted) const {
   set_mark(file, mark, wanted);

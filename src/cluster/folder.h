@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "log/history.h"
 #include "runtime/descriptor.h"
 
 namespace baton::cluster {
@@ -51,6 +52,10 @@ class Folder {
   // nor replaced. Otherwise as above.
   bool misfit() const { return misfit_; }
   void set_misfit();
+  // From here on, a primary has given this log's positions to other commits.
+  Lsn parted_at() const { return parted_at_; }
+  void note_parting(Lsn position);  // The earliest counts.
+  void forget_parting();
 
   // Lets commands on this machine find the node without etcd.
   void publish_peer_port(std::uint16_t port) const;
@@ -72,6 +77,7 @@ class Folder {
   std::atomic<bool> rescued_ = false;
   std::atomic<bool> disowned_ = false;
   std::atomic<bool> misfit_ = false;
+  std::atomic<Lsn> parted_at_ = log::kNeverParted;
 };
 
 // A restore's claim on the folder that it fills. No node starts there until finish().

@@ -14,6 +14,8 @@ namespace baton::log {
 
 // Where a new cluster's log begins.
 inline constexpr Lsn kLogStart{4096};
+// In place of the position at which another history has left this one.
+inline constexpr Lsn kNeverParted{UINT64_MAX};
 
 // Random. Zero in an epoch that release 0.2.0 or an earlier one began, and in a loss.
 enum class Nonce : std::uint64_t {};

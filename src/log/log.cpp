@@ -254,15 +254,16 @@ Lsn Log::append_when_room(TryAppend try_append) {
   }
 }
 
-Lsn Log::lead(Epoch epoch, Replicas replicas, Past past) {
+Lsn Log::lead(Epoch epoch, Replicas replicas, Past past, Lsn parted_at) {
   CHECK(role_.load() == Role::kFollower, "the log already has a primary");
   CHECK(epoch > last_epoch(), "epoch {} is not new", raw(epoch));
   const Lsn start = appended();
-  Lsn doubt = start;
   // An epoch in between may have cut our unsaved tail, and put its own commits there.
-  if (past == Past::kInDoubt && epoch > successor(last_epoch()) && !history().has_only_epochs()) {
-    doubt = std::min(start, std::max(saved(), numbering_.last_loss()));
+  if (epoch > successor(last_epoch()) && !history().has_only_epochs()) {
+    parted_at = std::min(parted_at, saved());
   }
+  const Lsn doubt =
+      past == Past::kWhole ? start : std::min(start, std::max(parted_at, numbering_.last_loss()));
   const Nonce nonce{load<std::uint64_t>(random_bytes(sizeof(Nonce)).data()) | 1};
   std::string payload;
   const ClusterVersion version =

@@ -105,10 +105,11 @@ class Log {
   // ---- On a primary ----
 
   // Starts appending, with an epoch record. Returns that record's position. With no replicas,
-  // whatever is durable is saved, and the version is this release's newest.
+  // whatever is durable is saved, and the version is this release's newest. A past that is in
+  // doubt is so at least from `parted_at`, where another history is known to have left this one.
   enum class Replicas : bool { kNone, kSynchronous };
   enum class Past : bool { kWhole, kInDoubt };
-  Lsn lead(Epoch epoch, Replicas replicas, Past past = Past::kWhole);
+  Lsn lead(Epoch epoch, Replicas replicas, Past past = Past::kWhole, Lsn parted_at = kNeverParted);
   bool leads_replicas() const { return role_.load() == Role::kPrimary; }
 
   // Returns the record's position. Waits, uninterruptibly, only when the buffer is full. The record

@@ -1,11 +1,16 @@
 """Limits of a cluster, as journal/limits-after-a-loss.md explains them."""
 
+import contextlib
+
+import psycopg
+import test_going_back
 import test_probation
 from expected import bug, known_issue
 from harness import wait_until
+from test_positions_of_two_histories import go_back, open_without_node3, wait_for
 from test_probation import copy_folder, first_total, skip_without_proof, upgrade, verdict
 
-old = test_probation.old
+old, four_nodes = test_probation.old, test_going_back.four_nodes
 
 
 @known_issue("A voter that has skipped log can become the primary for as long as it runs 0.4.0")
@@ -32,3 +37,15 @@ def test_two_voters_with_the_same_damage_give_no_wrong_answer(old, build):
     total = first_total(old, 2)
     with bug():
         assert total == 2
+
+
+@known_issue("After `recover` from a node that never met the last primary, `WAIT FOR LSN` takes "
+             "that primary's positions, if it had opened on old disks unawares")
+def test_a_position_of_a_history_that_no_node_has_met_is_refused(four_nodes):
+    reused = open_without_node3(four_nodes)
+    four_nodes.kill(0, 1, 2)
+    go_back(four_nodes)
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        answer = wait_for(four_nodes, reused)
+        with bug():
+            assert answer != [("success",)]

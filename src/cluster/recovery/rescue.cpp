@@ -25,10 +25,11 @@ struct Offer {
   Gift gift = Gift::kNothing;
   Lsn from{};
   log::Checksum checksum{};  // At `from`.
+  Lsn parted_at = log::kNeverParted;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plea, history, saved, may_copy)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, gift, from, checksum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Offer, gift, from, checksum, parted_at)
 
 std::string_view wanted_part(const IsUnwanted& is_unwanted, Lsn from, std::string_view bytes) {
   std::vector<log::Record> records;
@@ -48,11 +49,11 @@ std::string read_tail(log::Log& log, Lsn from, std::size_t bytes) {
 
 }  // namespace
 
-void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel) {
+void donate(txn::Store& store, bool can_be_copied, Lsn parted_at, replication::Channel& channel) {
   const Plea plea = json::parse(channel.receive(after(kPatience)));
   log::Log& log = store.log();
   const log::History history = log.history();
-  Offer offer{.from = log::shared_prefix(history, plea.history)};
+  Offer offer{.from = log::shared_prefix(history, plea.history), .parted_at = parted_at};
   const std::optional<log::Hold> hold = log.hold(offer.from);
   offer.checksum = log.mark_at(offer.from).checksum;
   if (offer.from >= plea.saved && (offer.from < log.saved() || plea.may_copy)) {
@@ -73,7 +74,7 @@ void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel
 
 void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::string& donor,
                       bool may_copy, replication::Channel& channel,
-                      const std::function<void()>& before_change) {
+                      const std::function<void(Lsn)>& before_change) {
   if ((!keeper.store() && !may_copy) || own.shut.state == ShutFolder::State::kUnknown ||
       keeper.is_misfit()) {
     return;
@@ -88,7 +89,7 @@ void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::stri
       (keeper.store() && keeper.store()->log().contradicts({offer.from, offer.checksum}))) {
     return;
   }
-  before_change();
+  before_change(offer.parted_at);
   if (offer.gift == Gift::kCopy) {
     keeper.close_for_new_data();
     replication::receive_copy(channel, keeper.storage_options());

@@ -11,13 +11,14 @@
 namespace baton::cluster {
 
 // Both throw runtime::NetworkError or SqlError. A page server's folder cannot be copied.
-void donate(txn::Store& store, bool can_be_copied, replication::Channel& channel);
+// `parted_at` is as in Folder.
+void donate(txn::Store& store, bool can_be_copied, Lsn parted_at, replication::Channel& channel);
 // On the role runner's thread. Changes nothing if this node may have saved log that the donor
 // lacks, or has all of the donor's.
-// `before_change` runs before the log or the folder is touched.
+// `before_change` runs before the log or the folder is touched, with the donor's `parted_at`.
 void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::string& donor,
                       bool may_copy, replication::Channel& channel,
-                      const std::function<void()>& before_change);
+                      const std::function<void(Lsn)>& before_change);
 
 // Takes what donate() gives, for a node that keeps its trust and its sessions. So it never cuts or
 // copies, and stops where the logs differ, before an unwanted record, or soon after `until`.

@@ -41,6 +41,15 @@ bool goes_too_far(Epoch known, TxnId spared, const log::Record& record) {
                    txn::FloorRecord::decode(record.payload).floor > spared;
 }
 
+// A primary that was put back with its memory has left no sign of where in its epoch that was.
+Lsn earliest_parting(const log::History& ours, const log::History& primarys,
+                     bool checksum_differs) {
+  const Lsn shared = log::shared_prefix(ours, primarys);
+  return checksum_differs || shared == primarys.end
+             ? std::max(log::kLogStart, ours.writer_of(shared).start)
+             : shared;
+}
+
 }  // namespace
 
 void Following::follow(const Duty& duty) {
@@ -136,8 +145,9 @@ void Following::run_errand() {
   spdlog::warn("taking the saved log that {} has", errand->donor);
   try {
     call(role_state_.duty, peers_.find(errand->donor), Purpose::kRescue, [&](Channel& channel) {
-      receive_donation(keeper_, own, errand->donor, errand->may_copy, channel, [&] {
+      receive_donation(keeper_, own, errand->donor, errand->may_copy, channel, [&](Lsn parted_at) {
         folder_.set_rescued(true);
+        folder_.note_parting(parted_at);
         role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.distrust(); });
       });
     });
@@ -179,6 +189,9 @@ void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json&
   given_up_ = find_given_up(own, theirs, differs);
   const bool stranded = given_up_ ? !has_room_to_set_aside(keeper_.storage_options().dir)
                                   : differs || own.on_disk().goes_beyond(theirs);
+  if (stranded && !given_up_) {
+    folder_.note_parting(earliest_parting(own.on_disk().history, theirs, differs));
+  }
   if (stranded || given_up_) {
     keeper_.set_stranded(true);
   }

@@ -44,7 +44,8 @@ void Leading::lead(const Duty& duty) {
     past = vouched_epoch_ == duty.epoch || keeper_.is_rescued() ? log::Log::Past::kInDoubt : past;
   });
   log.raise_version(version);
-  const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past);
+  const Lsn first =
+      log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past, keeper_.parted_at());
   Names expected = peers_.other_members();
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     lapsed_ = role_state_.orders->lapsed;

@@ -131,7 +131,9 @@ void RoleRunner::feed(const Member& follower, Epoch epoch, replication::Channel&
 }
 
 void RoleRunner::donate(replication::Channel& channel) {
-  keeper_.with_store([&](txn::Store& store) { cluster::donate(store, !page_server_, channel); });
+  keeper_.with_store([&](txn::Store& store) {
+    cluster::donate(store, !page_server_, keeper_.parted_at(), channel);
+  });
 }
 
 void RoleRunner::fetch_from(const std::string& donor, bool may_copy) {

@@ -61,8 +61,10 @@ class StoreKeeper {
   // As in Folder. Such a node answers no queries, and lends nothing.
   void set_stranded(bool stranded);
   bool is_rescued() const { return folder_.rescued(); }
+  Lsn parted_at() const { return folder_.parted_at(); }
   // Once its log has a primary's, or the saved start of its own epoch.
   void forget_rescue() {
+    folder_.forget_parting();
     if (is_rescued()) {
       folder_.set_rescued(false);
     }
