@@ -6,6 +6,22 @@
 
 namespace baton::types {
 
+bool are_alike(Value left, Value right, TypeId type, const Context& printing) {
+  if (left.identical(right) || left.is_null() || right.is_null()) {
+    return left.identical(right);
+  }
+  const Ordering* ordering = find_ordering(type);
+  return (ordering == nullptr || ordering->compare(left, right) == 0) &&
+         to_text(left, type, printing) == to_text(right, type, printing);
+}
+
+Context as_in_a_stream(Context context) {
+  context.zone = {};
+  context.date_style = {};
+  context.extra_float_digits = 1;
+  return context;
+}
+
 bool read_alike(std::string_view left, std::string_view right, TypeId type, Context& context) try {
   if (left == right) {
     return true;

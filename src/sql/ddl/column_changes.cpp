@@ -96,7 +96,7 @@ class WatchedConversion final : public catalog::RowExpression {
       : change_(std::move(change)),
         from_(from),
         to_(to),
-        context_(context),
+        context_(types::as_in_a_stream(context)),
         has_changed_(has_changed) {}
 
   types::Value evaluate(std::span<const types::Value> row, Arena& arena) override {
@@ -107,11 +107,16 @@ class WatchedConversion final : public catalog::RowExpression {
   }
 
  private:
+  // The subscriber's column may have either type.
   bool is_same(types::Value old, types::Value value) {
-    return old.is_null() || value.is_null()
-               ? old.is_null() == value.is_null()
-               : types::read_alike(types::to_text(old, from_, context_),
-                                   types::to_text(value, to_, context_), to_, context_);
+    if (old.is_null() || value.is_null()) {
+      return old.is_null() == value.is_null();
+    }
+    const std::string before = types::to_text(old, from_, context_);
+    const std::string after = types::to_text(value, to_, context_);
+    return types::read_alike(before, after, to_, context_) &&
+           (types::find_ordering(from_) == nullptr ||
+            types::read_alike(before, after, from_, context_));
   }
 
   const ColumnChange change_;

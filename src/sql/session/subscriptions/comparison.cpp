@@ -34,18 +34,11 @@ struct ComparedTable {
   std::atomic<bool> was_rewritten = false;  // So this snapshot says nothing of it.
 };
 
-// Prints values as a Publisher's session does.
-types::Context like_the_publishers(types::Context context) {
-  context.zone = {};
-  context.date_style = {};
-  return context;
-}
-
 // Adds one task's rows to a digest as it ends.
 class RowHasher {
  public:
   RowHasher(const ComparedTable& compared, const types::Context& context, RowsDigest& digest)
-      : context_(like_the_publishers(context)), digest_(digest) {
+      : context_(types::as_in_a_stream(context)), digest_(digest) {
     for (const catalog::ColumnPosition position : compared.positions) {
       writers_.push_back(types::codec_of(compared.table->columns[position].type.id).write_text);
     }
@@ -207,7 +200,7 @@ class SubscriptionComparison {
     }
     const auto rows = remote_rows(publisher, each.table->name, std::move(texts), session);
     Arena arena;
-    types::Context context = like_the_publishers(session.parsing());
+    types::Context context = types::as_in_a_stream(session.parsing());
     context.arena = &arena;
     RowHasher hasher(each, session.env().functions, each.theirs);
     while (const exec::Batch batch = rows->next(exec::kBatchRows)) {
