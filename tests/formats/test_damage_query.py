@@ -1,6 +1,7 @@
-"""The changelog's query for values that a domain forbids, as printed, on a folder of 0.4.0."""
+"""The changelog's queries for damage, as printed, on a folder of 0.4.0."""
 
 import re
+import subprocess
 
 from driver.processes import ROOT
 
@@ -26,3 +27,16 @@ def test_it_finds_a_forbidden_value_and_lends_no_rights(start_cluster, build):
         session.execute(query)
     assert node.rows("SELECT rolname FROM pg_roles WHERE rolsuper") == [("baton",)]
     assert any(re.match(r"part\.n: .*positive_check", warning) for warning in warnings)
+
+
+def test_it_names_a_column_with_a_zero_byte(start_cluster, build):
+    node = start_cluster(replicas=0, program="baton-previous")
+    node.psql(r"""CREATE TABLE sound AS SELECT '\x00 \000 é' AS t;
+                  CREATE TABLE inventory AS SELECT tablename::text FROM pg_tables""")
+    node.stop()
+    node.program = build / "baton"
+    node.start()
+    block = re.findall(r"```sql\n(.*?)```", (ROOT / "CHANGELOG.md").read_text(), re.S)[1]
+    found = subprocess.check_output(["psql", "-XAt", "--set=ON_ERROR_STOP=1"], input=block,
+                                    env=node.environment(), text=True)
+    assert re.fullmatch(r"inventory\|tablename\|\d+\n", found)
