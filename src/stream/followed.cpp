@@ -26,7 +26,9 @@ SqlError older_than(const catalog::Publication& publication, Lsn commit) {
 }  // namespace
 
 FollowedPublications::FollowedPublications(catalog::Session& session,
-                                           std::span<const std::string> names) {
+                                           std::span<const std::string> names,
+                                           FormerPublications former)
+    : former_(std::move(former)) {
   const catalog::CatalogPtr catalog = session.newest_catalog();
   began_at_ = catalog::end_of_log(session.transaction());
   for (const std::string& name : names) {
@@ -43,20 +45,33 @@ FollowedPublications::FollowedPublications(catalog::Session& session,
   }
 }
 
-std::vector<const catalog::StreamShape::Publication*> FollowedPublications::among(
-    const catalog::StreamShape& shape, Lsn commit) const {
+std::vector<catalog::StreamShape::Publication> FollowedPublications::among(
+    const catalog::StreamShape& shape, const Commit& commit) const {
   using Logged = catalog::StreamShape::Publication;
-  std::vector<const Logged*> found;
+  std::vector<Logged> found;
+  catalog::ChangeKinds sent_then = 0;
+  catalog::ChangeKinds sent_now = 0;
   for (const Followed& followed : all_) {
     const catalog::Publication& wanted = followed.publication;
     auto logged = std::ranges::find_if(shape.publications, [&](const Logged& each) {
       return each.oid != catalog::kNoOid ? each.oid == wanted.oid : each.name == wanted.first_name;
     });
-    if (logged == shape.publications.end() && commit <= began_at_) {
+    if (logged == shape.publications.end() && commit.position <= began_at_) {
       logged = std::ranges::find(shape.publications, wanted.name, &Logged::name);
     }
     if (logged != shape.publications.end()) {
-      found.push_back(&*logged);
+      found.push_back(*logged);
+      sent_then |= logged->kinds;
+    }
+    if (followed.tables.contains(shape.oid) && !followed.is_newer_than(commit)) {
+      sent_now |= wanted.kinds;
+    }
+  }
+  for (Logged logged : shape.publications) {
+    logged.kinds &= sent_now & ~sent_then;
+    if (logged.kinds != 0 && commit.position <= former_.until &&
+        std::ranges::count(former_.names, logged.name) != 0) {
+      found.push_back(std::move(logged));
     }
   }
   return found;

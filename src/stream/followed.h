@@ -17,6 +17,7 @@
 #include "catalog/change_format.h"
 #include "catalog/session.h"
 #include "stream/commit_reader.h"
+#include "stream/former_publications.h"
 
 namespace baton::stream {
 
@@ -24,11 +25,12 @@ class FollowedPublications {
  public:
   FollowedPublications() = default;
   // Throws 42704 if the newest catalog lacks one.
-  FollowedPublications(catalog::Session& session, std::span<const std::string> names);
+  FollowedPublications(catalog::Session& session, std::span<const std::string> names,
+                       FormerPublications former);
 
   // Those of the shape's that are followed.
-  std::vector<const catalog::StreamShape::Publication*> among(const catalog::StreamShape& shape,
-                                                              Lsn commit) const;
+  std::vector<catalog::StreamShape::Publication> among(const catalog::StreamShape& shape,
+                                                       const Commit& commit) const;
   // For a change that none of them sends.
   void require_not_missed(const catalog::StreamShape& shape, catalog::ChangeKind kind,
                           const Commit& commit) const;
@@ -61,6 +63,7 @@ class FollowedPublications {
   };
 
   std::vector<Followed> all_;
+  FormerPublications former_;
   Lsn began_at_{};
   Lsn last_naming_{};
 };

@@ -79,7 +79,7 @@ void decode_change(Fields& in, catalog::ChangeKind kind, RowChange& change) {
 
 Relation decode_relation(Fields& in) {
   Relation relation{in.number<catalog::Oid>(), in.name(), in.name()};
-  in.letter();  // The kind of replica identity, which the columns tell.
+  relation.has_key = in.letter() != raw(catalog::ReplicaIdentity::kFull);
   for (auto left = in.number<std::uint16_t>(); left > 0; --left) {
     const bool identifies = (in.letter() & 1) != 0;
     relation.columns.push_back({in.name(), in.number<catalog::Oid>(), identifies});

@@ -43,6 +43,7 @@ struct Relation {
   std::string schema;
   std::string name;
   std::vector<Column> columns;
+  bool has_key = false;  // Otherwise all columns identify, and rows may be alike in them.
 };
 
 struct Cell {

@@ -91,6 +91,10 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
       options.rewrites = is_on(option);
     } else if (name == "baton_passed") {
       options.passed = parse_position(value.value_or(""));
+    } else if (name == "baton_former_names") {
+      options.former.names = split_names(value.value_or(""));
+    } else if (name == "baton_former_until") {
+      options.former.until = parse_position(value.value_or(""));
     } else if (name == "origin") {
       options.only_local = absl::AsciiStrToLower(value.value_or("")) == "none";
     } else if (name != "streaming" && name != "two_phase") {
@@ -218,10 +222,10 @@ Pgoutput::Relation Pgoutput::plan(const Commit& commit, std::uint64_t shape_id,
       .shape_id = shape_id,
       .oid = shape.oid,
       .old_row_marker = shape.identity == catalog::ReplicaIdentity::kFull ? 'O' : 'K'};
-  for (const StreamShape::Publication* followed : publications_.among(shape, commit.position)) {
-    relation.kinds |= followed->kinds;
-    if (followed->root && (!relation.root || followed->root->depth < relation.root->depth)) {
-      relation.root = followed->root;
+  for (const StreamShape::Publication& followed : publications_.among(shape, commit)) {
+    relation.kinds |= followed.kinds;
+    if (followed.root && (!relation.root || followed.root->depth < relation.root->depth)) {
+      relation.root = followed.root;
     }
   }
   if (relation.root) {
@@ -355,11 +359,16 @@ void Pgoutput::send_rewrite(const Commit& commit, ByteReader& in) {
   }
 }
 
-// It changes no row, so a newer publication has missed nothing by it.
+// It changes no row, so a newer publication has missed nothing by it. A root speaks for the
+// partitions that go by its name.
 void Pgoutput::send_column_name(const Commit& commit, ByteReader& in) {
+  if (!options_.rewrites) {
+    return;
+  }
   const auto shape_id = in.fixed<std::uint64_t>();
-  if (options_.rewrites && (relation_of(commit, shape_id, reader_.shape(shape_id)).kinds &
-                            catalog::kUpdateChange) != 0) {
+  const StreamShape& shape = reader_.shape(shape_id);
+  if (const Relation& relation = relation_of(commit, shape_id, shape);
+      relation.oid == shape.oid && (relation.kinds & catalog::kUpdateChange) != 0) {
     const catalog::Oid table = announce(commit, shape_id, catalog::kUpdateChange)->oid;
     std::string& out = start(commit, 'N');
     put_integer(table, out);

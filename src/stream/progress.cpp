@@ -103,7 +103,8 @@ TableStarts read_table_starts(const txn::View& view, const catalog::Subscription
 TableSources read_sources(const txn::View& view, const catalog::Subscription& subscription) {
   return read_table_rows<TableSource>(
       view, subscription.progress, RowKind::kSource, [](ByteReader in) {
-        TableSource source{in.varint<catalog::Oid>(), in.varint<Lsn>()};
+        TableSource source{in.varint<catalog::Oid>(), in.varint<Lsn>(),
+                           in.varint<TableSource::Basis>()};
         while (!in.done()) {
           source.names.push_back(in.fixed<std::uint32_t>());
         }
@@ -117,10 +118,17 @@ TableHistory read_history(const txn::View& view, const catalog::Subscription& su
     return {.known_from = read_progress(view, subscription).listed};
   }
   ByteReader own(stored);
-  return {read_table_rows<Departure>(
-              view, subscription.progress, RowKind::kHistory,
-              [](ByteReader in) { return Departure{in.varint<Lsn>(), in.varint<Lsn>()}; }),
-          own.varint<Lsn>(), own.varint<Lsn>()};
+  TableHistory history{
+      read_table_rows<Departure>(
+          view, subscription.progress, RowKind::kHistory,
+          [](ByteReader in) { return Departure{in.varint<Lsn>(), in.varint<Lsn>()}; }),
+      own.varint<Lsn>(),
+      own.varint<Lsn>(),
+      {.until = own.varint<Lsn>()}};
+  while (!own.done()) {
+    history.former.names.emplace_back(own.sized());
+  }
+  return history;
 }
 
 void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
@@ -152,7 +160,7 @@ void write_source(txn::Transaction& transaction, const catalog::Subscription& su
   std::string value;
   if (source && can_store_history(transaction)) {
     ByteWriter out(value);
-    out.varint(source->remote).varint(source->since);
+    out.varint(source->remote).varint(source->since).varint(source->basis);
     for (const std::uint32_t name : source->names) {
       out.fixed(name);
     }
@@ -163,10 +171,14 @@ void write_source(txn::Transaction& transaction, const catalog::Subscription& su
 
 void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,
                    const TableHistory& history) {
-  const auto replace = [&](catalog::Oid table, std::initializer_list<Lsn> fields) {
+  const auto replace = [&](catalog::Oid table, std::initializer_list<Lsn> fields,
+                           std::span<const std::string> names = {}) {
     std::string value;
     for (const Lsn field : fields) {
       ByteWriter(value).varint(field);
+    }
+    for (const std::string& name : names) {
+      ByteWriter(value).sized(name);
     }
     replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kHistory, table),
                          value);
@@ -180,7 +192,8 @@ void write_history(txn::Transaction& transaction, const catalog::Subscription& s
   for (const auto& [table, left] : history.departures) {
     replace(table, {left.start, left.noticed_at});
   }
-  replace(catalog::kNoOid, {history.known_from, history.witness});
+  replace(catalog::kNoOid, {history.known_from, history.witness, history.former.until},
+          history.former.names);
 }
 
 }  // namespace baton::stream

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "catalog/subscription.h"
+#include "stream/former_publications.h"
 #include "txn/transaction.h"
 
 namespace baton::stream {
@@ -62,11 +63,18 @@ struct TableHistory {
   std::map<catalog::Oid, Departure> departures;
   Lsn known_from{};  // Tables may have left before this without a Departure.
   Lsn witness{};     // Of the newest copy (witness.h), if it has one.
+  FormerPublications former;
 };
 
 // What a table's rows have come from. Changes name their tables and columns, and on the publisher a
 // name may pass to another.
 struct TableSource {
+  enum class Basis : std::uint8_t {
+    kKnown,    // By a copy, or the operator's word. Changes before `since` are not judged.
+    kAssumed,  // From a listing alone. The first change that is applied may show otherwise.
+    kSeen,     // In such a change, so every later one is judged.
+  };
+
   bool operator==(const TableSource&) const = default;
 
   // Notes that the table's column of that name, if it has one, takes the publisher's values.
@@ -76,7 +84,8 @@ struct TableSource {
   bool rename(const catalog::Table& table, std::string_view from, std::string_view to);
 
   catalog::Oid remote = catalog::kNoOid;
-  Lsn since{};                       // Earlier changes may be of other tables and columns.
+  Lsn since{};  // Earlier changes may be of other tables and columns.
+  Basis basis = Basis::kKnown;
   std::vector<std::uint32_t> names;  // By position, a hash of its source's name, or zero.
 };
 using TableSources = std::map<catalog::Oid, TableSource>;

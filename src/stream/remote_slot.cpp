@@ -101,6 +101,28 @@ void require_no_lag(Publisher& publisher, const Progress& progress, Lsn newest) 
   }
 }
 
+// PostgreSQL's stream does not say what lies beneath every domain, so their bytes cannot be read.
+bool may_send_domains(Publisher& publisher) {
+  return !publisher.is_baton() &&
+         !publisher.query("SELECT FROM pg_type WHERE typtype = 'd' AND oid >= 16384 LIMIT 1")
+              .empty();
+}
+
+std::string as_name_list(const std::vector<std::string>& names) {
+  const auto quote = [](std::string* out, const std::string& name) { *out += in_quotes(name); };
+  return in_quotes(absl::StrJoin(names, ",", quote), "'");
+}
+
+std::string options_for_baton(const Progress& progress, const FormerPublications& former) {
+  std::string options =
+      fmt::format(", baton_rewrites 'true', baton_passed '{}'", format_position(progress.passed));
+  if (!former.names.empty()) {
+    options += fmt::format(", baton_former_names {}, baton_former_until '{}'",
+                           as_name_list(former.names), format_position(former.until));
+  }
+  return options;
+}
+
 }  // namespace
 
 Lsn confirmed_position(Publisher& publisher, const std::string& slot) {
@@ -130,10 +152,7 @@ SqlError replica_is_behind() {
 }
 
 std::string publication_names(const catalog::Subscription& subscription) {
-  const std::string names =
-      absl::StrJoin(subscription.publications, ",",
-                    [](std::string* out, const std::string& name) { *out += in_quotes(name); });
-  return in_quotes(names, "'");
+  return as_name_list(subscription.publications);
 }
 
 Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& subscription) {
@@ -265,20 +284,18 @@ void TimelineWatch::update(Progress& progress) {
 }
 
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
-                  const Progress& progress, StreamFrom from) {
+                  const Progress& progress, const FormerPublications& former, StreamFrom from) {
   const Lsn resend_from =
       publisher.is_baton() ? Lsn{raw(progress.applied) - 1} : progress.resend_from;
   const Lsn applied = from == StreamFrom::kBeforeLastApplied ? resend_from : progress.applied;
   const bool knows_subscribers = publisher.is_baton() && !is_old_baton(publisher);
   const bool is_old_replica = is_old_baton(publisher) && is_in_recovery(publisher);
+  const bool is_binary = subscription.binary && !may_send_domains(publisher);
   publisher.query(fmt::format(
       "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{}{})",
       in_quotes(subscription.slot), format_position(applied), publication_names(subscription),
-      subscription.binary ? ", binary 'true'" : "",
-      subscription.any_origin ? "" : ", origin 'none'",
-      knows_subscribers ? fmt::format(", baton_rewrites 'true', baton_passed '{}'",
-                                      format_position(progress.passed))
-                        : ""));
+      is_binary ? ", binary 'true'" : "", subscription.any_origin ? "" : ", origin 'none'",
+      knows_subscribers ? options_for_baton(progress, former) : ""));
   // Until a stream has claimed the slot from the primary, a replica knows it only as it has
   // replayed it. A newer one has compared it with `baton_passed`.
   if (is_old_replica) {

@@ -52,7 +52,7 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
 
 // Throws 55000 if the slot, once it is held, turns out to be ahead of the subscriber.
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
-                  const Progress& progress, StreamFrom from);
+                  const Progress& progress, const FormerPublications& former, StreamFrom from);
 
 // A PostgreSQL standby goes on to a new timeline without a word to those that it serves. So it is
 // asked, over a connection of its own.

@@ -43,7 +43,8 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
                       JOIN pg_namespace n ON n.nspname = t.schemaname
                       JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
                     WHERE pubname IN ({}))
-                  SELECT l.oid, schemaname, tablename, relkind, rowfilter, pubname, attname
+                  SELECT l.oid, schemaname, tablename, relkind, rowfilter, pubname, attname,
+                    attgenerated
                   FROM listed l LEFT JOIN pg_attribute
                     ON attrelid = l.oid AND attname = ANY (attnames) AND (attgenerated = '' OR {})
                   {} ORDER BY l.oid, pubname, attnum)",
@@ -52,10 +53,13 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
                                  : "WHERE NOT EXISTS (SELECT FROM pg_partition_ancestors(l.oid) "
                                    "a WHERE a.relid <> l.oid AND a.relid IN (SELECT oid FROM "
                                    "listed WHERE relkind = 'p'))"),
-           7)) {
+           8)) {
     const std::uint64_t oid = parse_count(row[0]);
     if (std::exchange(publication, row[5]) != row[5] || found.empty() || found.back().oid != oid) {
       found.push_back({oid, row[1], row[2], row[3] == "p", {}, row[4]});
+    }
+    if (!row[7].empty()) {
+      found.back().generated.push_back(row[6]);
     }
     if (!row[6].empty()) {
       found.back().columns.push_back(std::move(row[6]));
@@ -99,8 +103,9 @@ std::vector<std::string> bounds_in_postgresql(Publisher& publisher, const Remote
 
 }  // namespace
 
-TableSource RemoteTable::as_source_of(const catalog::Table& table, Lsn since) const {
-  TableSource source{static_cast<catalog::Oid>(oid), since};
+TableSource RemoteTable::as_source_of(const catalog::Table& table, Lsn since,
+                                      TableSource::Basis basis) const {
+  TableSource source{static_cast<catalog::Oid>(oid), since, basis};
   for (const std::string& column : columns) {
     source.feed(table, column);
   }

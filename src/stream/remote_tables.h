@@ -12,8 +12,8 @@
 namespace baton::stream {
 
 struct RemoteTable {
-  // For a table that has its rows as they were at `since`.
-  TableSource as_source_of(const catalog::Table& table, Lsn since) const;
+  // As it was at `since`.
+  TableSource as_source_of(const catalog::Table& table, Lsn since, TableSource::Basis basis) const;
 
   std::uint64_t oid = 0;
   std::string schema;
@@ -22,6 +22,7 @@ struct RemoteTable {
   std::vector<std::string> columns;
   std::string filter;                    // SQL. Empty for all rows.
   bool has_unpublished_columns = false;  // From complete_columns().
+  std::vector<std::string> generated;    // Among `columns`.
 };
 
 // Throws 42704 if one of the publications does not exist.

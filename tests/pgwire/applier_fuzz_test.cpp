@@ -19,7 +19,7 @@ std::string relation_message(Oid oid, const std::string& name, const Texts& colu
                              std::size_t keys) {
   std::string out = "R";
   put_integer(oid, out);
-  out += std::string("public") + '\0' + name + '\0' + 'd';
+  out += std::string("public") + '\0' + name + '\0' + (keys == columns.size() ? 'f' : 'd');
   put_integer<std::uint16_t>(columns.size(), out);
   for (std::size_t i = 0; i < columns.size(); ++i) {
     out += static_cast<char>(i < keys) + columns[i] + '\0';

@@ -62,10 +62,11 @@ class FollowingAttempt {
     check_copies(publisher);
     record_missing_sources(session_, publisher, starts_, sources_);
     counter_ = "sync_error_count";
-    copy_new_tables(session_, publisher, starts_, timeline);
+    copy_new_tables(session_, publisher, starts_, sources_, timeline);
     counter_ = "apply_error_count";
     const stream::StreamFrom from = check_slot(publisher);
-    stream::start_stream(publisher, subscription_, progress_, from);
+    date_former_publications(publisher);
+    stream::start_stream(publisher, subscription_, progress_, history_.former, from);
     is_streaming_ = true;
     if (from == stream::StreamFrom::kBeforeLastApplied) {
       relations_ = stream::pass_resent(publisher, subscription_, progress_);
@@ -128,6 +129,21 @@ class FollowingAttempt {
       }
     });
     return from;
+  }
+
+  void date_former_publications(stream::Publisher& publisher) {
+    stream::FormerPublications& former = history_.former;
+    if (former.names.empty()) {
+      return;
+    }
+    if (former.until == Lsn{}) {
+      former.until = stream::current_position(publisher);
+    } else if (former.until <= stream::confirmed_position(publisher, subscription_.slot)) {
+      former = {};
+    } else {
+      return;
+    }
+    session_.commit([&] { keep_history(env_, subscription_, history_); });
   }
 
   // This may read a long backlog, so it is done once for each start of the publisher.

@@ -155,9 +155,15 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     table.remote = std::move(remote);
     const catalog::Table& own = catalog->table(oid);
     std::erase_if(table.remote.columns, [&](const std::string& name) {
-      return own.columns[find_replicated_column(*catalog, own, name)].is_generated();
+      const bool is_generated =
+          own.columns[find_replicated_column(*catalog, own, name)].is_generated();
+      if (is_generated && std::ranges::count(table.remote.generated, name) == 0) {
+        throw is_generated_here(*catalog, own, name);
+      }
+      return is_generated;
     });
-    table.source = table.remote.as_source_of(own, slot.position);
+    table.source =
+        table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown);
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
     table.is_filling = ranges.size() > 1 && start_filling(session, oid);
@@ -172,6 +178,33 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     }
   }
   return jobs;
+}
+
+// A table that has found no namesake may still be published, if either side has renamed it.
+void require_none_renamed(SubscriberSession& session, stream::Publisher& publisher,
+                          const std::map<Oid, TableCopy>& tables,
+                          const stream::TableSources& sources) {
+  const catalog::CatalogPtr catalog = session.env().catalogs.newest_catalog();
+  std::map<std::uint64_t, const catalog::Table*> unmatched;
+  for (const auto& [oid, copy] : tables) {
+    if (const catalog::Table* table = catalog->find_table(oid);
+        table != nullptr && copy.oid == catalog::kNoOid && sources.contains(oid)) {
+      unmatched.emplace(sources.at(oid).remote, table);
+    }
+  }
+  if (unmatched.empty()) {
+    return;
+  }
+  for (const stream::RemoteTable& remote :
+       stream::list_remote_tables(publisher, session.subscription().publications)) {
+    if (const auto own = unmatched.find(remote.oid); own != unmatched.end()) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     R"(table "{}.{}" awaits its copy, and is now "{}.{}" on the publisher)",
+                     catalog->schema_name(own->second->schema), own->second->name, remote.schema,
+                     remote.name)
+          .with_hint("Give it one name on both sides.");
+    }
+  }
 }
 
 }  // namespace
@@ -193,8 +226,9 @@ void record_missing_sources(SubscriberSession& session, stream::Publisher& publi
   const Lsn since = stream::current_position(publisher);
   session.commit([&] {
     for (const auto& [oid, remote] : tables) {
-      stream::write_source(env.transaction, session.subscription(), oid,
-                           remote.as_source_of(catalog->table(oid), since));
+      stream::write_source(
+          env.transaction, session.subscription(), oid,
+          remote.as_source_of(catalog->table(oid), since, stream::TableSource::Basis::kAssumed));
     }
   });
 } catch (const SqlError& error) {
@@ -204,7 +238,8 @@ void record_missing_sources(SubscriberSession& session, stream::Publisher& publi
 }
 
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
-                     const stream::TableStarts& starts, stream::TimelineWatch& timeline) {
+                     const stream::TableStarts& starts, const stream::TableSources& sources,
+                     stream::TimelineWatch& timeline) {
   std::map<Oid, TableCopy> tables;
   for (const auto& [table, start] : starts) {
     if (start == stream::kAwaitsCopy) {
@@ -235,6 +270,8 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
     }
     throw;
   }
+  stream::drop_remote_slot(publisher, slot.name);
+  require_none_renamed(session, publisher, tables, sources);
   session.commit([&] {
     stream::TableHistory history = find_history(session.env(), session.subscription());
     for (const auto& [oid, table] : tables) {
@@ -245,7 +282,6 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
     }
     keep_history(session.env(), session.subscription(), history);
   });
-  stream::drop_remote_slot(publisher, slot.name);
   for (const auto& [oid, table] : tables) {
     if (table.was_rewritten) {
       throw stream::TableRewritten(table.remote);

@@ -17,7 +17,8 @@ void record_missing_sources(SubscriberSession& session, stream::Publisher& publi
 
 // Those whose start is kAwaitsCopy. If it throws, the tables that were finished stay so.
 void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
-                     const stream::TableStarts& starts, stream::TimelineWatch& timeline);
+                     const stream::TableStarts& starts, const stream::TableSources& sources,
+                     stream::TimelineWatch& timeline);
 
 // Empties the tables of a copy that was cut short.
 void empty_unfinished_tables(Environment& env, const catalog::Subscription& subscription);

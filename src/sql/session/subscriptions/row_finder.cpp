@@ -1,32 +1,19 @@
 #include "sql/session/subscriptions/row_finder.h"
 
 #include "txn/scan.h"
-#include "types/io.h"
+#include "types/likeness.h"
 
 namespace baton::sql::subscriptions {
-namespace {
-
-// Without a key, 1.0 and 1.00 are different rows.
-bool are_alike(types::Value left, types::Value right, types::TypeId type,
-               const types::Context& printing) {
-  if (left.identical(right) || left.is_null() || right.is_null()) {
-    return left.identical(right);
-  }
-  const types::Ordering* ordering = types::find_ordering(type);
-  return (ordering == nullptr || ordering->compare(left, right) == 0) &&
-         types::to_text(left, type, printing) == types::to_text(right, type, printing);
-}
-
-}  // namespace
 
 RowFinder::RowFinder(const catalog::Catalog& catalog, const catalog::Table& table,
                      catalog::ExpressionCompiler& compiler, catalog::Columns identity,
-                     catalog::Columns sent)
+                     catalog::Columns sent, bool is_key)
     : catalog_(catalog),
       table_(table),
       compiler_(compiler),
       identity_(identity.begin(), identity.end()),
-      sent_(sent.begin(), sent.end()) {}
+      sent_(sent.begin(), sent.end()),
+      is_key_(is_key) {}
 
 RowFinder::Member& RowFinder::member_for(const catalog::Table& table) {
   const auto [place, is_new] = members_.try_emplace(table.oid);
@@ -70,26 +57,31 @@ void RowFinder::choose_index(const catalog::Table& table, Member& member) const 
   }
 }
 
-const catalog::Table* RowFinder::find(const catalog::WriteContext& context, Row row) {
-  return find_in(context, table_, row);
+RowFinder::Match RowFinder::find(const catalog::WriteContext& context, Row row) {
+  match_ = {};
+  find_in(context, table_, row);
+  return match_;
 }
 
-const catalog::Table* RowFinder::find_in(const catalog::WriteContext& context,
-                                         const catalog::Table& table, Row row) {
+bool RowFinder::find_in(const catalog::WriteContext& context, const catalog::Table& table,
+                        Row row) {
   Member& member = member_for(table);
   if (!table.partitioning) {
-    return find_in_leaf(context, table, member, row) ? &table : nullptr;
+    return find_in_leaf(context, table, member, row);
   }
-  for (const catalog::Oid partition : member.router
-                                          ? std::vector{member.router->find(row, context.arena)}
-                                          : catalog::partitions_of(table)) {
-    if (const catalog::Table* holder = partition != catalog::kNoOid
-                                           ? find_in(context, catalog_.table(partition), row)
-                                           : nullptr) {
-      return holder;
-    }
-  }
-  return nullptr;
+  return std::ranges::any_of(member.router ? std::vector{member.router->find(row, context.arena)}
+                                           : catalog::partitions_of(table),
+                             [&](catalog::Oid partition) {
+                               return partition != catalog::kNoOid &&
+                                      find_in(context, catalog_.table(partition), row);
+                             });
+}
+
+bool RowFinder::take_candidate(const catalog::Table& holder) {
+  match_ = {&holder, match_.holder != nullptr};
+  found_key_.swap(key_);
+  found_value_.swap(value_);
+  return match_.is_ambiguous || !is_key_;
 }
 
 bool RowFinder::find_in_leaf(const catalog::WriteContext& context, const catalog::Table& table,
@@ -107,7 +99,7 @@ bool RowFinder::find_in_leaf(const catalog::WriteContext& context, const catalog
   if (has_rows && member.index != nullptr && member.is_whole_key) [[likely]] {
     key_.clear();
     catalog::append_key(*member.index, values_, key_);
-    return context.view.read(table.tree, key_, value_);
+    return context.view.read(table.tree, key_, value_) && take_candidate(table);
   }
   txn::Scan scan(
       context.view, has_rows ? table.tree : member.index->tree,
@@ -118,7 +110,8 @@ bool RowFinder::find_in_leaf(const catalog::WriteContext& context, const catalog
       key_ = has_rows ? entry.key : catalog::row_key_of(*member.index, entry);
       value_ = entry.value;
       if ((has_rows || context.view.read(table.tree, key_, value_)) &&
-          ((member.is_whole_key && !has_null) || matches(context, member, row))) {
+          ((member.is_whole_key && !has_null) || matches(context, member, row)) &&
+          take_candidate(table)) {
         return true;
       }
     }
@@ -129,10 +122,10 @@ bool RowFinder::find_in_leaf(const catalog::WriteContext& context, const catalog
 bool RowFinder::matches(const catalog::WriteContext& context, Member& member, Row row) {
   candidate_.reset();
   values_.resize(identity_.size());
-  member.identity->read(found(), context.view, candidate_, values_.data());
+  member.identity->read({key_, value_}, context.view, candidate_, values_.data());
   for (std::size_t i = 0; i < identity_.size(); ++i) {
     const catalog::Column& column = table_.columns[identity_[i]];
-    if (!are_alike(values_[i], row[identity_[i]], column.type.id, context.printing)) {
+    if (!types::are_alike(values_[i], row[identity_[i]], column.type.id, context.printing)) {
       return false;
     }
   }

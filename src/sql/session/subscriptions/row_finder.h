@@ -17,12 +17,15 @@ class RowFinder {
 
   // `sent` is the columns that read_found() gives.
   RowFinder(const catalog::Catalog& catalog, const catalog::Table& table,
-            catalog::ExpressionCompiler& compiler, catalog::Columns identity,
-            catalog::Columns sent);
+            catalog::ExpressionCompiler& compiler, catalog::Columns identity, catalog::Columns sent,
+            bool is_key);
 
-  // Gives the table or partition that has such a row, or null. Of several, it finds any.
-  const catalog::Table* find(const catalog::WriteContext& context, Row row);
-  txn::Entry found() const { return {key_, value_}; }
+  struct Match {
+    const catalog::Table* holder = nullptr;  // The table or partition that has such a row.
+    bool is_ambiguous = false;               // The identity is a key, and another row has it too.
+  };
+  Match find(const catalog::WriteContext& context, Row row);
+  txn::Entry found() const { return {found_key_, found_value_}; }
   void read_found(const catalog::WriteContext& context, const catalog::Table& holder,
                   types::Value* sent);
 
@@ -39,10 +42,11 @@ class RowFinder {
 
   Member& member_for(const catalog::Table& table);
   void choose_index(const catalog::Table& table, Member& member) const;
-  const catalog::Table* find_in(const catalog::WriteContext& context, const catalog::Table& table,
-                                Row row);
+  // These three return whether the search is over.
+  bool find_in(const catalog::WriteContext& context, const catalog::Table& table, Row row);
   bool find_in_leaf(const catalog::WriteContext& context, const catalog::Table& table,
                     Member& member, Row row);
+  bool take_candidate(const catalog::Table& holder);
   bool matches(const catalog::WriteContext& context, Member& member, Row row);
 
   const catalog::Catalog& catalog_;
@@ -50,12 +54,16 @@ class RowFinder {
   catalog::ExpressionCompiler& compiler_;
   const std::vector<catalog::ColumnPosition> identity_;
   const std::vector<catalog::ColumnPosition> sent_;
+  const bool is_key_;
   absl::node_hash_map<catalog::Oid, Member> members_;
   catalog::RangeBuilder ranges_;
   std::vector<types::Value> values_;
   Arena candidate_;
   std::string key_;
   std::string value_;
+  Match match_;
+  std::string found_key_;
+  std::string found_value_;
 };
 
 }  // namespace baton::sql::subscriptions

@@ -4,6 +4,8 @@
 
 namespace baton::sql::subscriptions {
 
+using Basis = stream::TableSource::Basis;
+
 const stream::TableSource* SourceWatch::find(Oid table) const {
   for (const stream::TableSources* sources : {&open_, &unsaved_, &saved_}) {
     if (const auto found = sources->find(table); found != sources->end()) {
@@ -34,10 +36,13 @@ const catalog::Table* SourceWatch::trace(const catalog::Catalog& catalog,
 bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& table,
                         const stream::input::Relation& remote, Lsn commit) {
   const stream::TableSource* known = find(table.oid);
-  if (known != nullptr && commit < known->since) {
+  stream::TableSource source = known != nullptr ? *known : stream::TableSource{remote.oid};
+  if (commit < source.since && source.basis == Basis::kKnown) {
     return false;
   }
-  stream::TableSource source = known != nullptr ? *known : stream::TableSource{remote.oid};
+  if (commit < source.since && source.basis == Basis::kAssumed) {
+    source = {remote.oid, source.since, Basis::kSeen};
+  }
   if (source.remote != remote.oid) {
     throw table_was_replaced(catalog, table)
         .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
@@ -54,7 +59,8 @@ bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& t
 void SourceWatch::follow_name(const catalog::Table& table, const stream::input::Relation& remote,
                               const stream::input::ColumnName& column, Lsn commit) {
   const stream::TableSource* known = find(table.oid);
-  if (known == nullptr || known->remote != remote.oid || commit < known->since) {
+  if (known == nullptr || known->remote != remote.oid ||
+      (commit < known->since && known->basis != Basis::kSeen)) {
     return;
   }
   if (!open_.try_emplace(table.oid, *known)

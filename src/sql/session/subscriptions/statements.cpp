@@ -105,7 +105,8 @@ class SubscriptionEditor {
       const catalog::CatalogPtr newest = edit_.catalog();
       const catalog::Table& table =
           SubscriberSession::find_target(*newest, remote.schema, remote.name);
-      listing.tables.emplace(table.oid, remote.as_source_of(table, listing.position));
+      listing.tables.emplace(table.oid, remote.as_source_of(table, listing.position,
+                                                            stream::TableSource::Basis::kAssumed));
     }
     return listing;
   }
@@ -121,7 +122,7 @@ class SubscriptionEditor {
         stream::write_source(env_.transaction, subscription_, table, {});
       }
     }
-    for (const auto& [table, source] : listing.tables) {
+    for (auto [table, source] : listing.tables) {
       const auto known = starts.contains(table) ? sources.find(table) : sources.end();
       if (known != sources.end() && known->second.remote == source.remote) {
         continue;
@@ -136,6 +137,9 @@ class SubscriptionEditor {
                   "false.");
         }
         stream::write_table_start(env_.transaction, subscription_, table, stream::kAwaitsCopy);
+      }
+      if (known != sources.end()) {
+        source.basis = stream::TableSource::Basis::kKnown;
       }
       stream::write_source(env_.transaction, subscription_, table, source);
     }
@@ -230,6 +234,21 @@ class SubscriptionEditor {
     }
   }
 
+  void note_given_up(const std::vector<std::string>& named_before) {
+    stream::TableHistory history = find_history(env_, subscription_);
+    auto& [names, until] = history.former;
+    if (const Lsn end = std::exchange(until, {}); end != Lsn{} && end < progress().applied) {
+      names.clear();
+    }
+    for (const std::string& name : named_before) {
+      if (std::ranges::count(subscription_.publications, name) + std::ranges::count(names, name) ==
+          0) {
+        names.push_back(name);
+      }
+    }
+    keep_history(env_, subscription_, history);
+  }
+
   void alter() {
     using enum Command::Kind;
     const catalog::Subscription before = subscription_;
@@ -276,6 +295,7 @@ class SubscriptionEditor {
       stream::Progress changed = progress();
       changed.forget_how_to_resend();
       stream::write_progress(env_.transaction, subscription_, changed);
+      note_given_up(before.publications);
     }
     if (wishes.refresh) {
       env_.block.require_alone("ALTER SUBSCRIPTION with refresh");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "catalog/domains.h"
+#include "types/likeness.h"
 #include "types/record.h"
 #include "types/utf8.h"
 
@@ -25,6 +26,15 @@ ColumnPosition find_replicated_column(const catalog::Catalog& catalog, const cat
   return *position;
 }
 
+SqlError is_generated_here(const catalog::Catalog& catalog, const catalog::Table& table,
+                           std::string_view column) {
+  return SqlError(
+             sqlstate::kObjectNotInPrerequisiteState,
+             R"(column "{}" of "{}.{}" is generated here, and cannot take the publisher's values)",
+             column, catalog.schema_name(table.schema), table.name)
+      .with_hint("Use ALTER COLUMN ... DROP EXPRESSION here.");
+}
+
 TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& catalog, Oid table,
                          const stream::input::Relation& relation)
     : env_(session.env()),
@@ -44,15 +54,16 @@ TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& 
     const bool is_indexed = std::ranges::any_of(table_.indexes, [&](const catalog::Index& index) {
       return catalog::contains(index.uses, position);
     });
-    sources_.push_back({position, &types::codec_of(own_type), identifies,
-                        is_indexed && raw(own_type) < catalog::kFirstUserOid,
-                        type == raw(own_type) ||
-                            std::min<Oid>(type, raw(table_.columns[position].type.declared().id)) >=
-                                catalog::kFirstUserOid});
+    sources_.push_back(
+        {position, &types::codec_of(own_type), identifies,
+         is_indexed && raw(own_type) < catalog::kFirstUserOid,
+         type == raw(own_type) || std::min<Oid>(type, raw(own_type)) >= catalog::kFirstUserOid});
     if (identifies) {
       identity_.push_back(position);
     }
-    if (!table_.columns[position].is_generated()) {
+    if (table_.columns[position].is_generated()) {
+      generated_cells_.push_back(sources_.size() - 1);
+    } else {
       sent_.push_back(position);
     }
   }
@@ -77,8 +88,12 @@ TargetTable::TargetTable(SubscriberSession& session, const catalog::CatalogPtr& 
       }
     }
   }
-  finder_.emplace(*catalog_, table_, compiler_, identity_, sent_);
-  stored_.resize(sent_.size());
+  Positions compared = sent_;
+  for (const std::size_t cell : generated_cells_) {
+    compared.push_back(sources_[cell].position);
+  }
+  finder_.emplace(*catalog_, table_, compiler_, identity_, compared, relation.has_key);
+  stored_.resize(compared.size());
 }
 
 Value TargetTable::parse(const Cell& cell, const Source& source) {
@@ -159,6 +174,7 @@ bool TargetTable::apply(const txn::View& view, const RowChange& change) {
   fill_defaults();
   catalog::TableWriter* writer = &writer_for({});
   writer->insert(context, row_);
+  require_generated_as_sent(*writer, change);
   catalog::TableWriter::finish({&writer, 1}, context);
   uses_->add(exec::Usage::kInserted);
   return true;
@@ -169,9 +185,9 @@ bool TargetTable::change_row(const catalog::WriteContext& context, const RowChan
     throw stream::input::violation("a change to a table that has no replica identity");
   }
   parse(change.identity(), change.has_old_row ? &Source::identifies : nullptr);
-  const catalog::Table* holder = finder_->find(context, row_);
-  if (holder == nullptr) {
-    throw missing_row(change);
+  const auto [holder, is_ambiguous] = finder_->find(context, row_);
+  if (holder == nullptr || is_ambiguous) {
+    throw no_single_row(change, is_ambiguous);
   }
   const bool updates = change.kind == catalog::kUpdateChange;
   assigned_.clear();
@@ -186,6 +202,9 @@ bool TargetTable::change_row(const catalog::WriteContext& context, const RowChan
       txn::Outcome::kDone) {
     return false;
   }
+  if (updates) {
+    require_generated_as_sent(*writer, change);
+  }
   catalog::TableWriter::finish({&writer, 1}, context);
   uses_->add(updates ? exec::Usage::kUpdated : exec::Usage::kDeleted);
   return true;
@@ -198,8 +217,12 @@ void TargetTable::choose_assigned(const catalog::WriteContext& context,
   if (change.has_old_row) {
     parse(change.new_row);
   }
-  if (!has_triggers_ && std::ranges::count(change.new_row, Cell::kUnchanged, &Cell::kind) == 0) {
+  const bool compares =
+      !has_triggers_ && std::ranges::count(change.new_row, Cell::kUnchanged, &Cell::kind) == 0;
+  if (compares || !generated_cells_.empty()) {
     finder_->read_found(context, holder, stored_.data());
+  }
+  if (compares) {
     for (std::size_t i = 0; i < sent_.size(); ++i) {
       if (!stored_[i].identical(row_[sent_[i]])) {
         assigned_.push_back(sent_[i]);
@@ -220,7 +243,21 @@ void TargetTable::choose_assigned(const catalog::WriteContext& context,
   }
 }
 
-SqlError TargetTable::missing_row(const RowChange& change) {
+void TargetTable::require_generated_as_sent(const catalog::TableWriter& writer,
+                                            const RowChange& change) {
+  for (std::size_t i = 0; i < generated_cells_.size() && !writer.was_skipped(); ++i) {
+    const ColumnPosition position = sources_[generated_cells_[i]].position;
+    const catalog::Column& column = table_.columns[position];
+    const Value* computed = writer.written_value(position);
+    if (change.new_row[generated_cells_[i]].kind != Cell::kUnchanged &&
+        !types::are_alike(computed != nullptr ? *computed : stored_[sent_.size() + i],
+                          row_[position], column.type.id, parsing_)) {
+      throw is_generated_here(*catalog_, table_, column.name);
+    }
+  }
+}
+
+SqlError TargetTable::no_single_row(const RowChange& change, bool has_several) {
   constexpr std::size_t kShownBytes = 64;
   std::vector<std::string> names;
   std::vector<std::string> texts;
@@ -231,9 +268,11 @@ SqlError TargetTable::missing_row(const RowChange& change) {
     texts.emplace_back(types::utf8::clip(
         value.is_null() ? "null" : types::to_text(value, column.type.id, parsing_), kShownBytes));
   }
-  return SqlError(SqlState{"P0002"}, "could not find the row to be {} in \"{}.{}\"",
-                  change.kind == catalog::kUpdateChange ? "updated" : "deleted",
-                  catalog_->schema_name(table_.schema), table_.name)
+  const std::string row = fmt::format(R"(row to be {} in "{}.{}")",
+                                      change.kind == catalog::kUpdateChange ? "updated" : "deleted",
+                                      catalog_->schema_name(table_.schema), table_.name);
+  return (has_several ? SqlError(sqlstate::kCardinalityViolation, "found more than one {}", row)
+                      : SqlError(SqlState{"P0002"}, "could not find the {}", row))
       .with_detail(fmt::format("Replica identity ({})=({}).", fmt::join(names, ", "),
                                fmt::join(texts, ", ")));
 }

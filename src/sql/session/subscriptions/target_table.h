@@ -21,7 +21,8 @@ class TargetTable {
               const stream::input::Relation& relation);
 
   // The caller holds the table's lock. False if another writer came between, and it needs a new
-  // view. Throws P0002 if the row to update or delete is missing.
+  // view. Throws P0002 if the row to update or delete is missing, and 21000 if several have its
+  // key.
   bool apply(const txn::View& view, const RowChange& change);
   // Adds keys whose leaves it will need for the change.
   void foresee(const RowChange& change, std::vector<txn::KeyInTree>& keys);
@@ -44,7 +45,8 @@ class TargetTable {
   void choose_assigned(const catalog::WriteContext& context, const catalog::Table& holder,
                        const RowChange& change);
   catalog::TableWriter& writer_for(const Positions& assigned);
-  SqlError missing_row(const RowChange& change);
+  void require_generated_as_sent(const catalog::TableWriter& writer, const RowChange& change);
+  SqlError no_single_row(const RowChange& change, bool has_several);
 
   Environment& env_;
   const catalog::CatalogPtr catalog_;  // From for_replica_writes().
@@ -59,13 +61,14 @@ class TargetTable {
   std::vector<Source> sources_;  // For each cell.
   Positions identity_;
   Positions sent_;  // Without those that are generated here.
+  std::vector<std::size_t> generated_cells_;
   std::vector<std::pair<catalog::ColumnPosition, std::unique_ptr<catalog::RowExpression>>>
       defaults_;  // For the others. An identity column has no expression.
   std::optional<RowFinder> finder_;
   std::map<Positions, catalog::TableWriter> writers_;  // By the columns that they update.
 
   std::vector<types::Value> row_;
-  std::vector<types::Value> stored_;
+  std::vector<types::Value> stored_;  // For sent_, and then for generated_cells_.
   Positions assigned_;
   std::vector<types::Value> values_;
 };
@@ -73,5 +76,8 @@ class TargetTable {
 // The position of a publisher's column. Throws 55000.
 catalog::ColumnPosition find_replicated_column(const catalog::Catalog& catalog,
                                                const catalog::Table& table, std::string_view name);
+// 55000.
+SqlError is_generated_here(const catalog::Catalog& catalog, const catalog::Table& table,
+                           std::string_view column);
 
 }  // namespace baton::sql::subscriptions

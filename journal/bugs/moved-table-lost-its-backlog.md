@@ -1,0 +1,18 @@
+# A table that moved to an older publication lost its waiting changes
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `ADD TABLE` and `SET PUBLICATION` on a subscriber that was behind, none of 130,000 rows
+arrived.
+
+**Cause.** A change goes by the publications that had its table then, and the stream no longer named that one.
+
+**Fix.** The subscriber keeps the names that it gave up until the slot has passed that moment. A Baton publisher lets
+them answer for the tables and kinds of change that are followed now, even if they have been dropped.
+
+**Still open with PostgreSQL,** as it is for its own subscribers. Two ways were worked out, and not built. Naming the
+old publication again brings back its other tables, and its 42704 if it is dropped or too new, which is often why it was
+given up. Comparing `pg_publication_rel.xmin` with the slot's `catalog_xmin` would stop sound subscriptions, since the
+latter lags.
+
+**Test.** `test_a_table_that_changes_publication_loses_nothing` in `tests/e2e/test_subscribed_tables.py`.
