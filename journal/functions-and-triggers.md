@@ -93,4 +93,4 @@ that had the turn by what all tasks held when it first asked, so any number of s
 
 ## Left
 
-SQL functions are not inlined. A deep recursion's stack is not counted in `memory`.
+SQL functions are not inlined.

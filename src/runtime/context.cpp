@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/cpu.h"
+#include "runtime/heap_sizes.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -81,6 +82,7 @@ Context::Context(Entry entry, void* argument)
 }
 
 Context::~Context() {
+  heap::count_stack(-counted_bytes_);
   WITH_TSAN(__tsan_destroy_fiber(race_context_));
   WITH_ASAN(__asan_unpoison_memory_region(stack_, kStackBytes));
   munmap(stack_ - kGuardBytes, kGuardBytes + kStackBytes);
@@ -114,9 +116,24 @@ void Context::resume() {
   swap_exception_state();
 }
 
+std::int64_t Context::count_depth() {
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  constexpr std::size_t kStepBytes = 32 << 10;
+  const std::size_t steps =
+      (stack_ + kStackBytes - static_cast<char*>(__builtin_frame_address(0))) / kStepBytes;
+  if (const auto bytes =
+          static_cast<std::int32_t>(steps == 0 ? 0 : steps * kStepBytes + kKeptStackBytes);
+      bytes != counted_bytes_) [[unlikely]] {
+    heap::count_stack(bytes - std::exchange(counted_bytes_, bytes));
+  }
+#endif
+  return counted_bytes_;
+}
+
 void Context::suspend() {
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
   trim_stack(stack_);
+  count_depth();
 #endif
   WITH_ASAN(void* fake_stack = nullptr);
   WITH_ASAN(__sanitizer_start_switch_fiber(finished_ ? nullptr : &fake_stack, thread_stack_,

@@ -23,6 +23,9 @@ class Context {
   void resume();
   // From inside. Meanwhile the stack takes little more memory than the calls that are under way.
   void suspend();
+  // From inside: counts a deep stack towards the heap's limit, as suspend() does too. Gives those
+  // bytes, which are none for an ordinary statement.
+  std::int64_t count_depth();
   // From outside: asks the CPU for the frames that resume() returns through first.
   void prefetch() const;
   bool finished() const { return finished_; }
@@ -43,6 +46,7 @@ class Context {
   boost::context::detail::fcontext_t other_side_;
   ExceptionState exceptions_;
   bool finished_ = false;
+  std::int32_t counted_bytes_ = 0;  // Of the stack, towards the heap's limit.
 
   // What the sanitizers need to follow a switch.
   [[maybe_unused]] const void* thread_stack_ = nullptr;

@@ -40,6 +40,7 @@ class Fiber final : public Task,
   bool resume();
   void prefetch() const { context_.prefetch(); }
   void suspend() { context_.suspend(); }
+  std::int64_t count_depth() { return context_.count_depth(); }
 
   Work kind() const {
     if (worked >= kLongWork) {

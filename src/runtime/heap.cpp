@@ -9,6 +9,7 @@
 #include <limits>
 #include <mutex>
 
+#include "runtime/fiber.h"
 #include "runtime/heap_sizes.h"
 #include "runtime/residence.h"
 #include "runtime/task.h"
@@ -91,6 +92,11 @@ void add_used(std::int64_t bytes) {
 std::int64_t held_by(const Account& account) { return account.held + tally.net; }
 std::int64_t held_by_caller() {
   return tally.account != nullptr ? held_by(*tally.account) : tally.net;
+}
+
+// Only fibers have accounts.
+std::int64_t stack_of_caller() {
+  return tally.account != nullptr ? static_cast<Fiber&>(Task::current()).count_depth() : 0;
 }
 
 SqlError out_of_memory(std::int64_t held, std::int64_t wanted) {
@@ -373,6 +379,9 @@ std::size_t share_of_a_worker() { return worker_share.load(std::memory_order_rel
 std::size_t share_of_the_catalog() { return budget.load() / 5 * 2; }
 std::size_t share_for_reading_ahead() { return budget.load(std::memory_order_relaxed) / 8; }
 
+void count_stack(std::int64_t bytes) { add_used(bytes); }
+bool has_deep_stack() { return stack_of_caller() != 0; }
+
 bool has_plenty() { return spare_room() > budget.load(std::memory_order_relaxed) / 8; }
 
 bool is_nearly_filled_by(std::int64_t bytes) {
@@ -392,7 +401,8 @@ Usage usage() { return queue.usage(); }
 void make_room(std::size_t bytes) {
   Account* const account = tally.account;
   const auto wanted = static_cast<std::int64_t>(std::min<std::size_t>(bytes, 1ULL << 48));
-  if (account == nullptr || held_by(*account) + wanted <= kAllowanceBytes ||
+  const std::int64_t stack = stack_of_caller();
+  if (account == nullptr || held_by(*account) + stack + wanted <= kAllowanceBytes ||
       (bytes < kLargeBytes && wanted <= spare_room())) {
     return;
   }
@@ -404,8 +414,8 @@ void make_room(std::size_t bytes) {
     account->claim = std::make_unique<Claim>();
   }
   detail::tell();
-  if (!queue.ask(*account->claim, held_by(*account), wanted, *account)) {
-    throw out_of_memory(held_by(*account), wanted);
+  if (!queue.ask(*account->claim, held_by(*account) + stack, wanted, *account)) {
+    throw out_of_memory(held_by(*account) + stack, wanted);
   }
   tally.told += wanted;  // The allocation that follows has been counted already.
 }

@@ -27,6 +27,11 @@ std::size_t share_of_the_catalog();
 // For one kind of page that is fetched before it is needed. Nothing can refuse that once it comes.
 std::size_t share_for_reading_ahead();
 
+// For what a deep stack holds. That is no part of a Growth, since it goes with the calls.
+void count_stack(std::int64_t bytes);
+// Whether the calling task has such a stack.
+bool has_deep_stack();
+
 // Whether tasks are far from taking turns. Otherwise, what would lie idle is dropped or spilled.
 bool has_plenty();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/heap.h"
+#include "runtime/heap_sizes.h"
 #include "runtime/task.h"
 
 namespace baton::sql::exec {
@@ -67,7 +68,8 @@ void Operator::fetch(std::size_t wanted) {
   state_.stack.check();
   arena_.reset();
   work_since_yield_ += current_.rows + kWorkForEachBatch;
-  if (work_since_yield_ >= kWorkOfShortStatement) {
+  if (work_since_yield_ >= kWorkOfShortStatement ||
+      (runtime::heap::is_tight() && runtime::heap::has_deep_stack())) {
     runtime::heap::make_room();
   }
   if (work_since_yield_ >= kWorkBetweenYields) {
