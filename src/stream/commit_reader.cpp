@@ -15,16 +15,20 @@ using log::RecordType;
 constexpr std::size_t kBufferBytes = 2 << 20;
 // Log this near the end is still in memory on any node.
 constexpr std::uint64_t kRecentBytes = 512 << 10;
+constexpr Duration kPauseForATurn = std::chrono::milliseconds(5);
 
 [[noreturn]] void throw_incomplete(const Commit& commit) {
   throw SqlError(sqlstate::kDataCorrupted, "the log lacks changes of the commit at {}",
                  log::format_position(commit.position));
 }
 
+bool has_length(std::string_view bytes) {
+  return std::ranges::any_of(bytes, [](char byte) { return (byte & 0x80) == 0; });
+}
+
 // The change at the front, if all of it is there.
 std::optional<std::string_view> whole_change(std::string_view bytes) {
-  const auto ends_varint = [](char byte) { return (byte & 0x80) == 0; };
-  if (std::ranges::none_of(bytes, ends_varint)) {
+  if (!has_length(bytes)) {
     return std::nullopt;
   }
   ByteReader in(bytes);
@@ -56,6 +60,9 @@ std::span<const log::Record> CommitReader::next_records(std::unique_ptr<log::Rea
 }
 
 bool CommitReader::read(Lsn limit, ChangeSink& sink) {
+  if (std::exchange(has_given_, false)) {
+    turn_.end();
+  }
   if (giving_) {
     return give(sink);
   }
@@ -76,6 +83,7 @@ bool CommitReader::read(Lsn limit, ChangeSink& sink) {
 }
 
 void CommitReader::let_log_go() {
+  turn_.end();
   unread_ = {};
   reader_.reset();
   if (giving_) {
@@ -187,9 +195,15 @@ bool CommitReader::give(ChangeSink& sink) {
     const std::size_t bytes = change->data() + change->size() - rest().data();
     giving.given += bytes;
     giving.offset += bytes;
+    has_given_ = true;
   }
   if (giving.read_to < commit.position) {
-    reread();
+    if (has_given_) {  // Its turn ends before the next one is asked for.
+      return true;
+    }
+    const std::uint64_t length = has_length(rest()) ? ByteReader(rest()).varint() : 0;
+    turn_.try_begin(length) ? reread(length)
+                            : runtime::sleep_for(kPauseForATurn, runtime::Interruptible::kYes);
     return true;
   }
   if (!rest().empty()) {
@@ -201,11 +215,14 @@ bool CommitReader::give(ChangeSink& sink) {
   return goes_on;
 }
 
-void CommitReader::reread() {
+void CommitReader::reread(std::uint64_t next_length) {
   Giving& giving = *giving_;
   if (giving.given != 0) {
     giving.bytes.substr(std::exchange(giving.given, 0))
         .swap(giving.bytes);  // Frees a large row's room.
+  }
+  if (next_length > giving.bytes.capacity()) {
+    giving.bytes.reserve(next_length + std::min(next_length, kBufferBytes));
   }
   for (const log::Record& record :
        next_records(giving.reader, giving.read_to, giving.commit.position)) {

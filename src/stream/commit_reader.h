@@ -19,6 +19,7 @@
 
 #include "catalog/change_format.h"
 #include "log/log.h"
+#include "stream/large_change_turn.h"
 #include "txn/change_log.h"
 
 namespace baton::stream {
@@ -110,7 +111,7 @@ class CommitReader {
   bool end_transaction(const log::Record& record, ChangeSink& sink);
   void pass_ending(Lsn end);
   bool give(ChangeSink& sink);
-  void reread();
+  void reread(std::uint64_t next_length);
   void note_restart(Lsn position);
 
   log::Log& log_;
@@ -123,6 +124,8 @@ class CommitReader {
   absl::flat_hash_map<TxnId, Open> open_;
   std::size_t buffered_bytes_ = 0;
   std::optional<Giving> giving_;
+  LargeChangeTurn turn_;           // Until the read() after the one that gives its change.
+  bool has_given_ = false;         // In the last read().
   bool restart_may_move_ = false;  // When that commit has been given.
   absl::flat_hash_map<std::uint64_t, KnownShape> shapes_;
   std::deque<Restart> restarts_;  // Never empty.

@@ -1,0 +1,48 @@
+"""Deep stacks and streamed rows count towards a node's `memory`, however many have them at once."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import test_memory_limit
+from consumer import Consumer
+from test_memory_limit import OUT_OF_MEMORY, assert_within_limit, at_once
+from test_slots import take
+
+node = test_memory_limit.node
+PEEK = """SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
+    '{}', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
+    WHERE length(data) > 8000000"""
+
+
+def test_sessions_that_wait_deep_in_a_recursion(node):
+    node.psql("""CREATE FUNCTION deep(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        IF n = 0 THEN PERFORM pg_sleep(3); RETURN 0; END IF;
+        RETURN deep(n - 1) + 1; END $$""")
+    outcomes = at_once(node, 400, "SELECT deep(200)")
+    assert set(outcomes) - {OUT_OF_MEMORY} == {200}
+
+
+def test_sessions_that_wait_deep_in_a_plan(node):
+    steps = "".join(f", c{n + 1} AS MATERIALIZED (TABLE c{n})" for n in range(200))
+    outcomes = at_once(node, 600, f"WITH c0 AS (SELECT pg_sleep(3)::text) {steps} TABLE c200")
+    assert set(outcomes) - {OUT_OF_MEMORY} == {""}
+
+
+@pytest.mark.parametrize("way", ["stream", "function"])
+def test_consumers_take_turns_at_a_large_row(node, way):
+    def consume(slot):
+        if way == "function":
+            return node.rows(PEEK.format(slot))[0][0]
+        return len(take(consumers[slot]))
+
+    slots = [f"s{number}" for number in range(30)]
+    node.psql("CREATE PUBLICATION p FOR TABLE large;" + "".join(
+        f"SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput');" for slot in slots))
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(slots)) as pool:
+        consumers = {
+            slot: stack.enter_context(Consumer(node.cluster(), node.address()).start(slot, "p"))
+            for slot in slots if way == "stream"}
+        node.psql("INSERT INTO large SELECT 2, repeat('y', 8000000)")
+        assert list(pool.map(consume, slots)) == [1] * len(slots)
+    assert_within_limit(node, len(slots))
