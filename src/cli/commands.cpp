@@ -16,6 +16,7 @@
 #include "cli/status.h"
 #include "cli/up/cluster_folder.h"
 #include "cli/up/up.h"
+#include "io/private_file.h"
 #include "pgwire/scram.h"
 #include "server/admin.h"
 #include "server/node.h"
@@ -360,10 +361,10 @@ void add_verifier(CLI::App& app) {
   app.add_subcommand("verifier", "Turn the password on standard input into a password_verifier")
       ->callback([] {
         std::string password;
-        if (!std::getline(std::cin, password) || password.empty()) {
+        if (!std::getline(std::cin, password) || io::bare_line(password).empty()) {
           throw std::runtime_error("expected a password on standard input");
         }
-        fmt::print("{}\n", pgwire::make_verifier(password));
+        fmt::print("{}\n", pgwire::make_verifier(std::string(io::bare_line(password))));
       });
 }
 

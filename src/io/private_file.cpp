@@ -59,4 +59,11 @@ void write_private_file(const fs::path& file, std::string_view contents) {
   write_and_sync(draft.parent_path(), O_RDONLY | O_DIRECTORY, {});
 }
 
+std::string_view bare_line(std::string_view line) {
+  constexpr std::string_view kMark = "\xEF\xBB\xBF";
+  line.remove_prefix(line.starts_with(kMark) ? kMark.size() : 0);
+  line.remove_suffix(line.ends_with('\r') ? 1 : 0);
+  return line;
+}
+
 }  // namespace baton::io

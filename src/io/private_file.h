@@ -13,4 +13,7 @@ std::string read_private_file(const std::filesystem::path& file);
 // Replaces the file durably and all at once.
 void write_private_file(const std::filesystem::path& file, std::string_view contents);
 
+// Without what an editor on Windows adds: a byte order mark, and a carriage return at its end.
+std::string_view bare_line(std::string_view line);
+
 }  // namespace baton::io

@@ -20,6 +20,7 @@
 #include "cli/dump/progress.h"
 #include "cli/dump/rehearsal.h"
 #include "cli/dump/session.h"
+#include "io/private_file.h"
 
 namespace baton::cli {
 namespace {
@@ -83,7 +84,7 @@ std::vector<std::string> accepted_omissions(const DumpOptions& options) {
   std::vector<std::string> names = options.leave_out;
   std::ifstream file(options.leave_out_file);
   for (std::string line; std::getline(file, line);) {
-    names.emplace_back(absl::StripAsciiWhitespace(line));
+    names.emplace_back(absl::StripAsciiWhitespace(std::string(io::bare_line(line))));
   }
   return names;
 }

@@ -37,8 +37,8 @@ void ClusterFolder::write_env(const server::Config& node, const std::string& pas
 std::string ClusterFolder::read_password() const {
   std::ifstream in(path_ / "env");
   for (std::string line; std::getline(in, line);) {
-    if (line.starts_with(kPasswordLine)) {
-      return line.substr(kPasswordLine.size());
+    if (const std::string_view bare = io::bare_line(line); bare.starts_with(kPasswordLine)) {
+      return std::string(bare.substr(kPasswordLine.size()));
     }
   }
   throw std::runtime_error(fmt::format("{0}/env has lost its password; put back a line \"{1}...\"",

@@ -16,8 +16,8 @@ EnvelopeKey EnvelopeKey::read(const std::filesystem::path& file) try {
   if (file.empty()) {
     return {};
   }
-  const std::string text = io::read_private_file(file);
-  const auto digits = absl::StripAsciiWhitespace(absl::StripPrefix(text, "\xEF\xBB\xBF"));
+  const std::string text(io::bare_line(io::read_private_file(file)));
+  const auto digits = absl::StripAsciiWhitespace(text);
   if (digits.size() != 2 * kSha256Bytes || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
     throw SqlError(sqlstate::kConfigFileError,
                    "it must have 64 hexadecimal digits, as from `openssl rand -hex 32`");
