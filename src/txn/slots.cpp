@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "txn/archive_slot.h"
 #include "txn/core.h"
 #include "txn/retention.h"
 
@@ -340,6 +341,9 @@ Slot Slots::claim(const SlotRequest& request, User user) {
   }
   claims_[told.key()] = {user, user.node == node_ ? kNever : after(kSlotClaimLength),
                          slot->confirmed};
+  if (told.name == kArchiveSlot) {
+    archive_claimed_ = Clock::now();
+  }
   return *slot;
 }
 
@@ -403,6 +407,7 @@ void Slots::drop_temporary(std::int32_t pid) {
 }
 
 void Slots::inherit_claims() {
+  archive_claimed_ = Clock::now();
   const std::scoped_lock lock(mutex_);
   for (const Slot& slot : table_.list()) {
     if (slot.lent) {

@@ -100,6 +100,8 @@ class Slots {
 
   // Call just before this node becomes the primary.
   void inherit_claims();
+  // On a primary: when an archiver last had its claim granted, or else when this node took over.
+  Deadline archive_claimed() const { return archive_claimed_; }
   void set_forwarder(Forwarder forwarder);
   std::string answer(std::string_view request);
 
@@ -135,6 +137,7 @@ class Slots {
   Core& core_;
   SlotTable table_;
   const std::uint64_t node_;  // Random.
+  std::atomic<Deadline> archive_claimed_ = Clock::now();
 
   runtime::Mutex mutex_;  // Guards the rest, and is held to change table_.
   std::map<Slot::Key, Claim> claims_ GUARDED_BY_LOCK(mutex_);

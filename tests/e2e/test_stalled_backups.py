@@ -1,12 +1,13 @@
 """The alarm rises when backups get nowhere, though none of them has failed."""
 
 import threading
+import time
 
 import pytest
 import test_object_storage as stored
 from harness import wait_until
 from test_archive_outcome import cannot_keep_backups
-from test_backup import restart_with_clock
+from test_backup import Vault, restart_with_clock
 from test_unreliable_store import PAGES, meddle
 
 vault, seaweedfs = stored.vault, stored.seaweedfs
@@ -35,3 +36,23 @@ def test_a_backup_that_gets_nowhere_raises_the_alarm(node, vault, minutes_later)
     finally:
         answers.set()
     wait_until(lambda: not node.status()[0]["archive_broken"], "the alarm is over")
+
+
+@pytest.mark.long
+def test_an_archive_that_nobody_adds_to_raises_the_alarm(cluster, baton, tmp_path):
+    folder, settings = Vault(baton, tmp_path / "vault"), cluster.folder / "node2.toml"
+    settings.write_text(f"archive_dir = '{folder.folder}'\n{settings.read_text()}")
+    cluster.kill(2)
+    cluster.start_node(2)
+    wait_until((folder.folder / "log/head").exists, "archiving has begun")
+    cluster.psql("CREATE TABLE t ()")
+    folder.wait_for(cluster)
+
+    def has_alarm():
+        return cluster.status()[cluster.primary()]["archive_broken"]
+
+    assert not has_alarm()
+    cluster.kill(2)
+    wait_until(lambda: has_alarm() or time.sleep(1), "the primary says so")
+    cluster.start_node(2)
+    wait_until(lambda: not has_alarm(), "the alarm is over")

@@ -78,9 +78,12 @@ void Archiver::describe(cluster::NodeStatus& status) {
   const bool has_gap = awaits_backup_ || backups.has_flaw ||
                        (slot && (slot->lost || slot->id <= numbering.last_loss()));
   const bool log_fails = failing_ || (thread_.joinable() && stands_still());
-  status.archive_broken = has_gap || log_fails || backups.is_failing;
+  const bool is_deserted = slot && !thread_.joinable() && store_.is_primary() &&
+                           Clock::now() > store_.slots().archive_claimed() + kStandstillLimit;
+  status.archive_broken = has_gap || log_fails || is_deserted || backups.is_failing;
   status.mention(has_gap, "the archive is broken until the next backup");
   status.mention(log_fails, "it cannot archive log");
+  status.mention(is_deserted, "no node is archiving log");
   status.mention(backups.is_failing, "it cannot take or prune backups");
 }
 
