@@ -32,6 +32,7 @@ ChangeSender::ChangeSender(Channel& channel, stream::SlotUser& user,
     : channel_(channel), check_role_(check_role), changes_(user, request, printing, *this) {}
 
 void ChangeSender::run() {
+  changes_.claim().require_moving_log();
   channel_.write('W').byte(0).int16(0).finish();
   while (!stopped_) {
     const bool has_more = read_changes();

@@ -24,6 +24,12 @@ constexpr Duration kRenewalPeriod = 1s;
 constexpr Duration kProgressPeriod = 200ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr Duration kLongestWithoutPrimary = 30s;
+constexpr Duration kLongestStandstillAtStart = 5s;
+
+SqlError log_stands_still() {
+  return SqlError(sqlstate::kConnectionFailure, "this node is taking no log from the primary")
+      .with_detail("Its disk may be full, or may hang.");
+}
 constexpr Duration kSureClaimLength = txn::kSlotClaimLength - 1s;
 
 bool lacks_primary(const SqlError& error) {
@@ -292,9 +298,23 @@ void SlotClaim::renew_if_due() {
   }
 }
 
-void SlotClaim::require_primary_lately() const {
+void SlotClaim::require_primary_lately() {
   if (renewed_at_ > granted_at_ + kLongestWithoutPrimary) {
     throw txn::primary_unavailable().with_detail("This node may be cut off from its cluster.");
+  }
+  const Lsn saved = user_.store_.log().saved();
+  if (std::exchange(own_saved_, saved) != saved || saved >= primarys_saved_) {
+    log_moved_at_ = Clock::now();
+  } else if (Clock::now() > log_moved_at_ + kLongestWithoutPrimary) {
+    throw log_stands_still();
+  }
+}
+
+void SlotClaim::require_moving_log() const {
+  log::Log& log = user_.store_.log();
+  if (!log.wait_saved(std::min(primarys_saved_, log.saved() + 1), after(kLongestStandstillAtStart),
+                      Interruptible::kYes)) {
+    throw log_stands_still();
   }
 }
 
@@ -303,7 +323,7 @@ bool SlotClaim::try_to_renew() {
   renewal.worth_logging = std::min(last_sent_, slot_.confirmed) > logged_;
   const Deadline sent_at = Clock::now();
   try {
-    slots_.perform(renewal);
+    primarys_saved_ = slots_.perform(renewal).saved;
     logged_ = renewal.worth_logging ? slot_.confirmed : logged_;
     granted_at_ = sent_at;
   } catch (const SqlError& error) {

@@ -128,7 +128,11 @@ class SlotClaim {
   void renew_if_due();
   // For a stream with nothing left to send. Throws 08006 once no primary has been reached for
   // longer than a failover takes, since another node may have commits that this one will never get.
-  void require_primary_lately() const;
+  // So too if this node's log has stood still behind the primary's for as long.
+  void require_primary_lately();
+  // Before a stream starts, so that its consumer can try another host. Throws 08006 if this node's
+  // log is behind the primary's, and does not soon move.
+  void require_moving_log() const;
   // Returns once the progress is saved. The destructor does the same, but keeps quiet if it fails.
   void release();
   // In place of release(): the user keeps the claim, and this progress, until its statement ends.
@@ -156,6 +160,9 @@ class SlotClaim {
   txn::SlotRequest::Proof proof_;
   const txn::SlotReply first_reply_;
   txn::Slot slot_;
+  Lsn primarys_saved_ = first_reply_.saved;
+  Lsn own_saved_{};
+  Deadline log_moved_at_{};  // Or had nothing to take.
   Lsn last_sent_{};
   Lsn next_delivered_{};  // A commit that was sent, and may not have been confirmed yet.
   Lsn reported_;
