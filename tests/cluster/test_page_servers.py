@@ -211,14 +211,25 @@ def test_a_function_fetches_its_rows_before_its_first_lock(cluster):
         assert payer.pgconn.get_result() is None
 
 
-def test_a_pipeline_fetches_its_rows_before_its_first_lock(cluster):
+def fill_the_heap(session):
+    with pytest.raises(psycopg.errors.OutOfMemory):
+        for n in range(10_000):
+            session.execute(f"PREPARE p{n} AS SELECT '{'x' * 20_000}'")
+
+
+@pytest.mark.parametrize("heap_is_full", [False, True])
+def test_a_pipeline_fetches_its_rows_before_its_first_lock(cluster, heap_is_full):
     update = "UPDATE accounts SET region = region + 1 WHERE id = %s"
     hot, cold = 1, ACCOUNTS // 2
     cluster.psql("CREATE TABLE filler AS SELECT repeat(md5(n::text), 30) "
                  "FROM generate_series(1, 50000) n")  # Pushes the accounts out of the cache.
     with cluster.connect() as holder, cluster.connect() as payer:
+        if heap_is_full:
+            fill_the_heap(holder)
         wire = payer.pgconn
         assert wire.prepare(b"pay", (update % "$1").encode()).status == ExecStatus.COMMAND_OK
+        if heap_is_full:  # It keeps no plan of its own, and its first run makes the shared one.
+            assert wire.exec_prepared(b"pay", [b"1"]).command_status == b"UPDATE 1"
         holder.execute("BEGIN")
         holder.execute(update % hot)
         wire.enter_pipeline_mode()
