@@ -89,16 +89,14 @@ Lsn end_of_kept_log(Publisher& baton, Lsn confirmed, Lsn end) {
 }
 
 // Only a primary that lacks a commit has lost it.
-void require_no_lag(Publisher& publisher, const Progress& progress, Lsn newest) {
+bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newest) {
   if (progress.has_parted() || !is_in_recovery(publisher)) {
-    return;
+    return false;
   }
   const RemoteSystem system = identify_system(publisher);
-  if (system.id == progress.system &&
-      std::pair(system.timeline, system.position) <
-          std::pair(progress.timeline, std::max(newest, progress.passed))) {
-    throw replica_is_behind();
-  }
+  return system.id == progress.system &&
+         std::pair(system.timeline, system.position) <
+             std::pair(progress.timeline, std::max(newest, progress.passed));
 }
 
 // PostgreSQL's stream does not say what lies beneath every domain, so their bytes cannot be read.
@@ -153,6 +151,19 @@ SqlError replica_is_behind() {
 
 std::string publication_names(const catalog::Subscription& subscription) {
   return as_name_list(subscription.publications);
+}
+
+void connect_to_current(const catalog::Subscription& subscription, const Progress& progress,
+                        std::optional<Publisher>& publisher) {
+  const auto route_after = [&](std::size_t hosts) {
+    return Publisher::route_to(subscription.connection, subscription.name, hosts);
+  };
+  for (std::size_t hosts = 0;
+       is_lagging_replica(publisher.emplace(route_after(hosts)), progress, progress.listed);) {
+    if (route_after(++hosts) == route_after(0)) {
+      throw replica_is_behind();
+    }
+  }
 }
 
 Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& subscription) {
@@ -219,7 +230,9 @@ StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription&
   for (const auto& [table, start] : starts) {
     newest = std::max(newest, start);
   }
-  require_no_lag(publisher, progress, newest);
+  if (is_lagging_replica(publisher, progress, newest)) {
+    throw replica_is_behind();
+  }
   const Lsn confirmed = confirmed_position(publisher, subscription.slot);
   const RemoteSystem system = identify_system(publisher);
   const Lsn shared = system.id != progress.system ? Lsn{}

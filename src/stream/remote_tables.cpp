@@ -199,8 +199,16 @@ void start_reading(Publisher& publisher, const RemoteTable& table, const std::st
                    const std::string& range) {
   const std::string name = delimited(table.schema) + "." + delimited(table.name);
   const std::string columns = listed_as(table.columns, delimited);
+  const std::string is_another =
+      fmt::format("to_regclass({}) IS DISTINCT FROM {}", types::quote_literal(name), table.oid);
+  const auto require_none = [&](const std::string& signs_of_change) {
+    if (!publisher.query(begin_in(snapshot) + "; " + signs_of_change).empty()) {
+      publisher.query("COMMIT");
+      throw TableRewritten(table);
+    }
+  };
   if (publisher.is_baton()) {
-    publisher.query(begin_in(snapshot));
+    require_none("SELECT WHERE " + is_another);
     publisher.query(needs_query_in_baton(table)
                         ? fmt::format("COPY (SELECT {} FROM {}) TO STDOUT", columns, name)
                         : fmt::format("COPY {} {} TO STDOUT (SPLIT_ROWS{})", name,
@@ -210,16 +218,10 @@ void start_reading(Publisher& publisher, const RemoteTable& table, const std::st
   const std::string rows =
       fmt::format("SELECT {} FROM {}{}", columns, table.is_partitioned ? "" : "ONLY ", name);
   // The first query takes the lock, with no more rights than the copy needs.
-  if (!publisher
-           .query(fmt::format("{}; {} LIMIT 0; SELECT FROM pg_class WHERE oid IN (SELECT {}::oid "
-                              "UNION SELECT relid FROM pg_partition_tree({})) AND "
-                              "(pg_relation_filenode(oid) <> relfilenode OR {}::regclass <> {})",
-                              begin_in(snapshot), rows, table.oid, table.oid,
-                              types::quote_literal(name), table.oid))
-           .empty()) {
-    publisher.query("COMMIT");
-    throw TableRewritten(table);
-  }
+  require_none(fmt::format(
+      "{0} LIMIT 0; SELECT FROM pg_class WHERE oid IN (SELECT {1}::oid UNION SELECT relid FROM "
+      "pg_partition_tree({1})) AND (pg_relation_filenode(oid) <> relfilenode OR {2})",
+      rows, table.oid, is_another));
   publisher.query(fmt::format("COPY ({} WHERE ({}){}) TO STDOUT", rows,
                               table.filter.empty() ? "true" : table.filter, range));
 }

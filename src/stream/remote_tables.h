@@ -42,7 +42,8 @@ std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot
 std::vector<std::string> cut_into_ranges(Publisher& publisher, const RemoteTable& table,
                                          const std::string& snapshot);
 
-// 40001. PostgreSQL has rewritten the table since the snapshot, in which it would look empty.
+// 40001. Since the snapshot, the name has passed to another table, or PostgreSQL has rewritten it,
+// so that it would look empty.
 struct TableRewritten : SqlError {
   explicit TableRewritten(const RemoteTable& table);
 };

@@ -1,9 +1,13 @@
 """A subscriber whose tables differ from its publisher's, or come to, is right or stops."""
 
+import itertools
+
 import publishers
 import pytest
-from harness import wait_until
-from publishers import await_error, catch_up, subscribe
+from harness import RANDOM_BYTES, wait_until
+from publishers import await_error, catch_up, conninfo_of, subscribe
+from relay import Relay
+from small_disks import filled, move_to_small_disk, needs_own_mounts
 from test_changing_subscriptions import REFRESH, error_or_arrival
 from test_subscriptions import IDS, PUBLISH, TABLE, follow
 
@@ -157,3 +161,38 @@ def test_a_domains_bytes_are_not_read_as_another_type(standalone, start_postgres
     postgres.psql(f"INSERT INTO t VALUES (2, '{value}')")
     assert error_or_arrival(standalone) is None
     assert standalone.rows("SELECT cents::text FROM t") == [(value,)]
+
+
+def test_the_copy_and_the_changes_are_of_one_table(standalone, source):
+    def swap_at_the_copys_connection():
+        if next(connections) == 3:  # After the statement's and the snapshot's.
+            source.psql("DROP TABLE t; ALTER TABLE next RENAME TO t; INSERT INTO t VALUES (2)")
+
+    connections = itertools.count(1)
+    tables = TABLE + "CREATE TABLE next (LIKE t INCLUDING ALL);"
+    source.psql(tables + "INSERT INTO t VALUES (1, 'old'); INSERT INTO next VALUES (1, 'new');"
+                + PUBLISH)
+    standalone.psql(tables)
+    with Relay(source.address(), 1, swap_at_the_copys_connection) as relay:
+        standalone.psql(f"""CREATE SUBSCRIPTION s
+            CONNECTION '{conninfo_of(source)} port={relay.port}' PUBLICATION p""")
+        wait_until(lambda: standalone.rows("SELECT FROM t WHERE id = 2"), "the new row arrives")
+        assert standalone.rows("TABLE t ORDER BY id") == [(1, "new"), (2, None)]
+
+
+@needs_own_mounts
+def test_a_refresh_passes_over_a_replica_that_is_behind(cluster, standalone):
+    tables = TABLE + "CREATE TABLE rates (n int);"
+    disk = move_to_small_disk(cluster, 2)
+    cluster.psql(tables + "CREATE PUBLICATION p FOR TABLE t")
+    cluster.wait_for_replicas()
+    standalone.psql(tables)
+    with filled(disk, 0):
+        cluster.psql(f"""CREATE TABLE other AS SELECT {RANDOM_BYTES} FROM generate_series(1, 80000);
+                         ALTER PUBLICATION p ADD TABLE rates""")
+        subscribe(standalone, cluster)
+        catch_up(standalone, cluster)
+        standalone.psql(f"""ALTER SUBSCRIPTION s CONNECTION '{conninfo_of(cluster)}
+            port={cluster.port + 2},{cluster.port},{cluster.port + 1} target_session_attrs=any';
+            {REFRESH}""")
+        assert len(standalone.rows("TABLE pg_subscription_rel")) == 2

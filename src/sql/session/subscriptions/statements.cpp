@@ -98,8 +98,9 @@ class SubscriptionEditor {
     std::map<Oid, stream::TableSource> tables;
   };
 
-  Listing list_tables() {
-    Listing listing{stream::current_position(connect())};
+  Listing list_tables(const stream::Progress& progress) {
+    stream::connect_to_current(subscription_, progress, publisher_);
+    Listing listing{stream::current_position(*publisher_)};
     for (const stream::RemoteTable& remote :
          stream::list_remote_tables(*publisher_, subscription_.publications)) {
       const catalog::CatalogPtr newest = edit_.catalog();
@@ -191,7 +192,7 @@ class SubscriptionEditor {
     }
     stream::Publisher::check_syntax(subscription_.connection = command_.connection);
     add_publications();
-    Listing listing = wishes.connect ? list_tables() : Listing();
+    Listing listing = wishes.connect ? list_tables({}) : Listing();
     stream::Progress start{.slot_named_at = catalog::end_of_log(env_.transaction)};
     if (wishes.create_slot) {
       start = stream::create_remote_slot(*publisher_, subscription_);
@@ -299,7 +300,7 @@ class SubscriptionEditor {
     }
     if (wishes.refresh) {
       env_.block.require_alone("ALTER SUBSCRIPTION with refresh");
-      Listing listing = list_tables();
+      Listing listing = list_tables(progress());
       record(std::move(listing), progress(), wishes.copy_data);
     }
   }

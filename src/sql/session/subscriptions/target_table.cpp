@@ -21,7 +21,7 @@ ColumnPosition find_replicated_column(const catalog::Catalog& catalog, const cat
         sqlstate::kObjectNotInPrerequisiteState,
         R"(logical replication target relation "{}.{}" is missing replicated column: "{}")",
         catalog.schema_name(table.schema), table.name, name)
-        .with_hint("Add the column here.");
+        .with_hint("Add or rename the column here as was done there, with the same default.");
   }
   return *position;
 }
