@@ -314,7 +314,9 @@ Slot Slots::claim(const SlotRequest& request, User user) {
   if (!slot || (told.id != Lsn{} && told.id != slot->id)) {
     throw SqlError(sqlstate::kUndefinedObject, "replication slot \"{}\" does not exist", told.name);
   }
-  const Claim* other = find_claim(told);
+  // An archiver has no session that an operator could end first.
+  const bool overrides = request.kind == Kind::kDrop && told.name == kArchiveSlot && user.pid != 0;
+  const Claim* other = overrides ? nullptr : find_claim(told);
   if (other != nullptr && other->user == User{}) {
     // Only the one that had the claim renews or releases it.
     if (request.kind != Kind::kRenew && request.kind != Kind::kRelease) {

@@ -6,11 +6,12 @@ import time
 import pytest
 import test_object_storage as stored
 from harness import wait_until
+from object_store import error
 from test_archive_outcome import cannot_keep_backups
 from test_backup import Vault, restart_with_clock
 from test_unreliable_store import PAGES, meddle
 
-vault, seaweedfs = stored.vault, stored.seaweedfs
+vault, restore, seaweedfs = stored.vault, stored.restore, stored.seaweedfs
 
 
 @pytest.fixture
@@ -56,3 +57,17 @@ def test_an_archive_that_nobody_adds_to_raises_the_alarm(cluster, baton, tmp_pat
     wait_until(lambda: has_alarm() or time.sleep(1), "the primary says so")
     cluster.start_node(2)
     wait_until(lambda: not has_alarm(), "the alarm is over")
+
+
+def test_the_slot_of_a_full_bucket_can_be_dropped(node, vault, restore):
+    backups = vault.keys("taken")
+    writes = meddle(vault, "PUT", "", lambda *_: error(507, "StorageFull"), 10**6)
+    node.psql("CREATE TABLE t AS SELECT 1")
+    wait_until(lambda: writes, "the store has refused the log")
+    node.psql("SELECT pg_drop_replication_slot('baton_archive')")
+    node.psql("INSERT INTO t VALUES (2)")
+    vault.gateway.behave()
+    wait_until(lambda: vault.keys("taken") != backups and not node.status()[0]["archive_broken"],
+               "a new backup has closed the gap")
+    vault.wait_for(node)
+    assert restore().rows("TABLE t") == [(1,), (2,)]

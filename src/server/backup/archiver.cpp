@@ -218,7 +218,7 @@ bool Archiver::archive(const txn::Slot& slot, bool is_new_claim) {
   }
   next_ = next_ + bytes;
   if (from + bytes == head.end && (!has_archived(slot) || next_ >= slot.restart + kSlotStepBytes)) {
-    ask(Kind::kRenew, next_);
+    ask(Kind::kRenew, slot.id, next_);
   }
   if (from + bytes == head.end) {  // So the vault is known to be of this node's history.
     keeper_.attend(head, awaits_backup_);
@@ -259,8 +259,9 @@ void Archiver::give_way() {
   }
 }
 
-txn::SlotReply Archiver::ask(Kind kind, Lsn archived) {
-  const txn::Slot told{.name = kArchiveSlot, .restart = archived, .confirmed = archived};
+txn::SlotReply Archiver::ask(Kind kind, Lsn slot_id, Lsn archived) {
+  txn::Slot told{.name = kArchiveSlot, .restart = archived, .confirmed = archived};
+  told.id = slot_id;
   return store_.slots().perform({.kind = kind, .slot = told, .worth_logging = true});
 }
 
@@ -341,7 +342,7 @@ ArchiveTail Archiver::take_over(const txn::Slot& slot, bool is_new_claim) {
     const bool has_gap = head || !vault_.call(&Vault::backups).empty();
     head = {cluster_, kept_from, has_gap ? kept_from : Lsn{}};
     vault_.call(&Vault::begin_log);
-    ask(Kind::kRenew, just_before(slot));
+    ask(Kind::kRenew, slot.id, just_before(slot));
   }
   if (head != vault_.call(&Vault::sound_head)) {
     write_head(*head);

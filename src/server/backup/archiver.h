@@ -51,7 +51,8 @@ class Archiver {
   txn::SlotReply claim_slot(bool knows_slot, const std::optional<ArchiveHead>& head);
   void give_up_slot(const std::optional<ArchiveHead>& head);
   void require_own_backups();
-  txn::SlotReply ask(txn::SlotRequest::Kind kind, Lsn archived = {});
+  // A move names its slot, which may have been dropped and made again for another folder.
+  txn::SlotReply ask(txn::SlotRequest::Kind kind, Lsn slot_id = {}, Lsn archived = {});
   // Throws unless the vault is the one that the slot's log has gone to.
   ArchiveTail find_tail(const std::optional<txn::Slot>& slot, Search search);
   ArchiveTail take_over(const txn::Slot& slot, bool is_new_claim);
