@@ -212,30 +212,37 @@ std::string encode(ShapeKind kind, Shape shape, std::uint32_t format = kCommonSh
   return bytes;
 }
 
-// To the previous release, an index with corrected keys looks postponed: it reads none of them, and
-// builds its own once it leads. The true state follows the marks, where that release does not look.
-std::string encode_table(Table table, bool may_be_newest) {
-  std::string corrected;
-  for (Index& index : table.indexes) {
-    if (!index.has_corrected_keys) {
-      continue;
+// Of those with corrected keys.
+std::string index_states_of(const Table& table) {
+  std::string states;
+  for (const Index& index : table.indexes) {
+    if (index.has_corrected_keys) {
+      ByteWriter(states)
+          .varint(&index - table.indexes.data())
+          .varint(index.readable)
+          .varint(index.fault);
     }
-    ByteWriter(corrected)
-        .varint(&index - table.indexes.data())
-        .varint(index.readable)
-        .varint(index.fault);
-    if (!may_be_newest && index.has_every_key()) {
+  }
+  return states;
+}
+
+// While the previous release may lead, an index with corrected keys is stored as postponed. So no
+// other node reads it, and the next primary builds its own (mends.h).
+std::string encode_table(Table table, bool may_be_newest) {
+  const std::string states = may_be_newest ? index_states_of(table) : "";
+  for (Index& index : table.indexes) {
+    if (index.has_corrected_keys && !may_be_newest && index.has_every_key()) {
       index.readable = false;
       index.fault = IndexFault::kPostponed;
     }
   }
   std::string marks;
   for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
-  const bool is_marked = !corrected.empty() || marks.find_first_not_of('\0') != std::string::npos;
+  const bool is_marked = !states.empty() || marks.find_first_not_of('\0') != std::string::npos;
   // Only the upgrade raises a table's format past the common one.
   const std::uint32_t format =
       may_be_newest ? std::max(table.format, kCommonShapeFormat) : kCommonShapeFormat;
-  return encode(ShapeKind::kTable, std::move(table), format) + (is_marked ? marks + corrected : "");
+  return encode(ShapeKind::kTable, std::move(table), format) + (is_marked ? marks + states : "");
 }
 
 // Columns: last_value, log_cnt, is_called.
@@ -256,23 +263,24 @@ std::shared_ptr<T> decode_as(ShapeReader& in) {
   return shape;
 }
 
-TablePtr decode_table(ShapeReader& in) {
+TablePtr decode_table(ShapeReader& in, std::string_view unstored_states) {
   const auto table = decode_as<Table>(in);
   table->format = static_cast<std::uint32_t>(in.format);
   if (!in.done()) {
     for_each_mark(*table, [&](auto& mark) { get(in, mark); });
   }
-  while (!in.done()) {
-    Index& index = table->indexes.at(in.varint());
+  ByteReader unstored(unstored_states);
+  for (ByteReader& states = in.done() ? unstored : in; !states.done();) {
+    Index& index = table->indexes.at(states.varint());
     index.has_corrected_keys = true;
-    get(in, index.readable);
-    get(in, index.fault);
+    index.readable = states.varint<bool>();
+    index.fault = states.varint<IndexFault>();
   }
   table->virtual_rows = table->kind == TableKind::kSequence ? sequence_row : nullptr;
   return table;
 }
 
-Shape decode_shape(std::string_view bytes) {
+Shape decode_shape(std::string_view bytes, std::string_view unstored_states) {
   ShapeReader in(bytes);
   if (in.format == 0 || in.format > kShapeFormat) {
     throw SqlError(sqlstate::kDataCorrupted,
@@ -283,7 +291,7 @@ Shape decode_shape(std::string_view bytes) {
     case ShapeKind::kSchema:
       return decode_as<Schema>(in);
     case ShapeKind::kTable:
-      return decode_table(in);
+      return decode_table(in, unstored_states);
     case ShapeKind::kRole:
       return decode_as<Role>(in);
     case ShapeKind::kAccess: {
@@ -313,12 +321,13 @@ Shape decode_shape(std::string_view bytes) {
 }
 
 void add_if_changed(std::uint64_t key, std::string_view bytes, const Catalog& known,
-                    std::vector<ShapeRow>& changed) {
+                    const Mends& mends, std::vector<ShapeRow>& changed) {
   const ShapeRow* old = known.rows().find(key);
   if (bytes.empty() && old != nullptr) {
     changed.push_back({key});
   } else if (!bytes.empty() && (old == nullptr || old->fingerprint != fingerprint_of(bytes))) {
-    changed.push_back({key, decode_shape(bytes), fingerprint_of(bytes)});
+    const std::uint64_t fingerprint = fingerprint_of(bytes);
+    changed.push_back({key, decode_shape(bytes, mends.index_states(fingerprint)), fingerprint});
   }
 }
 
@@ -369,13 +378,14 @@ void replace_pieces(Session& session, std::uint64_t oid, std::string_view bytes)
 
 }  // namespace
 
-std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known) {
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
+                                        const Mends& mends) {
   std::vector<ShapeRow> changed;
   auto unseen = known.rows().begin();
   std::uint64_t key = kNoOid;
   std::string bytes;
   const auto turn_to = [&](std::uint64_t next) {
-    add_if_changed(key, bytes, known, changed);
+    add_if_changed(key, bytes, known, mends, changed);
     for (; unseen != known.rows().end() && unseen.key() < next; ++unseen) {
       if (unseen.key() != key) {
         changed.push_back({unseen.key()});
@@ -400,7 +410,7 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
 }
 
 std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
-                                        std::vector<std::uint64_t> keys) {
+                                        const Mends& mends, std::vector<std::uint64_t> keys) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   std::vector<ShapeRow> changed;
@@ -410,7 +420,7 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
     for (std::uint64_t i = 0; view.read(txn::kCatalogTree, piece_key(key, i), piece); ++i) {
       bytes += piece;
     }
-    add_if_changed(key, bytes, known, changed);
+    add_if_changed(key, bytes, known, mends, changed);
   }
   return changed;
 }
@@ -439,7 +449,16 @@ void write_shape(Session& session, const Table& table) {
   }
   require_none_temporary(dependencies_of(table), table.name);
   require_none_temporary(objects_used_by(table), table.name);
-  replace_pieces(session, table.oid, encode_table(table, writes_newest_shapes(session)));
+  const bool may_be_newest = writes_newest_shapes(session);
+  const std::string bytes = encode_table(table, may_be_newest);
+  Mends& mends = session.manager().mends();
+  if (!may_be_newest) {
+    mends.keep_index_states(fingerprint_of(bytes), index_states_of(table));
+  }
+  if (table.revision == 1) {
+    mends.note_sound(table.oid);
+  }
+  replace_pieces(session, table.oid, bytes);
 }
 
 void write_shape(Session& session, const Role& role) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/mends.h"
 #include "txn/transaction.h"
 
 namespace baton::catalog {
@@ -19,9 +20,10 @@ namespace baton::catalog {
 class Session;
 
 // The rows in which the view differs from `known`: of all, or of those with these keys.
-std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known);
 std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
-                                        std::vector<std::uint64_t> keys);
+                                        const Mends& mends);
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
+                                        const Mends& mends, std::vector<std::uint64_t> keys);
 
 // It may not have committed yet.
 TxnId last_writer_of(txn::Store& store, Oid oid);

@@ -14,14 +14,14 @@ namespace {
 
 constexpr Duration kPause = std::chrono::seconds(1);
 
-std::optional<SqlError> attempt(sql::Engine& engine, bool was_open, bool& has_mended) try {
+std::optional<SqlError> attempt(sql::Engine& engine, bool was_open) try {
   schedule_point("upgrade.attempt");
   if (!was_open) {
-    sql::finish_upgrade(engine, has_mended);
+    sql::finish_upgrade(engine);
   }
   engine.subscribers->start();  // They wait for the upgrade, as clients do.
   if (was_open) {
-    sql::resume_upgrade(engine, has_mended);
+    sql::resume_upgrade(engine);
   }
   return std::nullopt;
 } catch (const SqlError& error) {
@@ -44,13 +44,12 @@ void UpgradeGate::run(sql::Engine& engine) {
   const auto is_wanted = [this]() REQUIRES_LOCK(mutex_) {
     return task_.get() == &runtime::Task::current();
   };
-  bool has_mended = false;
   std::unique_lock lock(mutex_);
   while (is_wanted()) {
     const bool was_open = is_open_;
     const std::uint64_t number = ++attempts_;
     lock.unlock();
-    const std::optional<SqlError> failure = attempt(engine, was_open, has_mended);
+    const std::optional<SqlError> failure = attempt(engine, was_open);
     lock.lock();
     if (!is_wanted() || (was_open && !failure)) {
       break;

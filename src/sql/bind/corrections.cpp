@@ -227,6 +227,20 @@ bool answers_queries(const catalog::Table& table, const catalog::Index& index,
           !differs_in_previous_release(table, index, catalog));
 }
 
+bool needs_mend_before_writes(const catalog::Table& table, const catalog::Catalog& catalog) {
+  const auto is_relied_on = [&](const catalog::Index& index) {
+    return (index.fault != catalog::IndexFault::kPostponed || index.is_declared_unique() ||
+            index.is_exclusion()) &&
+           !index.has_corrected_keys && differs_in_previous_release(table, index, catalog);
+  };
+  const auto may_differ = [&](const catalog::Column& column) {
+    return !column.dropped && is_outdated(table, column.generated_sql, column.type, catalog);
+  };
+  return table.format < catalog::kShapeFormat && !table.partitioning &&
+         (std::ranges::any_of(table.indexes, is_relied_on) ||
+          std::ranges::any_of(table.columns, may_differ));
+}
+
 bool has_rows_in_place(const catalog::Table& table, const catalog::Catalog& catalog) {
   return !table.partitioning || !is_outdated(table, table.partitioning->key, catalog);
 }

@@ -20,6 +20,8 @@ bool differs_in_previous_release(const catalog::Table& table, const catalog::Ind
 // Whether a query may read it. One that still has that release's keys waits for the upgrade.
 bool answers_queries(const catalog::Table& table, const catalog::Index& index,
                      const catalog::Catalog& catalog);
+// Whether a writer would rely on keys or generated values that may be that release's.
+bool needs_mend_before_writes(const catalog::Table& table, const catalog::Catalog& catalog);
 // Whether a partitioned table's rows are known to lie where this release's key would put them.
 bool has_rows_in_place(const catalog::Table& table, const catalog::Catalog& catalog);
 // Users' functions once computed keys under each writer's settings.

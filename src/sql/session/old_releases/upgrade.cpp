@@ -64,12 +64,13 @@ void upgrade(Engine& engine, const catalog::Catalog& catalog,
     env.transaction.commit();
     env.catalogs.end_transaction();
     env.transaction.await_saved(txn::Reveals::kContents);
+    engine.catalogs.mends().note_sound(table);
   }
 }
 
 // No replica waits for this, since its primary may still run the release that made these mistakes.
-void mend_previous_release(Engine& engine, bool& has_mended) {
-  if (has_mended) {
+void mend_previous_release(Engine& engine) {
+  if (engine.catalogs.mends().are_done()) {
     return;
   }
   const catalog::CatalogPtr catalog = published_catalog(engine);
@@ -82,19 +83,19 @@ void mend_previous_release(Engine& engine, bool& has_mended) {
   if (const auto tables = ddl::relations_where(*catalog, differs); !tables.empty()) {
     upgrade(engine, *catalog, tables);
   }
-  has_mended = true;
+  engine.catalogs.mends().note_all_sound();
 }
 
 }  // namespace
 
-void finish_upgrade(Engine& engine, bool& has_mended) {
+void finish_upgrade(Engine& engine) {
   for (bool is_first = true;; is_first = false) {
     const catalog::CatalogPtr catalog = published_catalog(engine);
     const std::vector<catalog::Oid> tables =
         ddl::outdated_tables(*catalog, catalog::kCommonShapeFormat);
     if (tables.empty()) {
       if (engine.store.is_primary()) {
-        mend_previous_release(engine, has_mended);
+        mend_previous_release(engine);
       }
       return;
     }
@@ -108,7 +109,7 @@ void finish_upgrade(Engine& engine, bool& has_mended) {
   }
 }
 
-void resume_upgrade(Engine& engine, bool& has_mended) {
+void resume_upgrade(Engine& engine) {
   Duration pause = kFirstPauseBetweenTries;
   std::uint64_t enough_bytes = 0;
   for (Deadline next_try = kNever;;
@@ -116,7 +117,7 @@ void resume_upgrade(Engine& engine, bool& has_mended) {
     if (!engine.store.is_primary()) {
       continue;
     }
-    mend_previous_release(engine, has_mended);
+    mend_previous_release(engine);
     const catalog::CatalogPtr catalog = published_catalog(engine);
     const std::vector<catalog::Oid> tables =
         ddl::relations_where(*catalog, catalog::has_postponed_parts);
