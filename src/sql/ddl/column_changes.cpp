@@ -126,6 +126,21 @@ class WatchedConversion final : public catalog::RowExpression {
   bool& has_changed_;
 };
 
+// Such as 'now' or 'today', whose value is fixed as the default is defined.
+bool has_literal_of_the_clock(Edit& edit, const ast::Expr& value, const Table& table,
+                              const Column& column) {
+  constexpr std::int64_t kMicrosInTwoAndAHalfDays = 60 * 3'600'000'000;
+  const CatalogPtr newest = edit.catalog();
+  const auto stored_after = [&](std::int64_t micros) {
+    types::Context session = edit.context().functions;
+    session.transaction_start += micros;
+    return define_expression(value, ExpressionUse::kDefault, table,
+                             {*newest, edit.binding(*newest).search_path, session}, &column)
+        .sql;
+  };
+  return stored_after(0) != stored_after(kMicrosInTwoAndAHalfDays);
+}
+
 }  // namespace
 
 void ColumnChanges::prepare(const ast::alter::SetType& action) {
@@ -237,7 +252,10 @@ void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& defini
   const types::Volatility volatility =
       edit_.define(*parse_expression(value), ExpressionUse::kDefault, table, &column).volatility;
   rewrites_ |= volatility == types::Volatility::kVolatile;
-  adds_unrepeatable_values_ |= volatility != types::Volatility::kImmutable;
+  adds_unrepeatable_values_ |=
+      volatility != types::Volatility::kImmutable ||
+      (definition.default_value &&
+       has_literal_of_the_clock(edit_, *definition.default_value, table, column));
 }
 
 // The rows stay as they are, and the shape says what they hold in the columns that they lack.
