@@ -14,4 +14,4 @@ Keeping dropped names on the publisher was set aside: it would also stop a subsc
 
 **Test.** `tests/e2e/test_reused_names.py`.
 
-**Cost.** Both sides need cluster version 5. PostgreSQL does not tell.
+**Cost.** Both sides need cluster version 5. PostgreSQL does not tell, so it [is asked](column-replaced-on-postgresql.md).

@@ -16,4 +16,4 @@ bring every other program's too.
 **Test.** `tests/e2e/test_lost_copies.py`.
 
 **Cost.** A consumer with `messages` sees one with the prefix `baton_first_copy`. A replica takes no message, so a copy from one
-has no witness. Before cluster version 5 its position is only in the primary's memory.
+needs [another witness](lost-copy-from-a-replica.md). Before cluster version 5 its position is only in the primary's memory.

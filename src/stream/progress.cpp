@@ -62,6 +62,7 @@ std::uint32_t hash_of_column(std::string_view name) {
 
 void TableSource::feed(const catalog::Table& table, std::string_view column) {
   names.resize(std::max(names.size(), table.columns.size()));
+  numbers.resize(names.size());
   if (const auto position = table.find_column(column)) {
     names[*position] = hash_of_column(column);
   }
@@ -73,6 +74,19 @@ bool TableSource::rename(const catalog::Table& table, std::string_view from, std
   std::ranges::replace(names, hash_of_column(from), hash_of_column(to));
   feed(table, to);
   return fed_by == 0 || fed_by == hash_of_column(from);
+}
+
+bool TableSource::identify(const catalog::Table& table, std::string_view column,
+                           std::uint16_t number) {
+  const auto position = table.find_column(column);
+  const std::uint16_t earlier = position ? std::exchange(numbers.at(*position), number) : 0;
+  return earlier == 0 || earlier == number;
+}
+
+bool TableSource::is_same_as(const TableSource& later) const {
+  const auto [own, other] = std::ranges::mismatch(
+      numbers, later.numbers, [](auto was, auto is) { return was == is || was == 0 || is == 0; });
+  return remote == later.remote && (own == numbers.end() || other == later.numbers.end());
 }
 
 bool can_store_history(txn::Transaction& transaction) {
@@ -107,6 +121,7 @@ TableSources read_sources(const txn::View& view, const catalog::Subscription& su
                            in.varint<TableSource::Basis>()};
         while (!in.done()) {
           source.names.push_back(in.fixed<std::uint32_t>());
+          source.numbers.push_back(in.varint<std::uint16_t>());
         }
         return source;
       });
@@ -124,6 +139,7 @@ TableHistory read_history(const txn::View& view, const catalog::Subscription& su
           [](ByteReader in) { return Departure{in.varint<Lsn>(), in.varint<Lsn>()}; }),
       own.varint<Lsn>(),
       own.varint<Lsn>(),
+      own.varint(),
       {.until = own.varint<Lsn>()}};
   while (!own.done()) {
     history.former.names.emplace_back(own.sized());
@@ -161,8 +177,8 @@ void write_source(txn::Transaction& transaction, const catalog::Subscription& su
   if (source && can_store_history(transaction)) {
     ByteWriter out(value);
     out.varint(source->remote).varint(source->since).varint(source->basis);
-    for (const std::uint32_t name : source->names) {
-      out.fixed(name);
+    for (std::size_t position = 0; position < source->names.size(); ++position) {
+      out.fixed(source->names[position]).varint(source->numbers[position]);
     }
   }
   replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kSource, table),
@@ -192,7 +208,8 @@ void write_history(txn::Transaction& transaction, const catalog::Subscription& s
   for (const auto& [table, left] : history.departures) {
     replace(table, {left.start, left.noticed_at});
   }
-  replace(catalog::kNoOid, {history.known_from, history.witness, history.former.until},
+  replace(catalog::kNoOid,
+          {history.known_from, history.witness, Lsn{history.fingerprint}, history.former.until},
           history.former.names);
 }
 

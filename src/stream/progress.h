@@ -61,8 +61,9 @@ struct Departure {
 // What became of a subscription's tables at positions that its stream may not have reached.
 struct TableHistory {
   std::map<catalog::Oid, Departure> departures;
-  Lsn known_from{};  // Tables may have left before this without a Departure.
-  Lsn witness{};     // Of the newest copy (witness.h), if it has one.
+  Lsn known_from{};               // Tables may have left before this without a Departure.
+  Lsn witness{};                  // Of the newest copy (witness.h), if it has one.
+  std::uint64_t fingerprint = 0;  // Of the log that ends there, in place of a message. Or zero.
   FormerPublications former;
 };
 
@@ -82,11 +83,17 @@ struct TableSource {
   // Follows a rename on the publisher, or with no `from` a new column. Returns false if the table's
   // column of the new name has taken another's values.
   bool rename(const catalog::Table& table, std::string_view from, std::string_view to);
+  // Notes the number of a column that has been fed. Returns false if it had another.
+  bool identify(const catalog::Table& table, std::string_view column, std::uint16_t number);
+  // Whether no name has passed to another table, or to a column of another number.
+  bool is_same_as(const TableSource& later) const;
 
   catalog::Oid remote = catalog::kNoOid;
   Lsn since{};  // Earlier changes may be of other tables and columns.
   Basis basis = Basis::kKnown;
   std::vector<std::uint32_t> names;  // By position, a hash of its source's name, or zero.
+  // By position too, the number that a PostgreSQL publisher has for that source, or zero.
+  std::vector<std::uint16_t> numbers;
 };
 using TableSources = std::map<catalog::Oid, TableSource>;
 

@@ -44,7 +44,7 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
                       JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
                     WHERE pubname IN ({}))
                   SELECT l.oid, schemaname, tablename, relkind, rowfilter, pubname, attname,
-                    attgenerated
+                    attgenerated, attnum
                   FROM listed l LEFT JOIN pg_attribute
                     ON attrelid = l.oid AND attname = ANY (attnames) AND (attgenerated = '' OR {})
                   {} ORDER BY l.oid, pubname, attnum)",
@@ -53,7 +53,7 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
                                  : "WHERE NOT EXISTS (SELECT FROM pg_partition_ancestors(l.oid) "
                                    "a WHERE a.relid <> l.oid AND a.relid IN (SELECT oid FROM "
                                    "listed WHERE relkind = 'p'))"),
-           8)) {
+           9)) {
     const std::uint64_t oid = parse_count(row[0]);
     if (std::exchange(publication, row[5]) != row[5] || found.empty() || found.back().oid != oid) {
       found.push_back({oid, row[1], row[2], row[3] == "p", {}, row[4]});
@@ -62,6 +62,9 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
       found.back().generated.push_back(row[6]);
     }
     if (!row[6].empty()) {
+      if (!publisher.is_baton()) {
+        found.back().numbers.emplace(row[6], parse_count(row[8]));
+      }
       found.back().columns.push_back(std::move(row[6]));
     }
   }
@@ -108,8 +111,32 @@ TableSource RemoteTable::as_source_of(const catalog::Table& table, Lsn since,
   TableSource source{static_cast<catalog::Oid>(oid), since, basis};
   for (const std::string& column : columns) {
     source.feed(table, column);
+    if (numbers.contains(column)) {
+      source.identify(table, column, numbers.at(column));
+    }
   }
   return source;
+}
+
+ColumnNumbers ColumnLookup::numbers_in(catalog::Oid table) {
+  hang_up_if_idle();
+  Publisher& publisher = publisher_ ? *publisher_ : publisher_.emplace(route_);
+  ColumnNumbers numbers;
+  for (const Publisher::Row& row : publisher.query(
+           fmt::format(
+               "SELECT attname, attnum FROM pg_attribute WHERE attrelid = {} AND attnum > 0",
+               table),
+           2)) {
+    numbers.emplace(row[0], parse_count(row[1]));
+  }
+  idle_from_ = after(std::chrono::seconds(1));
+  return numbers;
+}
+
+void ColumnLookup::hang_up_if_idle() {
+  if (publisher_ && Clock::now() > idle_from_) {
+    publisher_.reset();
+  }
 }
 
 std::vector<RemoteTable> list_remote_tables(Publisher& publisher,

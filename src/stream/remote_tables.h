@@ -11,6 +11,24 @@
 
 namespace baton::stream {
 
+// PostgreSQL's, by name. Its stream does not tell a column from one that has taken its name.
+using ColumnNumbers = std::map<std::string, std::uint16_t>;
+
+// Asks for them beside a stream, over a connection that it keeps only while questions come.
+class ColumnLookup {
+ public:
+  explicit ColumnLookup(const Publisher& streaming) : route_(streaming.route_for_copies()) {}
+
+  // As they are now, which the stream may not have reached.
+  ColumnNumbers numbers_in(catalog::Oid table);
+  void hang_up_if_idle();
+
+ private:
+  const Publisher::Route route_;
+  std::optional<Publisher> publisher_;
+  Deadline idle_from_{};
+};
+
 struct RemoteTable {
   // As it was at `since`.
   TableSource as_source_of(const catalog::Table& table, Lsn since, TableSource::Basis basis) const;
@@ -23,6 +41,7 @@ struct RemoteTable {
   std::string filter;                    // SQL. Empty for all rows.
   bool has_unpublished_columns = false;  // From complete_columns().
   std::vector<std::string> generated;    // Among `columns`.
+  ColumnNumbers numbers;
 };
 
 // Throws 42704 if one of the publications does not exist.

@@ -1,5 +1,7 @@
 #include "stream/witness.h"
 
+#include <xxhash.h>
+
 #include "log/frame.h"
 #include "runtime/task.h"
 #include "stream/resent.h"
@@ -40,6 +42,20 @@ void await_free_slot(Publisher& publisher, const std::string& slot) {
   }
 }
 
+// As a standby would get it. It stays within one of PostgreSQL's files, which a slot that is before
+// `end` keeps.
+std::string last_bytes_of_log(Publisher& reader, Lsn end) {
+  constexpr std::uint64_t kSmallestFileBytes = 1 << 20;
+  const Lsn from{(raw(end) - 1) / kSmallestFileBytes * kSmallestFileBytes};
+  reader.query("START_REPLICATION PHYSICAL " + log::format_position(from));
+  std::string bytes;
+  for (UnconfirmedFrames frames(reader); bytes.size() < end - from;) {
+    bytes += frames.next().message;
+  }
+  bytes.resize(end - from);
+  return bytes;
+}
+
 }  // namespace
 
 std::string start_time_of(Publisher& publisher) {
@@ -64,15 +80,41 @@ Lsn leave_witness(Publisher& publisher, const catalog::Subscription& subscriptio
   return {};
 }
 
+std::uint64_t fingerprint_of_log(const Publisher& publisher, Lsn end) try {
+  Publisher::Route route = publisher.route_to_same_server();
+  route.emplace_back("replication", "database");
+  Publisher reader(std::move(route));
+  const std::string bytes =
+      reader.is_baton()
+          ? reader.query_row(
+                fmt::format("SELECT baton_history_at('{}')", log::format_position(end)), 1)[0]
+          : last_bytes_of_log(reader, end);
+  return XXH3_64bits(bytes.data(), bytes.size()) | 1U;
+} catch (const SqlError& error) {
+  // A hosted PostgreSQL may refuse in words of its own.
+  if (const std::string_view code = error.state.code;
+      error.ends_session || code.starts_with("08") || code.starts_with("53") ||
+      code.starts_with("57")) {
+    throw;
+  }
+  return 0;
+}
+
 bool find_witness(Publisher& publisher, const catalog::Subscription& subscription, Lsn copied,
-                  Lsn witness) {
+                  const TableHistory& history) {
+  const Lsn witness = history.witness;
   const bool is_within_log = current_position(publisher) >= witness;
   if (!is_within_log && is_in_recovery(publisher)) {
     throw replica_is_behind();
   }
   try {
-    if (is_within_log && streams_witness(Publisher(publisher.route_to_same_server()), subscription,
-                                         copied, witness)) {
+    if (is_within_log && history.fingerprint != 0) {
+      const std::uint64_t found = fingerprint_of_log(publisher, witness);
+      if (found == 0 || found == history.fingerprint) {
+        return found != 0;
+      }
+    } else if (is_within_log && streams_witness(Publisher(publisher.route_to_same_server()),
+                                                subscription, copied, witness)) {
       await_free_slot(publisher, subscription.slot);
       return true;
     }

@@ -7,7 +7,7 @@ import publishers
 import pytest
 import test_subscriptions
 from harness import wait_until
-from publishers import catch_up, subscribe
+from publishers import catch_up, conninfo_of, subscribe
 from test_subscriptions import TABLE
 
 start_postgres, publisher = publishers.start_postgres, test_subscriptions.publisher
@@ -18,12 +18,12 @@ TABLES = TABLE + "CREATE TABLE late (n int);"
 @contextlib.contextmanager
 def going_back(node):
     node.stop()
-    shutil.copytree(node.folder / "node0", node.folder / "earlier")
+    earlier = shutil.copytree(node.folder, node.folder.with_name("earlier"))
     node.start()
     yield
     node.stop()
-    shutil.rmtree(node.folder / "node0")
-    (node.folder / "earlier").rename(node.folder / "node0")
+    shutil.rmtree(node.folder)
+    earlier.rename(node.folder)
     node.start()
 
 
@@ -59,6 +59,45 @@ def test_a_copy_of_lost_rows_stops_the_subscription(subscriber, publisher):
     assert state_once_the_log_has_grown(subscriber, publisher) == "stopped"
     subscriber.psql("ALTER SUBSCRIPTION s SET (slot_name = s)")
     catch_up(subscriber, publisher)
+
+
+@pytest.mark.parametrize("publisher", ["postgresql"], indirect=True)
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_publisher_that_takes_no_message(subscriber, publisher, is_lost):
+    publisher.psql(f"""
+        CREATE ROLE plain LOGIN REPLICATION PASSWORD '{publishers.PASSWORD}';
+        GRANT SELECT ON t, late TO plain;
+        SELECT format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', oid::regprocedure) FROM pg_proc
+          WHERE proname = 'pg_logical_emit_message' \\gexec""")
+    subscriber.psql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher.conninfo}?user=plain'")
+    with publisher.going_back() if is_lost else contextlib.nullcontext():
+        copy_late_table(subscriber, publisher)
+    publisher.stop()
+    publisher.start()
+    state = state_once_the_log_has_grown(subscriber, publisher)
+    assert state == ("stopped" if is_lost else "following")
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_copy_from_a_replica(standalone, cluster, is_lost):
+    cluster.psql(TABLES + "CREATE PUBLICATION p FOR TABLE t")
+    standalone.psql(TABLES)
+    subscribe(standalone, cluster)
+    catch_up(standalone, cluster)
+    standalone.psql("INSERT INTO t VALUES (1)")
+    cluster.psql("INSERT INTO t VALUES (1)")  # The slot stays before this.
+    with going_back(cluster) if is_lost else contextlib.nullcontext():
+        cluster.psql("INSERT INTO late VALUES (1); ALTER PUBLICATION p ADD TABLE late")
+        cluster.wait_for_replicas()
+        standalone.psql(f"""ALTER SUBSCRIPTION s CONNECTION
+            '{conninfo_of(cluster)} target_session_attrs=standby';
+            ALTER SUBSCRIPTION s REFRESH PUBLICATION""")
+        wait_until(lambda: standalone.rows("TABLE late"), "it is copied")
+        standalone.psql("ALTER SUBSCRIPTION s DISABLE; DELETE FROM t")
+    standalone.stop()
+    standalone.start()
+    state = state_once_the_log_has_grown(standalone, cluster)
+    assert state == ("stopped" if is_lost else "following")
 
 
 def test_a_restart_with_the_slot_still_before_the_copy_stops_nothing(subscriber, publisher):

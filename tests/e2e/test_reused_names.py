@@ -13,12 +13,14 @@ start_postgres, publisher = publishers.start_postgres, test_subscriptions.publis
 FIRST = "INSERT INTO t VALUES (1, 'old');"
 TWO_NOTES = "CREATE TABLE t (id int PRIMARY KEY, note text, spare text DEFAULT 'spare')"
 
-
-@pytest.mark.parametrize("change", [
+replacements = pytest.mark.parametrize("change", [
     "ALTER TABLE t DROP note; ALTER TABLE t ADD note text",
     "ALTER TABLE t DROP note; ALTER TABLE t RENAME spare TO note",
     """BEGIN; ALTER TABLE t RENAME note TO x; ALTER TABLE t RENAME spare TO note;
        ALTER TABLE t RENAME x TO spare; COMMIT"""], ids=["added", "renamed", "swapped"])
+
+
+@replacements
 def test_a_replaced_column_stops_it_until_it_is_replaced_here(standalone, start_cluster, change):
     source = start_cluster(replicas=0)
     follow(standalone, source, TWO_NOTES + ";", FIRST)
@@ -26,6 +28,24 @@ def test_a_replaced_column_stops_it_until_it_is_replaced_here(standalone, start_
     assert 'has taken the name "note"' in (error_or_arrival(standalone) or "")
     standalone.psql(f"BEGIN; {change}; COMMIT")
     assert_same(standalone, source, "t")
+
+
+@replacements
+def test_one_that_postgresql_replaces_stops_it_until_a_refresh(standalone, start_postgres, change):
+    source = start_postgres()
+    follow(standalone, source, TWO_NOTES + ";", FIRST)
+    source.psql(change + "; INSERT INTO t VALUES (2)")
+    assert "has taken the name" in (error_or_arrival(standalone) or "")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        standalone.rows(REFRESH)
+    if "ADD" in change:
+        source.psql("UPDATE t SET note = note")
+        standalone.psql(f"{REFRESH} WITH (copy_data = false)")
+    else:
+        standalone.psql(f"TRUNCATE t; {REFRESH}")
+    catch_up(standalone, source)
+    notes = "SELECT id, note FROM t ORDER BY id"
+    assert standalone.rows(notes) == source.rows(notes)
 
 
 def test_a_root_s_column_is_noticed_with_no_later_write(standalone, start_cluster):
@@ -45,8 +65,8 @@ def test_a_root_s_column_is_noticed_with_no_later_write(standalone, start_cluste
     assert "has taken the name" in await_error(standalone, "55000")[1]
 
 
-def test_columns_that_are_changed_on_both_sides_stop_nothing(standalone, start_cluster):
-    source = start_cluster(replicas=0)
+def test_columns_that_are_changed_on_both_sides_stop_nothing(standalone, publisher):
+    source = publisher
     follow(standalone, source, first=FIRST)
     for row, change in enumerate(["ADD extra text", "DROP note", "RENAME extra TO note",
                                   "ADD extra int", "DROP extra", "ADD extra int"], 2):
@@ -56,7 +76,9 @@ def test_columns_that_are_changed_on_both_sides_stop_nothing(standalone, start_c
     assert standalone.rows("SELECT apply_error_count FROM pg_stat_subscription_stats") == [(0,)]
 
 
-@pytest.mark.parametrize("column", ["float8 DEFAULT random()", "timestamptz DEFAULT now()"])
+@pytest.mark.parametrize("column", [
+    "float8 DEFAULT random()", "timestamptz DEFAULT now()", "timestamptz DEFAULT 'now'",
+    "time DEFAULT 'now'", "date[] DEFAULT '{today}'", "int DEFAULT date 'today' - date 'epoch'"])
 def test_new_values_that_cannot_be_computed_again_stop_it(standalone, start_cluster, column):
     source = start_cluster(replicas=0)
     follow(standalone, source, TABLE + "CREATE TABLE empty (); CREATE TYPE e AS ENUM ('a');", FIRST)

@@ -203,6 +203,14 @@ void add_slot_functions(types::Registry& registry) {
                   return Value::of_bytes("");
                 })
       .varying();
+  registry
+      .function("baton_history_at", {kLsn}, kInt8,
+                [](const Call& call, Value number) {
+                  const log::Log& log = env_of(call).engine.store.log();
+                  const Lsn position = log.numbering().position_of(position_of(number));
+                  return static_cast<std::int64_t>(log.history().writer_of(position).nonce);
+                })
+      .varying();
   add_reader(registry, "pg_logical_slot_get_binary_changes", ChangeRows<true>::open);
   add_reader(registry, "pg_logical_slot_peek_binary_changes", ChangeRows<false>::open);
 }

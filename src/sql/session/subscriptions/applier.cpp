@@ -88,6 +88,7 @@ void Applier::take(const input::End& end) {
 }
 
 void Applier::pass(Lsn position) {
+  sources_.rest();
   if (!open_) {
     reached_ = std::max(reached_, position);
     progress_.passed = std::max(progress_.passed, position);

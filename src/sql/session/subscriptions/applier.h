@@ -16,13 +16,13 @@ class Applier {
  public:
   Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
           stream::TableHistory history = {}, stream::TableSources sources = {}, Lsn held_at = {},
-          stream::TimelineWatch* timeline = nullptr)
+          stream::TimelineWatch* timeline = nullptr, stream::ColumnLookup* columns = nullptr)
       : session_(session),
         saved_(saved),
         progress_(saved),
         starts_(std::move(starts)),
         history_(std::move(history)),
-        sources_(std::move(sources)),
+        sources_(std::move(sources), columns),
         held_at_(held_at),
         timeline_(timeline) {}
 

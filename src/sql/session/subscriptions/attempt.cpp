@@ -80,8 +80,12 @@ class FollowingAttempt {
 
   void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline) {
     session_.describe("applying changes");
+    stream::ColumnLookup columns(publisher);
+    const bool looks_up_columns =
+        !publisher.is_baton() && stream::can_store_history(env_.transaction);
     Applier applier(session_, progress_, starts_, history_, sources_,
-                    env_.engine.subscribers->status_of(subscription_.oid).held_at, &timeline);
+                    env_.engine.subscribers->status_of(subscription_.oid).held_at, &timeline,
+                    looks_up_columns ? &columns : nullptr);
     for (const auto& [oid, relation] : relations_) {
       applier.take(relation);
     }
@@ -158,7 +162,7 @@ class FollowingAttempt {
     }
     const std::string started = stream::start_time_of(publisher);
     if (started != env_.engine.subscribers->status_of(subscription_.oid).witnessed_start &&
-        stream::find_witness(publisher, subscription_, copied, history_.witness)) {
+        stream::find_witness(publisher, subscription_, copied, history_)) {
       session_.update_status([&](Status& status) { status.witnessed_start = started; });
     }
   }

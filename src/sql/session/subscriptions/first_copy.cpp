@@ -131,13 +131,16 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
   }
 }
 
-void keep_witness(SubscriberSession& session, stream::Publisher& publisher) {
+void keep_witness(SubscriberSession& session, stream::Publisher& publisher, Lsn copied) {
   const Lsn witness = stream::leave_witness(publisher, session.subscription());
+  const std::uint64_t fingerprint =
+      witness == Lsn{} ? stream::fingerprint_of_log(publisher, copied) : 0;
   const std::string started = stream::start_time_of(publisher);
   session.update_status([&](Status& status) { status.witnessed_start = started; });
   session.commit([&] {
     stream::TableHistory history = find_history(session.env(), session.subscription());
-    history.witness = witness;
+    history.witness = fingerprint != 0 ? copied : witness;
+    history.fingerprint = fingerprint;
     keep_history(session.env(), session.subscription(), history);
   });
 }
@@ -145,7 +148,7 @@ void keep_witness(SubscriberSession& session, stream::Publisher& publisher) {
 std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publisher publisher,
                                         const stream::SnapshotSlot& slot,
                                         std::map<Oid, TableCopy>& tables) {
-  keep_witness(session, publisher);
+  keep_witness(session, publisher, slot.position);
   const catalog::CatalogPtr catalog = session.env().catalogs.newest_catalog();
   std::vector<ReadingJob> jobs;
   for (auto& [oid, remote] : match_tables(publisher, session.subscription(), *catalog,

@@ -3,8 +3,17 @@
 #include "sql/session/subscriptions/subscriber_session.h"
 
 namespace baton::sql::subscriptions {
+namespace {
 
 using Basis = stream::TableSource::Basis;
+
+SqlError name_was_taken(const stream::input::Relation& remote, const std::string& column) {
+  return {sqlstate::kObjectNotInPrerequisiteState,
+          R"(on the publisher, another column of "{}.{}" has taken the name "{}")", remote.schema,
+          remote.name, column};
+}
+
+}  // namespace
 
 const stream::TableSource* SourceWatch::find(Oid table) const {
   for (const stream::TableSources* sources : {&open_, &unsaved_, &saved_}) {
@@ -47,8 +56,17 @@ bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& t
     throw table_was_replaced(catalog, table)
         .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
   }
+  const stream::ColumnNumbers numbers =
+      lookup_ != nullptr ? lookup_->numbers_in(remote.oid) : stream::ColumnNumbers{};
   for (const stream::input::Relation::Column& column : remote.columns) {
     source.feed(table, column.name);
+    if (numbers.contains(column.name) &&
+        !source.identify(table, column.name, numbers.at(column.name))) {
+      throw name_was_taken(remote, column.name)
+          .with_hint(
+              "Empty the table here, and refresh the subscription. To keep its values, refresh "
+              "with copy_data = false.");
+    }
   }
   if (known == nullptr || source != *known) {
     open_[table.oid] = std::move(source);
@@ -65,9 +83,7 @@ void SourceWatch::follow_name(const catalog::Table& table, const stream::input::
   }
   if (!open_.try_emplace(table.oid, *known)
            .first->second.rename(table, column.old_name, column.name)) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   R"(on the publisher, another column of "{}.{}" has taken the name "{}")",
-                   remote.schema, remote.name, column.name)
+    throw name_was_taken(remote, column.name)
         .with_hint(
             "Drop or rename the column here, and add the new one. To keep its values, SKIP the "
             "transaction.");

@@ -125,7 +125,7 @@ class SubscriptionEditor {
     }
     for (auto [table, source] : listing.tables) {
       const auto known = starts.contains(table) ? sources.find(table) : sources.end();
-      if (known != sources.end() && known->second.remote == source.remote) {
+      if (known != sources.end() && known->second.is_same_as(source)) {
         continue;
       }
       if (known != sources.end() && copies && starts.at(table) != stream::kAwaitsCopy) {
