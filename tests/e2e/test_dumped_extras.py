@@ -5,6 +5,7 @@ import re
 import publishers
 import pytest
 import test_restored_types
+from psycopg import errors
 from test_dump_fidelity import assert_same
 from test_restore_order import function
 
@@ -109,8 +110,9 @@ def test_a_materialized_view_is_filled_before_a_policy_reads_it(restored):
     assert target.rows("SELECT indexrelid FROM pg_index WHERE NOT indisvalid") == []
 
 
-def test_a_default_names_its_function_once_that_is_made_again(standalone):
+def test_a_default_never_names_a_dropped_function(standalone):
     create = "CREATE FUNCTION handle() RETURNS int LANGUAGE sql AS 'SELECT 1'"
-    standalone.psql(f"""{create}; CREATE TABLE job (id int, handler regproc DEFAULT 'handle');
-                        DROP FUNCTION handle; {create}""")
+    standalone.psql(f"{create}; CREATE TABLE job (id int, handler regproc DEFAULT 'handle')")
+    with standalone.connect() as session, pytest.raises(errors.DependentObjectsStillExist):
+        session.execute(f"DROP FUNCTION handle; {create}")
     assert standalone.rows("INSERT INTO job VALUES (1) RETURNING handler") == [("handle",)]
