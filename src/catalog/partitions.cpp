@@ -115,6 +115,17 @@ const Index* part_of_index(const Catalog& catalog, const Table& table, Oid index
   return nullptr;
 }
 
+bool has_doubtful_key(const Catalog& catalog, const Table& table) {
+  const Index* key = table.declared_primary_key();
+  const auto lacks_valid_part = [&](const Table* member) {
+    const Index* part = part_of_index(catalog, *member, key->oid);
+    return part == nullptr || !part->readable;
+  };
+  return table.has_doubtful_key() ||
+         (key != nullptr && table.partitioning &&
+          std::ranges::any_of(family_of(catalog, table), lacks_valid_part));
+}
+
 bool can_move_rows(const Catalog& catalog, const Table& table, Columns assigned) {
   return !assigned.empty() && table.partitioning &&
          std::ranges::any_of(family_of(catalog, table), [&](const Table* each) {

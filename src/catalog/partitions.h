@@ -27,6 +27,8 @@ std::vector<const Table*> family_of(const Catalog& catalog, const Table& table);
 std::vector<ColumnPosition> positions_in(const Table& to, const Table& from, Columns columns);
 // The part of an ancestor's index that the table has, or null.
 const Index* part_of_index(const Catalog& catalog, const Table& table, Oid index);
+// As Table::has_doubtful_key, but also if a partition's part of the key is missing or not valid.
+bool has_doubtful_key(const Catalog& catalog, const Table& table);
 
 // Whether an update of these columns can take a row from one partition to another.
 bool can_move_rows(const Catalog& catalog, const Table& table, Columns assigned);

@@ -176,3 +176,16 @@ def test_a_superuser_restores_more_definitions_than_could_be_created(standalone,
     assert "no more objects can be created" in restore(baton, target, tmp_path / "dump")
     assert target.rows("SELECT count(*) FROM pg_tables WHERE schemaname = 'public'") == [(290,)]
     assert refusal(target, "CREATE TABLE more (id int)") is errors.OutOfMemory
+
+
+@pytest.mark.parametrize("program", ["baton", "baton-previous"])
+def test_an_unfinished_key_is_not_trusted(start_cluster, baton, tmp_path, program):
+    source = start_cluster(replicas=0, program=program)
+    source.psql("""CREATE TABLE event (id int NOT NULL, n int) PARTITION BY RANGE (id);
+        CREATE TABLE event_1 PARTITION OF event DEFAULT; INSERT INTO event VALUES (1, 1), (1, 2);
+        ALTER TABLE ONLY event ADD PRIMARY KEY (id), ADD UNIQUE (id, n)""")
+    target = copy_of(source, start_cluster, baton, tmp_path / "dump")
+    assert target.rows("SELECT DISTINCT id FROM event") == [(1,)]
+    assert refusal(target, "SELECT n FROM event GROUP BY id") is psycopg.errors.CardinalityViolation
+    if program == "baton":
+        assert target.rows("SELECT indisvalid FROM pg_index") == [(False,), (False,)]

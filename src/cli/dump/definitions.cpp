@@ -431,7 +431,9 @@ class SchemaReader {
     const std::vector<Row> rows = connection_.query(
         "SELECT conrelid, conname, contype, condeferrable, conindid, "
         "pg_catalog.pg_get_constraintdef(oid), oid, confrelid, conparentid, conislocal, "
-        "conkey[1] FROM pg_catalog.pg_constraint");
+        "conkey[1], conindid IN (SELECT indexrelid FROM pg_catalog.pg_index "
+        "JOIN pg_catalog.pg_class c ON c.oid = indrelid WHERE relkind = 'p' AND NOT indisvalid) "
+        "FROM pg_catalog.pg_constraint");
     std::map<std::string, std::string> table_of;
     for (const Row& row : rows) {
       table_of[row[6]] = row[0];
@@ -472,6 +474,12 @@ class SchemaReader {
         continue;
       }
       implied_indexes.insert(to_oid(row[4]));
+      // It is still being added one partition at a time, so it must follow their attachments.
+      if (row[11] == "t") {
+        alter.sql = fmt::format("ALTER TABLE ONLY {} ADD {}", table->name, clause);
+        definitions().after_indexes.push_back(alter);
+        continue;
+      }
       // A table is clustered by its primary key, so adding that after the rows would copy them.
       if ((kind == "p" && row[3] == "f") || kind == "c") {
         table->constraints.push_back(clause);
@@ -518,7 +526,10 @@ class SchemaReader {
         continue;
       }
       if (row[3] == "f" && !left_by_upgrade_.contains(to_oid(row[1]))) {
-        fmt::print(stderr, "left out an index whose concurrent build has not finished: {}\n",
+        fmt::print(stderr, "{}: {}\n",
+                   implied_indexes.contains(to_oid(row[1]))
+                       ? "an unfinished key comes back with no partition's index attached"
+                       : "left out an index whose concurrent build has not finished",
                    row[2]);
         continue;
       }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "catalog/partitions.h"
 #include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/expr_tools.h"
@@ -211,7 +212,7 @@ ExprPtr regroup_column(Scope& scope, const ExprPtr& expr, const Ungrouped& repor
     if (Recording* recording = scope.binder.recording) {
       recording->grouped_by_key.insert(entry.table->oid);
     }
-    const types::Function& function = entry.table->has_doubtful_key()
+    const types::Function& function = catalog::has_doubtful_key(scope.binder.catalog, *entry.table)
                                           ? syntax_functions().checked_group_value
                                           : syntax_functions().group_value;
     const ExprPtr value =

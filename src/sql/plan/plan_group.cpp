@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/partitions.h"
 #include "runtime/heap.h"
 #include "runtime/task.h"
 #include "sql/plan/cost.h"
@@ -215,9 +216,10 @@ NodePtr group_finely(NodePtr input, Aggregate& aggregate, double groups) {
 }
 
 // Whether the rows are one table's, and the columns hold its primary key.
-bool are_distinct_already(const bound::Rel& rel, ColumnSet columns) {
+bool are_distinct_already(const catalog::Catalog& catalog, const bound::Rel& rel,
+                          ColumnSet columns) {
   if (const auto* filter = rel.as<bound::Filter>()) {
-    return are_distinct_already(*filter->input, std::move(columns));
+    return are_distinct_already(catalog, *filter->input, std::move(columns));
   }
   if (const auto* compute = rel.as<bound::Compute>()) {
     for (const NamedExpr& column : compute->columns) {
@@ -227,11 +229,11 @@ bool are_distinct_already(const bound::Rel& rel, ColumnSet columns) {
         columns.add(source->id);
       }
     }
-    return are_distinct_already(*compute->input, std::move(columns));
+    return are_distinct_already(catalog, *compute->input, std::move(columns));
   }
   const auto* scan = rel.as<bound::Scan>();
   const catalog::Index* key = scan != nullptr ? scan->table->primary_key() : nullptr;
-  return key != nullptr && !scan->table->has_doubtful_key() &&
+  return key != nullptr && !catalog::has_doubtful_key(catalog, *scan->table) &&
          std::ranges::all_of(key->parts, [&](const catalog::IndexPart& part) {
            return columns.contains(scan->columns[*part.column]);
          });
@@ -492,7 +494,7 @@ NodePtr Planner::plan_op(const bound::Window& window, Request request) {
 
 NodePtr Planner::plan_op(const bound::Distinct& distinct, Request request) {
   const ColumnSet keys(distinct.keys);
-  if (are_distinct_already(*distinct.input, keys)) {
+  if (are_distinct_already(catalog(), *distinct.input, keys)) {
     return plan(distinct.input, std::move(request));
   }
   const auto* sorted = distinct.input->as<bound::Sort>();
