@@ -14,6 +14,3 @@ Testers (models) suspected these in 0.4.0. A model tried each once on this relea
 | A function sets the zone in the middle of a statement | The rest of the statement sees it |
 | A refresh beside an open refresh of the view that it reads | It stores its snapshot's rows, where PostgreSQL waits. No reader waits for a schema change here |
 | An index on `f::text` that 0.1.0 or 0.2.0 wrote with few digits | The row can be deleted after the upgrade |
-
-Two false errors remain in folders of 0.2.0, each with its remedy: [a referenced index that was made deferrable](bugs/referenced-index-became-deferrable.md), and
-[a view that names a role](bugs/one-view-stopped-every-dump.md) which is then renamed. The second is also in folders of 0.1.0.

@@ -1,9 +1,10 @@
 """While a restore runs or lies interrupted, no role has a right that it lacked in the source."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import PATIENCE_SECONDS
+from harness import PATIENCE_SECONDS, wait_until
 from psycopg import errors
 from relay import Relay
 from test_dump_fidelity import assert_same
@@ -117,3 +118,31 @@ def test_a_restore_that_the_previous_release_began_carries_on(standalone, start_
     assert "unfinished restore of another dump" in refused.stderr
     assert "carrying on" in restore(baton, target, tmp_path / "dump")
     assert_same(standalone, target)
+
+
+def test_a_table_gets_none_of_the_targets_default_privileges(standalone, tmp_path):
+    standalone.psql("""CREATE ROLE readers;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO readers;
+        CREATE TABLE cards (); REVOKE ALL ON cards FROM readers; CREATE TABLE shops ()""")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    standalone.psql("DROP TABLE cards, shops")
+    standalone.run(standalone.program, "restore", "-f", tmp_path / "dump", "-t", "*")
+    standalone.psql("SET ROLE readers; TABLE shops")
+    assert refusal(standalone, "SET ROLE readers; TABLE cards") is errors.InsufficientPrivilege
+
+
+def test_a_cancelled_refresh_stops_the_restore(standalone, start_cluster, baton, tmp_path):
+    standalone.psql("""CREATE FUNCTION slow() RETURNS int LANGUAGE sql
+          AS 'SELECT pg_advisory_xact_lock(7); SELECT 42';
+        CREATE MATERIALIZED VIEW revenue AS SELECT slow()""")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    with ThreadPoolExecutor() as pool, target.connect() as holder:
+        holder.execute("SELECT pg_advisory_lock(7)")
+        first = pool.submit(baton, "restore", "-f", tmp_path / "dump", env=target.environment())
+        wait_until(lambda: target.rows("SELECT pg_cancel_backend(pid) FROM pg_locks "
+                                       "WHERE locktype = 'advisory' AND NOT granted"),
+                   "it refreshes the view")
+        assert first.result().returncode != 0
+    restore(baton, target, tmp_path / "dump")
+    assert target.rows("TABLE revenue") == [(42,)]

@@ -2,8 +2,10 @@
 
 import json
 
+import pytest
 from driver.processes import RunError
 from expected import bug, known_issue
+from oracle import postgres_session
 from test_definitions_across_releases import change_program
 
 
@@ -46,3 +48,17 @@ def test_pg_dump_carries_an_old_regproc_literal(start_cluster, build):
     script, target = node.run("pg_dump"), start_cluster(replicas=0)
     with bug(RunError):
         target.psql(script)
+
+
+@pytest.mark.parametrize("table", [
+    "AS SELECT " + ", ".join(f"'eleven byte' AS c{n}" for n in range(670)),
+    "(k text PRIMARY KEY); INSERT INTO t VALUES (repeat('a', 3000))"], ids=["row", "key"])
+@known_issue("A dump of PostgreSQL passes a row or key that is too long for Baton, and its restore "
+             "then stops")
+def test_a_dump_of_postgresql_passes_only_what_fits(standalone, baton, tmp_path, table):
+    with postgres_session() as source:
+        source.execute(f"CREATE TABLE t {table}")
+        dumped = baton("dump", "-d", source.info.dsn, "-f", tmp_path / "dump")
+    done = baton("restore", "-f", tmp_path / "dump", env=standalone.environment())
+    with bug():
+        assert dumped.returncode != 0 or done.returncode == 0, done.stderr

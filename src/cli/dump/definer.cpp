@@ -88,7 +88,7 @@ std::optional<ClientError> Definer::attempt_work(absl::FunctionRef<void()> work)
   try {
     work();
   } catch (const ClientError& error) {
-    if (error.blames_node() && error.sqlstate != "55000") {
+    if (!may_be_a_refusal(error)) {
       throw;
     }
     failure = error;
@@ -160,6 +160,12 @@ std::optional<ClientError> Definer::attempt_step(const Step& step) {
   if (std::ranges::count(plan_.database_privileges, step) > 0) {
     const Row database = connection_.query_row("SELECT current_database()");
     absl::StrReplaceAll({{kDatabaseMark, "DATABASE " + quote_identifier(database[0])}}, &sql);
+  }
+  // In Baton that role is the first superuser, whose objects go to whoever restores.
+  if (constexpr std::string_view kRole = R"("pg_database_owner")";
+      sql.starts_with("ALTER ") && sql.ends_with(fmt::format(" OWNER TO {}", kRole))) {
+    return attempt(sql) ? attempt(sql.substr(0, sql.size() - kRole.size()) + "SESSION_USER")
+                        : std::nullopt;
   }
   return unless_made_before(step, sql.starts_with("SET ROLE ") ? attempt_as_grantor(sql)
                                                                : attempt_or_widen_identity(sql));

@@ -95,6 +95,17 @@ void use_owners_path(Connection& connection, const Object& object) {
       quote_literal(quote_identifier(object.schema) + "." + quote_identifier(object.name))));
 }
 
+// The others were the first superuser's.
+std::set<Object> objects_with_owners(const RestorePlan& plan) {
+  std::set<Object> owned;
+  for (const Step& step : plan.privileges) {
+    if (gives_owner(step) && !step.sql.starts_with("ALTER ROUTINE ")) {
+      std::ranges::copy(qualified_names(step.sql), std::inserter(owned, owned.end()));
+    }
+  }
+  return owned;
+}
+
 std::set<Object> relations_made_by(const Steps& steps) {
   std::set<Object> relations;
   for (const Step& step : steps) {
@@ -186,14 +197,23 @@ class Loader {
         }
       }
     };
+    const bool is_superuser = session.query_row("SHOW is_superuser")[0] == "on";
+    const std::set<Object> owned = objects_with_owners(plan_);
+    // No policy hid rows from the first superuser, so one that binds its heir must give an error.
+    const auto turn_to = [&](const Step& step) {
+      const Object subject = qualified_names(step.sql).at(0);
+      use_owners_path(session, subject);
+      session.query(is_superuser || owned.contains(subject) ? "SET LOCAL row_security TO DEFAULT"
+                                                            : "SET LOCAL row_security = off");
+    };
     const auto add_rule = [&](const Step& step) {
-      use_owners_path(session, qualified_names(step.sql).at(0));
+      turn_to(step);
       if (const std::optional<std::string> warning = misfits_.add_rule(session, step)) {
         fmt::print(stderr, "{}\n", *warning);
       }
     };
     const auto run = [&](const Step& step) {
-      use_owners_path(session, qualified_names(step.sql).at(0));
+      turn_to(step);
       session.query(step.sql);
     };
     Definer(session, plan_, notes).finish({load_the_rest, add_rule, run, run});

@@ -49,6 +49,10 @@ bool may_skip_ids(Connection& connection) {
   return connection.query_row("SHOW is_superuser")[0] == "on";
 }
 
+bool would_give_again(Connection& connection, std::uint64_t id) {
+  return std::stoull(connection.query_row("SELECT pg_catalog.txid_current()")[0]) <= id;
+}
+
 std::string skip_through(std::uint64_t last) {
   return fmt::format("SELECT baton_skip_transaction_ids('{}')", last);
 }
@@ -61,7 +65,7 @@ void require_means_to_pass_ids(Connection& connection, const Manifest& manifest)
     return;
   }
   if (const std::uint64_t last = last_dumped_id(connection, manifest);
-      std::stoull(connection.query_row("SELECT pg_catalog.txid_current()")[0]) <= last) {
+      would_give_again(connection, last)) {
     throw std::runtime_error(
         "the rows hold transaction IDs that this database would give again. Have a superuser run " +
         skip_through(last));
@@ -74,6 +78,9 @@ void pass_dumped_ids(Connection& connection, const Manifest& manifest) {
   if (server_of(connection) == Server::kBaton) {
     if (may_skip_ids(connection)) {
       connection.query(skip_through(last));
+    } else if (would_give_again(connection, last)) {
+      fmt::print(stderr, "if the rows hold transaction IDs, have a superuser run {}\n",
+                 skip_through(last));
     }
   } else if (!highest_id_queries(connection, manifest).empty()) {
     fmt::print(stderr,

@@ -72,12 +72,6 @@ bool is_about_values(const ClientError& error) {
          error.sqlstate.starts_with("54") || error.sqlstate == "42804";
 }
 
-// A user's function can raise anything.
-bool may_be_a_functions(const ClientError& error) {
-  return (!error.blames_node() || error.sqlstate == "55000") && !error.sqlstate.starts_with("57") &&
-         !error.sqlstate.starts_with("58") && !error.sqlstate.starts_with("XX");
-}
-
 // Gives the error, and undoes the work, if the rows were at fault.
 std::optional<ClientError> try_on_rows(Connection& connection,
                                        bool (*blames_rows)(const ClientError&),
@@ -138,7 +132,7 @@ std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const 
   const bool may_call =
       validates || may_refuse || attaches || !routines_called_in(step.sql).empty();
   const std::optional<ClientError> error =
-      try_on_rows(connection, may_call ? may_be_a_functions : is_about_values, run);
+      try_on_rows(connection, may_call ? may_be_a_refusal : is_about_values, run);
   if (!error) {
     return std::nullopt;
   }

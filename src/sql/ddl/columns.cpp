@@ -61,7 +61,7 @@ std::string next_value_sql(Oid sequence) {
 
 void require_free_name(const Edit& edit, const Table& table, std::string_view column) {
   if (table.kind == TableKind::kTable && catalog::is_system_column(column) &&
-      !edit.context().is_restoring) {
+      !edit.context().is_of_restore) {
     throw SqlError(sqlstate::kDuplicateColumn,
                    "column name \"{}\" conflicts with a system column name", column);
   }

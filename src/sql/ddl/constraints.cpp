@@ -272,7 +272,7 @@ void resolve_parent(const Edit& edit, ForeignKey& key, const Table& parent,
           "there is no unique constraint matching given keys for referenced table \"{}\"",
           parent.name);
     }
-    if (!edit.context().is_restoring) {  // Release 0.2.0 let a referenced key become deferrable.
+    if (!edit.context().is_of_restore) {  // Release 0.2.0 let a referenced key become deferrable.
       throw deferrable_parent(parent, "unique constraint");
     }
   }

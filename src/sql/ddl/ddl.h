@@ -43,8 +43,9 @@ struct Context {
   std::vector<types::TypeId> parameter_types;
   // A new index takes the rows as they are, and is not valid if some do not fit it.
   bool as_stored = false;
-  // A superuser is restoring a dump, whose definitions a node has held before.
-  bool is_restoring = false;
+  // The session says that it restores a dump, whose definitions a node has held before. Any may.
+  bool is_of_restore = false;
+  bool is_restoring = false;         // It does, and is a superuser's.
   bool keeps_unknown_names = false;  // As in NamesInLiterals.
   // If set, it is called for each entry of a new tree, and may throw.
   std::function<void()> watch_room;

@@ -34,8 +34,10 @@ std::optional<Acl> default_acl(const catalog::Role& creator, Securable kind, Oid
 
 void create_access(Edit& edit, Oid object, Securable kind, Oid schema, Oid owner) {
   rely_on_role(edit, owner);
-  const Access access{object, owner,
-                      default_acl(edit.catalog()->rights().acting(owner).role(), kind, schema)};
+  Access access{object, owner};
+  if (!edit.context().is_of_restore) {  // A dump has each object's own grants.
+    access.acl = default_acl(edit.catalog()->rights().acting(owner).role(), kind, schema);
+  }
   for (const catalog::Grant& grant : access.acl.value_or(Acl())) {
     rely_on_role(edit, grant.grantee);
   }

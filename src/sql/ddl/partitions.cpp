@@ -202,10 +202,13 @@ bool attaches_as_it_was(Edit& edit) {
 
 // Its own queries will rely on the bounds, so they must hold in a fixed snapshot too.
 bool rows_belong(Edit& edit, const catalog::Catalog& tree, const Table& parent, Oid member) {
+  bool has_function = false;  // With one, an owner can leave any row in any partition as it is.
   for (const Table* above : catalog::lineage_of(tree, parent)) {
     hold_routines_of(edit, above->partitioning->key);
+    has_function = has_function || catalog::calls_routines(above->partitioning->key);
   }
-  if (attaches_as_it_was(edit)) {
+  if (attaches_as_it_was(edit) ||
+      (has_function && edit.context().as_stored && edit.context().is_of_restore)) {
     return true;
   }
   txn::Transaction& transaction = edit.transaction();

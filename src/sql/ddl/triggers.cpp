@@ -93,7 +93,7 @@ void define_condition(Edit& edit, const Table& table, Trigger& trigger, const as
   if (condition.reads_new && (trigger.events & catalog::kDeleteChange) != 0) {
     throw bad_trigger("DELETE trigger's WHEN condition cannot reference NEW values");
   }
-  if (condition.reads_new_generated && trigger.before && !edit.context().is_restoring) {
+  if (condition.reads_new_generated && trigger.before && !edit.context().is_of_restore) {
     throw bad_trigger("BEFORE trigger's WHEN condition cannot reference NEW generated columns");
   }
   trigger.when_sql = std::move(condition.sql);

@@ -176,6 +176,7 @@ ddl::Context ddl_context(Environment& env) {
   context.variables = env.frame().variables;
   // This also checks that the session is still entitled to its role.
   context.is_restoring = env.is_restoring();
+  context.is_of_restore = env.settings.current()->find("baton.restoring") == "on";
   context.keeps_unknown_names = env.settings.current()->find("baton_restore.unknown_names") == "on";
   return context;
 }
