@@ -18,12 +18,16 @@ from driver.cluster import Session
 from oracle import postgres_session
 from outcomes import Statement, failure, read_rows
 from psycopg.errors import Diagnostic
-from rights import Generator
+from rights import TABLES, Generator
 
 SEEDS = range(*map(int, os.environ.get("BATON_RIGHTS_SEEDS", "0-6").split("-")))
 ROUNDS = 12
 REFUSED, TOO_OLD = "42501", "40001"
 INVOKERS = "SELECT oid::regprocedure FROM pg_proc WHERE oid >= 16384 AND NOT prosecdef"
+# Baton needs EXECUTE on a function that a planner can skip. With these, PostgreSQL's skips none
+# because a key implies a policy, or because no policy applies.
+SKIP_NOTHING = "SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off;" + "".join(
+    f"CREATE POLICY no_row ON {table} USING (n < 0);" for table in TABLES)
 
 
 @dataclass
@@ -46,6 +50,10 @@ class Answer:
             return self.callers() <= wanted.callers()
         return self.is_within(wanted) and all(
             call.startswith("filter") for call in wanted.calls - self.calls)
+
+    def is_refusal(self) -> bool:
+        """The function `tried` gives one as a row."""
+        return self.sqlstate == REFUSED or any(str(row[0]).startswith("not ") for row in self.rows)
 
     def callers(self) -> set[str]:
         return {call.partition(":")[0] for call in self.calls}
@@ -107,6 +115,9 @@ class History:
         wanted = self.expect(role, sql, first)
         if not agree(wanted) and (table := self.upserted_by_any_writer(role, wanted.message, sql)):
             first += f"GRANT INSERT, UPDATE ON {table} TO {role};"
+            wanted = self.expect(role, sql, first)
+        if not agree(wanted) and not wanted.sqlstate and got.is_refusal():
+            first += SKIP_NOTHING
             wanted = self.expect(role, sql, first)
         if not agree(wanted) and '"SELECT 1 FROM ONLY' in wanted.message:
             # The manual says that a key's checks need nothing.
@@ -177,8 +188,9 @@ class OlderReader:
         self.before = history.expect(self.role, self.query)
         self.invokers = ask(history.postgres, INVOKERS).rows
         self.opening = ask(session, self.start)
-        history.require(self.opening.sqlstate in ["", self.before.sqlstate], self.start,
-                        self.before, self.opening)
+        if self.opening.sqlstate:
+            history.judge(self.role, self.query, self.opening,
+                          lambda wanted: wanted.sqlstate == self.opening.sqlstate, self.start)
         if self.kind != "snapshot" and first and not self.before.sqlstate:
             history.require(self.opening.is_within(self.before), self.start, self.before,
                             self.opening)
@@ -211,6 +223,8 @@ def test_roles_get_no_more_than_in_postgresql(standalone: Any) -> None:
         postgres = stack.enter_context(postgres_session())
         admin, user, *holders = (stack.enter_context(standalone.connect()) for _ in range(8))
         for seed in SEEDS:
+            if seed % 20 == 19:
+                postgres.execute("VACUUM")  # Or its catalog's dead rows slow a long run.
             history = History(Generator(seed), postgres, admin, user, holders, tally)
             try:
                 history.run()
