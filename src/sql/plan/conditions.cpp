@@ -217,7 +217,9 @@ Conditions take_substituted(Conditions& conditions, std::span<const NamedExpr> d
 }
 
 bool same_expression(const Expr& left, const Expr& right) {
-  const bool modifier_matters = left.as<bound::Call>() != nullptr;
+  // A record's only numbers its shape within one binding.
+  const bool modifier_matters =
+      left.as<bound::Call>() != nullptr && left.type.id != types::TypeId::kRecord;
   return (modifier_matters ? left.type == right.type : left.type.id == right.type.id) &&
          same_node(left.node, right.node) &&
          std::ranges::equal(left.args, right.args, [](const ExprPtr& one, const ExprPtr& other) {
