@@ -15,7 +15,7 @@ void visit_table(const catalog::Table& table, Visit visit) {
       visit({system_table, object, column, text});
     }
   };
-  if (table.kind == catalog::TableKind::kComposite) {
+  if (table.is_type()) {
     offer(kTypeTable, types::oid_of(types::row_type_of(table.oid)), table.comment);
   } else {
     offer(kClassTable, table.oid, table.comment);
