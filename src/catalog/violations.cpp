@@ -1,9 +1,11 @@
 #include "catalog/violations.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <vector>
 
+#include "catalog/named_objects.h"
 #include "types/io.h"
 
 namespace baton::catalog {
@@ -26,6 +28,17 @@ std::string shorten(std::string text) {
 std::string key_text(const std::vector<std::string>& names,
                      const std::vector<std::string>& values) {
   return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
+}
+
+std::string with_routine_names(std::string sql, const Catalog& catalog) {
+  for (const Oid oid : objects_in(sql)) {
+    if (const Routine* routine = catalog.find_routine(oid)) {
+      absl::StrReplaceAll({{fmt::format("\"{}{}\"", kRoutineNamePrefix, oid),
+                            types::quote_identifier(routine->name)}},
+                          &sql);
+    }
+  }
+  return sql;
 }
 
 }  // namespace
@@ -160,7 +173,8 @@ std::string Violations::describe_key(const Index& index, Values parts) const {
   std::vector<std::string> values;
   for (const IndexPart& part : index.parts) {
     values.push_back(print(parts[names.size()], part.type));
-    names.push_back(part.column ? table_.columns[*part.column].name : part.expression_sql);
+    names.push_back(part.column ? table_.columns[*part.column].name
+                                : with_routine_names(part.expression_sql, catalog_));
   }
   return key_text(names, values);
 }

@@ -31,3 +31,11 @@ def test_a_new_constraint_shows_both_keys(standalone):
     standalone.psql("CREATE TABLE t (low, high) AS VALUES (1, 5), (2, 3)")
     assert error_of(standalone, f"ALTER TABLE t ADD {RULE}") == (
         f"Key {KEY}([1,5)) conflicts with key {KEY}([2,3)).")
+
+
+def test_a_key_has_its_functions_name(standalone):
+    standalone.psql(f"""CREATE FUNCTION span(int, int) RETURNS int4range IMMUTABLE LANGUAGE sql
+          AS 'SELECT int4range($1, $2)';
+        CREATE TABLE t (low int, high int, {RULE.replace("int4range", "span")})""")
+    assert error_of(standalone, "INSERT INTO t VALUES (1, 5), (2, 3)").startswith(
+        "Key (span(low, high))=")
