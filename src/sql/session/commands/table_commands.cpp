@@ -12,6 +12,7 @@
 #include "sql/ddl/temporary_meanings.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/routines/event_triggers.h"
+#include "sql/session/routines/interpreter.h"
 
 namespace baton::sql {
 namespace {
@@ -169,7 +170,13 @@ ddl::Context ddl_context(Environment& env) {
     }
   };
   if (env.running_body != nullptr) {
-    context.will_save = std::bind_front(&OwnChanges::note, &env.block.own_changes);
+    context.will_save = [&env](const catalog::Table* before, const catalog::Table& after) {
+      // PostgreSQL refuses that. The loop's rows go on coming in the old shape, as after another's
+      // change.
+      if (!env.running_body->loops_over(after.oid)) {
+        env.block.own_changes.note(before, after);
+      }
+    };
   }
   context.stored_setting = [&env](const auto& setting) { return stored_setting(env, setting); };
   context.check_body = [&env](const auto& routine) { check_body_if_asked(env, routine); };

@@ -14,6 +14,12 @@ bool has_value_for(const Variable& variable, const pl::Target& part) {
          std::ranges::count(*variable.shape(), part.fields.front(), &types::RowField::name) != 0;
 }
 
+bool has_same_columns(TypeId type, const catalog::Catalog& one, const catalog::Catalog& other) {
+  const catalog::Table* ours = relation_of_type(type, one);
+  const catalog::Table* theirs = relation_of_type(type, other);
+  return ours != nullptr && theirs != nullptr && ours->live_columns() == theirs->live_columns();
+}
+
 }  // namespace
 
 [[gnu::noinline]] TypedValue Interpreter::evaluate_slowly(pl::SqlId id, Type wanted,
@@ -40,7 +46,10 @@ bool has_value_for(const Variable& variable, const pl::Target& part) {
                                                (keeper == Keeper::kCaller ||
                                                 !env_.block.own_changes.explain(*was, *now))
                                          : to.id == outdated.type.id || to.id == TypeId::kRecord;
-  if (can_wait && !to.has_domain() && !outdated.value.is_null()) {
+  // Or else a caller would get the value of a column that has been replaced since.
+  const bool suits_keeper = keeper == Keeper::kVariable || to.id == TypeId::kRecord ||
+                            has_same_columns(to.id, *then, *compiled_.catalog);
+  if (can_wait && suits_keeper && !to.has_domain() && !outdated.value.is_null()) {
     call_.take_from(then);
   } else {
     outdated.value =

@@ -30,6 +30,8 @@ class Interpreter {
   std::set<catalog::Oid>& tables_of_cut_rows() const {
     return caller_ != nullptr ? caller_->tables_of_cut_rows() : tables_of_cut_rows_;
   }
+  // Whether a loop of this body, or of one that it runs inside, is still reading the relation.
+  bool loops_over(catalog::Oid relation) const;
 
   void run();
   void resume(EmbeddedStatement& last_query, std::size_t rows);
