@@ -14,4 +14,5 @@ inquiry: a script that lists a role's tables and revokes each would fail.
 
 **Test.** `Protocol.ARevocationBindsTheRowsThatAPortalsFunctionHasRead`, `tests/sql/cases/roles/cursors_over_functions.case` and `tests/e2e/test_asked_rights.py`.
 
-**Cost.** A change of the policies of a table that a cursor's function has read ends the cursor, even if it shows more.
+**Cost.** Rewriting a policy that bound a cursor's function ends the cursor, even if it shows more. At first any change to the table's
+policies did, until a tester (a model) added one for another role.

@@ -29,13 +29,13 @@ const catalog::Table& secured_table(const types::Call& call, catalog::Oid oid) {
                                            "relation with OID {} does not exist", oid);
 }
 
+}  // namespace
+
 bool applies_to(const catalog::Policy& policy, const catalog::Authority& reader) {
   return std::ranges::any_of(policy.roles, [&](catalog::Oid each) {
     return each == catalog::kNoOid || reader.has_privileges_of(each);
   });
 }
-
-}  // namespace
 
 void require_policy_routines(const Identity& identity, std::span<const bound::PolicyCalls> policies,
                              const catalog::Catalog& bound_in, const catalog::Authority& role) {
@@ -64,23 +64,18 @@ void require_policy_routines(const Identity& identity, std::span<const bound::Po
   }
 }
 
-void add_policy_allowances(const catalog::Table& table, const catalog::Authority& reader,
-                           std::vector<bool>& allowances) {
-  const bool is_free = !reader.is_bound_by_policies(table);
-  allowances.push_back(is_free);
-  for (const catalog::Policy& policy : table.row_security.policies) {
-    allowances.push_back(is_free || applies_to(policy, reader) == policy.permissive);
-  }
-}
-
 std::vector<bool> policy_allowances(const Identity& identity, const plan::Plan& plan,
                                     const catalog::Authority& role) {
   std::vector<bool> allowances;
   for (const catalog::Need& need : plan.statement.needs) {
     if (need.table->row_security.enabled) [[unlikely]] {
-      add_policy_allowances(
-          *need.table, identity.reader_through(need.through_view, *plan.catalog, role.role().oid),
-          allowances);
+      const catalog::Authority& reader =
+          identity.reader_through(need.through_view, *plan.catalog, role.role().oid);
+      const bool is_free = !reader.is_bound_by_policies(*need.table);
+      allowances.push_back(is_free);
+      for (const catalog::Policy& policy : need.table->row_security.policies) {
+        allowances.push_back(is_free || applies_to(policy, reader) == policy.permissive);
+      }
     }
   }
   return allowances;

@@ -5,6 +5,8 @@
 
 namespace baton::sql {
 
+bool applies_to(const catalog::Policy& policy, const catalog::Authority& reader);
+
 // Throws unless the role may call the functions of the policies that decide its rows.
 void require_policy_routines(const Identity& identity, std::span<const bound::PolicyCalls> policies,
                              const catalog::Catalog& bound_in, const catalog::Authority& role);
@@ -12,8 +14,6 @@ void require_policy_routines(const Identity& identity, std::span<const bound::Po
 // Each answer about the role that lets the plan's policies show it more rows, in a fixed order.
 std::vector<bool> policy_allowances(const Identity& identity, const plan::Plan& plan,
                                     const catalog::Authority& role);
-void add_policy_allowances(const catalog::Table& table, const catalog::Authority& reader,
-                           std::vector<bool>& allowances);
 // For a cursor. Throws 42501.
 void require_no_fewer_allowances(const std::vector<bool>& before, const std::vector<bool>& now);
 

@@ -27,9 +27,7 @@ void UsedRights::add(const UsedRights& inner) {
   privileges_.insert(inner.privileges_.begin(), inner.privileges_.end());
   answers_.insert(inner.answers_.begin(), inner.answers_.end());
   definers_.insert(inner.definers_.begin(), inner.definers_.end());
-  for (const auto& [reading, policies] : inner.policies_) {
-    note_policies(reading, policies.security, policies.allowances);
-  }
+  policies_.insert(inner.policies_.begin(), inner.policies_.end());
   has_hidden_rows_ |= inner.has_hidden_rows_;
 }
 
@@ -60,12 +58,8 @@ void UsedRights::note_statement(const Identity& identity, const bound::Statement
     if (need.through_view == catalog::kNoOid) {
       privileges_.insert({.role = own, .object = table.schema, .any_of = catalog::kUsage});
     }
-    std::vector<bool> allowances;
-    if (table.row_security.enabled) {
-      add_policy_allowances(
-          table, identity.reader_through(need.through_view, bound_in, role.role().oid), allowances);
-    }
-    note_policies({own, table.oid, need.through_view}, table.row_security, allowances);
+    policies_.emplace(Reading{own, table.oid, need.through_view},
+                      Policies(table, identity.reader_through(need.through_view, bound_in, own)));
     has_hidden_rows_ |= may_hide_rows(need);
   }
 }
@@ -77,14 +71,19 @@ void UsedRights::note_definer(catalog::Oid routine, catalog::Oid owner) {
   definers_.emplace(routine, owner);
 }
 
-void UsedRights::note_policies(const Reading& reading, const catalog::RowSecurity& security,
-                               const std::vector<bool>& allowances) {
-  const auto [first, end] = policies_.equal_range(reading);
-  if (std::none_of(first, end, [&](const auto& entry) {
-        return entry.second.allowances == allowances && entry.second.security == security;
-      })) {
-    policies_.emplace(reading, Policies{security, allowances});
+UsedRights::Policies::Policies(const catalog::Table& table, const catalog::Authority& reader)
+    : is_free(!reader.is_bound_by_policies(table)) {
+  for (const catalog::Policy& policy : table.row_security.policies) {
+    if (!is_free && (policy.command == '*' || policy.command == 'r') &&
+        !policy.of_old_rows.query.empty() && applies_to(policy, reader)) {
+      (policy.permissive ? permissive : restrictive).insert(policy.of_old_rows.query);
+    }
   }
+}
+
+bool UsedRights::Policies::show_all_of(const Policies& before) const {
+  return is_free || (!before.is_free && std::ranges::includes(permissive, before.permissive) &&
+                     std::ranges::includes(before.restrictive, restrictive));
 }
 
 void UsedRights::require_policies(const catalog::Catalog& newest) const {
@@ -97,13 +96,8 @@ void UsedRights::require_policies(const catalog::Catalog& newest) const {
     }
     const catalog::Authority& reader =
         rights.acting(view != catalog::kNoOid ? rights.access(view).owner : role);
-    if (reader.is_bound_by_policies(*table)) {
-      if (table->row_security != before.security) {
-        throw right_has_ended();
-      }
-      std::vector<bool> now;
-      add_policy_allowances(*table, reader, now);
-      require_no_fewer_allowances(before.allowances, now);
+    if (!Policies(*table, reader).show_all_of(before)) {
+      throw right_has_ended();
     }
   }
 }

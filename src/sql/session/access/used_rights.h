@@ -5,10 +5,9 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <set>
+#include <string>
 #include <tuple>
-#include <vector>
 
 #include "catalog/used_right.h"
 #include "sql/session/access/identity.h"
@@ -37,20 +36,24 @@ class UsedRights {
  private:
   // A role, a table, and the view that it was read through.
   using Reading = std::tuple<catalog::Oid, catalog::Oid, catalog::Oid>;
+  // The conditions of the policies for SELECT that bind a reader.
   struct Policies {
-    catalog::RowSecurity security;
-    std::vector<bool> allowances;
+    Policies(const catalog::Table& table, const catalog::Authority& reader);
+    auto operator<=>(const Policies&) const = default;
+    bool show_all_of(const Policies& before) const;
+
+    bool is_free;
+    std::set<std::string> permissive;
+    std::set<std::string> restrictive;
   };
 
-  void note_policies(const Reading& reading, const catalog::RowSecurity& security,
-                     const std::vector<bool>& allowances);
   void require_policies(const catalog::Catalog& newest) const;
 
   std::set<catalog::UsedRight> privileges_;
   std::set<catalog::UsedRight> answers_;
   std::set<std::pair<catalog::Oid, catalog::Oid>> definers_;
   std::set<catalog::Oid> former_definers_;
-  std::multimap<Reading, Policies> policies_;
+  std::set<std::pair<Reading, Policies>> policies_;
   bool has_hidden_rows_ = false;  // A policy or a view may have.
   std::uint64_t changes_seen_ = 0;
 };
