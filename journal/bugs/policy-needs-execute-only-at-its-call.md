@@ -8,5 +8,6 @@
 
 **Fix.** A statement lists them by policy, and asks for those that decide the role's rows. Asking for all that apply to it would
 refuse more than PostgreSQL does: beside a policy that is just `true`, or where no permissive one applies.
+A tester (a model) found that it still did for a table that goes unread, as in an unused `WITH`. The plan now decides that.
 
 **Test.** `tests/sql/cases/roles/execute_in_views_and_policies.case` and `tests/e2e/test_asked_rights.py`.

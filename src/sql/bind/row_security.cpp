@@ -57,6 +57,16 @@ ExprPtr bind_row_test(Binder& binder, const catalog::Table& table, std::span<con
                            {binder.text_constant(binder.unpopulated->name)});
 }
 
+// As a condition, for which NULL is false.
+bool always_gives(const ExprPtr& test, bool answer) {
+  if (const auto* constant = test->as<bound::Constant>()) {
+    return constant->value.is_true() == answer;
+  }
+  return (answer ? test->as<bound::Or>() != nullptr : test->as<bound::And>() != nullptr) &&
+         std::ranges::any_of(test->args,
+                             [&](const ExprPtr& part) { return always_gives(part, answer); });
+}
+
 // Any one permissive policy, and every restrictive one.
 void add_policies(Binder& binder, const catalog::Table& table, std::span<const ColumnId> row,
                   char command, bool is_new, ExprList& all) {
@@ -80,9 +90,8 @@ void add_policies(Binder& binder, const catalog::Table& table, std::span<const C
     }
     bound::PolicyCalls::Test& own = calls.tests.emplace_back();
     const ExprPtr holds = bind_row_test(binder, table, row, test, own);
-    const auto* constant = holds->as<bound::Constant>();
     own.policy = &policy;
-    own.is_decisive = constant != nullptr && constant->value.is_true() == policy.permissive;
+    own.is_decisive = always_gives(holds, policy.permissive);
     has_calls = has_calls || !own.routines.empty() || !own.policies.empty();
     if (policy.permissive) {
       permitted_roles.insert(permitted_roles.end(), roles.begin(), roles.end());

@@ -10,6 +10,7 @@
 #include "sql/plan/planner.h"
 #include "sql/plan/side_effects.h"
 #include "sql/plan/simplify.h"
+#include "sql/plan/unread_policies.h"
 #include "sql/plan/view_calls.h"
 #include "sql/plan/waiting_columns.h"
 #include "txn/stripes.h"
@@ -63,6 +64,7 @@ PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> pa
       simplify(plan->statement.root, plan->catalog->functions(), plan->statement.arena, parameters);
   plan_within_stack(*plan, view);
   list_routines_of_views(*plan);
+  forget_unread_policies(*plan);
   plan->waiting_columns =
       plan->generic ? plan->generic->waiting_columns : find_waiting_columns(*plan);
   plan->reveals = what_count_reveals(*plan);

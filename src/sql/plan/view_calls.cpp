@@ -1,20 +1,17 @@
 #include "sql/plan/view_calls.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "catalog/named_objects.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bound/routine_call.h"
-#include "sql/plan/node.h"
+#include "sql/plan/plan_walk.h"
 
 namespace baton::sql::plan {
 namespace {
 
 bool answers_for(const Node& node, catalog::Oid routine) {
-  const auto* join = node.as<LookupJoin>();
-  const TableScan* scan = join != nullptr ? &join->lookup : node.as<TableScan>();
+  const TableScan* scan = scan_of(node);
   if (scan == nullptr || scan->index == nullptr ||
       std::ranges::count(catalog::objects_used_by(*scan->index), routine) == 0) {
     return false;
@@ -34,25 +31,15 @@ void list_routines_of_views(Plan& plan) {
   if (skippable.empty()) [[likely]] {
     return;
   }
-  std::vector<const Node*> left{plan.root.get()};
-  for (const auto& [query, subquery] : plan.subqueries) {
-    left.push_back(subquery.root.get());
-  }
-  for (absl::flat_hash_set<const Node*> seen; !left.empty();) {
-    const Node& node = *left.back();
-    left.pop_back();
+  for_each_node(plan, [&](const Node& node) {
     for (const catalog::Routine* routine : skippable) {
       if (answers_for(node, routine->oid) &&
           std::ranges::count(plan.statement.routines, routine) == 0) {
         plan.statement.routines.push_back(routine);
       }
     }
-    for (const NodePtr& input : node.inputs) {
-      if (seen.insert(input.get()).second) {
-        left.push_back(input.get());
-      }
-    }
-  }
+    return true;
+  });
 }
 
 }  // namespace baton::sql::plan
