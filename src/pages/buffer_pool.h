@@ -35,6 +35,7 @@ class BufferPool {
   Loader& loader() { return loader_; }
   Room& room() const { return room_; }
   std::size_t capacity() const { return frames_.capacity(); }
+  std::size_t spare_frames() const { return frames_.spare_count(); }
   // Then a test wants small tables to be treated as large ones are.
   bool always_packs() const { return always_packs_; }
 

@@ -55,8 +55,10 @@ class Queues : public testing::Test {
 TEST_F(Queues, LightlyChangedPagesAreEvictedWithoutBeingWritten) {
   const std::uint64_t written = tally().pages_written;
   const std::uint64_t merged = tally().merges;
-  for (int round = 0; round < 3; ++round) {
-    add_to_all();
+  for (std::uint64_t page = 0; page < 3 * kPages; page += 2) {
+    // Queues grow only into spare frames, and the sweeper that makes those may be short of CPU.
+    ASSERT_TRUE(eventually([&] { return pool().spare_frames() >= 2; }));
+    add(page % kPages);
   }
   expect_all(4);
   const std::uint64_t written_since = tally().pages_written - written;
