@@ -9,4 +9,7 @@
 **Fix.** What the writer computed, or the row has, must be what was sent. A first copy, which does not read such
 columns, stops if the publisher's is plain.
 
+**A first try** asked `pg_attribute`, and so stopped every copy of a generated key from Baton, which calls that plain on
+purpose. Another tester found it.
+
 **Test.** `test_a_sent_value_is_stored_or_stops_it` in `tests/e2e/test_subscribed_tables.py`.

@@ -44,7 +44,7 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
                       JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename
                     WHERE pubname IN ({}))
                   SELECT l.oid, schemaname, tablename, relkind, rowfilter, pubname, attname,
-                    attgenerated, attnum
+                    attnum
                   FROM listed l LEFT JOIN pg_attribute
                     ON attrelid = l.oid AND attname = ANY (attnames) AND (attgenerated = '' OR {})
                   {} ORDER BY l.oid, pubname, attnum)",
@@ -53,17 +53,14 @@ std::vector<RemoteTable> list_memberships(Publisher& publisher, const std::strin
                                  : "WHERE NOT EXISTS (SELECT FROM pg_partition_ancestors(l.oid) "
                                    "a WHERE a.relid <> l.oid AND a.relid IN (SELECT oid FROM "
                                    "listed WHERE relkind = 'p'))"),
-           9)) {
+           8)) {
     const std::uint64_t oid = parse_count(row[0]);
     if (std::exchange(publication, row[5]) != row[5] || found.empty() || found.back().oid != oid) {
       found.push_back({oid, row[1], row[2], row[3] == "p", {}, row[4]});
     }
-    if (!row[7].empty()) {
-      found.back().generated.push_back(row[6]);
-    }
     if (!row[6].empty()) {
       if (!publisher.is_baton()) {
-        found.back().numbers.emplace(row[6], parse_count(row[8]));
+        found.back().numbers.emplace(row[6], parse_count(row[7]));
       }
       found.back().columns.push_back(std::move(row[6]));
     }
@@ -193,6 +190,17 @@ std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& t
     }
   }
   return types;
+}
+
+// Baton's pg_attribute shows a generated key to a subscriber as a plain column.
+bool is_generated_there(Publisher& publisher, const RemoteTable& table, const std::string& column) {
+  return !publisher
+              .query(
+                  fmt::format("SELECT FROM information_schema.columns WHERE table_schema = {} AND "
+                              "table_name = {} AND column_name = {} AND is_generated = 'ALWAYS'",
+                              types::quote_literal(table.schema), types::quote_literal(table.name),
+                              types::quote_literal(column)))
+              .empty();
 }
 
 std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot) {

@@ -40,7 +40,6 @@ struct RemoteTable {
   std::vector<std::string> columns;
   std::string filter;                    // SQL. Empty for all rows.
   bool has_unpublished_columns = false;  // From complete_columns().
-  std::vector<std::string> generated;    // Among `columns`.
   ColumnNumbers numbers;
 };
 
@@ -52,6 +51,8 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
 // domain the one beneath it.
 std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& table,
                                             absl::FunctionRef<bool(const std::string&)> wanted);
+
+bool is_generated_there(Publisher& publisher, const RemoteTable& table, const std::string& column);
 
 // Keeps the snapshot for as long as this connection lasts, under the name that it returns.
 std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot);

@@ -60,6 +60,15 @@ def test_a_sent_value_is_stored_or_stops_it(standalone, source, change):
     assert standalone.rows("TABLE t ORDER BY id") == source.rows("TABLE t ORDER BY id")
 
 
+def test_a_table_with_a_generated_key_is_copied(standalone, source):
+    follow(standalone, source, """CREATE TABLE t (mail text,
+               key text GENERATED ALWAYS AS (lower(mail)) STORED PRIMARY KEY);""",
+           "INSERT INTO t VALUES ('A');")
+    source.psql("UPDATE t SET mail = 'B'")
+    catch_up(standalone, source)
+    assert standalone.rows("TABLE t") == [("B", "b")]
+
+
 def test_a_plain_column_is_not_left_out_of_the_first_copy(standalone, source):
     source.psql(FEES + "ALTER TABLE t ALTER fee DROP EXPRESSION; INSERT INTO t VALUES (2, 2, 99);"
                 + PUBLISH)

@@ -160,7 +160,7 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     std::erase_if(table.remote.columns, [&](const std::string& name) {
       const bool is_generated =
           own.columns[find_replicated_column(*catalog, own, name)].is_generated();
-      if (is_generated && std::ranges::count(table.remote.generated, name) == 0) {
+      if (is_generated && !stream::is_generated_there(publisher, table.remote, name)) {
         throw is_generated_here(*catalog, own, name);
       }
       return is_generated;
