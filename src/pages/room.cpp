@@ -55,7 +55,8 @@ Room::Room(const StorageOptions& options, const Frames& frames, Evictor& evictor
       log_(log),
       lenders_(keeps_pages_ ? nullptr : options.peers),
       tally_(tally),
-      checkpoint_(checkpoint) {
+      checkpoint_(checkpoint),
+      recovery_end_(log.appended()) {
   measure();
 }
 
@@ -121,10 +122,6 @@ void Room::measure() {
   const std::uint64_t free = disk_.measure_free(promised_ + 2 * chunks_.used_bytes());
   free_ = free;
   available_ = excess(free, owed);
-  allowed_ = disk_.is_out_of_room()
-                 ? kLeastAllowedBytes
-                 : excess(available_, kMarginBytes) +
-                       std::max(std::min(free, kMarginBytes) / 4, kLeastAllowedBytes);
   const auto room_at = [&](const std::filesystem::path& folder) {
     const auto space = io::space_at(folder);
     return space ? DeviceRoom{space->capacity, excess(space->available, owed)} : DeviceRoom{};
@@ -134,6 +131,16 @@ void Room::measure() {
   const auto devices =
       folders.size() > 1 ? std::array{data, room_at(folders.back())} : std::array<DeviceRoom, 2>{};
   capacity_ = data.capacity;
+  // Recovery adds nothing to the log's device, so it need not wait for room there.
+  if (folders.size() > 1 && (is_leading() ? checkpoint_ : replayed_) < recovery_end_.load() &&
+      data.available > 2 * kMarginBytes) {
+    allowed_ = data.available - kMarginBytes;
+  } else if (disk_.is_out_of_room()) {
+    allowed_ = kLeastAllowedBytes;
+  } else {
+    allowed_ = excess(available_, kMarginBytes) +
+               std::max(std::min(free, kMarginBytes) / 4, kLeastAllowedBytes);
+  }
   const std::scoped_lock lock(mutex_);
   devices_ = devices;
 }

@@ -66,7 +66,10 @@ class Room {
   std::uint64_t available() const { return available_; }
   // On a follower. The log beyond this has made no debt yet.
   void note_replayed(Lsn position) { replayed_.store(position, std::memory_order_relaxed); }
-  void note_leading() { note_replayed(kAnyPosition); }
+  void note_leading() {
+    recovery_end_ = Lsn{};
+    note_replayed(kAnyPosition);
+  }
   // From now on nobody who waits can expect a checkpoint.
   void stop() { stopped_ = true; }
 
@@ -136,6 +139,7 @@ class Room {
 
   std::atomic<Lsn> replayed_ = kAnyPosition;
   std::atomic<Lsn> checkpoint_;
+  std::atomic<Lsn> recovery_end_;  // Of the log that the start found. Zero once it leads.
   std::atomic<std::uint64_t> committed_pages_ = 0;
   std::atomic<std::uint64_t> other_clean_pages_ = 0;  // At least so many were evicted or dropped.
   std::atomic<Deadline> relieved_at_ = Clock::now();  // By a commit, or by having little debt.

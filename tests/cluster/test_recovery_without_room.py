@@ -24,12 +24,15 @@ def folder(standalone):
     standalone.restarted[-1].kill()
 
 
+@each_device(always=["log"])
 def test_it_replays_changes_to_more_leaves_than_its_pool_holds_whole(standalone, folder):
     with contextlib.ExitStack() as stack:
         with ended(standalone, signal.SIGKILL):
             stack.enter_context(filled(folder, leave=0, takes_replays_room=False))
         assert own_seconds_to_answer(standalone) < 10
         assert standalone.rows("SELECT count(*) FROM accounts WHERE balance > 0") == [(1000000,)]
+    if standalone.faulty_device == "log":
+        assert "replay is slowed" not in (standalone.folder / "node0.log").read_text()
 
 
 def test_the_room_for_that_goes_back_after_a_checkpoint(standalone, folder):
