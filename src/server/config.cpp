@@ -62,6 +62,10 @@ class TableReader {
     std::string name;
     text(key, name);
     require(!is_url(name), prefix_ + std::string(key), "a path on this machine, not a URL");
+    // Earlier releases took it as a name, and may have left data there.
+    std::error_code unused;
+    require(!name.starts_with('~') || fs::exists(folder / name, unused), prefix_ + std::string(key),
+            "written in full, since only a shell knows what ~ means");
     if (!name.empty()) {
       out = folder / name;
     }

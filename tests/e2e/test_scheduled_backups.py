@@ -83,6 +83,7 @@ def test_nothing_is_pruned_for_a_backup_that_does_not_read_back(standalone, vaul
     ("backup_interval = '1d'", "archive_dir"),
     ("archive_dir = 'v'\nbackup_interval = '3600'", "backup_interval"),
     ("archive_dir = 'v'\nbackup_interval = 'daily'", "backup_interval"),
+    ("archive_dir = '~/v'\nbackup_rate = '1kB'", "what ~ means"),
     ("archive_dir = 's3://ledgers/one'", "s3.endpoint")])
 def test_a_setting_that_would_take_none_is_refused(baton, tmp_path, lines, why):
     (settings := tmp_path / "node.toml").touch(0o600)
