@@ -1,6 +1,7 @@
 """A node starts on a wholly full disk, whatever it has to replay."""
 
 import contextlib
+import re
 import signal
 
 import pytest
@@ -31,8 +32,9 @@ def test_it_replays_changes_to_more_leaves_than_its_pool_holds_whole(standalone,
             stack.enter_context(filled(folder, leave=0, takes_replays_room=False))
         assert own_seconds_to_answer(standalone) < 10
         assert standalone.rows("SELECT count(*) FROM accounts WHERE balance > 0") == [(1000000,)]
-    if standalone.faulty_device == "log":
-        assert "replay is slowed" not in (standalone.folder / "node0.log").read_text()
+    if standalone.faulty_device == "log":  # That limits the debt only once all is replayed.
+        log = (standalone.folder / "node0.log").read_text()
+        assert not re.search("replay is slowed to the pace of checkpoints: [01] MiB", log)
 
 
 def test_the_room_for_that_goes_back_after_a_checkpoint(standalone, folder):

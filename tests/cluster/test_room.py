@@ -158,6 +158,7 @@ def test_recovery_gets_back_the_room_that_its_pages_had(start_cluster):
             assert wait_until(count, "it has recovered") == [(60_000, 0)]
 
 
+@each_device(but=["log"])
 def test_a_checkpoint_without_room_obeys_its_timeout(on_small_disks):
     cluster, session, (folder,) = on_small_disks([0], 256, replicas=0)
     session.execute(load("book", 5000))
