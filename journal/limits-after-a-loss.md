@@ -35,6 +35,17 @@ If only one is left, its log may have the only copy of a commit, so it must be a
 | An old primary had a million unsaved transactions | A longer skip, which [broke the stream's 32-bit IDs](bugs/lost-payment-called-committed.md) |
 | A deployment from before the second authority lets any of its certificates write to etcd; a member cannot be expelled | New keys on every machine, which only the operator can install |
 
+## Why restores that find no note have no fix
+
+Such a restore has only the backup and the clock, and those are the same whether or not another restore came first. So its start is one function of the two, and must lie above all that
+any earlier restore can have given.
+
+- **Sequences.** The earlier one may have drawn every value. Even a margin fails: to rise with the clock alone for 30 years, an `int` allows about two values a second.
+- **Transaction IDs, with a wrong clock.** The function has nothing else to go by.
+- **With a right clock,** it holds only if no restore ever runs ahead of the calendar. But two restores that do know of each other must share no IDs, and so are 2^40 apart. To give that much each second,
+  the calendar would need 71 bits. Otherwise each restore must wait nine minutes after the last, in the middle of an incident, for the sake of a later one that may lose the notes.
+  That alone would close this case, and it was judged worse.
+
 ## Suspicions
 
 | Suspicion | Outcome |

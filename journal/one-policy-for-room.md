@@ -36,6 +36,10 @@ Two more were weighed, and not built. To refuse writes as soon as either server 
 To store freed pages as blanks with a later position needs no list of holes, which fits the disk's last megabytes only up to about 2 GB of pages. But a blank that is ahead of its own log
 reads as an empty leaf if that log is ever given up. So this one stays a known issue: clients go on, and an operator adds room.
 
+Reserving room beforehand does not help here, as it does for [a recovery](bugs/start-on-a-full-disk-sometimes-hangs.md). The table and its log can each be any size, so a reserve only moves the
+point at which the server sticks. Whatever gets it past that point must erase something ahead of its own log. The runbook's way out was run: with a third server added, the full one gave up
+22 shards and was level in 7 s. One of three servers with two copies was level 12 s after the drop, with no help.
+
 ## Giving a folder up
 
 A store cannot close while its writes wait for room. So once a folder was given up, such a write was dropped and returned as if it had written, and nine places had to know that.
