@@ -189,3 +189,16 @@ def test_an_unfinished_key_is_not_trusted(start_cluster, baton, tmp_path, progra
     assert refusal(target, "SELECT n FROM event GROUP BY id") is psycopg.errors.CardinalityViolation
     if program == "baton":
         assert target.rows("SELECT indisvalid FROM pg_index") == [(False,), (False,)]
+
+
+def test_a_partitions_invalid_index_gets_no_twin(standalone, start_cluster, baton, tmp_path):
+    standalone.psql("""CREATE TABLE t (n int) PARTITION BY LIST (n);
+        CREATE TABLE t1 PARTITION OF t DEFAULT; INSERT INTO t VALUES (1);
+        CREATE TABLE secret AS SELECT 1 AS k; CREATE ROLE bob;
+        CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'TABLE public.secret';
+        CREATE INDEX ON t (f(n)); ALTER TABLE t1 OWNER TO bob;
+        CREATE ROLE ann; ALTER TABLE t OWNER TO ann; GRANT SELECT ON secret TO ann""")
+    target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
+    for node in standalone, target:
+        node.psql("GRANT SELECT ON secret TO bob; REINDEX TABLE t")
+    assert_same(standalone, target)

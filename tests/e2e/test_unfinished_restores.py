@@ -146,3 +146,8 @@ def test_a_cancelled_refresh_stops_the_restore(standalone, start_cluster, baton,
         assert first.result().returncode != 0
     restore(baton, target, tmp_path / "dump")
     assert target.rows("TABLE revenue") == [(42,)]
+
+
+def test_an_owner_cannot_truncate_a_half_restored_table(half_restore):
+    target = half_restore(OWNED + "CREATE TABLE app.t ()")
+    assert refusal(target, "SET ROLE app; TRUNCATE app.t") is errors.InsufficientPrivilege

@@ -38,7 +38,7 @@ void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& t
     return std::ranges::find_if(table.indexes, [&](const Index& index) {
       return index.inherits == catalog::kNoOid &&
              (index.readable ||
-              (edit.context().as_stored && index.fault != catalog::IndexFault::kNone)) &&
+              (edit.context().is_of_restore && index.fault != catalog::IndexFault::kNone)) &&
              is_copy_of(table, index, parent, model);
     });
   };

@@ -9,6 +9,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_data.h"
+#include "sql/ddl/unfinished_restore.h"
 
 namespace baton::sql::ddl {
 
@@ -77,6 +78,10 @@ void truncate(Edit& edit, const ast::Truncate& statement) {
       edit.notice("truncate cascades to table \"{}\"", child.name);
       add(oid);
     }
+  }
+  for (const CatalogPtr newest = edit.catalog(); const Table& table : tables) {
+    const catalog::Need need{&table, catalog::kTruncate};
+    refuse_writes_to_half_restored({&need, 1}, *newest, edit.authority(*newest));
   }
   catalog::Session& session = edit.context().session;
   for (const Table& table : tables) {

@@ -7,9 +7,9 @@
 #include "catalog/postponed.h"
 #include "log/frame.h"
 #include "sql/ddl/temporary_meanings.h"
+#include "sql/ddl/unfinished_restore.h"
 #include "sql/exec/key_overflow.h"
 #include "sql/session/access/row_security.h"
-#include "sql/session/unfinished_restore.h"
 #include "types/scan.h"
 
 namespace baton::sql {
@@ -268,7 +268,7 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
   if (used_rights != nullptr) [[unlikely]] {
     used_rights->note_statement(identity, plan.statement, *plan.catalog, role);
   }
-  refuse_writes_to_half_restored(plan.statement.needs, *plan.catalog, role);
+  ddl::refuse_writes_to_half_restored(plan.statement.needs, *plan.catalog, role);
   frame_->reader = role.role().oid;
   for (const catalog::Need& need : plan.statement.needs) {
     if (frame_->changes_types && frame_->outer_change() != StatementFrame::SchemaChange::kNone &&

@@ -8,11 +8,11 @@
 #include "catalog/catalog.h"
 #include "catalog/rights.h"
 
-namespace baton::sql {
+namespace baton::sql::ddl {
 
 // Throws 42501.
 void refuse_writes_to_half_restored(std::span<const catalog::Need> needs,
                                     const catalog::Catalog& catalog,
                                     const catalog::Authority& role);
 
-}  // namespace baton::sql
+}  // namespace baton::sql::ddl

@@ -1,6 +1,6 @@
-#include "sql/session/unfinished_restore.h"
+#include "sql/ddl/unfinished_restore.h"
 
-namespace baton::sql {
+namespace baton::sql::ddl {
 
 void refuse_writes_to_half_restored(std::span<const catalog::Need> needs,
                                     const catalog::Catalog& catalog,
@@ -9,8 +9,8 @@ void refuse_writes_to_half_restored(std::span<const catalog::Need> needs,
     return;
   }
   for (const catalog::Need& need : needs) {
-    const bool writes =
-        (need.privilege & (catalog::kInsert | catalog::kUpdate | catalog::kDelete)) != 0;
+    const bool writes = (need.privilege & (catalog::kInsert | catalog::kUpdate | catalog::kDelete |
+                                           catalog::kTruncate)) != 0;
     const catalog::Schema* record = writes ? catalog.find_schema("baton_restore") : nullptr;
     if (record == nullptr || role.owns(record->oid)) [[likely]] {
       continue;
@@ -25,4 +25,4 @@ void refuse_writes_to_half_restored(std::span<const catalog::Need> needs,
   }
 }
 
-}  // namespace baton::sql
+}  // namespace baton::sql::ddl
