@@ -115,11 +115,23 @@ TableSource RemoteTable::as_source_of(const catalog::Table& table, Lsn since,
   return source;
 }
 
+// PostgreSQL counts replication connections apart from its clients', and has few of them.
+void ColumnLookup::connect() try {
+  publisher_.emplace(streaming_.route_for_copies());
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kConnectionFailure) {
+    throw;
+  }
+  publisher_.emplace(streaming_.route_to_same_server());
+}
+
 ColumnNumbers ColumnLookup::numbers_in(catalog::Oid table) {
   hang_up_if_idle();
-  Publisher& publisher = publisher_ ? *publisher_ : publisher_.emplace(route_);
+  if (!publisher_) {
+    connect();
+  }
   ColumnNumbers numbers;
-  for (const Publisher::Row& row : publisher.query(
+  for (const Publisher::Row& row : publisher_->query(
            fmt::format(
                "SELECT attname, attnum FROM pg_attribute WHERE attrelid = {} AND attnum > 0",
                table),

@@ -17,14 +17,16 @@ using ColumnNumbers = std::map<std::string, std::uint16_t>;
 // Asks for them beside a stream, over a connection that it keeps only while questions come.
 class ColumnLookup {
  public:
-  explicit ColumnLookup(const Publisher& streaming) : route_(streaming.route_for_copies()) {}
+  explicit ColumnLookup(const Publisher& streaming) : streaming_(streaming) {}
 
   // As they are now, which the stream may not have reached.
   ColumnNumbers numbers_in(catalog::Oid table);
   void hang_up_if_idle();
 
  private:
-  const Publisher::Route route_;
+  void connect();
+
+  const Publisher& streaming_;
   std::optional<Publisher> publisher_;
   Deadline idle_from_{};
 };

@@ -1,9 +1,12 @@
 """On the publisher, the name of a subscribed table or column passes to another."""
 
+import contextlib
+
 import psycopg
 import publishers
 import pytest
 import test_subscriptions
+from harness import wait_until
 from publishers import await_error, catch_up
 from test_changing_subscriptions import REFRESH, error_or_arrival
 from test_subscriptions import IDS, TABLE, assert_same, follow
@@ -46,6 +49,36 @@ def test_one_that_postgresql_replaces_stops_it_until_a_refresh(standalone, start
     catch_up(standalone, source)
     notes = "SELECT id, note FROM t ORDER BY id"
     assert standalone.rows(notes) == source.rows(notes)
+
+
+def test_a_backfill_from_before_a_swap_of_names_is_applied(standalone, publisher):
+    swap = "BEGIN; ALTER TABLE t RENAME note TO was; ALTER TABLE t RENAME next TO note; COMMIT;"
+    follow(standalone, publisher, first=FIRST)
+    standalone.psql("ALTER TABLE t ADD next text; ALTER SUBSCRIPTION s DISABLE")
+    publisher.psql(f"""ALTER TABLE t ADD next text; UPDATE t SET next = 'new'; {swap}
+                       INSERT INTO t VALUES (2)""")
+    standalone.psql("ALTER SUBSCRIPTION s ENABLE")
+    await_error(standalone, "55000")
+    assert standalone.rows("TABLE t") == [(1, "old", "new")]
+    standalone.psql(swap)
+    assert_same(standalone, publisher, "t")
+
+
+def test_a_stream_goes_on_while_postgresql_takes_no_more_clients(standalone, start_postgres):
+    source = start_postgres()
+    follow(standalone, source)
+    with contextlib.ExitStack() as clients:
+        session = clients.enter_context(source.connect())
+
+        def is_full():
+            with contextlib.suppress(psycopg.OperationalError):
+                clients.enter_context(source.connect())
+            return session.execute("""SELECT count(*) = current_setting('max_connections')::int
+                FROM pg_stat_activity WHERE backend_type = 'client backend'""").fetchone()[0]
+
+        wait_until(is_full, "every connection is taken")
+        session.execute("INSERT INTO t VALUES (2)")
+        assert error_or_arrival(standalone) is None
 
 
 def test_a_root_s_column_is_noticed_with_no_later_write(standalone, start_cluster):

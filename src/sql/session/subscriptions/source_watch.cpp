@@ -13,6 +13,14 @@ SqlError name_was_taken(const stream::input::Relation& remote, const std::string
           remote.name, column};
 }
 
+// If not, the stream has yet to reach a change of the columns, and describes them again after it.
+bool may_be_current(const stream::input::Relation& remote, const stream::ColumnNumbers& numbers) {
+  return std::ranges::all_of(remote.columns,
+                             [&](const auto& column) { return numbers.contains(column.name); }) &&
+         std::ranges::is_sorted(remote.columns, {},
+                                [&](const auto& column) { return numbers.at(column.name); });
+}
+
 }  // namespace
 
 const stream::TableSource* SourceWatch::find(Oid table) const {
@@ -58,10 +66,10 @@ bool SourceWatch::admit(const catalog::Catalog& catalog, const catalog::Table& t
   }
   const stream::ColumnNumbers numbers =
       lookup_ != nullptr ? lookup_->numbers_in(remote.oid) : stream::ColumnNumbers{};
+  const bool has_those_numbers = may_be_current(remote, numbers);
   for (const stream::input::Relation::Column& column : remote.columns) {
     source.feed(table, column.name);
-    if (numbers.contains(column.name) &&
-        !source.identify(table, column.name, numbers.at(column.name))) {
+    if (has_those_numbers && !source.identify(table, column.name, numbers.at(column.name))) {
       throw name_was_taken(remote, column.name)
           .with_hint(
               "Empty the table here, and refresh the subscription. To keep its values, refresh "
