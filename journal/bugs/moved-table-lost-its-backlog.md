@@ -10,9 +10,12 @@ arrived.
 **Fix.** The subscriber keeps the names that it gave up until the slot has passed that moment. A Baton publisher lets
 them answer for the tables and kinds of change that are followed now, even if they have been dropped.
 
+Another tester broke the first version three ways. A stale replica told the moment, so now only a primary does. A renamed
+publication was not recognised, and now is by its first name. A table that then leaves the new publication too is still open.
+
 **Still open with PostgreSQL,** as it is for its own subscribers. Two ways were worked out, and not built. Naming the
 old publication again brings back its other tables, and its 42704 if it is dropped or too new, which is often why it was
 given up. Comparing `pg_publication_rel.xmin` with the slot's `catalog_xmin` would stop sound subscriptions, since the
 latter lags.
 
-**Test.** `test_a_table_that_changes_publication_loses_nothing` in `tests/e2e/test_subscribed_tables.py`.
+**Test.** `test_a_table_that_changes_publication_loses_nothing` in `tests/e2e/test_moving_tables.py`.

@@ -31,6 +31,11 @@ FollowedPublications::FollowedPublications(catalog::Session& session,
     : former_(std::move(former)) {
   const catalog::CatalogPtr catalog = session.newest_catalog();
   began_at_ = catalog::end_of_log(session.transaction());
+  for (const catalog::Publication& renamed : catalog->publications()) {
+    if (std::ranges::count(former_.names, renamed.first_name) != 0) {
+      former_.names.push_back(renamed.name);
+    }
+  }
   for (const std::string& name : names) {
     Followed& followed = all_.emplace_back(Followed{catalog->resolve_publication(name)});
     followed.writer =
@@ -69,7 +74,7 @@ std::vector<catalog::StreamShape::Publication> FollowedPublications::among(
   }
   for (Logged logged : shape.publications) {
     logged.kinds &= sent_now & ~sent_then;
-    if (logged.kinds != 0 && commit.position <= former_.until &&
+    if (logged.kinds != 0 && (former_.until == Lsn{} || commit.position <= former_.until) &&
         std::ranges::count(former_.names, logged.name) != 0) {
       found.push_back(std::move(logged));
     }

@@ -12,7 +12,7 @@ namespace baton::stream {
 
 struct FormerPublications {
   std::vector<std::string> names;
-  Lsn until{};  // A position of the publisher's from after the last was given up. Zero if unknown.
+  Lsn until{};  // From after the last was given up. Zero, for no end, until a primary has told it.
 };
 
 }  // namespace baton::stream

@@ -134,31 +134,6 @@ def test_a_table_that_is_renamed_before_its_copy_stops_it(standalone, source):
     assert standalone.rows("SELECT id FROM u") == [(1,)]
 
 
-def move_while_behind(subscriber, publisher, first, change):
-    """Table t passes from p to q, and u stays behind."""
-    tables = TABLE + "CREATE TABLE u (id int);"
-    publisher.psql(tables + "CREATE PUBLICATION p FOR TABLE t, u; CREATE PUBLICATION q")
-    subscriber.psql(tables)
-    subscribe(subscriber, publisher, publications=first)
-    catch_up(subscriber, publisher)
-    subscriber.psql("ALTER SUBSCRIPTION s DISABLE")
-    publisher.psql("""INSERT INTO t VALUES (1); INSERT INTO u VALUES (1);
-                      ALTER PUBLICATION q ADD TABLE t; INSERT INTO t VALUES (2)""")
-    subscriber.psql(f"ALTER SUBSCRIPTION s {change}; DROP TABLE u")
-
-
-@pytest.mark.parametrize("first, change", [("p", "SET PUBLICATION q"),
-                                           ("p, q", "DROP PUBLICATION p WITH (refresh = false)")])
-def test_a_table_that_changes_publication_loses_nothing(standalone, source, first, change):
-    move_while_behind(standalone, source, first, change)
-    source.psql("DROP PUBLICATION p")
-    standalone.stop()
-    standalone.start()
-    standalone.psql("ALTER SUBSCRIPTION s ENABLE")
-    catch_up(standalone, source)
-    assert standalone.rows(IDS) == [([1, 2],)]
-
-
 @pytest.mark.parametrize("column, value", [("amount", "100"), ("amount[]", "{100}")])
 def test_a_domains_bytes_are_not_read_as_another_type(standalone, start_postgres, column, value):
     postgres = start_postgres()

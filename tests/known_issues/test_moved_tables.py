@@ -1,10 +1,8 @@
-"""PostgreSQL sends a change by the publications that had its table at the time."""
+"""A change is sent by the publications that had its table at the time."""
 
 import publishers
 from expected import bug, known_issue
-from publishers import catch_up
-from test_subscribed_tables import move_while_behind
-from test_subscriptions import IDS
+from test_moving_tables import ids_once_caught_up, move_while_behind
 
 start_postgres = publishers.start_postgres
 
@@ -13,8 +11,18 @@ start_postgres = publishers.start_postgres
              "table's changes from before that table joined the others")
 def test_a_table_that_changes_publication_in_postgresql_loses_nothing(standalone, start_postgres):
     source = start_postgres()
-    move_while_behind(standalone, source, "p", "SET PUBLICATION q")
-    standalone.psql("ALTER SUBSCRIPTION s ENABLE")
-    catch_up(standalone, source)
+    move_while_behind(standalone, source)
+    ids = ids_once_caught_up(standalone, source)
     with bug():
-        assert standalone.rows(IDS) == [([1, 2],)]
+        assert ids == [1, 2]
+
+
+@known_issue("A subscriber of Baton misses them too, if the table leaves the others before it "
+             "has caught up")
+def test_a_table_that_moves_and_then_leaves_gets_its_changes(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    move_while_behind(standalone, source)
+    source.psql("ALTER PUBLICATION q DROP TABLE t")
+    ids = ids_once_caught_up(standalone, source)
+    with bug():
+        assert ids == [1, 2]

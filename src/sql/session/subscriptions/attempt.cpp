@@ -137,7 +137,7 @@ class FollowingAttempt {
 
   void date_former_publications(stream::Publisher& publisher) {
     stream::FormerPublications& former = history_.former;
-    if (former.names.empty()) {
+    if (former.names.empty() || stream::is_in_recovery(publisher)) {  // A replica may be behind.
       return;
     }
     if (former.until == Lsn{}) {
