@@ -10,4 +10,7 @@ savepoint from before its first fetch.
 **Fix.** Such a call starts again, as in PostgreSQL 15. PostgreSQL 18 gets an internal error. Running the query whole under a savepoint
 was rejected, since that locks rows which nobody fetches.
 
+The first fix restarted every body of several statements, as PostgreSQL 15 does. That made a worker's loop retry a failing job for ever,
+which it does in neither 0.4.0 nor PostgreSQL 18. Now the body's own statements must have written a table that its last query reads.
+
 **Test.** `tests/sql/cases/routines/set_after_a_rollback.case`.

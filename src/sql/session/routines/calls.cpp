@@ -95,6 +95,15 @@ void run_function(const types::Call& call, Value* out) {
   }
 }
 
+bool reads_own_writes(const Compiled& body, const EmbeddedPlan& last) {
+  return std::ranges::any_of(body.plans, [&](const EmbeddedPlanPtr& earlier) {
+    return earlier && earlier->planned && changes_rows(*earlier->planned->query) &&
+           std::ranges::any_of(last.planned->plan->statement.needs, [&](const catalog::Need& need) {
+             return std::ranges::count(earlier->planned->plan->target_tables, need.table->oid) != 0;
+           });
+  });
+}
+
 class KeptCall {
  public:
   explicit KeptCall(const types::Call& call) : values_(call.args.size()), type_(call.result_type) {
@@ -118,14 +127,14 @@ class ReturnedRows final : public types::RowSource {
  public:
   explicit ReturnedRows(const types::Call& call) : env_(env_of(call)) {
     start(call);
-    if (unread_ && compiled_->program->steps.size() > 1) {
+    if (unread_ && reads_own_writes(*compiled_, *unread_->plan())) {
       call_.emplace(call);
     }
   }
 
   std::size_t next(types::Context& context, std::span<Value* const> columns,
                    std::size_t capacity) override {
-    // As in PostgreSQL, it starts again if its earlier statements have been undone.
+    // As in PostgreSQL, it starts again if the rows that it wrote and is reading have been undone.
     if (call_ && work_.expired()) {
       start(call_->in(context));
     }
