@@ -19,6 +19,9 @@ outlast `r.*` or text.
 **Wrong guess.** The open test wanted a row's text to keep its fields across the body's own change. PostgreSQL 18 reads it by
 position, as Baton does, and 15 gave an error. So only another session's change is tested there.
 
+A row that returns to an older statement loses a new column's value, which is noted so that it cannot be stored later. The first note was kept by the
+outermost body, so `SELECT put(take(1))` had none. It is now the transaction's.
+
 **Cost.** Some calls that a guess happened to get right now get 40001 during a migration.
 
 **Test.** `tests/sql/cases/values/rows_in_doubt.case`, `tests/e2e/test_reloaded_rows.py`, and the generator

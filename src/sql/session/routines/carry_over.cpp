@@ -2,7 +2,7 @@
 
 #include "catalog/session.h"
 #include "sql/bind/routine_names.h"
-#include "sql/session/routines/interpreter.h"
+#include "sql/session/environment.h"
 
 namespace baton::sql::routines {
 namespace {
@@ -22,20 +22,8 @@ types::Value missing_value_of(const catalog::Column& column, Arena& arena) {
   return types::unpack_value(in).copy_to(arena);
 }
 
-// A row that goes back to an older statement loses its newer columns, so it cannot come forward
-// again.
-void note_cut(const catalog::Table& table, const types::Context& context) {
-  if (const Interpreter* body = context.host_as<Environment>().running_body) {
-    body->tables_of_cut_rows().insert(table.oid);
-  }
-}
-
 types::Field added_field(const catalog::Table& table, ColumnPosition position,
                          types::Context& context) {
-  if (const Interpreter* body = context.host_as<Environment>().running_body;
-      body != nullptr && body->tables_of_cut_rows().contains(table.oid)) {
-    throw catalog::outdated_shape(table.name);
-  }
   const catalog::Column& column = table.columns[position];
   return {context.arena->copy(column.name), column.type.id,
           missing_value_of(column, *context.arena)};
@@ -65,6 +53,16 @@ types::Field kept_field(const types::Field& field, ColumnPosition position,
 
 }  // namespace
 
+void require_none_cut(const catalog::Table& table, std::size_t position,
+                      const types::Context& context) {
+  const auto& cut = context.host_as<Environment>().block.cut_columns;
+  for (; position < table.columns.size(); ++position) {
+    if (!table.columns[position].dropped && cut.contains({table.oid, position})) {
+      throw catalog::outdated_shape(table.name);
+    }
+  }
+}
+
 std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
                                          const catalog::Table& from, const catalog::Table& to,
                                          types::Context& context) {
@@ -75,6 +73,7 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
   const auto field_of = [&](ColumnPosition each) -> const types::Field& {
     return fields[std::ranges::lower_bound(live, each) - live.begin()];
   };
+  require_none_cut(to, from.columns.size(), context);
   std::vector<types::Field> carried;
   for (const ColumnPosition position : to.live_columns()) {
     const bool is_added = position >= from.columns.size();
@@ -92,7 +91,7 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
   for (const ColumnPosition position : live) {
     if (position >= to.columns.size() && !field_of(position).value.identical(missing_value_of(
                                              from.columns[position], *context.arena))) {
-      note_cut(to, context);
+      context.host_as<Environment>().block.cut_columns.emplace(to.oid, position);
     }
   }
   return carried;
@@ -101,10 +100,7 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
 void fit_width(std::vector<types::Field>& fields, const catalog::Table& to,
                types::Context& context) {
   const std::vector<ColumnPosition> live = to.live_columns();
-  if (fields.size() > live.size()) {
-    note_cut(to, context);
-    fields.resize(live.size());
-  }
+  fields.resize(std::min(fields.size(), live.size()));
   while (fields.size() < live.size()) {
     fields.push_back(added_field(to, live[fields.size()], context));
   }

@@ -23,6 +23,11 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
                                          const catalog::Table& from, const catalog::Table& to,
                                          types::Context& context);
 
+// Throws 40001 if a row with only the columns before this position may have lost a later one's
+// value.
+void require_none_cut(const catalog::Table& table, std::size_t position,
+                      const types::Context& context);
+
 // For a row from the other side of ADD COLUMN, whose fields are in their places.
 void fit_width(std::vector<types::Field>& fields, const catalog::Table& to,
                types::Context& context);

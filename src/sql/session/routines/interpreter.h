@@ -1,8 +1,6 @@
 // Runs a body's steps, and gives the activation its result.
 #pragma once
 
-#include <set>
-
 #include "runtime/pace.h"
 #include "sql/session/routines/activation.h"
 
@@ -26,10 +24,6 @@ class Interpreter {
 
   const Activation& call() const { return call_; }
   const Interpreter* caller() const { return caller_; }
-  // Of the outermost body, and all that it has called. See carry_over.cpp.
-  std::set<catalog::Oid>& tables_of_cut_rows() const {
-    return caller_ != nullptr ? caller_->tables_of_cut_rows() : tables_of_cut_rows_;
-  }
   // Whether a loop of this body, or of one that it runs inside, is still reading the relation.
   bool loops_over(catalog::Oid relation) const;
 
@@ -199,7 +193,6 @@ class Interpreter {
   std::vector<Variable>& variables_;
   const Surroundings around_;
   const Interpreter* const caller_;
-  mutable std::set<catalog::Oid> tables_of_cut_rows_;
   const RunningLoop* innermost_loop_ = nullptr;
   const pl::Step* step_ = nullptr;
   pl::NameId label_ = pl::kNone;  // That the EXIT or CONTINUE in progress names.

@@ -71,22 +71,33 @@ bool may_shift(std::span<const types::Field> fields, const Table& other, const T
           names_agree(fields, row_shape_of(other)));
 }
 
-// If a variable has these very fields and knows their columns: its row as the catalog has it.
+// The variables that have these very fields.
+std::vector<const Variable*> holders_of(std::span<const types::Field> fields,
+                                        const Interpreter* body, Arena& arena) {
+  const types::Value record = types::make_record(fields, arena);
+  std::vector<const Variable*> holders;
+  for (; body != nullptr; body = body->caller()) {
+    for (const Variable& variable : body->call().variables) {
+      if (variable.has_fields() && variable.get(arena).identical(record)) {
+        holders.push_back(&variable);
+      }
+    }
+  }
+  return holders;
+}
+
+// If such a one knows their columns: its row as the catalog has it.
 std::optional<std::vector<types::Field>> follow_kept_row(std::span<const types::Field> fields,
                                                          const Interpreter* body,
                                                          const TableVersion& to,
                                                          types::Context& context) {
-  const types::Value record = types::make_record(fields, *context.arena);
-  for (; body != nullptr; body = body->caller()) {
-    for (const Variable& variable : body->call().variables) {
-      const Table* now = to.catalog->find_table(variable.origin());
-      const Table* was = now != nullptr ? variable.catalog()->find_table(now->oid) : nullptr;
-      if (was != nullptr && was->live_columns().size() == fields.size() &&
-          variable.get(*context.arena).identical(record)) {
-        std::vector<types::Field> moved = routines::follow_columns(fields, *was, *now, context);
-        if (looks_like_a_row_of(moved, row_shape_of(*to.table))) {
-          return moved;
-        }
+  for (const Variable* variable : holders_of(fields, body, *context.arena)) {
+    const Table* now = to.catalog->find_table(variable->origin());
+    const Table* was = now != nullptr ? variable->catalog()->find_table(now->oid) : nullptr;
+    if (was != nullptr && was->live_columns().size() == fields.size()) {
+      std::vector<types::Field> moved = routines::follow_columns(fields, *was, *now, context);
+      if (looks_like_a_row_of(moved, row_shape_of(*to.table))) {
+        return moved;
       }
     }
   }
@@ -142,11 +153,17 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
       fields = *std::move(moved);
       return;
     }
+    for (std::size_t at = to->table->columns.size(); is_newer && at < other->columns.size(); ++at) {
+      block.cut_columns.emplace(other->oid, at);
+    }
     const auto [fewest, most] = std::minmax({shape.size(), its_shape.size()});
     has_another_width |=
         other->oid == to->table->oid && fewest <= fields.size() && fields.size() <= most;
   }
   if (has_another_width) {
+    if (fields.size() < shape.size() && !holders_of(fields, running_body, *context.arena).empty()) {
+      routines::require_none_cut(*to->table, to->table->live_columns()[fields.size()], context);
+    }
     routines::fit_width(fields, *to->table, context);
   }
 }
@@ -164,6 +181,9 @@ void routines::require_star_in_place(const Environment& env, const Variable& var
   };
   const Table* source = relation_of_type(variable.present_type().id, *plan.catalog);
   for (const catalog::Oid oid : plan.target_tables) {
+    if (const Table* was = variable.catalog()->find_table(oid)) {
+      require_none_cut(plan.catalog->table(oid), was->columns.size(), env.functions);
+    }
     if (has_lost_a_column(oid) || (source != nullptr && has_lost_a_column(source->oid))) {
       const types::RowShape columns = row_shape_of(plan.catalog->table(oid));
       const types::RowShape fields = source != nullptr ? row_shape_of(*source) : *variable.shape();

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -88,7 +89,10 @@ class TransactionBlock {
   void warn_unless_block(std::string_view command) const;
   void require_alone(std::string_view command) const;
 
-  OwnChanges own_changes;  // They last until a transaction ends outside any function.
+  // These last until a transaction ends outside any function.
+  OwnChanges own_changes;
+  // Where a row has lost a value by going back to a statement that is older than the column.
+  std::set<std::pair<catalog::Oid, std::size_t>> cut_columns;
 
  private:
   struct Modes {
