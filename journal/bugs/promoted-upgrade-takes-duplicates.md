@@ -9,4 +9,7 @@
 **Fix.** A writer waits until this primary has mended the table, before it takes the table's lock. It gets 55000 after 10 s, since it
 may hold another lock that the mend needs. Treating the index as postponed meanwhile was rejected: replicas of 0.4.0 still read it.
 
+The first fix mended in the order of creation, so a transaction that had written an earlier table held up the mend that it waited for. The
+tables that writers wait for now come first.
+
 **Test.** `tests/cluster/test_corrected_keys_in_a_roll.py`.

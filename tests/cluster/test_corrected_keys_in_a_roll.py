@@ -46,19 +46,22 @@ def test_no_node_reads_an_index_that_the_old_primary_left_behind(start_cluster, 
 
 
 def test_writers_wait_for_the_mend(start_cluster, build):
-    """Tables are mended in the order of their creation, and `large` takes until it is told."""
+    """Such tables are mended in the order of their creation, and `large` takes until it is told."""
     cluster = start_mixed(start_cluster, build, """CREATE TABLE hold_up ();
         CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql
           AS 'BEGIN WHILE EXISTS (TABLE public.hold_up) LOOP PERFORM pg_sleep(0.01); END LOOP; END';
         CREATE FUNCTION slowly(int) RETURNS int IMMUTABLE LANGUAGE sql
           AS 'SELECT public.pause(); SELECT $1';
-        CREATE TABLE large AS SELECT 1 AS id; CREATE INDEX ON large (slowly(id));""" + PLAIN + """
+        CREATE TABLE large AS SELECT 1 AS id;
+        CREATE INDEX ON large ((slowly(id)::text ~ 'é'));
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';
+        CREATE TABLE events (id int); CREATE INDEX ON events (twice(id));""" + PLAIN + """
         CREATE TABLE slugs (name text, slug text GENERATED ALWAYS AS (plain(name)) STORED UNIQUE);
         CREATE TABLE whole (name text) PARTITION BY LIST (name);
         CREATE TABLE part PARTITION OF whole DEFAULT; CREATE UNIQUE INDEX ON part (plain(name))""")
     inserts = [f"INSERT INTO {table} VALUES ('Nguyễn')" for table in ("logins", "slugs", "whole")]
     cluster.psql(";".join([*inserts, "INSERT INTO hold_up DEFAULT VALUES"]))
-    with cluster.connect(1) as session:
+    with cluster.connect(1) as session, cluster.connect(1) as other:
         lead(cluster, 1)
         session.execute("SET lock_timeout = '50ms'")
         for sql in *inserts, "DELETE FROM logins":
@@ -68,7 +71,10 @@ def test_writers_wait_for_the_mend(start_cluster, build):
               session.cursor().copy("COPY logins FROM STDIN") as copy):
             copy.write_row(["Nguyễn"])
         session.execute("""RESET lock_timeout; CREATE TABLE fresh (LIKE slugs INCLUDING ALL);
-                           INSERT INTO fresh VALUES ('a'); DELETE FROM hold_up""")
+                           INSERT INTO fresh VALUES ('a')""")
+        # The mend wants this table too, but must not wait for it first.
+        other.execute("BEGIN; INSERT INTO events VALUES (1)")
+        session.execute("DELETE FROM hold_up")
 
         def is_refused(sql):
             with pytest.raises(psycopg.DatabaseError) as error:

@@ -80,7 +80,11 @@ void mend_previous_release(Engine& engine) {
            ddl::differs_in_domains(table, *catalog) ||
            ddl::with_all_uses(table, *catalog).has_value();
   };
-  if (const auto tables = ddl::relations_where(*catalog, differs); !tables.empty()) {
+  if (auto tables = ddl::relations_where(*catalog, differs); !tables.empty()) {
+    // A writer that waits for one of these may hold the lock of any other.
+    std::ranges::stable_partition(tables, [&](catalog::Oid each) {
+      return needs_mend_before_writes(catalog->table(each), *catalog);
+    });
     upgrade(engine, *catalog, tables);
   }
   engine.catalogs.mends().note_all_sound();
