@@ -12,7 +12,8 @@ with OIDs lacked that dependency. At version 4 they keep full names, since 0.4.0
 
 A stored name that the binder cannot look up is read when the expression runs. A restore that has nothing else left to try keeps an unknown name as it
 is written, so the definition means what it did. Qualifying old names in the dump was rejected: 0.4.0 stored `DEFAULT 'h'` with no cast, the
-name may mean another routine in each session, and dumps that exist already would still fail.
+name may mean another routine in each session, and dumps that exist already would still fail. A second tester (a model) found two gaps: such a name in a policy
+stopped the dump's `COPY`, and one in a check stopped the restore. The policy's is now read only if it runs, and the check is left `NOT VALID`.
 
 **Test.** `tests/sql/cases/schema/routines_in_literals.case`, `tests/e2e/test_names_in_old_literals.py`, and `test_literals_name_the_same_objects` in `tests/e2e/test_what_is_dumped_restores.py`.
 

@@ -183,7 +183,8 @@ def test_an_unfinished_key_is_not_trusted(start_cluster, baton, tmp_path, progra
     source = start_cluster(replicas=0, program=program)
     source.psql("""CREATE TABLE event (id int NOT NULL, n int) PARTITION BY RANGE (id);
         CREATE TABLE event_1 PARTITION OF event DEFAULT; INSERT INTO event VALUES (1, 1), (1, 2);
-        ALTER TABLE ONLY event ADD PRIMARY KEY (id), ADD UNIQUE (id, n)""")
+        ALTER TABLE ONLY event ADD PRIMARY KEY (id), ADD UNIQUE (id, n);
+        CREATE VIEW grouped AS SELECT n FROM event GROUP BY id""")
     target = copy_of(source, start_cluster, baton, tmp_path / "dump")
     assert target.rows("SELECT DISTINCT id FROM event") == [(1,)]
     assert refusal(target, "SELECT n FROM event GROUP BY id") is psycopg.errors.CardinalityViolation
@@ -202,3 +203,12 @@ def test_a_partitions_invalid_index_gets_no_twin(standalone, start_cluster, bato
     for node in standalone, target:
         node.psql("GRANT SELECT ON secret TO bob; REINDEX TABLE t")
     assert_same(standalone, target)
+
+
+def test_a_functions_own_error_leaves_only_its_view_empty(standalone, start_cluster, baton,
+                                                          tmp_path):
+    standalone.psql("""CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 0';
+        CREATE MATERIALIZED VIEW m AS SELECT f(); CREATE OR REPLACE FUNCTION f() RETURNS int
+          LANGUAGE plpgsql AS 'BEGIN RAISE internal_error; END'""")
+    target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
+    assert refusal(target, "TABLE m") is psycopg.errors.ObjectNotInPrerequisiteState

@@ -40,3 +40,14 @@ def test_that_release_gets_no_oids_to_dump(start_cluster, build, baton, tmp_path
     assert_named(cluster)
     assert cluster.rows("SELECT pg_get_expr(adbin, adrelid) ~ 'public.h' FROM pg_attrdef") == [
         (True,)] * 3
+
+
+def test_a_policy_and_a_check_with_one_come_back(start_cluster, build, baton, tmp_path):
+    node = start_cluster(replicas=0, program="baton-previous")
+    node.psql(NAMED + """CREATE TABLE t (f regproc CHECK (f = 'h'::regproc));
+        CREATE ROLE ann; GRANT SELECT ON t TO ann; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY p ON t USING (has_function_privilege('h(int)'::regprocedure, 'execute'))""")
+    change_program(node, build / "baton")
+    node.psql("INSERT INTO t VALUES ('h')")
+    target = copy_of(node, start_cluster, baton, tmp_path / "dump")
+    assert target.psql("SET ROLE ann; TABLE t").split() == ["h"]

@@ -24,6 +24,14 @@ std::string note_on(std::string_view state, const Step& step) {
   return fmt::format("{} {:016x}{:016x}", state, hash.high64, hash.low64);
 }
 
+// A cancel or damage says nothing of a step. Other codes of their classes may be a user's
+// function's.
+bool ends_the_restore(const ClientError& error) {
+  const std::string& state = error.sqlstate;
+  return (error.blames_node() && state != "55000") || state == "57014" || state == "XX001" ||
+         state == "XX002";
+}
+
 Steps joined(std::initializer_list<Steps> lists) {
   Steps all;
   for (const Steps& list : lists) {
@@ -88,7 +96,7 @@ std::optional<ClientError> Definer::attempt_work(absl::FunctionRef<void()> work)
   try {
     work();
   } catch (const ClientError& error) {
-    if (!may_be_a_refusal(error)) {
+    if (ends_the_restore(error)) {
       throw;
     }
     failure = error;

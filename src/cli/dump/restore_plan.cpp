@@ -39,6 +39,10 @@ class RestorePlanner {
       std::ranges::for_each(*steps, [&](const Step& step) { add_object(step); });
     }
     for (const Step& step : definitions.after_indexes) {
+      if (step.sql.starts_with("ALTER TABLE ONLY ")) {  // An unfinished key, which a view may need.
+        plan_.attachments.push_back(step);
+        continue;
+      }
       (constraint_added_by(step, "foreign").empty() ? plan_.checks : plan_.foreign_keys)
           .push_back(step);
     }

@@ -40,12 +40,6 @@ inline void use_own_settings(Connection& connection) {
       "SET LOCAL row_security TO DEFAULT");
 }
 
-// A user's function can raise anything, but a cancel or a fault of the node says nothing of a step.
-inline bool may_be_a_refusal(const ClientError& error) {
-  return (!error.blames_node() || error.sqlstate == "55000") && !error.sqlstate.starts_with("57") &&
-         !error.sqlstate.starts_with("58") && !error.sqlstate.starts_with("XX");
-}
-
 inline std::string with_statement(const ClientError& error, const std::string& sql) {
   return error.what() + ("\nin: " + sql);
 }

@@ -72,6 +72,12 @@ bool is_about_values(const ClientError& error) {
          error.sqlstate.starts_with("54") || error.sqlstate == "42804";
 }
 
+// A user's function can raise anything, but a cancel or a fault of the node says nothing of a step.
+bool may_be_a_refusal(const ClientError& error) {
+  return (!error.blames_node() || error.sqlstate == "55000") && !error.sqlstate.starts_with("57") &&
+         !error.sqlstate.starts_with("58") && !error.sqlstate.starts_with("XX");
+}
+
 // Gives the error, and undoes the work, if the rows were at fault.
 std::optional<ClientError> try_on_rows(Connection& connection,
                                        bool (*blames_rows)(const ClientError&),
@@ -129,14 +135,15 @@ std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const 
   }
   const bool validates = sql[0].is_word("alter") && sql[5].is_keyword("validate");
   const bool attaches = sql[0].is_word("alter") && sql[5].is_keyword("attach");
-  const bool may_call =
-      validates || may_refuse || attaches || !routines_called_in(step.sql).empty();
+  const SqlText::Span whole{0, sql.size()};
+  // A check may also look up a name that an earlier release stored as it was written.
+  const bool may_call = validates || has(sql, whole, "check") || may_refuse || attaches ||
+                        !routines_called_in(step.sql).empty();
   const std::optional<ClientError> error =
       try_on_rows(connection, may_call ? may_be_a_refusal : is_about_values, run);
   if (!error) {
     return std::nullopt;
   }
-  const SqlText::Span whole{0, sql.size()};
   std::string_view outcome;
   if (validates || has(sql, whole, "check") || has(sql, whole, "foreign")) {
     if (!validates) {

@@ -132,13 +132,15 @@ bool is_date_or_time(TypeId type) {
   return types::type_info(type).category == types::Category::kDateTime;
 }
 
-// Nothing if a name in the literal is unknown, and may be.
-std::optional<Value> unless_unknown(const Binder& binder, absl::FunctionRef<Value()> read) try {
+// Nothing if a name in the literal is unknown, and may be. Stored text, such as a policy's, may
+// never be run.
+std::optional<Value> unless_unknown(const Binder& binder, const bound::Constant& literal,
+                                    absl::FunctionRef<Value()> read) try {
   return read();
 } catch (const SqlError& error) {
   const bool is_about_a_name = std::string_view(error.state.code).starts_with("42") ||
                                error.state == sqlstate::kInvalidSchemaName;
-  if (!binder.names_in_literals.keeps_unknown || !is_about_a_name) {
+  if ((!binder.names_in_literals.keeps_unknown && !literal.is_stored) || !is_about_a_name) {
     throw;
   }
   return std::nullopt;
@@ -188,7 +190,7 @@ ExprPtr read_objects(Binder& binder, const ExprPtr& literal, Type type) {
       binder.session.host == nullptr
           ? read_object_literal(written.value.as_bytes(), type, binder.catalog,
                                 binder.statement.arena)
-          : unless_unknown(binder, [&] { return read_in_session(binder, written, type); });
+          : unless_unknown(binder, written, [&] { return read_in_session(binder, written, type); });
   if (!value) {  // What is only being stored does not run.
     return binder.recording != nullptr ? null_constant(type) : read_when_run(literal, type);
   }
@@ -237,10 +239,11 @@ Value read_row_literal(Binder& binder, const bound::Constant& written, Type type
 // need it.
 ExprPtr fix_row_literal(Binder& binder, const ExprPtr& literal, Type type) {
   const bound::Constant& written = *literal->as<bound::Constant>();
-  const std::optional<Value> value =
-      written.is_stored || binder.session.host == nullptr
-          ? std::nullopt
-          : unless_unknown(binder, [&] { return read_row_literal(binder, written, type); });
+  const std::optional<Value> value = written.is_stored || binder.session.host == nullptr
+                                         ? std::nullopt
+                                         : unless_unknown(binder, written, [&] {
+                                             return read_row_literal(binder, written, type);
+                                           });
   if (value && binder.recording != nullptr && has_part(type.id, binder.catalog, is_object_name)) {
     const std::string text =
         stored_object_literal(*value, type.id, binder.catalog, binder.names_in_literals.all_by_oid);
