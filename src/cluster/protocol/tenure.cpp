@@ -83,7 +83,8 @@ std::string Tenure::heir() const {
 }
 
 void Tenure::change_heir(const Beacon* other, Duration awake) {
-  const Record wanted = std::exchange(change_, std::nullopt)->record;
+  const Record wanted = change_.value().record;
+  change_.reset();
   if (other != nullptr) {
     begin_switchover(other->from, other->incarnation, awake, wanted.version,
                      wanted.primary == record_.primary);

@@ -40,7 +40,7 @@ std::optional<Locked> Edit::lock(const ast::QualifiedName& name, bool if_exists,
 }
 
 Table Edit::lock_table(const ast::QualifiedName& name, Demand demand) {
-  Locked locked = *lock(name, false, demand);
+  Locked locked = lock(name, false, demand).value();
   require_kind(locked, ast::ObjectKind::kTable);
   return std::move(locked.table);
 }
