@@ -9,7 +9,7 @@ from harness import wait_until
 from object_store import error
 from test_archive_outcome import cannot_keep_backups
 from test_backup import Vault, restart_with_clock
-from test_unreliable_store import PAGES, meddle
+from test_unreliable_store import meddle
 
 vault, restore, seaweedfs = stored.vault, stored.restore, stored.seaweedfs
 
@@ -28,7 +28,8 @@ def test_a_backup_that_gets_nowhere_raises_the_alarm(node, vault, minutes_later)
     """A restart cuts a backup short without an error, so a node that has just started goes by the
     newest one's age. Setting the clock ahead stands in for waiting."""
     answers = threading.Event()
-    writes = meddle(vault, "PUT", PAGES, lambda _, pass_on: answers.wait() and pass_on(), 10**6)
+    writes = meddle(vault, "PUT", "/parts/", lambda _, pass_on: answers.wait() and pass_on(),
+                    times=10**6)
     try:
         restart_with_clock(node, 60 * minutes_later)
         wait_until(lambda: writes, "the next backup has begun")
