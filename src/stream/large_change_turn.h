@@ -2,11 +2,13 @@
 // may always, since a consumer that was refused could never get past that change. Thread-safe.
 #pragma once
 
-#include <atomic>
+#include <algorithm>
 #include <cstdint>
+#include <mutex>
 #include <utility>
 
 #include "base/clock.h"
+#include "base/spin_lock.h"
 #include "runtime/heap.h"
 
 namespace baton::stream {
@@ -26,18 +28,22 @@ class LargeChangeTurn {
     }
     const auto wanted = static_cast<std::int64_t>(kCopies * length);
     const runtime::heap::Usage heap = runtime::heap::usage();
-    if (std::int64_t others = all_bytes_;
-        (others == 0 || others + wanted <= heap.limit - heap.used ||
-         Clock::now() > last_begun_.load() + kLongestTurn) &&
-        all_bytes_.compare_exchange_strong(others, others + wanted)) {
-      bytes_ = wanted;
-      last_begun_ = Clock::now();
+    const Deadline now = Clock::now();
+    const std::scoped_lock lock(lock_);
+    if (now > last_begun_ + kLongestTurn) {
+      lapsed_through_ = last_begun_;
+      all_bytes_ = 0;
+    }
+    if (all_bytes_ == 0 || all_bytes_ + wanted <= heap.limit - heap.used) {
+      all_bytes_ += bytes_ = wanted;
+      last_begun_ = begun_ = std::max(now, last_begun_);
     }
     return bytes_ != 0;
   }
   void end() {
-    if (bytes_ != 0) [[unlikely]] {
-      all_bytes_ -= std::exchange(bytes_, 0);
+    if (const std::int64_t bytes = std::exchange(bytes_, 0); bytes != 0) [[unlikely]] {
+      const std::scoped_lock lock(lock_);
+      all_bytes_ -= begun_ > lapsed_through_ ? bytes : 0;
     }
   }
 
@@ -45,9 +51,13 @@ class LargeChangeTurn {
   static constexpr int kCopies = 3;  // As logged, as a message, and on its way out.
   // A consumer that has stopped reading may be waiting for another.
   static constexpr Duration kLongestTurn = std::chrono::seconds(10);
-  static inline std::atomic<std::int64_t> all_bytes_ = 0;
-  static inline std::atomic<Deadline> last_begun_{};
 
+  static inline SpinLock lock_;  // Guards the next three.
+  static inline std::int64_t all_bytes_ = 0;
+  static inline Deadline last_begun_{};
+  static inline Deadline lapsed_through_{};  // Turns that began by then no longer count.
+
+  Deadline begun_{};
   std::int64_t bytes_ = 0;
 };
 
