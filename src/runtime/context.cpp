@@ -122,7 +122,7 @@ std::int64_t Context::count_depth() {
   const std::size_t steps =
       (stack_ + kStackBytes - static_cast<char*>(__builtin_frame_address(0))) / kStepBytes;
   if (const auto bytes =
-          static_cast<std::int32_t>(steps == 0 ? 0 : steps * kStepBytes + kKeptStackBytes);
+          static_cast<std::int32_t>(steps == 0 ? 0 : (steps + 1) * kStepBytes + kKeptStackBytes);
       bytes != counted_bytes_) [[unlikely]] {
     heap::count_stack(bytes - std::exchange(counted_bytes_, bytes));
   }
