@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 constexpr Duration kPersistence = 15s;
 
 nlohmann::json ask(const Config& config, const Member& node, cluster::Call call) {
+  if (node.host.empty()) {
+    throw runtime::NetworkError(fmt::format("etcd has no address for {}; start it", node.name));
+  }
   const bool for_status = call.purpose == Purpose::kStatus;
   call.to = for_status ? "" : node.name;  // A status says who it is from.
   return cluster::ask({node.host, node.peer_port}, peer_secret(config), call,

@@ -45,3 +45,10 @@ def test_one_that_has_joined_again_is_remembered(node2_missed_it):
     cluster.start_node(1)
     says(cluster, 1, "detail", "run baton recover")
     assert etcd.control(["get"], "members/node3")
+
+
+def test_a_voter_that_etcd_has_no_address_for_is_named(cluster, baton):
+    cluster.kill(2)
+    Etcd(cluster).control(["del"], "members/node2")
+    shown = baton("status", "--config", cluster.folder / "node0.toml")
+    assert "etcd has no address for node2" in shown.stdout
