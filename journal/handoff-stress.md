@@ -47,6 +47,9 @@ more of them. A replica that is short of CPU can still fall behind in this way, 
 A later try did not get there. A replica was held to one core of a busy machine, and 500 sessions offered it 20,000 scans a second for a minute, through 2,300 splits and merges
 a second. It answered a steady 5,400 a second, all rightly. Its replay was never seen over 0.4 MB behind, and old versions stayed under 5 MB.
 
+A third try did. A replica ran for 10 ms in every 50, and 200 sessions counted a queue of 20,000 rows while one writer churned it. In one run of three, scans of under a millisecond
+were still running after 28 s, and the rate fell to 10 a second from about 500. In another, old versions grew throughout, though replay kept up. No fix was tried.
+
 ## Deleted rows were not counted
 
 Deleting 10,000 rows of 512 bytes under a snapshot added 213 kB to `retained_bytes`, because a tombstone

@@ -1,7 +1,7 @@
 # What cannot be known after a loss
 
 The manual has limits that read like bugs. Each was looked at again for a fix. Those below have none, or none that is not worse. They are
-argued from the code, and were not run again unless a test is named.
+argued from the code, but for [those that were run](#tried-on-the-program).
 
 ## No fix is possible
 
@@ -45,6 +45,22 @@ any earlier restore can have given.
 - **With a right clock,** it holds only if no restore ever runs ahead of the calendar. But two restores that do know of each other must share no IDs, and so are 2^40 apart. To give that much each second,
   the calendar would need 71 bits. Otherwise each restore must wait nine minutes after the last, in the middle of an incident, for the sake of a later one that may lose the notes.
   That alone would close this case, and it was judged worse.
+
+## Tried on the program
+
+A model ran these on four shared cores, once each unless it says otherwise.
+
+| Limit | What happened |
+|---|---|
+| The cluster opens on an old log | It does, in the set-up of `tests/cluster/test_positions_of_two_histories.py` |
+| A killed `baton recover` opens the cluster | It did, when the command was killed as soon as one voter had its word |
+| A stopped primary gives the count of a change | It said `UPDATE 1` of a row that its successor had deleted. That needs time left on a 400 ms lease, so no test can be sure to show it. Its `COMMIT` then hung, though with a true clock such a one ends after 3 s. By the code, the faked clock makes the kernel's timers fire early |
+| A million unsaved transactions | Not reached. With both voters' logs stalled, four loops of rollbacks left 657 bytes unsaved. Thousands of sessions were not tried |
+| Replies ignore timeouts while voters stall | With a timeout of 0.5 s, `setval` and a commit waited 20 s, until the primary ended their sessions. A logical message and a new slot gave up within 1.5 s. Reads, an unlock and a cancel did not wait |
+| etcd fails as a voter is replaced | Commits went on with the other voter, and stopped once that was killed. They were back 0.2 s after etcd. Counting the old and the new voter jointly would change the rules that the Spin model proves, and was not tried. It has an expected failure |
+| A node without etcd takes an old password | It does, while it follows the primary. Passing it with the log was not tried. It has an expected failure |
+| A primary with a slow CPU never hands over | Stopped for 45 ms in every 50, it kept its place for 40 s, at 205 commits a second against 667. Nothing that it measures tells that from [overload](slow-machines.md) |
+| A read got no answer for 40 s, while a replica was cut off | Not in three more such cuts, at a seventh of that rate. [Slow scans](handoff-stress.md#scans-collapsed-twice-over) can take as long with no cut, which may be the cause |
 
 ## Suspicions
 
