@@ -61,7 +61,8 @@ def test_streams_constraints_and_grants_hold_in_each_mode(build, tmp_path, seed,
 
 @pytest.mark.parametrize("seed, processes, mode, faults", [
     (5, 4, [], "damage_needed_log,damage_log_stopped_sync,damage_control_stopped_primary,"
-     "damage_checkpoint_stopped_replica,damage_slice_running_primary,damage_identity_running_sync"),
+     "damage_checkpoint_stopped_replica,damage_slice_running_primary,damage_identity_running_sync,"
+     "damage_surely_needed_log"),
     (6, 7, ["--page-servers=3"], "damage_log_running_pages,damage_shards_stopped_pages,"
      "damage_slice_stopped_pages,damage_log_running_primary"),
 ], ids=["full_copies", "page_servers"])

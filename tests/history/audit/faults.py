@@ -87,6 +87,7 @@ class Nemesis:
         self.by_default = list(self.faults)
         self.faults["damage_pages"] = self.damage_pages
         self.faults["damage_needed_log"] = self.damage_needed_log
+        self.faults["damage_surely_needed_log"] = partial(self.damage_needed_log, surely=True)
         self.faults |= {f"damage_{kind}_{state}_{role}": partial(self.damage, kind, state, role)
                         for kind in FILE_KINDS for state in ("running", "stopped") for role in roles
                         if lab.servers or kind != "shards"}
@@ -434,11 +435,16 @@ class Nemesis:
         else:
             self.lab.check_node(name)
 
-    def damage_needed_log(self) -> None:
-        """The running primary's only readers of a record are replicas that were away."""
+    def damage_needed_log(self, surely: bool = False) -> None:
+        """The running primary's only readers of a record are replicas that were away.
+
+        On a slow machine the absent voter is replaced, and then need not ask the primary. To
+        `surely` strike, those that could replace it are down meanwhile.
+        """
+        spares = self.roles["replica"]
         primary, away = self.one("primary"), self.one("sync")
         copies = self.lab.count_in_log(primary, "replacing this node's data")
-        with self.killed(*self.roles["replica"]):  # Or one could be given the absent voter's place.
+        with self.killed(*spares) if surely else contextlib.nullcontext():
             with self.killed(away):
                 victim = int(self.status_of(primary)["appended"]) + 100
                 pushed_out = victim + LOG_IN_MEMORY_BYTES
@@ -447,6 +453,8 @@ class Nemesis:
                 self.lab.flip_log_at(primary, victim)
             self.wait_for(lambda: int(self.status_of(away)["durable"]) > pushed_out,
                           f"{away} did not get past damage to the primary's log")
+        if not surely and any(self.status_of(name)["role"] == "sync" for name in spares):
+            return
         self.wait_for(lambda: self.lab.count_in_log(primary, "replacing this node's data") > copies,
                       f"{primary} was not copied again after damage to its log")
 
