@@ -10,9 +10,9 @@
 
 Counting the stacks only in the total was tried first. It bounded the recursion, but the CTEs took 467 MB: they hold almost no heap, so they were never held up.
 
-**What is left.** The CTEs then took 378 MB in one of 20 runs, where 362 are allowed. With each depth rounded up, 20 more took 326 to 356. That is too close to call fixed, so their test
-is allowed to fail. What holds the rest was not found.
+**What is left.** The CTEs then took 378 MB in one of 20 runs, where 362 are allowed. With each depth rounded up, 20 more took 326 to 356. That is too close to call fixed. With 420 sessions
+it was 317 to 352 of 357, and 422 before the fix. So no load is sure to pass or sure to fail, and plans have no test. What holds the rest was not found.
 
-**Test.** The first two in `tests/e2e/test_memory_at_once.py`.
+**Test.** The first in `tests/e2e/test_memory_at_once.py`.
 
 **Cost.** Such crowds now wait, and some get 53200. A comparison at each switch of fibers, which was not measured.

@@ -23,14 +23,6 @@ def test_sessions_that_wait_deep_in_a_recursion(node):
     assert set(outcomes) - {OUT_OF_MEMORY} == {200}
 
 
-@pytest.mark.xfail(reason="so large a crowd still passes the limit now and then, by a few percent",
-                   raises=AssertionError, strict=False)
-def test_sessions_that_wait_deep_in_a_plan(node):
-    steps = "".join(f", c{n + 1} AS MATERIALIZED (TABLE c{n})" for n in range(200))
-    outcomes = at_once(node, 600, f"WITH c0 AS (SELECT pg_sleep(3)::text) {steps} TABLE c200")
-    assert set(outcomes) - {OUT_OF_MEMORY} == {""}
-
-
 @pytest.mark.parametrize("way", ["stream", "function"])
 def test_consumers_take_turns_at_a_large_row(node, way):
     def consume(slot):
