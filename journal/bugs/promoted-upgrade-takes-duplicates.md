@@ -10,6 +10,6 @@
 may hold another lock that the mend needs. Treating the index as postponed meanwhile was rejected: replicas of 0.4.0 still read it.
 
 The first fix mended in the order of creation, so a transaction that had written an earlier table held up the mend that it waited for. The
-tables that writers wait for now come first.
+tables that writers wait for now come first. It also let writers skip an index that is not unique, whose entries then no longer told its time zone.
 
 **Test.** `tests/cluster/test_corrected_keys_in_a_roll.py`.

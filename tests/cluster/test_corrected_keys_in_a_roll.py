@@ -57,6 +57,7 @@ def test_writers_wait_for_the_mend(start_cluster, build):
         CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';
         CREATE TABLE events (id int); CREATE INDEX ON events (twice(id));""" + PLAIN + """
         CREATE TABLE slugs (name text, slug text GENERATED ALWAYS AS (plain(name)) STORED UNIQUE);
+        CREATE TABLE tags (name text); CREATE INDEX ON tags (plain(name));
         CREATE TABLE whole (name text) PARTITION BY LIST (name);
         CREATE TABLE part PARTITION OF whole DEFAULT; CREATE UNIQUE INDEX ON part (plain(name))""")
     inserts = [f"INSERT INTO {table} VALUES ('Nguyễn')" for table in ("logins", "slugs", "whole")]
@@ -82,3 +83,7 @@ def test_writers_wait_for_the_mend(start_cluster, build):
             return error.value.sqlstate == "23505"
 
         wait_until(lambda: all(map(is_refused, inserts)), "the tables are mended")
+        other.execute("COMMIT; INSERT INTO hold_up DEFAULT VALUES")
+    with cluster.connect(2) as session, pytest.raises(psycopg.errors.LockNotAvailable):
+        lead(cluster, 2)
+        session.execute("SET lock_timeout = '50ms'; INSERT INTO tags VALUES ('a')")

@@ -228,10 +228,9 @@ bool answers_queries(const catalog::Table& table, const catalog::Index& index,
 }
 
 bool needs_mend_before_writes(const catalog::Table& table, const catalog::Catalog& catalog) {
+  // Even a postponed one, whose entries must stay whole to tell the mend its settings.
   const auto is_relied_on = [&](const catalog::Index& index) {
-    return (index.fault != catalog::IndexFault::kPostponed || index.is_declared_unique() ||
-            index.is_exclusion()) &&
-           !index.has_corrected_keys && differs_in_previous_release(table, index, catalog);
+    return !index.has_corrected_keys && differs_in_previous_release(table, index, catalog);
   };
   const auto may_differ = [&](const catalog::Column& column) {
     return !column.dropped && is_outdated(table, column.generated_sql, column.type, catalog);
