@@ -31,3 +31,11 @@ def test_a_new_row_fits_a_table_that_the_body_changed(standalone, then, target):
     standalone.psql(block("ALTER TABLE t DROP v, ADD z int", then,
                           f"INSERT INTO {target} SELECT (ROW(9, 1, 2)::{target}).*"))
     assert standalone.rows("TABLE part") == [(9, 1, 2)]
+
+
+def test_a_rename_in_a_loop_is_the_bodys_own(standalone):
+    standalone.psql(TABLE)
+    standalone.psql(block("FOR r IN TABLE t LOOP ALTER TABLE t RENAME v TO old; END LOOP",
+                          "ALTER TABLE t DROP old, ADD z int",
+                          "INSERT INTO t SELECT (ROW(2, 20, 7)::t).*"))
+    assert standalone.rows("SELECT * FROM t WHERE id = 2") == [(2, 20, 7)]

@@ -171,9 +171,10 @@ ddl::Context ddl_context(Environment& env) {
   };
   if (env.running_body != nullptr) {
     context.will_save = [&env](const catalog::Table* before, const catalog::Table& after) {
-      // PostgreSQL refuses that. The loop's rows go on coming in the old shape, as after another's
-      // change.
-      if (!env.running_body->loops_over(after.oid)) {
+      // PostgreSQL lets no column come or go under a loop. The loop's rows go on coming in the old
+      // shape, as after another's change.
+      if (before == nullptr || before->live_columns() == after.live_columns() ||
+          !env.running_body->loops_over(after.oid)) {
         env.block.own_changes.note(before, after);
       }
     };
