@@ -45,6 +45,13 @@ def upgrade(cluster, build, *nodes):
         cluster.start_node(node, build / "baton")
 
 
+def upgrade_without_node2(cluster, build):
+    cluster.program = build / "baton"
+    upgrade(cluster, build, 1)
+    wait_until(lambda: cluster.status()[1]["trusted"], "node1 has caught up")
+    upgrade(cluster, build, 0)
+
+
 def first_total(cluster, node):
     def ask():
         assert not cluster.bug_reports()
@@ -123,8 +130,8 @@ def test_one_that_the_log_no_longer_fits_stays_shut_until_its_folder_is_replaced
     skip(old, 2, "INSERT INTO t SELECT generate_series(3, 9), 0")
     old.kill(2)
     old.psql("UPDATE t SET n = 1 WHERE id = 9")
-    upgrade(old, build, 0, 1)
-    old.program = build / "baton"
+    upgrade_without_node2(old, build)
+    assert [first_total(old, node) for node in (0, 1)] == [1, 1]
     old.start_node(2)
     wait_until(lambda: "may be the ones that lack log" in (old.folder / "node2.log").read_text(),
                "it refuses a copy")
@@ -200,10 +207,7 @@ def test_a_third_that_was_away_keeps_its_data_and_holds_up_no_failover(old, buil
     skip_without_proof(old, 2)
     make_durable_everywhere(old)
     old.kill(2)
-    old.program = build / "baton"
-    upgrade(old, build, 1)
-    wait_until(lambda: old.status()[1]["trusted"], "node1 has caught up")
-    upgrade(old, build, 0)
+    upgrade_without_node2(old, build)
     assert [first_total(old, node) for node in (0, 1)] == [2, 2]
     old.start_node(2)
     assert verdict(old, 2) == "waits"
