@@ -155,6 +155,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [backups-and-dumps-left-open](backups-and-dumps-left-open.md) | Limits of backups and dumps that have no fix, and why |
 | [leads-about-definitions](leads-about-definitions.md) | Suspected faults in stored definitions, and which proved true |
 | [waits-that-remain](waits-that-remain.md) | Waits that still obey no timeout, or hold up others |
+| [limits-of-disks-and-memory](limits-of-disks-and-memory.md) | Admitted limits of disks and memory, as tried on the program |
 | [figures-of-earlier-releases](figures-of-earlier-releases.md) | What the manual said of the speed of 0.1.0 to 0.3.0 |
 | [runs-for-0.1.0](runs-for-0.1.0.md) | Comparisons with older builds, and figures that no longer hold |
 | [build-time](build-time.md) | A folder's sources are compiled and linted several to a unit |

@@ -12,6 +12,8 @@ them answer for the tables and kinds of change that are followed now, even if th
 
 Another tester broke the first version three ways. A stale replica told the moment, so now only a primary does. A renamed
 publication was not recognised, and now is by its first name. A table that then leaves the new publication too is still open.
+A third found that on a replica the old publication then never ended, and sent deletes that the new one excludes. It now answers
+only for what precedes the stream's start. One that was renamed and then dropped is still open: the subscriber would need its OID.
 
 **Still open with PostgreSQL,** as it is for its own subscribers. Two ways were worked out, and not built. Naming the
 old publication again brings back its other tables, and its 42704 if it is dropped or too new, which is often why it was

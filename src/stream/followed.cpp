@@ -31,6 +31,8 @@ FollowedPublications::FollowedPublications(catalog::Session& session,
     : former_(std::move(former)) {
   const catalog::CatalogPtr catalog = session.newest_catalog();
   began_at_ = catalog::end_of_log(session.transaction());
+  // Which tables are followed is known only as of now.
+  former_.until = former_.until == Lsn{} ? began_at_ : std::min(former_.until, began_at_);
   for (const catalog::Publication& renamed : catalog->publications()) {
     if (std::ranges::count(former_.names, renamed.first_name) != 0) {
       former_.names.push_back(renamed.name);
@@ -74,7 +76,7 @@ std::vector<catalog::StreamShape::Publication> FollowedPublications::among(
   }
   for (Logged logged : shape.publications) {
     logged.kinds &= sent_now & ~sent_then;
-    if (logged.kinds != 0 && (former_.until == Lsn{} || commit.position <= former_.until) &&
+    if (logged.kinds != 0 && commit.position <= former_.until &&
         std::ranges::count(former_.names, logged.name) != 0) {
       found.push_back(std::move(logged));
     }

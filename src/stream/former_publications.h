@@ -12,7 +12,7 @@ namespace baton::stream {
 
 struct FormerPublications {
   std::vector<std::string> names;
-  Lsn until{};  // From after the last was given up. Zero, for no end, until a primary has told it.
+  Lsn until{};  // From after the last was given up. Zero until a primary has told it.
 };
 
 }  // namespace baton::stream

@@ -56,3 +56,19 @@ def test_nor_does_it_if_the_first_host_is_behind(cluster, standalone):
                      + MOVE)
         standalone.psql("ALTER SUBSCRIPTION s SET PUBLICATION q WITH (refresh = false)")
         assert ids_once_caught_up(standalone, cluster) == [1, 2]
+
+
+def test_a_replica_sends_nothing_new_for_a_former_publication(cluster, standalone):
+    cluster.psql(TABLES + PUBLICATIONS + MOVE)
+    standalone.psql(TABLES)
+    subscribe(standalone, cluster)
+    catch_up(standalone, cluster)
+    cluster.wait_for_replicas()
+    standalone.psql(f"""
+        ALTER SUBSCRIPTION s CONNECTION '{conninfo_of(cluster)} target_session_attrs=standby';
+        ALTER SUBSCRIPTION s SET PUBLICATION q WITH (refresh = false)""")
+    cluster.psql("INSERT INTO t VALUES (3)")
+    catch_up(standalone, cluster)
+    cluster.psql("ALTER PUBLICATION q DROP TABLE t; DELETE FROM t")
+    catch_up(standalone, cluster)
+    assert standalone.rows(IDS) == [([1, 2, 3],)]

@@ -2,7 +2,7 @@
 
 import publishers
 from expected import bug, known_issue
-from test_moving_tables import ids_once_caught_up, move_while_behind
+from test_moving_tables import MOVE, ids_once_caught_up, move_while_behind
 
 start_postgres = publishers.start_postgres
 
@@ -23,6 +23,16 @@ def test_a_table_that_moves_and_then_leaves_gets_its_changes(standalone, start_c
     source = start_cluster(replicas=0)
     move_while_behind(standalone, source)
     source.psql("ALTER PUBLICATION q DROP TABLE t")
+    ids = ids_once_caught_up(standalone, source)
+    with bug():
+        assert ids == [1, 2]
+
+
+@known_issue("It also does if the publication that it gives up was renamed and then dropped")
+def test_a_renamed_and_dropped_publication_keeps_its_backlog(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    move_while_behind(standalone, source,
+                      move=f"ALTER PUBLICATION p RENAME TO old; {MOVE} DROP PUBLICATION old")
     ids = ids_once_caught_up(standalone, source)
     with bug():
         assert ids == [1, 2]
