@@ -23,10 +23,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A cascade ignored a DO INSTEAD NOTHING rule](cascade-ignores-a-do-nothing-rule.md)
 - [A cascade left the children that a trigger had touched](cascade-leaves-orphans-after-a-trigger.md)
 - [A cascade looked like a direct change](cascade-looks-like-a-direct-change.md)
+- [A cascade needed no privilege](cascade-needs-no-privilege.md)
+- [A cascade ran a table's code as its partition's owner](cascade-lends-a-partitions-owner.md)
 - [A cascade that waited missed renumbered children](cascade-misses-children.md)
 - [A cast of an indexed array of dates reported damage](cast-of-an-indexed-array.md)
 - [A certificate without its key stopped failovers](half-renewed-key-stopped-failovers.md)
 - [A change of a partition starved](change-of-a-partition-starves.md)
+- [A change of type moved times, and the subscriber was not told](retyped-times-went-unnoticed.md)
 - [A check that raised stopped a restore](check-that-raises-stops-the-restore.md)
 - [A check's sequence could be dropped](check-does-not-depend-on-its-sequence.md)
 - [A chosen partition could not be restored](chosen-partition-cannot-be-restored.md)
@@ -37,6 +40,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A cluster that could not fail over was called protected](cluster-was-wrongly-called-protected.md)
 - [A column in an IN list changed how the rest compared](in-list-compares-by-other-types.md)
 - [A column that awaited its upgrade could be read](waiting-column-shows-its-old-value.md)
+- [A command said "cannot resolve :" of a voter](voter-without-an-address.md)
 - [A comment hid a statement from the log](comment-hides-a-statement.md)
 - [A comment hid the rest of a DO block from the log](comment-hides-the-rest-of-a-do-block.md)
 - [A COMMIT inside a loop over a DELETE committed all of it](commit-inside-a-loop-over-a-delete.md)
@@ -58,6 +62,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A crash during `recover` made kept commits look given up](restart-during-recover-refuses-kept-positions.md)
 - [A `CREATE SUBSCRIPTION` that failed left its slot](failed-subscription-leaves-its-slot.md)
 - [A cursor called its functions for rows that were never fetched](cursor-pays-rows-that-are-never-fetched.md)
+- [A cursor kept what its functions had read](cursor-keeps-what-its-functions-read.md)
 - [A cursor outlived the revocation of a policy's role](cursor-outlives-a-revoked-policy-role.md)
 - [A cursor repeated sequence values after ALTER SEQUENCE](cursor-repeats-sequence-values.md)
 - [A cursor took the policies of a later role](cursor-takes-the-policies-of-a-later-role.md)
@@ -75,6 +80,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A DO block took newer types than its snapshot](do-block-takes-newer-types-than-its-snapshot.md)
 - [A domain over a composite was not checked](domain-over-a-composite-is-not-checked.md)
 - [A domain's check stopped a restore](domain-check-stops-the-restore.md)
+- [A domain's comment was not shown](domains-comment-is-not-shown.md)
 - [A domain's newer rule changed an old snapshot](newer-domain-rule-changes-an-old-snapshot.md)
 - [A drop of under an eighth of the data left a full disk full](small-drop-gives-no-room.md)
 - [A drop passed a partition's deferred checks](drop-passes-a-partitions-deferred-checks.md)
@@ -112,8 +118,10 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A folder that was slow to list stopped the archive for good](week-of-log-on-a-mount-stops-the-archive.md)
 - [A foreign key's action mishandled identity columns](key-action-on-identity.md)
 - [A foreign key's action ran with the rights of whoever changed the parent](key-action-rights.md)
+- [A forgotten member was listed again after a loss of etcd](forgotten-member-returns.md)
 - [A forgotten snapshot filled smaller voters](snapshot-fills-smaller-voters.md)
 - [A frozen voter kept the operator's word for as long as it was frozen](frozen-voter-kept-the-operators-word.md)
+- [A full log device slowed recovery](full-log-device-slowed-recovery.md)
 - [A full page server erased the last good copy of a page](full-server-erased-the-last-good-page.md)
 - [A full primary passed its health check](full-primary-passes-its-health-check.md)
 - [A function in FROM split a composite column](function-in-from-splits-a-composite-column.md)
@@ -128,7 +136,9 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A function's row lost its type](row-of-a-function-loses-its-type.md)
 - [A GIN index hid the row to update](gin-index-hides-the-row.md)
 - [A GIN index made the upgrade end the node](gin-index-makes-a-waiting-upgrade-kill-the-node-for-good.md)
+- [A grant could name a closed schema's function](grant-names-a-closed-schemas-function.md)
 - [A grant on a column did not cover it as the merged column of a join](merged-join-column-needed-no-column.md)
+- [A grouped subquery had to be written as in GROUP BY](grouped-subquery-spelled-twice.md)
 - [A grouped subquery raised for other rows](grouped-subquery-raises-for-other-rows.md)
 - [A grouped subquery was refused when it was used again](grouped-subquery-used-again.md)
 - [A handled error reached the client when its block could not be undone](handled-error-escapes-when-undo-fails.md)
@@ -142,6 +152,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A jump of the primary's clock cancelled reports on replicas](clock-jump-ends-leases.md)
 - [A jump of the wall clock timed statements out](wall-clock-timed-statements-out.md)
 - [A kept relpartbound showed a later bound](kept-bound-shows-a-later-one.md)
+- [A key in an error showed its function's OID](key-shows-a-functions-oid.md)
 - [A key's order was taken to cover a value computed from a set](order-over-a-set-returning-call.md)
 - [A large date failed in a list of timestamps](large-date-in-a-list-of-timestamps-fails.md)
 - [A large delete or load under a foreign key got 54000](many-waiting-keys.md)
@@ -155,6 +166,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A LIMIT over a false condition ended the node](limit-over-a-closed-gate.md)
 - [A listener went deaf after a failed COPY](listener-goes-deaf-after-a-failed-copy.md)
 - [A listener's saved commit was answered with FATAL](listeners-saved-commit-gets-an-error.md)
+- [A literal that named a routine or a type stopped dumps and restores](view-names-a-routine.md)
 - [A literal time in a body stayed frozen](time-literal-in-a-body-stays-frozen.md)
 - [A lock call that timed out held its lock](failed-advisory-lock-is-held.md)
 - [A lone Describe, and a SET of the timeout, waited without limit](lone-describe-ignores-timeout.md)
@@ -164,6 +176,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A loop in a procedure ran its whole query first](loop-in-a-procedure-runs-its-whole-query.md)
 - [A loop's query kept an earlier round's setting](loop-keeps-an-earlier-rounds-setting.md)
 - [A lost connection in a copy disabled the subscription](lost-connection-in-a-first-copy-disables-the-subscription.md)
+- [A lost first copy went unnoticed if a replica had given it](lost-copy-from-a-replica.md)
 - [A lost voter's place went to the primary's own zone](vote-goes-to-the-primarys-zone.md)
 - [A manifest that came after its backup's prune made `verify` fail](late-manifest-of-a-pruned-backup.md)
 - [A manifest that the store applied late ruined the backup that had replaced it](late-manifest-ruins-the-backup.md)
@@ -174,6 +187,8 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A new archive began under an empty mount point](first-archive-went-under-an-empty-mount-point.md)
 - [A new archive did not join a backup that was being finished](backup-cut-off-from-a-new-archive.md)
 - [A new cluster's replica opened before there was a catalog](replica-opened-before-the-catalog.md)
+- [A new column stopped a subscription that went by a partitioned root](new-column-under-a-root-stopped-it.md)
+- [A new column with `DEFAULT 'now'` differed on a subscriber](literal-now-differs-on-a-subscriber.md)
 - [A new column's values differed on a subscriber](new-columns-values-differ-on-a-subscriber.md)
 - [A new default could not read its partitioned table](new-default-reads-its-partitioned-table.md)
 - [A new enum label failed older writers with 22P02](new-label-fails-older-writer.md)
@@ -213,10 +228,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A partition's owner could become a superuser](partitions-owner-becomes-a-superuser.md)
 - [A partition's row was not its table's](partitions-row-is-not-its-tables.md)
 - [A passing error inside a bulk delete was not tried again](passing-errors-inside-a-200-are-not-retried.md)
+- [A path with `~` made a folder of that name](tilde-made-a-folder.md)
 - [A paused reader was ended for memory that could not have helped](paused-reader-ended-in-vain.md)
 - [A plain index took over a partition's exclusion constraint](index-takes-over-an-exclusion-constraint.md)
 - [A plain name in a function's body stopped a restore](unqualified-name-in-a-body-stops-the-restore.md)
 - [A plan's look at its table's size read pages under a row lock](size-look-reads-under-a-row-lock.md)
+- [A policy needed EXECUTE only at its call](policy-needs-execute-only-at-its-call.md)
+- [A policy of 0.4.0 made its table unreadable](policy-read-a-composite-column.md)
 - [A policy that read its table through a view recursed](policy-recursion-that-postgresql-does-not-have.md)
 - [A poller's last commit did not free its slot](advance-refuses-the-last-commits-position-after-recover.md)
 - [A polymorphic function checked domains too often](polymorphic-function-checks-too-much.md)
@@ -240,10 +258,12 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A record shifted under a migration](record-shifts-under-a-migration.md)
 - [A refresh dropped the waiting changes of a table that had left](refresh-drops-waiting-changes.md)
 - [A refresh stored part of an address](refresh-stores-garbage-after-a-type-change.md)
+- [A refresh took its tables from a replica that was behind](refresh-asked-a-stale-replica.md)
 - [A refused restore rewound the live database's sequences](refused-restore-rewound-sequences.md)
 - [A regclass could not start with the database](regclass-refuses-the-databases-name.md)
 - [A regclass in a domain stopped a restore](regclass-in-a-domain-stops-the-restore.md)
 - [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
+- [A reload ended a node that had just been started](reload-ended-a-starting-node.md)
 - [A renamed label changed a stored ROW](renamed-label-changes-a-stored-row.md)
 - [A repeated unlock removed the next holder's lock](repeated-unlock-removes-the-next-lock.md)
 - [A replaced column made a row variable NULL](replaced-column-nulls-a-row-variable.md)
@@ -266,9 +286,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A restart after `baton recover`'s fetch hid a loss](restart-after-a-fetch-hid-a-loss.md)
 - [A restart after SET PUBLICATION stopped a subscription](postgres-restart-after-set-publication-stops-for-good.md)
 - [A restart forgot the pages that a slice had lost](restart-forgets-lost-pages.md)
+- [A restore did not say that it had skipped no transaction IDs](restore-kept-quiet-about-ids.md)
 - [A restore failed when its backup was pruned](restore-failed-beside-a-prune.md)
+- [A restore filled a materialized view through a policy that had not bound it](restorer-refreshes-under-policies.md)
+- [A restore gave a partition its index twice](restore-doubled-a-partitions-index.md)
 - [A restore lent the superuser to any caller](restore-lends-the-superuser-to-any-caller.md)
 - [A restore lost a domain's inherited default](restore-loses-a-domains-inherited-default.md)
+- [A restore made a partitioned table's unfinished key valid](restore-validates-an-unfinished-key.md)
 - [A restore merged a partition's own foreign key with its table's](partitions-own-key-was-merged.md)
 - [A restore opened a new public schema to everyone, and refused definitions that name relations](restore-opened-public-and-missed-names.md)
 - [A restore opened every tenant's rows while it ran](restore-grants-before-row-security.md)
@@ -280,6 +304,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A restore refreshed materialized views out of order](restore-refreshes-views-out-of-order.md)
 - [A restore refreshed views in UTC](restore-refreshes-in-utc.md)
 - [A restore stopped at a partition whose rows no longer fitted](restore-stopped-at-a-partitions-misfits.md)
+- [A restore swallowed a cancel](cancel-leaves-a-restored-view-empty.md)
 - [A restore to a later point ran into an earlier one's sequence values](later-restore-repeated-sequence-values.md)
 - [A restore took a quiet spell for a jump of the clock](quiet-spell-taken-for-clock-jump.md)
 - [A restore withheld a schema from its owner](restore-withholds-a-schemas-grants.md)
@@ -290,6 +315,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A restored etcd made page servers erase their shards](restored-etcd-makes-servers-drop-their-shards.md)
 - [A restored index's function found a partitioned table empty](restored-index-found-a-partitioned-table-empty.md)
 - [A restored subscriber skipped what its slot had given since the backup](restored-subscriber-skips.md)
+- [A restored table got the target's default privileges](restored-table-takes-default-grants.md)
 - [A restored view still called another overload](restored-view-still-calls-another-overload.md)
 - [A rewrite refused a write to another table](rewrite-refuses-a-write-to-another-table.md)
 - [A rollback on a full disk never ended](rollback-on-a-full-disk.md)
@@ -309,6 +335,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A second start on a disk with no room waited for room](second-start-without-a-reserve.md)
 - [A session kept a domain's old check](session-keeps-an-old-domain-check.md)
 - [A session with no search path shared another's declarations](empty-search-path-shares-declarations.md)
+- [A set ended early after ROLLBACK TO](set-ends-after-a-rollback.md)
 - [A setting changed a function's index key](setting-changes-a-functions-index-key.md)
 - [A shard that was copied before the first table had no catalog](shard-copy-without-catalog.md)
 - [A shard's copy missed the new page of a split](shard-copy-missed-a-splits-page.md)
@@ -330,6 +357,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A slow transaction started over for ever](slow-transaction-starts-over-for-ever.md)
 - [A small table's truncations restarted a large one's copy](truncated-table-restarts-the-copy.md)
 - [A snapshot taken in a body was the caller's](snapshot-taken-in-a-body-is-the-callers.md)
+- [A sorted loop that left early consumed changes that it never reached](sorted-loop-consumes-unreached-changes.md)
 - [A sound dump's definitions could not be restored](dumped-definitions-could-not-be-restored.md)
 - [A stable function read past ACCESS EXCLUSIVE](stable-function-reads-past-an-exclusive-lock.md)
 - [A stale replica hid a gap from a restored subscriber](restored-subscriber-skips-changes-through-a-stale-replica.md)
@@ -339,7 +367,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A standby's promotion was taken for a loss](promotion-is-taken-for-a-loss.md)
 - [A star in VALUES stayed one value](star-in-values-stays-one-value.md)
 - [A start could wait for ever for a file of pages](start-waited-for-a-lock-without-limit.md)
-- [A start on a wholly full disk sometimes waits for room](start-on-a-full-disk-sometimes-hangs.md)
+- [A start on a wholly full disk sometimes waited for room](start-on-a-full-disk-sometimes-hangs.md)
 - [A start with less memory loaded all its old queues](start-with-less-memory-loads-all-queues.md)
 - [A statement missed its own settings](statement-misses-its-own-settings.md)
 - [A statement missed the table that it had made](statement-misses-the-table-that-it-made.md)
@@ -354,20 +382,28 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A stream missed what was written while its publication was made again](write-while-a-publication-is-remade.md)
 - [A stream missed writes before an older publication got the table and the name](older-publication-takes-over.md)
 - [A subquery tested only the first branch of a set operation](subquery-test-over-a-union.md)
+- [A subscriber deleted another row than its publisher](subscriber-deleted-another-row.md)
 - [A subscriber kept copied rows that its publisher had lost](lost-first-copy-goes-unnoticed.md)
 - [A subscriber kept the rows of a history that its publisher had left](going-back-to-a-history.md)
 - [A subscriber kept the rows of a table that had been dropped and made again](replaced-table-keeps-its-old-rows.md)
 - [A subscriber kept the values of a column whose name had passed to another](column-replaced-in-two-steps.md)
 - [A subscriber kept values that ALTER TABLE had changed](rewritten-rows-never-reach-the-subscriber.md)
 - [A subscriber of PostgreSQL 18 skipped changes whose publication was missing](postgresql-18-skips-a-missing-publication.md)
+- [A subscriber of PostgreSQL kept the values of a column that had been replaced](column-replaced-on-postgresql.md)
 - [A subscriber stayed on a replica that was cut off](subscriber-stays-on-a-cut-off-replica.md)
+- [A subscriber stayed on a replica whose disk was full or hung](subscriber-stays-on-a-stuck-replica.md)
 - [A subscription jammed on its own confirmation](subscription-jams-on-its-own-feedback-after-recover.md)
 - [A subscription never got past its first host](subscription-never-gets-past-a-cut-off-first-host.md)
 - [A subscription stayed on a standby that could not serve it](subscription-stays-on-a-listed-standby.md)
 - [A subscription stored NULL for a domain's default](domain-default-becomes-null.md)
 - [A switchover cancelled a report on a replica that had just come back](switchover-cancels-a-returned-replicas-report.md)
+- [A switchover chose a voter that was stopping, or had just died](switchover-to-a-voter-that-is-going.md)
 - [A switchover to a distant voter was undone](switchover-to-a-distant-voter-is-undone.md)
+- [A table renamed before its first copy was left out](renamed-table-was-never-copied.md)
+- [A table replaced between making a slot and subscribing went unnoticed](earlier-slot-hid-a-replacement.md)
+- [A table swapped as its copy began got the old table's rows](swap-just-after-a-copys-snapshot.md)
 - [A table that joined again was not copied](table-that-rejoins-is-not-copied.md)
+- [A table that moved to an older publication lost its waiting changes](moved-table-lost-its-backlog.md)
 - [A table that was renamed on both sides lost its waiting changes](renamed-table-loses-waiting-changes.md)
 - [A table with large pg_lsn keys lost its replica identity in the upgrade](upgrade-lost-replica-identity.md)
 - [A table's owner could act as a partition's owner](tables-owner-acts-as-a-partitions-owner.md)
@@ -376,6 +412,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A temporary slot confirmed a lasting one of the same name](temporary-slot-eats-lasting-slot.md)
 - [A temporary table without its domain ended the node](temporary-table-without-its-domain-kills-the-node.md)
 - [A test of partial rollbacks ran out of time under ThreadSanitizer](partial-rollbacks-undo-the-same-changes-again.md)
+- [A test of queued changes failed about once in a hundred loaded runs](queue-test-needed-a-running-sweeper.md)
 - [A test went on before the node that it paused had stopped](pause-that-had-not-begun.md)
 - [A timeout in a rollback doomed the transaction](timeout-in-a-rollback-dooms-the-transaction.md)
 - [A transaction's changes shared one position](changes-share-a-position.md)
@@ -384,9 +421,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A trigger's statement checked its caller's deferrable key](trigger-checks-a-deferrable-key-too-early.md)
 - [A validation ran a domain's function as the superuser](validation-runs-a-domains-function-as-the-superuser.md)
 - [A variable checked its domain only once](variable-checks-its-domain-only-once.md)
+- [A view kept a column from being renamed](view-kept-a-field-from-being-renamed.md)
 - [A view lost the aliases of a function's columns](view-lost-a-functions-aliases.md)
 - [A view over a function came to read another column](view-over-a-function-follows-no-column.md)
 - [A view's hidden rows showed through errors](hidden-rows-through-errors.md)
+- [A view's unread column needed EXECUTE](unread-column-needs-execute.md)
 - [A volatile call before IN was made for each item](volatile-in-list.md)
 - [A volatile function behind a stable one damaged an index](volatile-call-behind-a-stable-one-damages-an-index.md)
 - [A voter that was deposed during its replay skipped the rest of its log](deposed-during-replay-skips-commits.md)
@@ -404,17 +443,20 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [ADD COLUMN broke a view with the star of a row](view-breaks-on-add-column.md)
 - [Advancing the archive's slot stopped archiving for good](advanced-slot-stopped-the-archive.md)
 - [Advancing the slots after a recovery stopped the archive, with no alarm](advanced-slot-stops-the-archive-unnoticed.md)
+- [After a column's rename, the hint led to NULLs](hint-after-a-rename-left-nulls.md)
 - [After a dump and a restore, an outbox skipped rows](restored-dump-gave-old-ids-again.md)
 - [After a failed undo a session could never roll back](rollback-refused-for-good.md)
 - [After a gap in the archive, nothing later can be restored until the next backup](archive-gap-waits-for-a-backup.md)
 - [After a handled timeout, replies showed an unsaved commit](handled-timeout-shows-an-unsaved-commit.md)
 - [After a lock wait, LATERAL with UNION ALL kept the old row](lateral-union-recheck.md)
+- [After a restore, nobody could read a table whose policy reads a materialized view of it](policy-reads-its-own-view.md)
 - [After `baton recover` from an old primary, lost payments were called committed](lost-payment-called-committed.md)
 - [After `baton recover` with a remade record, archiving never began again](archive-never-resumed-after-recover.md)
 - [After `baton recover`, `pg_xact_status` called lost payments committed](ids-were-given-again-after-a-loss.md)
 - [After `baton recover`, sequences gave values again](sequences-repeated-after-a-loss.md)
 - [After `baton recover`, `WAIT FOR LSN` succeeded for a lost commit](wait-for-a-lost-commit-succeeded.md)
 - [After five restores, `CREATE TYPE` failed for good](restores-used-up-type-oids.md)
+- [After going back to a node's history, `WAIT FOR LSN` confirmed a commit of the other one](other-historys-position-passed.md)
 - [AFTER triggers waited for all foreign keys](after-triggers-wait-for-all-foreign-keys.md)
 - [All samples of a statement were one](samples-of-one-statement-are-the-same.md)
 - [An absent page server lost its log at once](absent-server-loses-its-log-at-once.md)
@@ -435,6 +477,8 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An excluded table spoiled a dump](excluded-table-spoils-the-dump.md)
 - [An excluded table took another's restrictive policy along](excluded-table-drops-a-restrictive-policy.md)
 - [An exclusion constraint blocked rows that did not conflict](exclusion-constraint-blocks-rows-that-do-not-conflict.md)
+- [An exclusion constraint's error had no schema and no keys](exclusion-error-has-no-details.md)
+- [An EXISTS ran a whole volatile WITH](exists-reads-a-whole-volatile-with.md)
 - [An EXISTS with a cast was quadratic](exists-with-a-cast-is-quadratic.md)
 - [An expression in a body saw an old schema](expression-in-a-body-sees-an-old-schema.md)
 - [An extension could be dropped under its indexes](dropped-extension-leaves-its-indexes.md)
@@ -461,6 +505,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An older writer ran a replaced trigger](old-snapshot-writes-under-a-replaced-trigger.md)
 - [An older writer's rows went to the table that used to have the name](write-lands-in-renamed-schema.md)
 - [An overload on a domain replaced another function](overload-on-a-domain-replaces-another-function.md)
+- [An owner could truncate a table whose restore had not finished](owner-truncated-a-half-restored-table.md)
 - [An owner's code ran with the caller's schema](owners-rights-with-the-callers-schema.md)
 - [An unfinished restore let in those who need no grant](restore-let-those-in-who-need-no-grant.md)
 - [An ungrouped tableoid ended the node](ungrouped-tableoid-kills-the-node.md)
@@ -483,6 +528,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [`backup restore` aborted on a full disk](backup-restore-aborted-on-a-full-disk.md)
 - [`backup take` copied a replica that was cut off](backup-of-a-cut-off-replica.md)
 - [Backups in a second folder could be neither verified nor pruned](second-folder-cannot-be-verified.md)
+- [Backups stalled with no alarm](stalled-backups-raised-no-alarm.md)
 - [`baton check` disowned two voters at once](check-disowns-two-voters.md)
 - [`baton check` failed a sound cluster in the middle of its upgrade](check-failed-during-an-upgrade.md)
 - [`baton check` hung on a full disk](check-hung-on-a-full-disk.md)
@@ -495,6 +541,8 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [`baton recover` failed, and the cluster opened all the same](recover-failed-and-the-cluster-opened.md)
 - [`baton recover` gave up commits that a running node had](recover-ignored-running-replicas.md)
 - [`baton recover` used a lost epoch's number again](recover-reused-an-epoch.md)
+- [`baton up` killed a node during its last checkpoint](up-cut-the-last-checkpoint-short.md)
+- [`baton verifier` kept a carriage return](verifier-keeps-a-carriage-return.md)
 - [Baton's own data filled a disk for good](own-data-fills-the-disk.md)
 - [baton_split showed keys past privileges](split-shows-keys-past-privileges.md)
 - [BEGIN and SAVEPOINT waited, and a timeout then failed them](begin-and-savepoint-time-out.md)
@@ -507,6 +555,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Choosing dropped partitions and their rules unnamed](choosing-drops-partitions-rules-unnamed.md)
 - [Code, new maps and background buffers were outside `memory`](uncounted-memory.md)
 - [Columns from JSON and parameters skipped their domains](json-columns-and-parameters-skip-their-domain.md)
+- [Consumers of one large row escaped the memory limit together](consumers-of-a-large-row-escape-memory.md)
 - [Consumers took and kept memory outside the limit](consumers-keep-memory.md)
 - [Conversions forgot the modifier](conversions-forget-the-modifier.md)
 - [COPY in some encodings changed characters](copy-encodings-changed-characters.md)
@@ -520,6 +569,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Damaged log cost a standalone node its last commits, or kept it shut](damaged-log-on-a-standalone-node.md)
 - [Deadlock checks stalled the node](deadlock-checks-stall-the-node.md)
 - [Debian's hosts file kept a node unreachable](own-name-on-loopback.md)
+- [Deep stacks escaped the memory limit](deep-stacks-escape-memory.md)
 - [DEFAULT NULL gave the domain's default](default-null-gives-the-domains-default.md)
 - [Definitions in a circle could not be restored](definitions-in-a-circle-cannot-be-restored.md)
 - [DELETE needed EXECUTE for an index](delete-needs-execute-for-an-index.md)
@@ -543,6 +593,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [EXECUTE dropped a procedure's outputs](execute-of-call-drops-its-outputs.md)
 - [Execute on a SCROLL cursor gave no rows](execute-of-scroll-cursor.md)
 - [FATAL followed a saved commit before ReadyForQuery](fatal-follows-a-saved-commit.md)
+- [FETCH inside a loop over its cursor got 34000](fetch-inside-its-loop.md)
 - [FILTER did not guard an argument that is a subquery](filter-and-subquery-argument.md)
 - [FOR KEY SHARE did not protect a unique column](key-share-unique-column.md)
 - [FOR KEY SHARE gave the old row after a wait, or called a sound value damaged](key-share-old-row.md)
@@ -566,6 +617,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [IS NULL ignored the fields of some rows](null-test-of-a-row.md)
 - [JDBC could not call a function](jdbc-cannot-call-a-function.md)
 - [JDBC could not call a procedure with an output](jdbc-cannot-call-a-procedure.md)
+- [Kept rows were known by their columns' names](kept-rows-were-known-by-their-names.md)
 - [Leads about answers that led to no fix](leads-about-answers.md)
 - [LIKE copied newer columns than the snapshot's](like-copies-newer-columns-than-the-snapshots.md)
 - [Listening again in one transaction lost notifications](listening-again-loses-notifications.md)
@@ -588,6 +640,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Nothing showed that shards had too few copies](too-few-copies-not-shown.md)
 - [Old dumps with a generated key did not restore](old-dump-with-generated-key.md)
 - [On a full disk, a slice's journal kept a drop from freeing room](journal-keeps-a-drop-from-freeing-room.md)
+- [ON CONFLICT did not find an index whose predicate has a ROW](arbiter-with-a-row-is-not-found.md)
 - [ON CONFLICT DO NOTHING was refused too early beside a deferrable key](conflict-beside-deferrable-key.md)
 - [ON DELETE SET DEFAULT ignored a domain's default](set-default-ignores-a-domains-default.md)
 - [One commit under a fast clock ruined restores by time](fast-clock-ruined-restore-by-time.md)
@@ -605,6 +658,9 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [One unreadable block and a DROP TABLE ended a node at every start](unreadable-block-stops-shrinking-node.md)
 - [One view stopped every dump](one-view-stopped-every-dump.md)
 - [One voter's restart during an outage shut the cluster, and cost every slot](restarted-voter-shuts-the-cluster.md)
+- [Only a superuser could restore a row that no longer fits its partition](misfit-partition-strands-a-restorer.md)
+- [Only a superuser could restore a trigger that is older than a generated column](older-trigger-stops-a-restorer.md)
+- [Only a superuser could restore once schema `public` had had a grant](grant-on-public-stops-a-restorer.md)
 - [Page servers never enrolled in a remade record](page-servers-never-enrol-in-a-remade-record.md)
 - [Pages on their way from page servers had no place in `memory`](loans-escape-memory.md)
 - [Partitions lost their domains](partitions-lose-their-domains.md)
@@ -654,6 +710,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [SET DEFAULT refused a parent that the statement had put back](set-default-refused-a-returned-parent.md)
 - [SET DEFAULT took the partition's default](set-default-action-takes-the-partitions-default.md)
 - [SET in a body showed an unsaved value](set-shows-an-unsaved-value.md)
+- [`SET plpgsql.extra_errors = 'NONE'` got 0A000](extra-errors-refused-none.md)
 - [Setting transaction_timeout inside a transaction did nothing to it](transaction-timeout-set-inside.md)
 - [Settings escaped the memory limit](settings-escape-memory-limit.md)
 - [Settings whose `SET LOCAL` had ended filled a session](ended-settings-filled-a-session.md)
@@ -677,17 +734,21 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [`take` left the key out if the node's folder was spelt otherwise](own-folder-spelt-otherwise-is-not-encrypted.md)
 - [`take` wrote under an empty mount point](backup-goes-under-an-empty-mount-point.md)
 - [Taking one job locked the whole queue](taking-one-job-locks-the-whole-queue.md)
+- [The alarm stayed off while no archiver ran](no-alarm-without-an-archiver.md)
 - [The archive continued a backup of another history](archive-continues-a-backup-of-another-history.md)
+- [The archive's slot could not be dropped](archives-slot-cannot-be-dropped.md)
 - [The binary form hid a field's domain](binary-form-hides-a-fields-domain.md)
 - [The brake on passwords delayed honest clients, and could be outrun](password-brake-delays-neighbours.md)
 - [The catalog hid row security and domains](catalog-hides-row-security-and-domains.md)
 - [The changelog's query for damage could make any role a superuser](upgrade-query-ran-users-code.md)
+- [The changelog's search for zero bytes failed on one](changelogs-query-failed-on-a-zero-byte.md)
 - [The check skipped materialized views](check-skips-materialized-views.md)
 - [The comparison called padded and widened values unequal](comparison-refuses-padded-and-widened-values.md)
 - [The comparison left out generated columns](comparison-passes-changed-generated-values.md)
 - [The comparison rounded as the subscriber had](comparison-passes-rounded-values.md)
 - [The definitions of tables escaped the memory limit](tables-escape-memory-limit.md)
 - [The first superuser's password could differ from node to node](superuser-password-differs-by-node.md)
+- [The first upgraded primary took duplicates into a unique index](promoted-upgrade-takes-duplicates.md)
 - [The history checker excused every 40001 on a node that replaced its data](checker-excused-any-replaced-data.md)
 - [The last replica could not be backed up](distant-replica-cannot-be-backed-up.md)
 - [The metrics stayed 0 while a node could not archive](metrics-missed-a-failing-archiver.md)
@@ -705,6 +766,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The stream sent an enum's old label, or one that it could not decode](stream-enum-labels.md)
 - [The test of a voter that is deposed during its replay hung now and then](test-of-a-deposed-voter-hung.md)
 - [The upgrade copied a table in which no value changed](upgrade-copies-unchanged-table.md)
+- [The upgrade gave composite types and domains other OIDs](regtype-renumbering.md)
 - [The upgrade left rows in the wrong partition](upgrade-leaves-rows-in-the-wrong-partition.md)
 - [The upgrade missed make_timestamptz](upgrade-misses-make-timestamptz.md)
 - [The upgrade missed mixed IN lists](upgrade-misses-mixed-in-lists.md)
@@ -725,6 +787,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Trial restores used up the margin between two restores' sequences](trials-used-up-the-sequence-margin.md)
 - [Triggers saw many transactions as one](batched-transactions-fold-notifications.md)
 - [TRUNCATE got into a split copy](truncate-gets-into-a-first-copy.md)
+- [Two calls of a volatile set ran once](two-calls-of-a-set-ran-once.md)
 - [Two consumers shared a slot after a switchover or a cut](two-consumers-share-a-slot.md)
 - [Two dumps spoiled one folder](two-dumps-spoiled-one-folder.md)
 - [Two functions gave positions without the jump](positions-without-the-jump.md)
@@ -733,13 +796,16 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Two loaders of partitions deadlocked](like-then-attach-deadlocks.md)
 - [Two ordinary queries never ended](queries-that-never-end.md)
 - [Two voters with the same damaged record shut the cluster](two-damaged-voters-shut-the-cluster.md)
+- [Two voters with the same skipped log outvoted the sound third](two-damaged-voters-outvote-a-sound-one.md)
 - [unaccent left accents](unaccent-leaves-accents.md)
 - [Under REPEATABLE READ a cascade or a deferred check hid a row of the snapshot](cascade-hides-snapshot-row.md)
 - [Under REPEATABLE READ a child was stored against another parent](child-of-another-parent.md)
 - [Under REPEATABLE READ a transaction missed a row that it had inserted](own-row-vanishes.md)
 - [Unrelated names rebuilt an index](unrelated-names-rebuild-an-index.md)
+- [Upgraded replicas read an index that an old primary did not keep up](old-primary-leaves-an-index-behind.md)
 - [USING could not read a partition's dropped column](using-cannot-read-a-partitions-dropped-column.md)
 - [Valid statements got false errors](valid-statements-get-false-errors.md)
+- [Values sent for a generated column were dropped](generated-column-dropped-sent-values.md)
 - [`verify` beside a prune reported damage](verify-beside-a-prune-reports-damage.md)
 - [`verify` missed the loss of the oldest manifest in a bucket](verify-missed-a-lost-oldest-manifest.md)
 - [Volatile calls that PostgreSQL repeats were made once](repeated-volatile-calls.md)
@@ -749,6 +815,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [What 0.4.0 or its upgrade had left stopped a restore](upgrades-leftovers-stopped-the-restore.md)
 - [While etcd was down, a voter stayed uncounted and a damaged primary kept stalling](voter-uncounted-while-etcd-was-down.md)
 - [With a parameter, a volatile function ran for a batch before any row was written](parameters-batch-a-volatile-function.md)
+- [With `binary`, a domain's bytes were read as another type](binary-misread-a-domain.md)
 - [With `hostaddr`, `baton check` checked one machine under every name](hostaddr-stood-for-every-node.md)
 - [With `log_dir`, a voter's other device set the retention limit](small-log-device-ends-snapshots.md)
 - [With many memberships, each schema change stopped every session](memberships-freeze-each-schema-change.md)
@@ -756,4 +823,5 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [With no room at all, one schema change stopped every login and read](unsaved-schema-change-stops-reads.md)
 - [With page servers, a cut-off replica failed its reads](cut-off-replica-fails-its-reads.md)
 - [With slow name look-ups, a failover never ended](slow-name-lookups-stop-failover.md)
+- [With thousands of sessions, the rate stayed low after a failover](sleeping-statements-were-not-foreseen.md)
 - [Without its mount, a node archived to its own disk](archive-went-under-an-empty-mount-point.md)
