@@ -184,13 +184,13 @@ void routines::require_star_in_place(const Environment& env, const Variable& var
     if (const Table* was = variable.catalog()->find_table(oid)) {
       require_none_cut(plan.catalog->table(oid), was->columns.size(), env.functions);
     }
-    if (has_lost_a_column(oid) || (source != nullptr && has_lost_a_column(source->oid))) {
+    const Table* cut = has_lost_a_column(oid) ? &plan.catalog->table(oid) : source;
+    if (cut != nullptr && has_lost_a_column(cut->oid)) {
       const types::RowShape columns = row_shape_of(plan.catalog->table(oid));
       const types::RowShape fields = source != nullptr ? row_shape_of(*source) : *variable.shape();
       if (std::ranges::search(columns, fields, {}, &types::RowField::name, &types::RowField::name)
               .empty()) {
-        throw catalog::outdated_shape(has_lost_a_column(oid) ? plan.catalog->table(oid).name
-                                                             : source->name);
+        throw catalog::outdated_shape(cut->name);
       }
     }
   }
