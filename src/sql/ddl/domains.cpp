@@ -98,7 +98,7 @@ void alter_domain(Edit& edit, const ast::AlterDomain& statement) {
   if (!resolve_type(edit, {statement.name}).has_domain()) {
     throw SqlError(sqlstate::kWrongObjectType, "{} is not a domain", statement.name.name);
   }
-  Table domain = edit.lock(statement.name, false)->table;
+  Table domain = edit.lock(statement.name, false).value().table;
   if (domain.kind != TableKind::kDomain) {
     throw Outdated(domain.name);
   }
