@@ -16,4 +16,4 @@ it was 317 to 352 of 357, and 422 before the fix. So no load is sure to pass or 
 **Test.** The first in `tests/e2e/test_memory_at_once.py`.
 
 **Cost.** Such crowds now wait, and some get 53200. A comparison at each switch of fibers, which was not measured.
-A tester (a model) found that an older bug now shows two calls sooner: a row lock's holder queues for memory behind its own waiters (`tests/known_issues/test_holder_waits_for_memory.py`).
+A tester (a model) found that an older bug then showed two calls sooner: [a lock's holder queued for memory behind its own waiters](holder-waits-for-memory.md).

@@ -24,8 +24,10 @@ struct Claim : boost::intrusive::list_base_hook<> {
 
   Task& task = Task::current();
   const WaitSlot& wait_slot = own_wait_slot();
+  const AwaitedLocks awaited_locks = awaited_locks_of_caller();
   std::int64_t held = 0;  // When it last asked.
   std::int64_t wanted = 0;
+  std::int64_t loan = 0;  // Its part of the reserve for holders of awaited locks.
   bool is_favoured = false;
   bool is_helper = false;
   bool has_turn = false;
@@ -53,7 +55,8 @@ constexpr std::int64_t kBarelyBegunBytes = 256 << 10;
 constexpr std::int64_t kFirstStepBytes = kLargeBytes;
 // A task is expected to grow by twice what it has, and by this much at least.
 constexpr std::int64_t kLeastGrowthBytes = 3 << 20;
-// Beyond the limit, for one task to finish when waiters hold the rest, and again for the favoured.
+// Beyond the limit, for one task to finish when waiters hold the rest. There is as much again for
+// the favoured, and for the holders of awaited locks.
 constexpr std::int64_t kReserveBytes = 8 << 20;
 
 // A task loses its turn once it has not asked for this long: sooner if it waits for somebody else.
@@ -125,8 +128,8 @@ class Queue {
     claim.wanted = wanted;
     claim.is_favoured = account.is_favoured;
     claim.asked = now;
-    if (claim.has_turn &&
-        (wanted <= room() || (&claim == leader_ && may_lead(claim, last_load_)))) {
+    const bool fits = wanted <= room() || (&claim == leader_ && may_lead(claim, last_load_));
+    if ((claim.has_turn && fits) || lend_if_awaited(claim)) {
       add_used(wanted);
       return true;
     }
@@ -142,8 +145,9 @@ class Queue {
     return claim.answer == Claim::Answer::kGranted;
   }
 
-  void end_turn(Claim& claim, Keeps keeps) {
+  void end_turn(Claim& claim, Keeps keeps, std::int64_t held = 0) {
     const std::scoped_lock lock(lock_);
+    set_loan(claim, keeps == Keeps::kNothing ? 0 : std::clamp<std::int64_t>(held, 0, claim.loan));
     claim.has_turn = claim.had_turn = false;
     leader_ = leader_ == &claim ? nullptr : leader_;
     if (keeps == Keeps::kNothing && claim.is_linked()) {
@@ -206,6 +210,20 @@ class Queue {
            claim.wanted + std::max(load.held, claim.held) <= kReserveBytes;  // The load may be old.
   }
 
+  void set_loan(Claim& claim, std::int64_t loan) REQUIRES_LOCK(lock_) {
+    lent_ += loan - std::exchange(claim.loan, loan);
+  }
+
+  // A loan is no turn, or a hot row's holders could keep the rest from ever having one.
+  bool lend_if_awaited(Claim& claim) REQUIRES_LOCK(lock_) {
+    const std::int64_t loan = std::max(claim.held + claim.wanted, kBarelyBegunBytes);
+    if (*claim.awaited_locks == 0 || lent_ - claim.loan + loan > kReserveBytes) {
+      return false;
+    }
+    set_loan(claim, loan);
+    return true;
+  }
+
   Load measure(Deadline now) REQUIRES_LOCK(lock_) {
     Load load;
     for (Claim& claim : claims_) {
@@ -245,10 +263,12 @@ class Queue {
         load.held_by_favoured += claim.is_favoured ? claim.wanted : 0;
         load.somebody_runs |= !claim.is_favoured;
         claim.had_turn = true;
-        claim.asked = now;
-        add_used(claim.wanted);
-        answer(claim, Claim::Answer::kGranted);
+      } else if (!lend_if_awaited(claim)) {
+        continue;
       }
+      claim.asked = now;
+      add_used(claim.wanted);
+      answer(claim, Claim::Answer::kGranted);
     }
     last_load_ = load;
     last_ran_ = load.somebody_runs ? now : last_ran_;
@@ -323,6 +343,7 @@ class Queue {
   Claim* debtor_ GUARDED_BY_LOCK(lock_) =
       nullptr;  // Led while the heap was overfull, and has not ended.
   Claim* lookout_ GUARDED_BY_LOCK(lock_) = nullptr;
+  std::int64_t lent_ GUARDED_BY_LOCK(lock_) = 0;
   std::size_t waiting_ GUARDED_BY_LOCK(lock_) = 0;
   std::uint64_t refusals_ GUARDED_BY_LOCK(lock_) = 0;
   Deadline last_refusal_ GUARDED_BY_LOCK(lock_);
@@ -347,6 +368,11 @@ Account::~Account() {
   if (claim) {
     queue.end_turn(*claim, Keeps::kNothing);
   }
+}
+
+AwaitedLocks awaited_locks_of_caller() {
+  return tally.account != nullptr ? tally.account->awaited_locks
+                                  : std::make_shared<std::atomic<int>>();
 }
 
 void detail::tell() {
@@ -461,7 +487,7 @@ void settle(Keeps keeps) {
   account->is_favoured = false;
   end_admission(*account);
   if (account->claim) [[unlikely]] {
-    queue.end_turn(*account->claim, keeps);
+    queue.end_turn(*account->claim, keeps, held_by(*account));
     detail::tell();
   }
   if (keeps == Keeps::kNothing) {

@@ -18,6 +18,11 @@ namespace baton::runtime::heap {
 
 struct Claim;
 
+// How many of a task's locks others wait for. While any, its small requests pass the queue, since
+// those others keep their memory and their places until it ends.
+using AwaitedLocks = std::shared_ptr<std::atomic<int>>;
+AwaitedLocks awaited_locks_of_caller();
+
 // One fiber's part of the heap.
 struct Account {
   Account();
@@ -30,6 +35,7 @@ struct Account {
   bool is_admitted = false;
   std::unique_ptr<Claim> claim;                     // Once it has had to ask for room.
   std::shared_ptr<std::atomic<std::int64_t>> kept;  // See heap_kept.h.
+  const AwaitedLocks awaited_locks = std::make_shared<std::atomic<int>>();
 };
 
 namespace detail {

@@ -65,6 +65,13 @@ struct Lock {
     std::uint64_t serial;                 // Rises with each grant.
     bool offered;                         // The locker has been woken, and has yet to claim it.
     std::shared_ptr<runtime::Task> task;  // That asked for it. Null if another entered it.
+    bool is_awaited = false;
+
+    void set_awaited(bool now) {
+      if (std::exchange(is_awaited, now) != now) {
+        *locker->awaited_holds += now ? 1 : -1;
+      }
+    }
   };
 
   LockTable::Shard& shard;
@@ -81,6 +88,17 @@ struct Lock {
   void add_holder(Locker& locker, LockMode mode, runtime::Task* task, bool offered = false) {
     holders.push_back({&locker, mode, next_serial++, offered,
                        task != nullptr ? task->shared_from_this() : nullptr});
+    holders.back().set_awaited(!waiters.empty());
+  }
+  void remove_holder(const Locker& locker, LockMode mode) {
+    Holder* holder = find_holder(locker, mode);
+    holder->set_awaited(false);
+    holders.erase(holder);
+  }
+  void tell_holders_of_queue() {
+    for (Holder& holder : holders) {
+      holder.set_awaited(!waiters.empty());
+    }
   }
   // An offer comes before a hold of the same mode.
   Holder* find_holder(const Locker& locker, LockMode mode) {
@@ -137,10 +155,20 @@ struct Lock {
         waiters.splice(position, waiters, behind);
       }
     }
+    if (waiters.size() == 1) {
+      tell_holders_of_queue();
+    }
+  }
+  // The only way out. The caller clears `awaited`.
+  void dequeue(Locker& locker) {
+    waiters.erase(waiters.iterator_to(locker));
+    if (waiters.empty()) {
+      tell_holders_of_queue();
+    }
   }
 
   void grant(Locker& waiter, runtime::WakeBatch& wakes) {
-    waiters.erase(waiters.iterator_to(waiter));
+    dequeue(waiter);
     add_holder(waiter, waiter.awaited_mode, waiter.task, !waiter.insists);
     wakes.unpark(*waiter.task, runtime::Turn::kNext);
     waiter.awaited = nullptr;
@@ -357,7 +385,7 @@ void LockTable::settle(Lock& lock, runtime::WakeBatch& wakes) {
 void LockTable::release(Locker& locker, const Grant& grant, runtime::WakeBatch& wakes) {
   Lock& lock = *grant.lock;
   const std::scoped_lock guard(lock.shard.lock);
-  lock.holders.erase(lock.find_holder(locker, grant.mode));
+  lock.remove_holder(locker, grant.mode);
   lock.shard.left_by(grant.mode).leave(locker.dependencies);
   settle(lock, wakes);
 }
@@ -389,7 +417,7 @@ bool LockTable::claim(Locker& locker, const Grant& grant) {
   }
   runtime::WakeBatch wakes;
   const std::scoped_lock guard(lock.shard.lock);
-  lock.holders.erase(lock.find_holder(locker, grant.mode));
+  lock.remove_holder(locker, grant.mode);
   locker.insists = true;
   lock.enqueue(locker, lock.waiters.begin());
   settle(lock, wakes);
@@ -402,7 +430,7 @@ void LockTable::withdraw(Locker& locker, const Grant& grant) {
   {
     const std::scoped_lock guard(lock.shard.lock);
     if (locker.awaited != nullptr) {
-      lock.waiters.erase(lock.waiters.iterator_to(locker));
+      lock.dequeue(locker);
       locker.awaited = nullptr;
       settle(lock, wakes);
       return;
@@ -529,7 +557,7 @@ bool LockTable::is_deadlocked(Locker& locker) {
     lock.grant(locker, wakes);
     return false;
   }
-  lock.waiters.erase(lock.waiters.iterator_to(locker));
+  lock.dequeue(locker);
   locker.awaited = nullptr;
   settle(lock, wakes);
   return true;

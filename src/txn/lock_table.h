@@ -28,6 +28,7 @@
 
 #include "base/clock.h"
 #include "base/spin_lock.h"
+#include "runtime/heap.h"
 #include "runtime/task.h"
 #include "txn/dependencies.h"
 #include "txn/lock_modes.h"
@@ -62,6 +63,7 @@ struct Locker : boost::intrusive::list_base_hook<> {
   std::atomic<bool> turn_is_near = false;
   // It looks for a deadlock sooner and more often than others, who leave the error to it.
   std::atomic<bool> gives_way = false;
+  const runtime::heap::AwaitedLocks awaited_holds = runtime::heap::awaited_locks_of_caller();
 
   // The rest is guarded by the shard of `awaited`.
   std::atomic<Lock*> awaited = nullptr;
