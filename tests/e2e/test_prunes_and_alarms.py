@@ -177,11 +177,12 @@ def test_a_full_folder_is_pruned(standalone, baton, tmp_path):
 
 
 @with_own_mounts
-def test_no_archive_begins_under_a_mount_that_is_away(standalone, tmp_path):
+@pytest.mark.parametrize("before", ["true", "mount --bind mount mount"], ids=["bare", "systemd"])
+def test_no_archive_begins_under_a_mount_that_is_away(standalone, tmp_path, before):
     standalone.stop()
     settings = standalone.folder / "node0.toml"
     settings.write_text(f"archive_dir = '{tmp_path}/mount/vault'\n{settings.read_text()}")
-    done = in_own_mounts("""mkdir mount; mount -t tmpfs none /etc
+    done = in_own_mounts(f"""mkdir mount; {before}; mount -t tmpfs none /etc
         echo "far:/away $(pwd -P)/mount nfs nofail 0 0" > /etc/fstab
         "$0" serve --config "$1/node0.toml" 2> said & trap "kill $!; wait" EXIT
         until grep -s 'not mounted' said || [ -e mount/vault ]; do sleep 0.1; done
@@ -190,3 +191,12 @@ def test_no_archive_begins_under_a_mount_that_is_away(standalone, tmp_path):
         ls mount/vault""", standalone, tmp_path)
     first, *rest = done.stdout.splitlines()
     assert "not mounted" in first and rest == ["log"]
+
+
+@with_own_mounts
+def test_a_folder_of_the_same_disk_counts_once_it_is_bound(standalone, tmp_path):
+    done = in_own_mounts("""mkdir mount bound; mount -t tmpfs none /etc
+        echo "$(pwd -P)/bound $(pwd -P)/mount none bind 0 0" > /etc/fstab
+        "$0" backup take --dir "$1" -f mount/vault || mount mount
+        "$0" backup take --dir "$1" -f mount/vault""", standalone, tmp_path)
+    assert done.stderr.count("not mounted") == 1 and (tmp_path / "bound/vault").exists()

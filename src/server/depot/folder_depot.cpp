@@ -9,7 +9,7 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdio>
-#include <set>
+#include <map>
 #include <system_error>
 #include <thread>
 #include <tuple>
@@ -27,19 +27,28 @@ using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 std::string errno_text() { return std::generic_category().message(errno); }
 
-// Those in such a table that lie between the root and the folder.
-std::set<fs::path> mount_points_above(const fs::path& folder, const char* table) {
-  std::set<fs::path> points;
-  const Stream stream(::setmntent(table, "re"), ::endmntent);
+// The mount points of /etc/fstab between the root and the folder, and what belongs on each.
+std::map<fs::path, fs::path> mount_points_above(const fs::path& folder) {
+  std::map<fs::path, fs::path> points;
+  const Stream stream(::setmntent(_PATH_MNTTAB, "re"), ::endmntent);
   std::array<char, 4096> line{};
   for (mntent entry{};
        stream && ::getmntent_r(stream.get(), &entry, line.data(), line.size()) != nullptr;) {
     const fs::path point = (fs::path(entry.mnt_dir) / "").lexically_normal();
     if (point.has_relative_path() && (folder / "").string().starts_with(point.string())) {
-      points.insert(point);
+      points.emplace(point.parent_path(), entry.mnt_fsname);
     }
   }
   return points;
+}
+
+// The device that has the folder, or would have it if it were made.
+dev_t device_for(fs::path folder) {
+  struct stat status{};
+  while (::stat(folder.c_str(), &status) != 0 && folder.has_relative_path()) {
+    folder = folder.parent_path();
+  }
+  return status.st_dev;
 }
 
 class FolderReader final : public Depot::Reader {
@@ -140,11 +149,16 @@ class FolderDepot final : public Depot {
     }
     std::error_code unused;
     const fs::path folder = fs::weakly_canonical(fs::absolute(root_), unused);
-    const std::set<fs::path> wanted = mount_points_above(folder, _PATH_MNTTAB);
-    const std::set<fs::path> mounted = mount_points_above(folder, "/proc/self/mounts");
-    if (!wanted.empty() && (mounted.empty() || *mounted.rbegin() < *wanted.rbegin())) {
-      throw SqlError(sqlstate::kIoError, "{} is in {}, but is not mounted",
-                     wanted.rbegin()->parent_path().string(), _PATH_MNTTAB);
+    const auto wanted = mount_points_above(folder);
+    if (wanted.empty()) {
+      return;
+    }
+    // The kernel's list of mounts cannot tell, since systemd binds each writable path on itself.
+    const auto& [point, source] = *wanted.rbegin();
+    if (device_for(folder) == device_for(point.parent_path()) &&
+        !fs::equivalent(source, point, unused)) {
+      throw SqlError(sqlstate::kIoError, "{} is in {}, but is not mounted", point.string(),
+                     _PATH_MNTTAB);
     }
   }
   void make_folder(const std::string& folder) const override {
