@@ -124,25 +124,55 @@ def test_one_that_is_elected_does_not_open_while_a_voter_differs(old, build):
     assert [verdict(old, node) for node in range(3)] == ["waits"] * 3
     replace_folder(old, 2)
     assert [first_total(old, node) for node in (2, 1, 0)] == [2, 2, 2]
+    assert not set_aside(old)
+
+
+def leave_node2_behind_log_that_does_not_fit(cluster):
+    skip(cluster, 2, "INSERT INTO t SELECT generate_series(3, 9), 0")
+    cluster.kill(2)
+    cluster.psql("UPDATE t SET n = 1 WHERE id = 9")
+
+
+def refuses_a_copy(cluster, node):
+    return "may be the ones that lack log" in (cluster.folder / f"node{node}.log").read_text()
 
 
 def test_one_that_the_log_no_longer_fits_stays_shut_until_its_folder_is_replaced(old, build):
-    skip(old, 2, "INSERT INTO t SELECT generate_series(3, 9), 0")
-    old.kill(2)
-    old.psql("UPDATE t SET n = 1 WHERE id = 9")
+    leave_node2_behind_log_that_does_not_fit(old)
     upgrade_without_node2(old, build)
     assert [first_total(old, node) for node in (0, 1)] == [1, 1]
     old.start_node(2)
-    wait_until(lambda: "may be the ones that lack log" in (old.folder / "node2.log").read_text(),
-               "it refuses a copy")
+    wait_until(lambda: refuses_a_copy(old, 2), "it refuses a copy")
     assert not old.status()[2]["serving"] and not set_aside(old)
     replace_folder(old, 2)
     assert first_total(old, 2) == 1
+    assert not set_aside(old)
 
 
-def test_a_sound_node_keeps_its_data_if_one_that_skipped_leads_under_the_old_release(old, build):
-    install(old, 1, build / "baton")
+def test_one_that_the_log_no_longer_fits_is_upgraded_at_once_with_the_others(old, build):
+    """It has proof against itself only if it compares its pages before it meets that log."""
+    leave_node2_behind_log_that_does_not_fit(old)
+    upgrade(old, build, 0, 1)
+    old.program = build / "baton"
+    old.start_node(2)
+    wait_until(lambda: refuses_a_copy(old, 2) or set_aside(old), "it has found the difference")
+    had_proof = bool(set_aside(old))
+    if not had_proof:
+        assert not old.status()[2]["serving"]
+        replace_folder(old, 2)
+    assert [first_total(old, node) for node in (2, 1, 0)] == [1, 1, 1]
+    assert set_aside(old) == (["node2"] if had_proof else [])
+
+
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_a_sound_node_keeps_its_data_if_one_that_skipped_leads_under_the_old_release(
+        old, build, is_cleared):
+    if is_cleared:
+        install(old, 1, build / "baton")
     skip(old, 2, "INSERT INTO t VALUES (0, 0)")
+    if not is_cleared:
+        upgrade(old, build, 1)
+        assert verdict(old, 1) == "waits"
     wait_until(lambda: old.switch_over(2), "node2 leads")
     old.kill(0)
     with contextlib.closing(old.connect(2)) as session:
@@ -150,8 +180,7 @@ def test_a_sound_node_keeps_its_data_if_one_that_skipped_leads_under_the_old_rel
         wait_until(lambda: old.bug_reports() or "does not fit" in old.status()[1]["detail"],
                    "node1 has met that change")
     assert not old.bug_reports()
-    wait_until(lambda: "may be the ones that lack log" in (old.folder / "node1.log").read_text(),
-               "it refuses a copy")
+    wait_until(lambda: refuses_a_copy(old, 1), "it refuses a copy")
     assert not set_aside(old)
 
 
