@@ -42,6 +42,15 @@ std::span<const KnownExtension> known_extensions() {
   return kAll;
 }
 
+const Routine* former_unaccent(const Catalog& catalog) {
+  for (const Routine* each : catalog.routines_named("unaccent")) {
+    if (each->extension != kNoOid && each->body == "SELECT pg_catalog.baton_unaccent($1)") {
+      return each;
+    }
+  }
+  return nullptr;
+}
+
 const Schema* schema_with_extension(const Catalog& catalog, std::string_view name) {
   for (const Schema& schema : catalog.schemas()) {
     if (name == kBuiltInExtension

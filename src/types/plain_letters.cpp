@@ -105,7 +105,7 @@ bool is_dropped_mark(char32_t code) {
 
 }  // namespace
 
-std::string without_accents(std::string_view text) {
+std::string without_accents(std::string_view text, char32_t first, char32_t last) {
   static const auto plain = [] {
     absl::flat_hash_map<char32_t, std::string_view> all;
     for (auto [code, words] : kPlainForms) {
@@ -119,9 +119,10 @@ std::string without_accents(std::string_view text) {
   while (!text.empty()) {
     const std::string_view character = utf8::take_character(text);
     const char32_t code = utf8::decode(character);
-    if (const auto found = plain.find(code); found != plain.end()) {
+    const bool counts = code >= first && code <= last;
+    if (const auto found = plain.find(code); counts && found != plain.end()) {
       result += found->second;
-    } else if (!is_dropped_mark(code)) {
+    } else if (!counts || !is_dropped_mark(code)) {
       result += character;
     }
   }

@@ -6,6 +6,7 @@
 
 namespace baton::types {
 
-std::string without_accents(std::string_view text);
+// Characters before `first` or after `last` stay as they are.
+std::string without_accents(std::string_view text, char32_t first = 0, char32_t last = 0x10FFFF);
 
 }  // namespace baton::types

@@ -5,10 +5,9 @@ import pytest
 from harness import wait_until
 from test_rolling_upgrade import install
 
-PLAIN = """CREATE EXTENSION unaccent;
-    CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.unaccent($1)';
-    CREATE TABLE logins (name text); CREATE UNIQUE INDEX ON logins (plain(name));"""
-LOOKUP = "SELECT name FROM people WHERE plain(name) = '{}'"
+KEY = r"regexp_replace(name, '\x17f', '', 'gi')"  # In 0.4.0 this also takes each "s" out.
+LOGINS = f"CREATE TABLE logins (name text); CREATE UNIQUE INDEX ON logins ({KEY});"
+LOOKUP = f"SELECT name FROM people WHERE {KEY} = '{{}}'"
 
 
 def start_mixed(start_cluster, build, schema):
@@ -25,9 +24,9 @@ def lead(cluster, node):
 
 
 def test_no_node_reads_an_index_that_the_old_primary_left_behind(start_cluster, build):
-    cluster = start_mixed(start_cluster, build, PLAIN + """
+    cluster = start_mixed(start_cluster, build, LOGINS + f"""
         CREATE TABLE people AS SELECT id, 'n' || id AS name FROM generate_series(1, 3000) id;
-        CREATE INDEX by_name ON people (plain(name))""")
+        CREATE INDEX by_name ON people ({KEY})""")
 
     def is_right_by_index(node, name, former):
         plan = str(cluster.rows("EXPLAIN " + LOOKUP.format(name), node))
@@ -55,12 +54,12 @@ def test_writers_wait_for_the_mend(start_cluster, build):
         CREATE TABLE large AS SELECT 1 AS id;
         CREATE INDEX ON large ((slowly(id)::text ~ 'é'));
         CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';
-        CREATE TABLE events (id int); CREATE INDEX ON events (twice(id));""" + PLAIN + """
-        CREATE TABLE slugs (name text, slug text GENERATED ALWAYS AS (plain(name)) STORED UNIQUE);
-        CREATE TABLE tags (name text); CREATE INDEX ON tags (plain(name));
+        CREATE TABLE events (id int); CREATE INDEX ON events (twice(id));""" + LOGINS + f"""
+        CREATE TABLE slugs (name text, slug text GENERATED ALWAYS AS ({KEY}) STORED UNIQUE);
+        CREATE TABLE tags (name text); CREATE INDEX ON tags ({KEY});
         CREATE TABLE whole (name text) PARTITION BY LIST (name);
-        CREATE TABLE part PARTITION OF whole DEFAULT; CREATE UNIQUE INDEX ON part (plain(name))""")
-    inserts = [f"INSERT INTO {table} VALUES ('Nguyễn')" for table in ("logins", "slugs", "whole")]
+        CREATE TABLE part PARTITION OF whole DEFAULT; CREATE UNIQUE INDEX ON part ({KEY})""")
+    inserts = [f"INSERT INTO {table} VALUES ('sam')" for table in ("logins", "slugs", "whole")]
     cluster.psql(";".join([*inserts, "INSERT INTO hold_up DEFAULT VALUES"]))
     with cluster.connect(1) as session, cluster.connect(1) as other:
         lead(cluster, 1)
@@ -70,7 +69,7 @@ def test_writers_wait_for_the_mend(start_cluster, build):
                 session.execute(sql)
         with (pytest.raises(psycopg.errors.LockNotAvailable),
               session.cursor().copy("COPY logins FROM STDIN") as copy):
-            copy.write_row(["Nguyễn"])
+            copy.write_row(["sam"])
         session.execute("""RESET lock_timeout; CREATE TABLE fresh (LIKE slugs INCLUDING ALL);
                            INSERT INTO fresh VALUES ('a')""")
         # The mend wants this table too, but must not wait for it first.

@@ -1,4 +1,4 @@
-"""Only indexes are kept apart while the two releases compute a function differently."""
+"""Only indexes are kept apart while the two releases compute an expression differently."""
 
 import contextlib
 
@@ -6,15 +6,14 @@ import psycopg
 import pytest
 from expected import bug, known_issue
 from harness import wait_until
+from test_corrected_keys_in_a_roll import KEY
 from test_rolling_upgrade import install
 
-SCHEMA = """CREATE EXTENSION unaccent;
-    CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.unaccent($1)';
-    CREATE TABLE people (name text) PARTITION BY RANGE (plain(name));
-    CREATE TABLE latin PARTITION OF people FOR VALUES FROM ('A') TO ('a');
+SCHEMA = f"""CREATE TABLE people (name text) PARTITION BY LIST ({KEY});
+    CREATE TABLE sams PARTITION OF people FOR VALUES IN ('sam');
     CREATE TABLE others PARTITION OF people DEFAULT;
-    CREATE TABLE logins (name text, login text GENERATED ALWAYS AS (plain(name)) STORED UNIQUE);
-    INSERT INTO logins VALUES ('Ștefan')"""
+    CREATE TABLE logins (name text, login text GENERATED ALWAYS AS ({KEY}) STORED UNIQUE);
+    INSERT INTO logins VALUES ('sam')"""
 
 
 @pytest.fixture
@@ -24,24 +23,25 @@ def mixed(start_cluster, build):
     cluster.psql(SCHEMA)
     install(cluster, 1, build / "baton")
     wait_until(lambda: cluster.switch_over(1), "node1 leads")
-    wait_until(lambda: cluster.rows("SELECT login FROM logins") == [("Stefan",)], "all is mended")
+    wait_until(lambda: cluster.rows("SELECT login FROM logins") == [("sam",)], "all is mended")
     return cluster
 
 
 @known_issue("A node of 0.4.0 misses rows that an upgraded primary put into a partition by a "
-             "corrected function")
+             "corrected pattern or comparison")
 def test_an_old_replica_finds_a_row_in_its_partition(mixed):
-    mixed.psql("INSERT INTO people VALUES ('Ștefan')")
+    mixed.psql("INSERT INTO people VALUES ('sam')")
     mixed.wait_for_replicas()
+    assert mixed.rows(f"SELECT {KEY} FROM people", 0) == [("am",)]
     with bug():
-        assert mixed.rows("SELECT name FROM people WHERE plain(name) = plain('Ștefan')", 0)
+        assert mixed.rows(f"SELECT name FROM people WHERE {KEY} = 'am'", 0)
 
 
 @known_issue("A node of 0.4.0 that leads again takes duplicates of a unique generated column that "
-             "the upgrade has recomputed")
+             "the upgrade has recomputed for a corrected pattern or comparison")
 def test_an_old_primary_refuses_a_duplicate(mixed):
     wait_until(lambda: mixed.switch_over(0), "node0 leads again")
     with contextlib.suppress(psycopg.DatabaseError):
-        mixed.rows("INSERT INTO logins VALUES ('Ștefan') RETURNING name")
+        mixed.rows("INSERT INTO logins VALUES ('sam') RETURNING name")
     with bug():
-        assert mixed.rows("SELECT name FROM logins") == [("Ștefan",)]
+        assert mixed.rows("SELECT name FROM logins") == [("sam",)]

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include "catalog/extensions.h"
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
 #include "catalog/routine_reach.h"
@@ -98,14 +99,10 @@ bool may_take_a_domains_modifier(const Expr& expr) {
 
 // An index reaches it through a user's IMMUTABLE function.
 bool may_remove_accents(const Expr& expr, const catalog::Catalog& catalog) {
-  constexpr std::string_view kName = "baton_unaccent";
   const catalog::Oid routine = bound::called_routine(expr);
-  return routine == catalog::kNoOid
-             ? calls(expr, kName, TypeId::kText)
-             : std::ranges::any_of(catalog::routines_reached(catalog, {routine}),
-                                   [&](const catalog::Routine* each) {
-                                     return each->body.find(kName) != std::string::npos;
-                                   });
+  return routine != catalog::kNoOid &&
+         std::ranges::count(catalog::routines_reached(catalog, {routine}), catalog::kUnaccentBody,
+                            &catalog::Routine::body) != 0;
 }
 
 // By its number or in a range, which once took other cases.

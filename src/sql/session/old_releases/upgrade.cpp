@@ -9,6 +9,7 @@
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
 #include "sql/session/no_client.h"
+#include "sql/session/old_releases/former_bodies.h"
 #include "sql/session/old_releases/lost_domains.h"
 #include "sql/session/old_releases/lost_uses.h"
 #include "sql/session/old_releases/table_upgrade.h"
@@ -46,25 +47,41 @@ std::function<void()> room_watch(const Engine& engine) {
   };
 }
 
-void upgrade(Engine& engine, const catalog::Catalog& catalog,
-             std::span<const catalog::Oid> tables) {
+void in_one_transaction(Engine& engine, absl::FunctionRef<void(Environment&)> work) {
   NoClient client;
   Environment env(
       engine, client,
       {.settings = {
            {"role", "none"}, {"client_min_messages", "warning"}, {"extra_float_digits", "1"}}});
+  env.transaction.begin(txn::Isolation::kReadCommitted);
+  env.use_newest_catalog();
+  work(env);
+  env.transaction.commit();
+  env.catalogs.end_transaction();
+  env.transaction.await_saved(txn::Reveals::kContents);
+}
+
+void upgrade_in(Environment& env, const catalog::Table& table) {
+  spdlog::info("working out again what an earlier release derived from the rows of \"{}\"",
+               table.name);
+  ddl::Context context = ddl_context(env);
+  context.watch_room = room_watch(env.engine);
+  ddl::upgrade_table(table.oid, context);
+}
+
+void upgrade(Engine& engine, const catalog::Catalog& catalog,
+             std::span<const catalog::Oid> tables) {
   for (const catalog::Oid table : tables) {
-    spdlog::info("working out again what an earlier release derived from the rows of \"{}\"",
-                 catalog.table(table).name);
-    env.transaction.begin(txn::Isolation::kReadCommitted);
-    env.use_newest_catalog();
-    ddl::Context context = ddl_context(env);
-    context.watch_room = room_watch(engine);
-    ddl::upgrade_table(table, context);
-    env.transaction.commit();
-    env.catalogs.end_transaction();
-    env.transaction.await_saved(txn::Reveals::kContents);
+    in_one_transaction(engine, [&](Environment& env) { upgrade_in(env, catalog.table(table)); });
     engine.catalogs.mends().note_sound(table);
+  }
+}
+
+void upgrade_extensions(Environment& env) {
+  for (const catalog::Oid table : ddl::replace_former_bodies(ddl_context(env))) {
+    env.use_newest_catalog();
+    const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+    upgrade_in(env, newest->table(table));
   }
 }
 
@@ -100,6 +117,7 @@ void finish_upgrade(Engine& engine) {
     if (tables.empty()) {
       if (engine.store.is_primary()) {
         mend_previous_release(engine);
+        in_one_transaction(engine, upgrade_extensions);
       }
       return;
     }
@@ -122,6 +140,7 @@ void resume_upgrade(Engine& engine) {
       continue;
     }
     mend_previous_release(engine);
+    in_one_transaction(engine, upgrade_extensions);
     const catalog::CatalogPtr catalog = published_catalog(engine);
     const std::vector<catalog::Oid> tables =
         ddl::relations_where(*catalog, catalog::has_postponed_parts);
