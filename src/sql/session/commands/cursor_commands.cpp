@@ -48,11 +48,20 @@ class NextRows final : public exec::RowSource {
   std::uint64_t left_;
 };
 
+bool stays(const ast::Fetch& fetch) {
+  return fetch.direction != Direction::kAbsolute && count_of(fetch) == 0;
+}
+
+// For a cursor without SCROLL.
+bool is_on_a_row(const Portal& cursor) {
+  return cursor.position() != 0 && cursor.state() != Portal::State::kDone;
+}
+
 std::unique_ptr<exec::RowSource> advance(const PortalPtr& cursor, const ast::Fetch& fetch) {
   const auto position = static_cast<std::int64_t>(cursor->position());
   const std::int64_t distance =
       count_of(fetch) - (fetch.direction == Direction::kAbsolute ? position : 0);
-  if (distance < 0 || (distance == 0 && position != 0)) {
+  if (distance < 0 || (distance == 0 && (stays(fetch) ? is_on_a_row(*cursor) : position != 0))) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "cursor can only scan forward")
         .with_hint("Declare it with SCROLL option to enable backward scan.");
   }
@@ -130,6 +139,10 @@ void start(Environment& env, Portal& portal, const ast::Fetch& fetch) {
   }
   cursor->reauthorize(env);
   portal.reads_from(*cursor);
+  if (fetch.move && stays(fetch) && !cursor->scrollable_rows) {
+    portal.start_command(is_on_a_row(*cursor) ? "MOVE 1" : "MOVE 0");
+    return;
+  }
   auto rows = cursor->scrollable_rows ? scroll(env, *cursor, fetch) : advance(cursor, fetch);
   if (fetch.move) {
     portal.start_command(fmt::format("MOVE {}", drain(*rows)));
