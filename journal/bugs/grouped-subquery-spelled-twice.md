@@ -8,6 +8,6 @@
 
 **Fix.** The text is now made after binding, with the column that each name found in place of the name.
 
-**Left.** Other spellings, such as a table with and without its schema, still count as different.
+**Left.** Other spellings, such as a table with and without its schema, still counted as different, until [bound trees were compared](one-key-in-two-spellings.md).
 
 **Test.** `tests/sql/cases/values/grouped_subqueries_by_column.case`.

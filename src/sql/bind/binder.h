@@ -69,7 +69,9 @@ class Binder {
   ColumnId new_column(Type type, std::string_view name = {});
   ExprPtr reference(ColumnId id) const { return statement.reference(id); }
   ExprPtr text_constant(std::string_view text, TypeId type = TypeId::kText);
-  std::uint32_t new_wording() { return ++wording_count_; }
+  void note_label(std::string_view name) {
+    labels = labels * 31 + std::hash<std::string_view>()(name);
+  }
   bound::CteId new_cte() { return bound::CteId{cte_count_++}; }
 
   // Lists a privilege that the statement takes, and returns its place in the list.
@@ -132,6 +134,7 @@ class Binder {
   const NamesInLiterals names_in_literals;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
+  std::uint64_t labels = 0;                    // Subquery::labels of the innermost one, so far.
   bool will_run = true;                        // False while a view is only defined or described.
   std::vector<ast::QueryPtr> view_queries;     // Kept for the names in them.
   std::set<ColumnId> validated_columns;        // Those of permanent tables that may hold a domain.
@@ -147,7 +150,6 @@ class Binder {
   bool has_parameters_ = false;
   bool is_in_stored_text_ = false;
   std::uint32_t cte_count_ = 0;
-  std::uint32_t wording_count_ = 0;
   int depth_ = 0;
   int query_count_ = 0;
   int work_ = 0;

@@ -226,13 +226,37 @@ RelPtr without_select_list(const ast::Query& syntax, const RelPtr& rel) {
   return is_plain ? list->input : rel;
 }
 
-ExprPtr scalar_subquery(Binder& binder, RelPtr rel, const ExprPtr& value,
-                        std::uint32_t wording = 0) {
-  ColumnMaker maker(binder);
+// A query inside an expression, with what it takes to know it for a key of the enclosing query.
+struct InnerQuery : BoundQuery {
+  std::uint64_t labels = 0;
+  std::unique_ptr<SqlError> ungrouped_use;
+};
+
+InnerQuery bind_inner_query(Scope& scope, const ast::Query& syntax) {
+  const Override own_labels(scope.binder.labels, std::uint64_t{0});
+  std::unique_ptr<SqlError> earlier = scope.has_group_by ? std::move(scope.ungrouped_use) : nullptr;
+  InnerQuery query{bind_nested_query(scope, syntax)};
+  query.labels = scope.binder.labels;
+  if (scope.has_group_by) {
+    query.ungrouped_use = std::exchange(scope.ungrouped_use, std::move(earlier));
+  }
+  return query;
+}
+
+bound::Subquery subquery_node(Scope& scope, bound::SubqueryKind kind, InnerQuery query,
+                              ColumnId result = {}) {
+  if (query.ungrouped_use) {
+    scope.ungrouped_subqueries.emplace(query.rel, std::move(query.ungrouped_use));
+  }
+  return {kind, std::move(query.rel), result, query.labels};
+}
+
+ExprPtr scalar_subquery(Scope& scope, InnerQuery query, const ExprPtr& value) {
+  ColumnMaker maker(scope.binder);
   const ColumnId result = maker.column_for(value);
-  return make_expr(
-      bound::Subquery{bound::SubqueryKind::kScalar, maker.compute(std::move(rel)), result, wording},
-      value->type);
+  query.rel = maker.compute(std::move(query.rel));
+  return make_expr(subquery_node(scope, bound::SubqueryKind::kScalar, std::move(query), result),
+                   value->type);
 }
 
 void check_subquery_width(std::size_t expected, std::size_t found) {
@@ -242,9 +266,9 @@ void check_subquery_width(std::size_t expected, std::size_t found) {
   }
 }
 
-ExprPtr bind_quantified(Scope& scope, const ast::Subquery& subquery, std::uint32_t wording) {
+ExprPtr bind_quantified(Scope& scope, const ast::Subquery& subquery) {
   ExprList left = bind_fields(scope, *subquery.left);
-  const BoundQuery query = bind_nested_query(scope, *subquery.query);
+  InnerQuery query = bind_inner_query(scope, *subquery.query);
   check_subquery_width(left.size(), query.columns.size());
   SharedOperands operands(scope.binder);
   for (ExprPtr& value : left) {
@@ -255,7 +279,7 @@ ExprPtr bind_quantified(Scope& scope, const ast::Subquery& subquery, std::uint32
   const bool all = subquery.kind == ast::Subquery::Kind::kAll;
   ExprPtr test = compare_rows(scope.binder, subquery.comparison, left, exprs_of(query.columns));
   return operands.finish(
-      negate_if(all, make_expr(bound::Subquery{bound::SubqueryKind::kAny, query.rel, {}, wording},
+      negate_if(all, make_expr(subquery_node(scope, bound::SubqueryKind::kAny, std::move(query)),
                                TypeId::kBool, {negate_if(all, std::move(test))})));
 }
 
@@ -266,34 +290,6 @@ ExprPtr compare_with_row_subquery(Scope& scope, const ast::Operator& op, const a
       exprs_of(record_fields(scope.binder, operands.share(bind_row_subquery(scope, query))));
   check_subquery_width(left.size(), right.size());
   return operands.finish(compare_rows(scope.binder, op.name, left, right));
-}
-
-ExprPtr bind_subquery(Scope& scope, const ast::Subquery& subquery, std::uint32_t wording) {
-  using Kind = ast::Subquery::Kind;
-  if (subquery.left) {
-    return bind_quantified(scope, subquery, wording);
-  }
-  const BoundQuery query = bind_nested_query(scope, *subquery.query);
-  if (subquery.kind == Kind::kExists) {
-    return make_expr(bound::Subquery{bound::SubqueryKind::kExists,
-                                     without_select_list(*subquery.query, query.rel),
-                                     {},
-                                     wording},
-                     TypeId::kBool);
-  }
-  if (query.columns.size() != 1) {
-    throw SqlError(sqlstate::kSyntaxError, "subquery must return only one column");
-  }
-  const ExprPtr& value = query.columns.front().expr;
-  if (subquery.kind == Kind::kScalar) {
-    return scalar_subquery(scope.binder, query.rel, value, wording);
-  }
-  if (nests_in_array(value->type)) {
-    throw unsupported("ARRAY(subquery) over arrays");
-  }
-  return make_expr(bound::Subquery{bound::SubqueryKind::kArray, query.rel,
-                                   value->as<bound::ColumnRef>()->id, wording},
-                   array_type_of(value->type));
 }
 
 }  // namespace
@@ -406,9 +402,29 @@ ExprPtr bind_node(Scope& scope, const ast::Between& between) {
 }
 
 ExprPtr bind_node(Scope& scope, const ast::Subquery& subquery) {
-  return bind_with_wording(scope, subquery, [&](std::uint32_t wording) {
-    return bind_subquery(scope, subquery, wording);
-  });
+  using Kind = ast::Subquery::Kind;
+  if (subquery.left) {
+    return bind_quantified(scope, subquery);
+  }
+  InnerQuery query = bind_inner_query(scope, *subquery.query);
+  if (subquery.kind == Kind::kExists) {
+    query.rel = without_select_list(*subquery.query, query.rel);
+    return make_expr(subquery_node(scope, bound::SubqueryKind::kExists, std::move(query)),
+                     TypeId::kBool);
+  }
+  if (query.columns.size() != 1) {
+    throw SqlError(sqlstate::kSyntaxError, "subquery must return only one column");
+  }
+  const ExprPtr value = std::move(query.columns.front().expr);
+  if (subquery.kind == Kind::kScalar) {
+    return scalar_subquery(scope, std::move(query), value);
+  }
+  if (nests_in_array(value->type)) {
+    throw unsupported("ARRAY(subquery) over arrays");
+  }
+  return make_expr(subquery_node(scope, bound::SubqueryKind::kArray, std::move(query),
+                                 value->as<bound::ColumnRef>()->id),
+                   array_type_of(value->type));
 }
 
 ExprPtr null_if_equal(Binder& binder, const ExprPtr& left, const ExprPtr& right) {
@@ -424,8 +440,9 @@ ExprPtr null_if_equal(Binder& binder, const ExprPtr& left, const ExprPtr& right)
 }
 
 ExprPtr bind_row_subquery(Scope& scope, const ast::Query& query) {
-  const BoundQuery row = bind_nested_query(scope, query);
-  return scalar_subquery(scope.binder, row.rel, make_record(scope.binder, row.columns));
+  InnerQuery row = bind_inner_query(scope, query);
+  const ExprPtr record = make_record(scope.binder, row.columns);
+  return scalar_subquery(scope, std::move(row), record);
 }
 
 }  // namespace baton::sql::binding

@@ -22,53 +22,6 @@ const types::Function* function_of(const bound::Expr& expr) {
   return compare ? compare->op : nullptr;
 }
 
-class Comparer {
- public:
-  bool same(const ExprPtr& left, const ExprPtr& right) {
-    if (left == right || !left || !right) {
-      return left == right;
-    }
-    if (left->node.index() != right->node.index() || left->type.base() != right->type.base() ||
-        (left->as<bound::Call>() && left->type != right->type) || !same_node(*left, *right)) {
-      return false;
-    }
-    if (const auto* subquery = left->as<bound::Subquery>(); subquery && subquery->wording != 0) {
-      return true;  // The text includes its test.
-    }
-    return std::ranges::equal(left->args, right->args,
-                              [this](const ExprPtr& a, const ExprPtr& b) { return same(a, b); });
-  }
-
- private:
-  bool same_node(const bound::Expr& left, const bound::Expr& right) {
-    if (const auto* column = left.as<bound::ColumnRef>()) {
-      const std::pair ids(column->id, right.as<bound::ColumnRef>()->id);
-      return ids.first == ids.second || std::ranges::find(locals_, ids) != locals_.end();
-    }
-    if (const auto* constant = left.as<bound::Constant>()) {
-      return constant->value.identical(right.as<bound::Constant>()->value);
-    }
-    if (const auto* parameter = left.as<bound::Parameter>()) {
-      return parameter->index == right.as<bound::Parameter>()->index;
-    }
-    if (const auto* subquery = left.as<bound::Subquery>()) {
-      const bound::Subquery& other = *right.as<bound::Subquery>();
-      return subquery->wording != 0 ? subquery->wording == other.wording
-                                    : subquery->query == other.query;
-    }
-    if (const auto* compare = left.as<bound::ArrayCompare>();
-        compare && compare->all != right.as<bound::ArrayCompare>()->all) {
-      return false;
-    }
-    if (const auto* let = left.as<bound::Let>()) {
-      locals_.emplace_back(let->name, right.as<bound::Let>()->name);
-    }
-    return function_of(left) == function_of(right);
-  }
-
-  std::vector<std::pair<ColumnId, ColumnId>> locals_;
-};
-
 template <typename Node>
 ExprPtr combine(ExprList conditions, bool if_none) {
   if (conditions.size() <= 1) {
@@ -114,13 +67,6 @@ RelPtr one_empty_row() { return make_rel(bound::Values{.rows = std::vector<ExprL
 
 RelPtr filtered(RelPtr input, ExprPtr condition) {
   return condition ? make_rel(bound::Filter{std::move(input), std::move(condition)}) : input;
-}
-
-bool equal(const ExprPtr& left, const ExprPtr& right) { return Comparer().same(left, right); }
-
-bool equal(const bound::OrderedExpr& left, const bound::OrderedExpr& right) {
-  return left.descending == right.descending && left.nulls_first == right.nulls_first &&
-         equal(left.expr, right.expr);
 }
 
 bool any_node(const bound::Expr& expr, const std::function<bool(const bound::Expr&)>& test) {

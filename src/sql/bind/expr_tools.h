@@ -1,10 +1,10 @@
 // Building and inspecting bound expressions whose types are already settled.
 #pragma once
 
-#include <algorithm>
 #include <functional>
 
 #include "sql/bind/binder.h"
+#include "sql/bind/equality.h"
 
 namespace baton::sql::binding {
 
@@ -21,14 +21,6 @@ ExprPtr if_else(ExprPtr condition, ExprPtr then, ExprPtr otherwise);
 
 RelPtr one_empty_row();
 RelPtr filtered(RelPtr input, ExprPtr condition);  // The condition may be null.
-
-// Whether they always give the same result. Subqueries are equal only by their wording.
-bool equal(const ExprPtr& left, const ExprPtr& right);
-bool equal(const bound::OrderedExpr& left, const bound::OrderedExpr& right);
-template <typename Item>
-bool equal(const std::vector<Item>& left, const std::vector<Item>& right) {
-  return std::ranges::equal(left, right, [](const Item& a, const Item& b) { return equal(a, b); });
-}
 
 // Looks at the expression and those below it, but not inside a subquery's relation.
 bool any_node(const bound::Expr& expr, const std::function<bool(const bound::Expr&)>& test);

@@ -6,6 +6,7 @@
 #include "catalog/partitions.h"
 #include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
+#include "sql/bind/equality.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/syntax_functions.h"
@@ -23,8 +24,9 @@ constexpr std::size_t kMaxGroupingArguments = 31;
 
 std::optional<std::size_t> key_index(const Scope& scope, const ExprPtr& expr) {
   const auto& keys = scope.aggregate.keys;
-  const auto found = std::ranges::find_if(
-      keys, [&](const bound::NamedExpr& key) { return equal(key.expr, expr); });
+  const auto found = std::ranges::find_if(keys, [&](const bound::NamedExpr& key) {
+    return is_same_key(key.expr, expr, scope.aggregate);
+  });
   return found == keys.end() ? std::nullopt : std::optional<std::size_t>(found - keys.begin());
 }
 
@@ -94,7 +96,7 @@ class SetExpander {
       const bool same_source = source.target && other.target
                                    ? source.target == other.target
                                    : !source.is_repeat && !other.is_repeat;
-      if (same_source && equal(scope_.aggregate.keys[index].expr, key)) {
+      if (same_source && is_same_key(scope_.aggregate.keys[index].expr, key, scope_.aggregate)) {
         return index;
       }
       ++index;
@@ -233,9 +235,9 @@ ExprPtr regroup(Scope& scope, const ExprPtr& expr, const Ungrouped& report) {
     return regroup_column(scope, expr, report);
   }
   if (const auto* subquery = expr->as<bound::Subquery>()) {
-    const auto wording = std::ranges::find(scope.wordings, subquery->wording, &Wording::number);
-    if (wording != scope.wordings.end() && wording->ungrouped_use) {
-      throw SqlError(*wording->ungrouped_use);
+    if (const auto use = scope.ungrouped_subqueries.find(subquery->query);
+        use != scope.ungrouped_subqueries.end()) {
+      throw SqlError(*use->second);
     }
   }
   ExprList args;
@@ -291,19 +293,6 @@ Scope& owner_of_grouping(Scope& scope, const ast::ExprList& arguments) {
     innermost->scope->ungrouped_use.reset();
   }
   return *innermost->scope;
-}
-
-ExprPtr reworded(const ExprPtr& expr, std::uint32_t from, std::uint32_t to) {
-  ExprList args;
-  for (const ExprPtr& arg : expr->args) {
-    args.push_back(reworded(arg, from, to));
-  }
-  if (const auto* subquery = expr->as<bound::Subquery>(); subquery && subquery->wording == from) {
-    bound::Subquery changed = *subquery;
-    changed.wording = to;
-    return make_expr(std::move(changed), expr->type, std::move(args));
-  }
-  return args == expr->args ? expr : make_expr(expr->node, expr->type, std::move(args));
 }
 
 }  // namespace
@@ -392,49 +381,6 @@ ExprPtr bind_grouping_call(Scope& scope, const ast::ExprList& arguments) {
   return result;
 }
 
-ExprPtr bind_with_wording(Scope& scope, const ast::Subquery& syntax,
-                          absl::FunctionRef<ExprPtr(std::uint32_t)> bind) {
-  if (!scope.has_group_by) {
-    return bind(0);
-  }
-  Substitutions columns;
-  const Override noting(scope.found_columns,
-                        scope.found_columns != nullptr ? scope.found_columns : &columns);
-  std::unique_ptr<SqlError> earlier = std::move(scope.ungrouped_use);
-  const std::uint32_t fresh = scope.binder.new_wording();
-  const ExprPtr value = bind(fresh);
-  std::unique_ptr<SqlError> own = std::exchange(scope.ungrouped_use, std::move(earlier));
-  std::string text = to_sql(*ast::make_expr(syntax), *scope.found_columns);
-  auto wording = std::ranges::find(scope.wordings, text, &Wording::text);
-  if (wording == scope.wordings.end()) {
-    if (scope.clause.aggregates) {  // GROUP BY came first, and had none like it.
-      if (!scope.ungrouped_use) {
-        scope.ungrouped_use = std::move(own);
-      }
-      return reworded(value, fresh, 0);
-    }
-    wording = scope.wordings.insert(wording, {std::move(text), fresh});
-  }
-  if (own) {
-    wording->ungrouped_use = std::move(own);
-  }
-  return reworded(value, fresh, wording->number);
-}
-
-void note_found_column(const Scope& user, const Scope& owner, const ScopeColumn& column,
-                       const ast::Expr& name) {
-  int levels_up = 0;
-  for (const Scope* level = &user; level != &owner; level = level->parent) {
-    ++levels_up;
-  }
-  for (const Scope* level = &user; level != nullptr && !column.merged; level = level->parent) {
-    if (level->found_columns != nullptr) {
-      (*level->found_columns)[&name] =
-          fmt::format("[{} {} {}]", levels_up, column.source, types::quote_identifier(column.name));
-    }
-  }
-}
-
 ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::size_t> target) {
   std::optional<std::size_t> index = key_index(scope, expr);
   for (std::size_t i = index.value_or(scope.key_sources.size()); i < scope.key_sources.size();
@@ -444,7 +390,7 @@ ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::siz
       index = i;
       break;
     }
-    if (!source.is_repeat && equal(scope.aggregate.keys[i].expr, expr)) {
+    if (!source.is_repeat && is_same_key(scope.aggregate.keys[i].expr, expr, scope.aggregate)) {
       index = i;
     }
   }

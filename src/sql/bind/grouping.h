@@ -5,8 +5,6 @@
 // cannot be rewritten once it is bound, so its references are mapped as they are made.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <optional>
 
 #include "sql/bind/targets.h"
@@ -25,12 +23,5 @@ ExprPtr find_key(const Scope& scope, const ExprPtr& expr, std::optional<std::siz
 // Rewrites an expression to read the group's keys. Throws 42803 if it needs more than those.
 ExprPtr read_group(Scope& scope, const ExprPtr& expr);
 ExprPtr read_group_from_subquery(Scope& scope, const ExprPtr& column, int offset);
-
-// Binds a subquery so that it equals one in GROUP BY that differs only in how it names its
-// columns. `bind` gets Subquery::wording.
-ExprPtr bind_with_wording(Scope& scope, const ast::Subquery& syntax,
-                          absl::FunctionRef<ExprPtr(std::uint32_t)> bind);
-void note_found_column(const Scope& user, const Scope& owner, const ScopeColumn& column,
-                       const ast::Expr& name);
 
 }  // namespace baton::sql::binding

@@ -153,7 +153,6 @@ NamedValue use_named_column(Scope& user, Scope& owner, ScopeColumn& column, cons
   if (records_view(user)) {
     user.binder.recording->substitutions[&expr] = stored_name(user, owner, column);
   }
-  note_found_column(user, owner, column, expr);
   return use_column(user, owner, column, expr.offset);
 }
 

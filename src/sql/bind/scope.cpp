@@ -33,6 +33,7 @@ RangeEntry& Scope::add_entry(RangeEntry entry) {
       column.source = entries.size();
     }
   }
+  binder.note_label(entry.aliased ? entry.name : "");
   return entries.emplace_back(std::move(entry));
 }
 

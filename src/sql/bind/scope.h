@@ -101,14 +101,6 @@ struct KeySource {
   bool is_repeat = false;  // An earlier target is the same, and so is what the expression means.
 };
 
-// How a grouped query's subqueries of one text are known again, so that they can match a key.
-struct Wording {
-  std::string text;          // With columns in place of their names.
-  std::uint32_t number = 0;  // Subquery::wording.
-  // One of them read a column that is not grouped, which is wrong unless a key holds it.
-  std::shared_ptr<SqlError> ungrouped_use;
-};
-
 struct Scope {
   Scope(Binder& statement_binder, Scope* outer) : binder(statement_binder), parent(outer) {}
   Scope(const Scope&) = delete;
@@ -150,9 +142,8 @@ struct Scope {
   bool in_aggregate = false;
   // A subquery read a column that is not grouped, which is wrong only if this query aggregates.
   std::unique_ptr<SqlError> ungrouped_use;
-  std::vector<Wording> wordings;
-  // While a subquery is bound for its wording: which column each name in it has found.
-  Substitutions* found_columns = nullptr;
+  // The same under GROUP BY, for each such subquery. It is wrong unless a key holds that one.
+  std::map<RelPtr, std::unique_ptr<SqlError>> ungrouped_subqueries;
 
   std::vector<ast::Window> named_windows;
   std::vector<PendingWindow> windows;

@@ -4,6 +4,7 @@
 
 #include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
+#include "sql/bind/equality.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/names.h"
@@ -121,6 +122,9 @@ TargetList::TargetList(Scope& scope, const std::vector<ast::Target>& targets) : 
     check_count(values_.size());
   }
   result_width_ = values_.size();
+  for (const NamedValue& value : values_) {
+    scope.binder.note_label(value.name);
+  }
 }
 
 TargetList::TargetList(Scope& scope, std::vector<NamedValue> columns)
@@ -177,7 +181,7 @@ std::optional<std::size_t> TargetList::find_by_name(std::string_view name,
       continue;
     }
     settle(i);
-    if (found && !equal(values_[*found].expr, values_[i].expr)) {
+    if (found && !is_same_key(values_[*found].expr, values_[i].expr, scope_.aggregate)) {
       throw SqlError(sqlstate::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause, name);
     }
     found = found.value_or(i);
@@ -185,7 +189,7 @@ std::optional<std::size_t> TargetList::find_by_name(std::string_view name,
   return found;
 }
 
-// Bound subqueries cannot be compared, so one that is written twice is known by its text.
+// An item with a target's very text is not bound again, and a view stores it as that target.
 std::optional<std::size_t> TargetList::find_by_text(const ast::Expr& item) {
   std::string text;
   for (std::size_t i = 0; i < syntax_.size(); ++i) {
@@ -227,32 +231,52 @@ std::optional<std::size_t> TargetList::find_by_label(const ast::Expr& item,
   return settle(literal->integer - 1);
 }
 
-// A target that is still waiting may hold an aggregate, which GROUP BY cannot bind.
-bool TargetList::repeats_earlier(std::size_t index) {
-  for (std::size_t i = 0; i < index; ++i) {
-    if (values_[i].expr || syntax_[i]->expr->as<ast::ColumnRef>()) {
-      bind(i);
-      if (equal(values_[i].expr, values_[index].expr)) {
-        return true;
+// A target that is still waiting is bound on trial, since its subqueries must later read groups.
+ExprPtr TargetList::as_key(std::size_t index) {
+  if (values_[index].expr) {
+    return values_[index].expr;
+  }
+  const auto [trial, is_new] = trials_.try_emplace(index);
+  if (is_new) {
+    const Override sets(scope_.sets, scope_.sets);
+    const Override written_sets(scope_.written_sets, scope_.written_sets);
+    const Override<Recording*> unrecorded(scope_.binder.recording, nullptr);
+    try {
+      trial->second = bind_expr(scope_, *syntax_[index]->expr);
+      if (trial->second->as<bound::Constant>()) {
+        trial->second = settle_type(scope_.binder, trial->second);
       }
-    } else if (syntax_[index] != nullptr &&
-               to_sql(*syntax_[i]->expr) == to_sql(*syntax_[index]->expr)) {
-      return true;
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kGroupingError && error.state != sqlstate::kWindowingError) {
+        throw;
+      }
     }
   }
-  return false;
+  return trial->second;
+}
+
+std::size_t TargetList::first_like(std::size_t index) {
+  std::size_t first = 0;
+  while (first < index && !is_same_key(as_key(first), values_[index].expr, scope_.aggregate)) {
+    ++first;
+  }
+  return first;
 }
 
 ExprPtr TargetList::bind_group_key(const ast::Expr& item, KeySource* source) {
   const std::string* name = bare_name(item);
   if (name == nullptr || !located(item.offset, [&] { return has_column(scope_, *name); })) {
-    if (const auto index = find_by_label(item, "GROUP BY")) {
+    if (auto index = find_by_label(item, "GROUP BY")) {
+      if (source != nullptr) {
+        const std::size_t first = first_like(*index);
+        if (name == nullptr && !item.as<ast::Literal>()) {
+          index = settle(first);  // Only a name or a number can pick a later one.
+        }
+        *source = {index, first != *index};
+      }
       if (Recording* recording = scope_.binder.recording) {
         // By number, since a table may later gain a column of that name, which would win.
         recording->substitutions[&item] = std::to_string(*index + 1);
-      }
-      if (source != nullptr) {
-        *source = {index, repeats_earlier(*index)};
       }
       return values_[*index].expr;
     }
@@ -265,8 +289,9 @@ std::size_t TargetList::find_or_add(const ast::Expr& item, std::string_view clau
     return *index;
   }
   const ExprPtr value = settle_type(scope_.binder, bind_expr(scope_, item));
-  const auto found = std::ranges::find_if(
-      values_, [&](const NamedValue& other) { return equal(other.expr, value); });
+  const auto found = std::ranges::find_if(values_, [&](const NamedValue& other) {
+    return is_same_key(other.expr, value, scope_.aggregate);
+  });
   if (found != values_.end()) {
     return found - values_.begin();
   }

@@ -33,12 +33,14 @@ class TargetList {
   std::optional<std::size_t> find_by_name(std::string_view name, std::string_view clause);
   std::optional<std::size_t> find_by_label(const ast::Expr& item, std::string_view clause);
   std::optional<std::size_t> find_by_text(const ast::Expr& item);
-  bool repeats_earlier(std::size_t index);
+  ExprPtr as_key(std::size_t index);  // Null if it has an aggregate or a window call.
+  std::size_t first_like(std::size_t index);
   std::size_t settle(std::size_t index);
 
   Scope& scope_;
   std::vector<NamedValue> values_;
   std::vector<const ast::Target*> syntax_;  // For each target. Null for one from a star.
+  std::map<std::size_t, ExprPtr> trials_;
   std::size_t result_width_ = 0;
 };
 

@@ -83,9 +83,8 @@ enum class SubqueryKind : std::uint8_t {
 struct Subquery {
   SubqueryKind kind;
   RelPtr query;
-  ColumnId result{};  // For kScalar and kArray.
-  // For the binder. If not zero, those with the same number were written alike in a grouped query.
-  std::uint32_t wording = 0;
+  ColumnId result{};         // For kScalar and kArray.
+  std::uint64_t labels = 0;  // For the binder: a hash of the names of its tables and results.
 };
 
 using ExprNode = std::variant<Constant, Parameter, ColumnRef, Call, And, Or, Not, IsNull, Case,
