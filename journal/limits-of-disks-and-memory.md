@@ -13,4 +13,4 @@ The journal admitted each of these from reading the code. Here each was run once
 | Slow scans of a churning table feed on themselves | A replica on one core ran 300 scans at once of 30,000 rows, of which about 60,000 a second were replaced. After 20 s almost no scan ended, and the writers fell to a third of their rate. Replay stayed within 50 kB, and nothing failed | Stays. Our guess is that rows are added ahead of each scan faster than its share of the core passes them. Running the oldest first was not tried |
 | A schema change while both other voters' disks fill wholly | The primary stepped down, as when their disks hang, and took no clients while they stayed full | Stays, since nothing could be saved |
 | Another program takes every byte that comes free | A start did not open within 10 s | Stays, as `tests/known_issues/test_stolen_reserve.py`. It needs small files that are rewritten in place, and log that is never made afresh |
-| No page server can read a map of free pages | A new server copied nothing in 25 s. Reads and updates worked, and `CREATE TABLE AS` failed | Stays. Copying would not make that cluster whole |
+| No page server can read a map of free pages | A new server copied nothing in 25 s. Reads and updates worked, and `CREATE TABLE AS` failed | [Fixed](bugs/damaged-map-stops-shard-copies.md) for the copy. Whatever needs that map to allocate still gets XX001 |

@@ -61,4 +61,3 @@ These were read again, and no code was tried for them.
 | One of two page servers cannot reach a drop | It could hold its checkpoint still, and replay on while borrowing the pages that it cannot store. Its old pages and its log would remain a whole copy. But that helps only if the log up to the drop fits, and giving up log or pages first is what lost data before |
 | Another program keeps taking every free byte | Room that the reserve gives up is anyone's. Only small files that are rewritten in place would end that, which changes how each survives a crash |
 | The disk's last 64 MiB vanish while the log's writer is 2 s behind a schema change | Waiting longer [starves the change](bugs/schema-change-without-room-stops-logins.md) with its locks held |
-| A map of free pages that no server can read stops the copying of shards | Lenders would have to list their stored pages, which is a new message |

@@ -11,7 +11,7 @@ taken a sixty-fourth of every table. The lost server's log was kept meanwhile, w
 so it gives XX001 and is repaired like any other. Servers report the shards that have holes, and the primary lets no older copy of those go: the good page
 may be on a server that is only away, or the fault may pass.
 
-A page of old versions still delays its shard until cleanup drops it. A damaged map of free pages still stops all copying, since it says what to copy.
+A page of old versions still delays its shard until cleanup drops it. A damaged map of free pages was [a bug of its own](damaged-map-stops-shard-copies.md).
 
 **Test**: `test_every_shard_is_rebuilt_and_the_page_follows_when_it_reads_well`, and two in `tests/paging/placement_test.cpp`.
 

@@ -55,7 +55,7 @@ class Copier {
     for (PageId map{};; map = tree::next_map(map)) {
       drain();
       std::vector<PageId> in_use;
-      {
+      try {
         const pages::WriteGuard latched = keep(map);
         if (latched.lsn() == Lsn{}) {
           // Replay changes a new map without making it first, so it could skip one beyond this. It
@@ -64,6 +64,14 @@ class Copier {
           return true;
         }
         in_use = tree::pages_in_use(latched);
+      } catch (const SqlError& error) {
+        if (!log::is_damage(error)) {
+          throw;
+        }
+        // Any page of its group may be in use. The map is among them, and becomes a hole.
+        for (PageId page = map; page < tree::next_map(map); page = successor(page)) {
+          in_use.push_back(page);
+        }
       }
       if (!std::ranges::all_of(in_use, [this](PageId page) { return add(page); })) {
         return false;

@@ -12,7 +12,12 @@ namespace {
 struct TwoLenders final : pages::PageSource {
   void ask(std::span<const std::shared_ptr<pages::Loan>> loans) override {
     for (const auto& loan : loans) {
-      (loan->needed.position <= reached ? behind : level).ask({&loan, 1});
+      if (loan->page == damaged.load()) {
+        loan->error = SqlError(sqlstate::kDataCorrupted, "damaged");
+        loan->answered.advance(1);
+      } else {
+        (loan->needed.position <= reached ? behind : level).ask({&loan, 1});
+      }
     }
   }
   Lsn oldest_needed_log() const override { return level.oldest_needed_log(); }
@@ -21,16 +26,15 @@ struct TwoLenders final : pages::PageSource {
   Lender behind;
   Lender level;
   Lsn reached{};
+  std::atomic<PageId> damaged{PageId{UINT64_MAX}};  // On both.
 };
 
 struct HasTwoLenders {
   TwoLenders source_;  // In a base, to outlive the stores.
 };
 
-// The replica is a third with no shards. Its replay stops after that page of a split.
-class ShardCopy : protected HasTwoLenders,
-                  public StoreTest,
-                  public testing::WithParamInterface<int> {
+// The replica is a third with no shards.
+class ShardCopy : protected HasTwoLenders, public StoreTest {
  protected:
   static constexpr std::size_t kPadding = 500;
 
@@ -63,7 +67,22 @@ class ShardCopy : protected HasTwoLenders,
   std::optional<Store> behind_;
 };
 
-TEST_P(ShardCopy, MissesNoPageOfASplitThatIsBeingReplayed) {
+TEST_F(ShardCopy, TakesEveryPageThatADamagedMapMayName) {
+  source_.damaged = PageId{};
+  paging::copy_shards(replica(), pages::ShardSet::kAll, [] { return false; });
+  source_.behind.lend_from(nullptr);
+  source_.level.lend_from(nullptr);
+  restart_replica();
+  catch_up();
+  EXPECT_EQ(replica().storage().holdings().held(), pages::ShardSet::kAll);
+  EXPECT_EQ(replica().storage().holdings().lost_pages(), std::vector{PageId{}});
+  EXPECT_EQ(Client(replica(), tree_).rows(), Client(primary(), tree_).rows());
+}
+
+// Its replay stops after that page of a split.
+class ShardCopyInASplit : public ShardCopy, public testing::WithParamInterface<int> {};
+
+TEST_P(ShardCopyInASplit, MissesNoPageOfASplitThatIsBeingReplayed) {
   // Replay leaves the first page that is not cached until last, and that is to be the map.
   ASSERT_TRUE(Client(replica(), tree_).get(key_of(0, kPadding)));
   const tree::VersionStore& versions = replica().core().forest.versions;
@@ -90,7 +109,7 @@ TEST_P(ShardCopy, MissesNoPageOfASplitThatIsBeingReplayed) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(AtEachPage, ShardCopy, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(AtEachPage, ShardCopyInASplit, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace baton::txn
