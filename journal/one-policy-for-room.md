@@ -17,7 +17,7 @@ The hope had been that this would end the outages by itself. It ended none, and 
 | One of two page servers was filled by a table that had since been dropped | Below |
 
 To wait for the log's next file before every schema change, and not only on a full disk, would close the last gap: 64 MiB that vanish within that step, near a file's end. It was
-written and taken out again, since beside a load the log's writer may never be in the newest file, and the change would starve with its locks held.
+written and taken out again, since beside a load the log's writer may never be in the newest file, and the change would starve with its locks held. [Holding writers back](bugs/schema-change-outruns-a-slow-log.md) later solved that.
 
 ## A page server that cannot reach the drop
 
@@ -60,4 +60,3 @@ These were read again, and no code was tried for them.
 |---|---|
 | One of two page servers cannot reach a drop | It could hold its checkpoint still, and replay on while borrowing the pages that it cannot store. Its old pages and its log would remain a whole copy. But that helps only if the log up to the drop fits, and giving up log or pages first is what lost data before |
 | Another program keeps taking every free byte | Room that the reserve gives up is anyone's. Only small files that are rewritten in place would end that, which changes how each survives a crash |
-| The disk's last 64 MiB vanish while the log's writer is 2 s behind a schema change | Waiting longer [starves the change](bugs/schema-change-without-room-stops-logins.md) with its locks held |

@@ -6,7 +6,7 @@
 
 **Cause.** Near a file's end, the commit went by a measure of the disk that was up to 20 ms old. A fresh measure would only narrow the gap.
 
-**Fix.** It waits until the log has reached the next file. Only after 2 s, on a disk that has room but is far behind, does it go by the measure.
+**Fix.** It waits until the log has reached the next file. Only after 2 s, on a disk that has room but is far behind, did it go by the measure, until [a later fix](schema-change-outruns-a-slow-log.md).
 
 **Test.** `SchemaChangeRoomTest.DoesNotGoByAMeasureOfTheDiskNearAFilesEnd`.
 

@@ -50,6 +50,7 @@ struct Core {
   Orphans* orphans = nullptr;                                // Set before the first write.
   std::atomic<TxnId> marks_vouched_from{TxnId{UINT64_MAX}};  // At the latest. See outcomes.h.
   std::atomic<bool> chores_paused = false;
+  std::atomic<int> holds_on_writers = 0;  // See write_room.h.
   LoggedShapes logged_shapes{log};
   Slots slots;
 

@@ -1,5 +1,7 @@
 #include "txn/write_room.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error.h"
 #include "base/schedule_point.h"
 #include "tree/page_change.h"
@@ -44,6 +46,9 @@ void require_room(const Core& core, TreeId tree, TxnId writer) {
     }
   }
   core.log.await_allowance();
+  while (core.holds_on_writers.load(std::memory_order_relaxed) != 0) [[unlikely]] {
+    pages::Room::pause();
+  }
 }
 
 bool refuses_writes(const Core& core) try {
@@ -55,12 +60,13 @@ bool refuses_writes(const Core& core) try {
 
 Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
   log::Log& log = core.log;
-  pages::Room& room = core.forest.pool.room();
   const std::uint64_t segment_bytes = core.options.storage.log_segment_bytes;
   const auto segment_of = [&](Lsn position) { return raw(position) / segment_bytes; };
   // Half is for the log's seal, and half for the commit and whatever others append meanwhile.
   const std::uint64_t margin = std::min<std::uint64_t>(64 << 10, segment_bytes / 4);
-  const Deadline give_up = after(std::chrono::seconds(2));
+  const Deadline overdue = after(std::chrono::seconds(2));
+  bool holds_writers = false;
+  const absl::Cleanup lets_them_go = [&] { core.holds_on_writers -= holds_writers ? 1 : 0; };
   while (true) {
     if (const auto segment = segment_of(log.durable());
         segment == segment_of(log.appended() + margin)) {
@@ -71,13 +77,13 @@ Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
         return end;
       }
     }
-    // A measure of free room may be out of date, so only a disk that is merely slow goes by it.
-    if (room.look(); Clock::now() > give_up && !room.is_short()) {
-      return core.order.append_schema_change(id, notified_from, pages::kAnyPosition);
-    }
-    if (Clock::now() > give_up && core.options.storage.disk->is_out_of_room()) {
+    if (Clock::now() > overdue && core.options.storage.disk->is_out_of_room()) {
       throw SqlError(sqlstate::kDiskFull, "could not commit: the disk has no room for more log")
           .with_hint("The transaction has been rolled back.");
+    }
+    if (Clock::now() > overdue && !std::exchange(holds_writers, true)) {
+      ++core.holds_on_writers;
+      schedule_point("commit.holds_writers");
     }
     // Records that change no page go first into the next file, and wait in the commit's place.
     while (segment_of(log.appended()) != segment_of(log.appended() + margin)) {

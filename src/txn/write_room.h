@@ -13,9 +13,9 @@ void require_room(const Core& core, TreeId tree, TxnId writer);
 
 bool refuses_writes(const Core& core);
 
-// Every session waits for a schema change's commit to be saved, so on a full disk that is appended
-// only where the log has a file already. Throws SqlError (53100) if none can be made.
-// Interruptible.
+// Every session waits for a schema change's commit to be saved, so that is appended only where the
+// log has a file already. If the log is slow to get there, other writers are held back until it
+// has. Throws SqlError (53100) if no file can be made. Interruptible.
 Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from);
 
 }  // namespace baton::txn

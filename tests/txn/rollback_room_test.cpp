@@ -117,6 +117,31 @@ TEST_F(SchemaChangeRoomTest, DoesNotGoByAMeasureOfTheDiskNearAFilesEnd) {
   EXPECT_TRUE(had_its_file);
 }
 
+TEST_F(SchemaChangeRoomTest, WaitsForASlowLogToReachItsFileAndHoldsWritersBack) {
+  using namespace std::chrono_literals;
+  Client changer(primary(), kCatalogTree);
+  changer.put_new("table", "shape");
+  Gate slow_disk("log.before_write");
+  Client earlier(primary(), tree_);
+  for (int each = 0; each < 150; ++each) {
+    earlier.put_new(key_of(each), std::string(kRowBytes, 'x'));
+  }
+  std::atomic<bool> is_appended = false;
+  std::atomic<bool> holds_writers = false;
+  const ScheduleHook appended("commit.appended", [&] { is_appended = true; });
+  const ScheduleHook holding("commit.holds_writers", [&] { holds_writers = true; });
+  auto committing = in_background([&] { changer.commit(); });
+  while (!is_appended && !holds_writers) {
+    runtime::sleep_for(1ms);
+  }
+  auto writing = in_background([&] { earlier.put_new("later", "row"); });
+  EXPECT_EQ(writing.wait_for(100ms), std::future_status::timeout);
+  EXPECT_FALSE(is_appended);
+  slow_disk.resume();
+  committing.get();
+  writing.get();
+}
+
 // Every session would wait for a commit that lay in a file which cannot be made.
 TEST_F(SchemaChangeRoomTest, IsRefusedIfOthersTakeTheLastOfTheLogFirst) {
   log::Log& log = primary().log();
