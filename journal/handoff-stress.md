@@ -48,7 +48,7 @@ A later try did not get there. A replica was held to one core of a busy machine,
 a second. It answered a steady 5,400 a second, all rightly. Its replay was never seen over 0.4 MB behind, and old versions stayed under 5 MB.
 
 A third try did. A replica ran for 10 ms in every 50, and 200 sessions counted a queue of 20,000 rows while one writer churned it. In one run of three, scans of under a millisecond
-were still running after 28 s, and the rate fell to 10 a second from about 500. In another, old versions grew throughout, though replay kept up. No fix was tried.
+were still running after 28 s, and the rate fell to 10 a second from about 500. In another, old versions grew throughout, though replay kept up. [Such scans chase the rows that are added](bugs/scans-chase-new-rows.md).
 
 ## Deleted rows were not counted
 

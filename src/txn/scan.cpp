@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/schedule_point.h"
+#include "log/file_format.h"
 #include "runtime/task.h"
 #include "txn/core.h"
 
@@ -20,10 +21,14 @@ constexpr std::size_t kLeavesInGap = 16;
 // The walks of so many leaves share their round trips to page servers.
 constexpr std::size_t kLeavesWalkedTogether = 16;
 
-}  // namespace
-
 using tree::Stamp;
 using tree::Target;
+
+Target end_of(const std::optional<std::string>& upper) {
+  return upper ? Target{*upper, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
+}
+
+}  // namespace
 
 Scan::Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction)
     : view_(&view), tree_(tree), direction_(direction), read_ahead_(view.core_->forest.pool) {
@@ -37,6 +42,7 @@ void Scan::restart(const KeyRange& range) {
   lower_ = range.lower;
   upper_ = range.upper;
   more_leaves_ = true;
+  is_cut_short_ = false;
   if (std::exchange(leaves_read_, 0) > 1) {
     read_ahead_.reset();
     loans_.reset();
@@ -119,8 +125,7 @@ bool Scan::load_next_leaf() {
   if (leaves_read_ == 0 && upper_ && load_short_range()) {
     return true;
   }
-  const Target end =
-      upper_ ? Target{*upper_, Target::Side::kJustBefore} : Target{.side = Target::Side::kPastAll};
+  const Target end = end_of(upper_);
   const Target next = forward() ? Target{lower_} : end;
   is_excerpt_ = leaves_read_ > 1 && borrow_leaf(next);
   if (leaves_read_ > 1 && !loans_) {
@@ -284,9 +289,29 @@ void Scan::find_old_versions(std::size_t limit) {
   std::erase_if(entries_, [](const Entry& entry) { return entry.key.data() == nullptr; });
 }
 
+// All that the view sees is in the tree already. Rows may be added after those faster than a scan
+// with a small share of its core can pass them, and then it would never end.
+void Scan::end_at_last_key() {
+  is_cut_short_ = true;
+  const auto last = std::make_unique_for_overwrite<tree::PageBuffer>();
+  const Target end = end_of(upper_);
+  bool is_copied = false;
+  // The scan may never get that far, so damage there is no error yet.
+  log::is_undamaged(
+      [&] { is_copied = tree::copy_leaf(view_->core_->forest, tree_, end, *last).has_value(); });
+  view_->pin().check();
+  if (is_copied) {
+    const tree::NodeView leaf(last->bytes);
+    const int keys = end.slot_in(leaf);
+    upper_ = keys > 0 ? std::string(leaf.key(keys - 1)) + '\0' : std::string(leaf.fences().lower);
+  }
+}
+
 void Scan::pass_empty_leaf() {
+  if (empty_leaves_ >= kLeavesInGap && forward() && !is_settled_ && !is_cut_short_) {
+    end_at_last_key();
+  }
   if (!view_->is_lasting_snapshot()) {
-    empty_leaves_ = 0;
     return;
   }
   std::string& reached = forward() ? lower_ : upper_.value();

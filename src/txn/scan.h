@@ -56,7 +56,8 @@ class Scan {
   // How many entries it has given since the start or pause_at(), if every version that it has met
   // since then was by a writer that had finished in the view's saved snapshot.
   std::optional<std::size_t> settled_entries() const {
-    return is_settled_ ? std::optional(entries_given_) : std::nullopt;
+    const bool has_met_all = !is_cut_short_ || paused_at();
+    return is_settled_ && has_met_all ? std::optional(entries_given_) : std::nullopt;
   }
 
   // Up to `limit` further entries, from one leaf or a few. Empty only at the end. They are valid
@@ -86,6 +87,7 @@ class Scan {
   void collect_more_leaves(std::size_t limit);
   void note_if_dead();
   void pass_empty_leaf();
+  void end_at_last_key();
 
   const View* view_;
   TreeId tree_;
@@ -100,6 +102,7 @@ class Scan {
   std::optional<std::string> pause_;
   std::size_t entries_given_ = 0;
   bool is_settled_ = true;
+  bool is_cut_short_ = false;  // By end_at_last_key().
   std::size_t leaves_read_ = 0;
   bool notes_dead_leaves_ = true;  // Until a note only pushes another out.
   // Leaves in a row that have given nothing, with the current one, and where the first ended.

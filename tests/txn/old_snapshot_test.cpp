@@ -38,6 +38,36 @@ class OldSnapshotTest : public StoreTest {
   }
 };
 
+TEST_F(OldSnapshotTest, AScanEndsThoughRowsAreAddedFasterThanItPassesThem) {
+  constexpr std::size_t kPadding = 500;
+  constexpr std::uint64_t kMostRows = 50'000;
+  std::uint64_t rows = 100;
+  fill(0, rows, kPadding);
+  Client reader(primary(), tree_);
+  const ScheduleHook adds("scan.before_leaf", [&] {
+    if (rows < kMostRows) {
+      fill(rows, rows + 100, kPadding);
+      rows += 100;
+    }
+  });
+  EXPECT_EQ(reader.rows().size(), 100);
+  EXPECT_LT(rows, kMostRows);
+}
+
+TEST_F(OldSnapshotTest, AScanFindsItsLastRowsBeyondManyNewerOnes) {
+  constexpr std::size_t kPadding = 500;
+  fill(5000, 5040, kPadding);
+  Client reader(primary(), tree_);
+  const View view = reader.begin_statement(Intent::kRead);
+  fill(0, 2000, kPadding);
+  remove_range(5020, 5040, kPadding);
+  EXPECT_EQ(scan_rows(view, tree_).size(), 40);
+  for (std::uint64_t count = 0; count <= 40; ++count) {
+    const std::string end = key_of(5000 + count, kPadding);
+    EXPECT_EQ(scan_rows(view, tree_, {.upper = end}).size(), count);
+  }
+}
+
 TEST_F(OldSnapshotTest, AHotRowIsFoundInLogarithmicSteps) {
   fill(0, 1);
   std::vector<std::unique_ptr<Client>> readers;
