@@ -8,8 +8,8 @@ The journal admitted each of these from reading the code. Here each was run once
 | A streamed row has three copies | 470 MB, where 346 are allowed | [Fixed](bugs/consumers-of-a-large-row-escape-memory.md) |
 | C libraries are outside `memory` | Crowds of long statements, long bodies, regular expressions and huge numbers stayed under 250 MB of 256. The first two were refused | Not reproduced |
 | A replica holds its primary's whole catalog | 769 tables of 400 columns, all that a primary with 2 GB takes, brought a replica with 64 MB to 138, where 134 are allowed. It answered | Stays. Refusing would stop its replay, so it needs a catalog that loads in parts |
-| Bulk writes to the log's disk stall commits | Beside `dd`, the longest commit took 399 ms, against 14. With `log_dir` on a tmpfs it took 7 | Stays. The queue is the kernel's |
-| A primary that is slow from the start of its term stays | With 100 ms for each sync, it still led after 45 s, and its status had no remark | Stays. It has no quick past to tell slowness from overload by, and [a wrong handover is worse](slow-machines.md) |
+| Bulk writes to the log's disk stall commits | Beside `dd`, the longest commit took 399 ms, against 14. With `log_dir` on a tmpfs it took 7 | Stays. The queue is the kernel's. It has no test, since the stall depends on the device and only a measure of speed would show it |
+| A primary that is slow from the start of its term stays | With 100 ms for each sync, it still led after 45 s, and its status had no remark | Stays, as `tests/known_issues/test_slow_machines.py`. It has no quick past to tell slowness from overload by, and [a wrong handover is worse](slow-machines.md) |
 | Slow scans of a churning table feed on themselves | A replica on one core ran 300 scans at once of 30,000 rows, of which about 60,000 a second were replaced. After 20 s almost no scan ended, and the writers fell to a third of their rate. Replay stayed within 50 kB, and nothing failed | [They now end](bugs/scans-chase-new-rows.md), though slowly |
 | A schema change while both other voters' disks fill wholly | The primary stepped down, as when their disks hang, and took no clients while they stayed full | Stays, since nothing could be saved |
 | Another program takes every byte that comes free | A start did not open within 10 s | Stays, as `tests/known_issues/test_stolen_reserve.py`. It needs small files that are rewritten in place, and log that is never made afresh |

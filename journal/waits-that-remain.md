@@ -11,7 +11,7 @@ Each of these holds somebody up for longer than PostgreSQL would, or than they a
 | A change that follows a write in its transaction keeps its locks while it waits, as in PostgreSQL | Give way as other changes do | [That was built, and deadlocked](bugs/waiting-change-stops-all-writers.md) |
 | So does one whose trigger or function waits | Undo it and run it again | The function would run twice. Firing a `TRUNCATE`'s triggers before its locks would let rows in that they never see |
 | A concurrent index build that failed waits for open writers, to drop its index | Give the error at once, and drop it in the background | Until then the index would refuse duplicates, and a retry with `IF NOT EXISTS` would report success, which is [the bug that the wait fixed](bugs/timed-out-concurrent-index-stays.md) |
-| The replies of `setval`, an advisory unlock, a slot's change, a message or a signal wait for stalled voters whatever the timeout | Send 57014, or the reply | The first would deny an effect that stays. The second could show what a failover loses. The wait ends when the primary steps down. In a try, `setval` outlasted a timeout of 0.1 s by the whole pause of 1.5 s, and then succeeded |
+| The replies of `setval`, an advisory unlock, a slot's change, a message or a signal wait for stalled voters whatever the timeout | Send 57014, or the reply | The first would deny an effect that stays. The second could show what a failover loses. The wait ends when the primary steps down. In a try, `setval` outlasted a timeout of 0.1 s by the whole pause of 1.5 s, and then succeeded. `tests/known_issues/test_slow_machines.py` shows it |
 | A statement and its held reply can take twice `statement_timeout` | Give the reply what is left of the limit | That [counted the client's own pause](bugs/held-reply-timed-out-wrongly.md). Counting only time at work could be right, and was not tried |
 | One huge token, or one copy of 70 MB, cannot be cancelled | Yield inside it | They end by themselves, and [a yield would raise the peak of memory](bugs/long-date-pattern-holds-worker.md) |
 | A row with a NULL searches all of a multi-column `IN` | A set for each pattern of NULLs | Their number doubles with each column. The search can be cancelled: over 3 million rows it obeyed a timeout of 1 s |
