@@ -272,15 +272,58 @@ void Node::wait_for_turn(ThreadLock& lock, const std::stop_token& stop) {
   last_consulted_ = Clock::now();
 }
 
-RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry) {
+RegistryState Node::consult_registry(const RegistryRequest& request, bool hurry) try {
   RegistryState state = membership_.consult(request, hurry);
-  if (!state.went_back) {
-    door_.set_password(password_.verifier());
+  if (state.went_back) {
+    ask_voters_for_password(request);
+  } else {
+    use_password();
     pages_.set_voters(state.record.voters);
     share_calls_.set_roles(state.record.primary, state.record.voters);
     door_.list_nodes(nodes_in(peers_.members(), state.record));
   }
   return state;
+} catch (const RegistryError&) {
+  ask_voters_for_password(request);
+  throw;
+}
+
+void Node::use_password() {
+  door_.set_password(password_.verifier());
+  std::string sealed = password_.sealed();
+  const ThreadLock lock(mutex_);
+  sealed_password_ = std::move(sealed);
+}
+
+// Each call takes the last one's answers, since a silent voter must not hold up an election.
+void Node::ask_voters_for_password(const RegistryRequest& request) {
+  if (voters_passwords_.valid()) {
+    if (voters_passwords_.wait_for(0s) != std::future_status::ready) {
+      return;
+    }
+    for (const std::string& sealed : voters_passwords_.get()) {
+      password_.reconcile(sealed);
+    }
+    use_password();
+  }
+  if (request.revision == 0 || Clock::now() < next_password_call_) {
+    return;
+  }
+  next_password_call_ = after(1s);
+  const auto ask_one = [secret = peers_.secret(),
+                        generation = request.known.generation](const Member& voter) -> std::string {
+    try {
+      return ask({voter.host, voter.peer_port}, secret,
+                 {.purpose = Purpose::kPassword, .to = voter.name, .generation = generation},
+                 after(kSilenceLimit));
+    } catch (const runtime::NetworkError&) {
+      return {};  // Release 0.4.0 hangs up.
+    }
+  };
+  voters_passwords_ =
+      std::async(std::launch::async, [ask_one, voters = peers_.find_others(request.known.voters)] {
+        return ask_each(voters, ask_one);
+      });
 }
 
 // On a fiber, so whatever may wait for the store or the disk goes to a thread.
@@ -340,6 +383,11 @@ void Node::converse(const Call& call, replication::Channel& channel) {
           target = protocol_.begin_switchover(call.names.at(0), call.version);
         });
         return json(target);
+      });
+    case Purpose::kPassword:
+      return answer_call(channel, [&] {
+        const ThreadLock lock(mutex_);
+        return json(call.generation == protocol_.record().generation ? sealed_password_ : "");
       });
     case Purpose::kVouch:
       return answer_call(channel, [&] {

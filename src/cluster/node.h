@@ -68,6 +68,8 @@ class Node {
   void serve_registry(const std::stop_token& stop);
   void wait_for_turn(ThreadLock& lock, const std::stop_token& stop) REQUIRES_LOCK(mutex_);
   RegistryState consult_registry(const RegistryRequest& request, bool hurry);
+  void use_password();
+  void ask_voters_for_password(const RegistryRequest& request);
 
   void canvass_others(const Names& voters);
   KnownPast tell_past();
@@ -88,6 +90,7 @@ class Node {
   ThreadMutex mutex_;  // Taken before the role runner's.
   Protocol protocol_ GUARDED_BY_LOCK(mutex_);
   std::string registry_problem_ GUARDED_BY_LOCK(mutex_);
+  std::string sealed_password_ GUARDED_BY_LOCK(mutex_);
   bool step_due_ GUARDED_BY_LOCK(mutex_) = false;
   bool stopping_ GUARDED_BY_LOCK(mutex_) = false;
   std::optional<RegistryRequest> request_ GUARDED_BY_LOCK(mutex_);
@@ -106,6 +109,8 @@ class Node {
   SharedPassword password_;
   Membership membership_;
   Deadline last_consulted_{};
+  std::future<std::vector<std::string>> voters_passwords_;
+  Deadline next_password_call_{};
 
   // Used by driver_ alone.
   std::deque<Link> links_;  // One for each other voter.

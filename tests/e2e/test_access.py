@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from driver.processes import run
+from etcd_faults import Detour
 from harness import wait_until
 
 
@@ -120,3 +121,21 @@ def test_a_password_that_one_node_is_given_is_every_nodes(cluster, baton):
     assert takes(cluster, 2, new) and takes(cluster, 1, new)
     wait_until(lambda: takes(cluster, 0, new), "the primary has read etcd")
     assert [takes(cluster, node, old) for node in range(3)] == [False] * 3
+
+
+def restart_through(detour, cluster, node):
+    detour.holding = False
+    cluster.kill(node)
+    cluster.start_node(node)
+    cluster.wait_until_all_serve()
+
+
+def test_a_node_without_etcd_learns_of_a_new_password(start_cluster, baton):
+    cluster = start_cluster(replicas=3, memory="32MB")
+    with Detour(cluster) as detour:
+        for node in 2, 3:
+            restart_through(detour, cluster, node)
+    give_password(cluster, baton, 1, "the next password")
+    wait_until(lambda: all(takes(cluster, node, "the next password") for node in range(4)),
+               "all have heard")
+    assert [takes(cluster, node, cluster.env()["PGPASSWORD"]) for node in (2, 3)] == [False, False]

@@ -70,4 +70,6 @@ std::optional<std::string> SharedPassword::reconcile(const std::string& sealed) 
   return current_ == in_etcd ? std::nullopt : std::optional(seal_password(key_, current_));
 }
 
+std::string SharedPassword::sealed() const { return seal_password(key_, current_); }
+
 }  // namespace baton::cluster

@@ -32,6 +32,7 @@ enum class Purpose : std::uint8_t {
   kInventory,  // Of fresh_start.h. Only nodes ask this.
   kReaders,    // Of share_calls.h. The same.
   kShares,     // The same, with any number of requests.
+  kPassword,   // Sealed (etcd/password.h). Only nodes ask this.
 };
 
 struct Call {
