@@ -145,10 +145,14 @@ struct Index {
   bool excludes_overlaps = false;  // In a kExclusion, the last part has && in place of =.
   // The previous release may give other keys (sql/bind/corrections.h), and these are this one's.
   bool has_corrected_keys = false;
+  bool had_misfits = false;  // On the primary that mended it, if it is postponed here (mends.h).
 
   // It has an entry for each token of a row (keys.h), and gives no order.
   bool is_inverted() const { return !parts.empty() && parts[0].tokens != types::TokenKind::kNone; }
   bool is_exclusion() const { return constraint == IndexConstraint::kExclusion; }
+  bool is_known_to_have_misfits() const {
+    return fault == IndexFault::kMisfits || (fault == IndexFault::kPostponed && had_misfits);
+  }
   // Whether a unique key's entry is there whenever a row has that key.
   bool has_every_key() const { return readable || fault == IndexFault::kMisfits; }
   bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }

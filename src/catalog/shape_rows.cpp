@@ -226,10 +226,24 @@ std::string index_states_of(const Table& table) {
   return states;
 }
 
+// A position past the last index, and then those of the mended ones that rows do not fit.
+std::string misfit_list_of(const Table& table) {
+  std::string list;
+  for (const Index& index : table.indexes) {
+    if (index.has_corrected_keys && index.fault == IndexFault::kMisfits) {
+      if (list.empty()) {
+        ByteWriter(list).varint(table.indexes.size());
+      }
+      ByteWriter(list).varint(&index - table.indexes.data());
+    }
+  }
+  return list;
+}
+
 // While the previous release may lead, an index with corrected keys is stored as postponed. So no
 // other node reads it, and the next primary builds its own (mends.h).
 std::string encode_table(Table table, bool may_be_newest) {
-  const std::string states = may_be_newest ? index_states_of(table) : "";
+  const std::string states = may_be_newest ? index_states_of(table) : misfit_list_of(table);
   for (Index& index : table.indexes) {
     if (index.has_corrected_keys && !may_be_newest && index.has_every_key()) {
       index.readable = false;
@@ -263,6 +277,22 @@ std::shared_ptr<T> decode_as(ShapeReader& in) {
   return shape;
 }
 
+void read_index_states(ByteReader& states, Table& table) {
+  while (!states.done()) {
+    const std::uint64_t position = states.varint();
+    if (position == table.indexes.size()) {
+      break;
+    }
+    Index& index = table.indexes.at(position);
+    index.has_corrected_keys = true;
+    index.readable = states.varint<bool>();
+    index.fault = states.varint<IndexFault>();
+  }
+  while (!states.done()) {
+    table.indexes.at(states.varint()).had_misfits = true;
+  }
+}
+
 TablePtr decode_table(ShapeReader& in, std::string_view unstored_states) {
   const auto table = decode_as<Table>(in);
   table->format = static_cast<std::uint32_t>(in.format);
@@ -270,12 +300,8 @@ TablePtr decode_table(ShapeReader& in, std::string_view unstored_states) {
     for_each_mark(*table, [&](auto& mark) { get(in, mark); });
   }
   ByteReader unstored(unstored_states);
-  for (ByteReader& states = in.done() ? unstored : in; !states.done();) {
-    Index& index = table->indexes.at(states.varint());
-    index.has_corrected_keys = true;
-    index.readable = states.varint<bool>();
-    index.fault = states.varint<IndexFault>();
-  }
+  read_index_states(in, *table);
+  read_index_states(unstored, *table);
   table->virtual_rows = table->kind == TableKind::kSequence ? sequence_row : nullptr;
   return table;
 }

@@ -181,14 +181,15 @@ std::optional<std::string> upgrade_state(const Call& call, Oid oid) {
     return std::nullopt;
   }
   const catalog::Index* index = relation.index;
+  if (index != nullptr && index->is_known_to_have_misfits()) {
+    return "misfit rows";
+  }
   if (index != nullptr
           ? index->fault == catalog::IndexFault::kPostponed
           : std::ranges::any_of(relation.table->columns, &catalog::Column::postponed)) {
     return "postponed";
   }
-  return index != nullptr && index->fault == catalog::IndexFault::kMisfits
-             ? std::optional<std::string>("misfit rows")
-             : std::nullopt;
+  return std::nullopt;
 }
 
 // A unit is used until the number would reach ten times 1024.

@@ -290,7 +290,8 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indisexclusion", index.is_exclusion()},
            {"indimmediate", !index.is_deferrable()},
            // Or else pg_dump would leave out an index that only waits for its upgrade.
-           {"indisvalid", index.readable || index.fault == catalog::IndexFault::kPostponed},
+           {"indisvalid", index.readable || (index.fault == catalog::IndexFault::kPostponed &&
+                                             !index.is_known_to_have_misfits())},
            {"indisreplident", index.oid == table->identity_index},
            {"indisready", true},
            {"indislive", true},
