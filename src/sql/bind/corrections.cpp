@@ -1,5 +1,7 @@
 #include "sql/bind/corrections.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <initializer_list>
 
@@ -9,6 +11,7 @@
 #include "catalog/routine_reach.h"
 #include "sql/bind/definition.h"
 #include "sql/bound/routine_call.h"
+#include "types/regex/stepper.h"
 #include "types/scan.h"
 
 namespace baton::sql {
@@ -199,11 +202,49 @@ bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const catalog
          });
 }
 
+// A body is only text, and its pattern may come from the caller's.
+bool may_reach_a_correction(const catalog::Table& table, std::string_view sql,
+                            const catalog::Catalog& catalog, std::uint32_t up_to) {
+  constexpr std::uint32_t kFormatOfMendedBodies = 5;
+  if (table.format >= kFormatOfMendedBodies || up_to < kFormatOfMendedBodies ||
+      !catalog::names_routine(sql)) {
+    return false;
+  }
+  const bool has_sized_domain = std::ranges::any_of(table.columns, [](const auto& column) {
+    return column.type.has_domain() && column.type.typmod >= 0;
+  });
+  const auto is_row = [](const auto& parameter) { return types::is_record(parameter.type.id); };
+  std::string text(sql);
+  for (const catalog::Routine* each :
+       catalog::routines_reached(catalog, catalog::objects_in(sql))) {
+    if (std::ranges::any_of(each->parameters, is_row) || catalog::mentions(*each, "row") ||
+        (has_sized_domain && types::is_polymorphic(each->result.id))) {
+      return true;
+    }
+    text += each->body;
+  }
+  const auto has = [lower = absl::AsciiStrToLower(text)](const char* part) {
+    return lower.find(part) != std::string::npos;
+  };
+  return std::ranges::any_of(std::array{"~*", "(?", "regexp_"}, has) &&
+         (has("\\u") || has("\\x") || types::regex::names_odd_case(text));
+}
+
 }  // namespace
+
+bool may_call_a_corrected_body(const catalog::Table& table, const catalog::Index& index,
+                               const catalog::Catalog& catalog) {
+  const auto reaches = [&](const std::string& sql) {
+    return may_reach_a_correction(table, sql, catalog, catalog::kShapeFormat);
+  };
+  return reaches(index.predicate_sql) ||
+         std::ranges::any_of(index.parts, reaches, &catalog::IndexPart::expression_sql);
+}
 
 bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
                  const catalog::Catalog& catalog, std::uint32_t up_to) {
-  return is_corrected_since(table.format, up_to, table, sql, type, catalog);
+  return is_corrected_since(table.format, up_to, table, sql, type, catalog) ||
+         may_reach_a_correction(table, sql, catalog, up_to);
 }
 
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
@@ -238,7 +279,9 @@ bool needs_mend_before_writes(const catalog::Table& table, const catalog::Catalo
 }
 
 bool has_rows_in_place(const catalog::Table& table, const catalog::Catalog& catalog) {
-  return !table.partitioning || !is_outdated(table, table.partitioning->key, catalog);
+  return !table.partitioning ||
+         (!is_outdated(table, table.partitioning->key, catalog) &&
+          !may_call_a_corrected_body(table, table.partitioning->key, catalog));
 }
 
 bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,

@@ -14,6 +14,9 @@ bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type 
                  const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
                  const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
+// is_outdated() leaves this guess out for an index, whose entries can tell.
+bool may_call_a_corrected_body(const catalog::Table& table, const catalog::Index& index,
+                               const catalog::Catalog& catalog);
 // Whether the previous release may give other keys, whatever the table's format.
 bool differs_in_previous_release(const catalog::Table& table, const catalog::Index& index,
                                  const catalog::Catalog& catalog);

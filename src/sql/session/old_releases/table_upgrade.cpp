@@ -255,7 +255,9 @@ class TableUpgrade {
       if (!best.empty() && best.front().is_exact) {
         return;
       }
-      is_stale = !best.empty() && trials.writes_floats_or_dates(best.front()) &&
+      is_stale = !best.empty() &&
+                 (may_call_a_corrected_body(old_, index, *catalog_) ||
+                  trials.writes_floats_or_dates(best.front())) &&
                  !trials.depends_on_dates(best.front());
       if (!is_stale) {
         throw SqlError(sqlstate::kDataException,
