@@ -45,6 +45,8 @@ def test_one_that_has_joined_again_is_remembered(node2_missed_it):
     cluster.start_node(1)
     says(cluster, 1, "detail", "run baton recover")
     assert etcd.control(["get"], "members/node3")
+    etcd.lose_data()
+    wait_until(lambda: etcd.control(["get"], "members/node3"), "it is brought back again")
 
 
 def test_a_voter_that_etcd_has_no_address_for_is_named(cluster, baton):

@@ -62,7 +62,10 @@ RegistryState Membership::consult(const RegistryRequest& request, bool hurry) {
   const bool may_lack_members = contents.cluster_id.empty() || !contents.objector.empty() ||
                                 is_behind(contents.state.record, request.known) ||
                                 is_remade(contents.state.record, contents.state.note);
-  if (may_lack_members && !has_brought_members_back_) {
+  // It may lose them again before it has a working record, along with this node's own entry.
+  const bool is_enrolled =
+      entry_of(contents, peers_.self().name).incarnation == peers_.self().incarnation;
+  if (may_lack_members && !(has_brought_members_back_ && is_enrolled)) {
     require_same_cluster(contents);
     bring_members_back();
   }
