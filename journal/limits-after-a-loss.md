@@ -15,15 +15,15 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | Two voters with the same skipped log open while the third is down | They are sound, and the third is gone for good, or they are not. It keeps its data when it returns |
 | `WAIT FOR LSN` takes a position of a history that no surviving node has met | The voters opened without the node that `recover` copies, or never did. Refusing every earlier position would break all slots at each recovery |
 | Damage to the very last write before a crash | It was damaged, or never finished |
-| A killed `baton recover` still opens the cluster | The voters cannot tell it from a slow one, and any proposal may be on its way. The word [ends after 30 s](bugs/frozen-voter-kept-the-operators-word.md) |
+| A killed `baton recover` still opens the cluster | etcd gets the same proposal whether or not the command has died since it was sent. The voters [send no more](bugs/killed-recover-left-its-word.md) |
 | A sequence repeats a value after a loss | The lost history drew one value, or all of them. Only refusing `nextval` for good is right for both |
 | A restore that finds no note meets another's sequence values, epoch or transaction IDs | The other restore took place, or did not. A clock can order them only if it is right, and only in a range as wide as an ID's |
 | A pooler answers a saved commit with an error | The pooler writes that error, after the node has died |
-| A node that is cut off takes an old superuser's password | The password has changed since, or has not. One that lacks only etcd could learn it from its peers, and does not |
+| A node that is cut off takes an old superuser's password | The password has changed since, or has not. One that lacks only etcd [asks the voters](bugs/old-password-without-etcd.md) |
 | Wrong passwords from an address hold up that user's right ones from there | A login is a guess or is not, and only the verdict tells. Behind a proxy, all clients have one address |
 
 A node that has skipped log and still runs 0.4.0 can lead for another reason: two voters on 0.4.0 make a primary with none of this release's code.
-If only one is left, its log may have the only copy of a commit, so it must be able to win. `tests/known_issues/test_nodes.py` shows this, and two rows above.
+If only one is left, its log may have the only copy of a commit, so it must be able to win. `tests/known_issues/test_nodes.py` shows this, and several rows above.
 
 ## A fix is possible, and was not made
 
@@ -52,13 +52,12 @@ A model ran these on four shared cores, once each unless it says otherwise.
 
 | Limit | What happened |
 |---|---|
-| The cluster opens on an old log | It does, in the set-up of `tests/cluster/test_positions_of_two_histories.py` |
-| A killed `baton recover` opens the cluster | It did, when the command was killed as soon as one voter had its word |
-| A stopped primary gives the count of a change | It said `UPDATE 1` of a row that its successor had deleted. That needs time left on a 400 ms lease, so no test can be sure to show it. Its `COMMIT` then hung, though with a true clock such a one ends after 3 s. By the code, the faked clock makes the kernel's timers fire early |
+| The cluster opens on an old log | It does, and has an expected failure |
+| A killed `baton recover` opens the cluster | It does, if a proposal was on its way. It has an expected failure |
+| A stopped primary gives the count of a change | It said `UPDATE 1` of a row that its successor had deleted. That needs time left on a 400 ms lease, and has an expected failure. Its `COMMIT` then hung, though with a true clock such a one ends after 3 s. By the code, the faked clock makes the kernel's timers fire early |
 | A million unsaved transactions | Not reached. With both voters' logs stalled, four loops of rollbacks left 657 bytes unsaved. Thousands of sessions were not tried |
 | Replies ignore timeouts while voters stall | With a timeout of 0.5 s, `setval` and a commit waited 20 s, until the primary ended their sessions. A logical message and a new slot gave up within 1.5 s. Reads, an unlock and a cancel did not wait |
 | etcd fails as a voter is replaced | Commits went on with the other voter, and stopped once that was killed. They were back 0.2 s after etcd. Counting the old and the new voter jointly would change the rules that the Spin model proves, and was not tried. It has an expected failure |
-| A node without etcd takes an old password | It does, while it follows the primary. Passing it with the log was not tried. It has an expected failure |
 | A primary with a slow CPU never hands over | Stopped for 45 ms in every 50, it kept its place for 40 s, at 205 commits a second against 667. Nothing that it measures tells that from [overload](slow-machines.md) |
 | A read got no answer for 40 s, while a replica was cut off | Not in three more such cuts, at a seventh of that rate. [Slow scans](handoff-stress.md#scans-collapsed-twice-over) can take as long with no cut, which may be the cause |
 

@@ -1,5 +1,6 @@
 #include "cluster/node.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -390,13 +391,29 @@ void Node::converse(const Call& call, replication::Channel& channel) {
         return json(call.generation == protocol_.record().generation ? sealed_password_ : "");
       });
     case Purpose::kVouch:
-      return answer_call(channel, [&] {
-        call.names.empty()
-            ? spdlog::warn("the operator's word is taken back")
-            : spdlog::warn("an operator vouches for the disks of {}", fmt::join(call.names, ", "));
-        tell([&]() REQUIRES_LOCK(mutex_) { protocol_.vouch(call.names); });
-        return json();
-      });
+      return take_operators_word(call, channel);
+  }
+}
+
+void Node::take_operators_word(const Call& call, replication::Channel& channel) {
+  call.names.empty()
+      ? spdlog::warn("the operator's word is taken back")
+      : spdlog::warn("an operator vouches for the disks of {}", fmt::join(call.names, ", "));
+  std::uint64_t word = 0;
+  tell([&]() REQUIRES_LOCK(mutex_) {
+    protocol_.vouch(call.names);
+    word = ++words_heard_;
+  });
+  const absl::Cleanup ends_with_caller = [&] {
+    tell([&]() REQUIRES_LOCK(mutex_) {
+      if (call.stays && word == words_heard_) {
+        protocol_.vouch({});
+      }
+    });
+  };
+  answer_call(channel, [] { return json(); });
+  if (call.stays) {
+    channel.receive(after(kVouchLifetime));  // It throws when the caller has gone.
   }
 }
 

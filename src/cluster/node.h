@@ -77,6 +77,7 @@ class Node {
   void answer(replication::Channel& channel);
   void converse(const Call& call, replication::Channel& channel);
   void feed(const Call& call, replication::Channel& channel);
+  void take_operators_word(const Call& call, replication::Channel& channel);
   void hear_beacons(replication::Channel& channel);
 
   const std::function<void(const std::string&)> failed_;
@@ -93,6 +94,7 @@ class Node {
   std::string sealed_password_ GUARDED_BY_LOCK(mutex_);
   bool step_due_ GUARDED_BY_LOCK(mutex_) = false;
   bool stopping_ GUARDED_BY_LOCK(mutex_) = false;
+  std::uint64_t words_heard_ GUARDED_BY_LOCK(mutex_) = 0;  // Of operators.
   std::optional<RegistryRequest> request_ GUARDED_BY_LOCK(mutex_);
   enum class Haste : std::uint8_t {
     kFollowing,

@@ -12,14 +12,15 @@ using namespace std::chrono_literals;
 // Commands are needed most when machines are struggling, and one stall must not end them half-way.
 constexpr Duration kPersistence = 15s;
 
-nlohmann::json ask(const Config& config, const Member& node, cluster::Call call) {
+nlohmann::json ask(const Config& config, const Member& node, cluster::Call call,
+                   cluster::Lines* kept) {
   if (node.host.empty()) {
     throw runtime::NetworkError(fmt::format("etcd has no address for {}; start it", node.name));
   }
   const bool for_status = call.purpose == Purpose::kStatus;
   call.to = for_status ? "" : node.name;  // A status says who it is from.
   return cluster::ask({node.host, node.peer_port}, peer_secret(config), call,
-                      after(for_status ? kAnswerLimit : kPersistence));
+                      after(for_status ? kAnswerLimit : kPersistence), kept);
 }
 
 NodeStatus status_of(const Config& config, const Member& node) {

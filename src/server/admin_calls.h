@@ -20,7 +20,8 @@ SqlError refusal(fmt::format_string<Args...> format, Args&&... args) {
   return {sqlstate::kObjectNotInPrerequisiteState, format, std::forward<Args>(args)...};
 }
 
-nlohmann::json ask(const Config& config, const cluster::Member& node, cluster::Call call);
+nlohmann::json ask(const Config& config, const cluster::Member& node, cluster::Call call,
+                   cluster::Lines* kept = nullptr);
 cluster::NodeStatus status_of(const Config& config, const cluster::Member& node);
 
 cluster::EtcdRegistry registry_of(const Config& config);

@@ -259,7 +259,7 @@ class Recovery {
   }
 
   // Returns the voters that may still hold the operator's word.
-  Names call_off() const {
+  Names call_off() {
     Names unreached = told_;
     std::erase_if(unreached, [&](const auto& voter) { return tell(voter, {}) != Reply::kNone; });
     return unreached;
@@ -286,9 +286,10 @@ class Recovery {
   }
 
   enum class Reply : std::uint8_t { kHeard, kGone, kNone };
-  Reply tell(const std::string& voter, const Names& disks) const {
+  Reply tell(const std::string& voter, const Names& disks) {
     try {
-      ask(config_, contents_.members.at(voter), {.purpose = Purpose::kVouch, .names = disks});
+      ask(config_, contents_.members.at(voter),
+          {.purpose = Purpose::kVouch, .names = disks, .stays = true}, &lines_);
       return Reply::kHeard;
     } catch (const runtime::NetworkError& error) {
       return error.error_number == ECONNREFUSED ? Reply::kGone : Reply::kNone;
@@ -375,7 +376,8 @@ class Recovery {
   std::vector<KnownPast> nodes_;   // The furthest saved log first.
   std::vector<KnownPast> voters_;  // Those of them that vote, the best log first.
   bool has_fetched_ = false;
-  Names told_;  // That disks are vouched for.
+  Names told_;            // That disks are vouched for.
+  cluster::Lines lines_;  // To those, so that the word ends with this process.
 };
 
 void list_other_histories(const Config& config, const std::string& primary) {

@@ -12,6 +12,7 @@ import pytest
 from consumer import Consumer, parse_position
 from etcd_faults import Detour, Etcd
 from harness import PATIENCE_SECONDS, wait_until
+from lost_disks import begin_recover
 
 
 def insert(cluster, first, last):
@@ -253,6 +254,19 @@ def test_a_late_proposal_cannot_undo_a_failed_recover(cluster, baton, shut_behin
     assert not shut_behind_detour.release()
 
     assert baton(*command).returncode == 0
+    assert cluster.rows("TABLE t") == [(1,)]
+
+
+def test_the_word_of_a_killed_recover_ends_with_it(cluster, baton, shut_behind_detour):
+    command = begin_recover(cluster, "node2")
+    wait_until(lambda: shut_behind_detour.held, "a voter has asked for an election")
+    command.kill()
+    command.wait()
+    killed_at = time.monotonic()
+    wait_until(lambda: all("recover" in node["detail"] for node in cluster.status()), "none asks")
+    assert time.monotonic() - killed_at < 25, "the word has only run out"
+    shut_behind_detour.holding = False
+    baton("recover", "--config", cluster.folder / "direct.toml", "--trust", "node2")
     assert cluster.rows("TABLE t") == [(1,)]
 
 

@@ -1,18 +1,27 @@
 """Limits of a cluster, as journal/limits-after-a-loss.md explains them."""
 
 import contextlib
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
 
 import psycopg
+import pytest
 import test_going_back
 import test_probation
+import test_recover
 from etcd_faults import Detour
 from expected import bug, known_issue
 from harness import paused, wait_until
-from test_access import give_password, takes
+from lost_disks import begin_recover, start
+from test_access import restart_through
 from test_positions_of_two_histories import go_back, open_without_node3, wait_for
 from test_probation import copy_folder, first_total, skip_without_proof, upgrade, verdict
 
 old, four_nodes = test_probation.old, test_going_back.four_nodes
+shut_behind_detour = test_recover.shut_behind_detour
 
 
 @known_issue("A voter that has skipped log can become the primary for as long as it runs 0.4.0")
@@ -53,26 +62,6 @@ def test_a_position_of_a_history_that_no_node_has_met_is_refused(four_nodes):
             assert answer != [("success",)]
 
 
-def restart_through(detour, cluster, node):
-    detour.holding = False
-    cluster.kill(node)
-    cluster.start_node(node)
-    cluster.wait_until_all_serve()
-
-
-@known_issue("A node that cannot reach etcd goes on taking the first superuser's old password")
-def test_a_node_without_etcd_learns_of_a_new_password(start_cluster, baton):
-    cluster = start_cluster(replicas=3, memory="32MB")
-    with Detour(cluster) as detour:
-        restart_through(detour, cluster, 3)
-    give_password(cluster, baton, 1, "the next password")
-    wait_until(lambda: takes(cluster, 0, "the next password"), "another node has heard")
-    verdict, = wait_until(lambda: {takes(cluster, 3, cluster.env()["PGPASSWORD"])} - {None},
-                          "it answers")
-    with bug():
-        assert not verdict
-
-
 @known_issue("If etcd fails just as a voter is replaced, commits rest on the other synchronous "
              "replica alone until it is back")
 def test_an_unanswered_change_of_voter_stops_no_commit(start_cluster):
@@ -86,3 +75,57 @@ def test_an_unanswered_change_of_voter_stops_no_commit(start_cluster):
         cluster.kill(0)
         with bug(psycopg.OperationalError), cluster.connect(1) as session:
             session.execute("CREATE TABLE t ()")
+
+
+@known_issue("A `baton recover` that is killed still opens the cluster, if the voters' request for "
+             "an election is already on its way to etcd")
+def test_a_killed_recover_leaves_no_request_behind(cluster, shut_behind_detour):
+    command = begin_recover(cluster, "node2")
+    wait_until(lambda: shut_behind_detour.held, "a voter has asked for an election")
+    command.kill()
+    command.wait()
+    _, answer = shut_behind_detour.deliver(*shut_behind_detour.held[0])
+    with bug():
+        assert not json.loads(answer).get("succeeded")
+
+
+@known_issue("Two voters whose disks went back together open without the later commits, while etcd "
+             "has no note of those and every node that has them is away")
+def test_two_old_disks_lose_no_commit(four_nodes):
+    etcd = test_going_back.leave_a_commit_on_node_3_alone(four_nodes)
+    four_nodes.kill(3)
+    etcd.start()
+    start(four_nodes, 0, 1, 2)
+    marks = four_nodes.rows("TABLE marks")
+    with bug():
+        assert marks == [(1,)]
+
+
+@known_issue("A deposed primary whose clocks stood still can report the row count of a change, "
+             "which then never commits")
+def test_a_deposed_primary_counts_no_deleted_row(cluster, tmp_path):
+    stopped, library = tmp_path / "stopped", tmp_path / "clock.so"
+    stopped.touch()
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DSTOPPED="{stopped}"', "-o", library,
+                    Path(__file__).with_name("stopped_clock.c")], check=True)
+    cluster.psql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")
+    cluster.kill(2)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        sleeper = cluster.start_node(2)
+    cluster.wait_until_all_serve()
+    wait_until(lambda: cluster.switch_over(2), "node2 leads")
+    cluster.wait_until_all_serve()
+    others = [node["pid"] for node in cluster.status()[:2]] + [cluster.etcd().pid]
+    with contextlib.closing(cluster.connect(2)) as stale, contextlib.ExitStack() as alone:
+        leased_at = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        stale.execute("SET statement_timeout = '5s'; BEGIN; UPDATE t SET n = 1 WHERE id = 2")
+        with paused(sleeper.pid):
+            cluster.psql("DELETE FROM t WHERE id = 1", node=cluster.primary())
+            for pid in others:
+                alone.enter_context(paused(pid))
+            stopped.write_bytes(leased_at.to_bytes(8, sys.byteorder))
+        with contextlib.suppress(psycopg.OperationalError):
+            count = stale.execute("UPDATE t SET n = 1 WHERE id = 1").rowcount
+            with bug():
+                assert count == 0

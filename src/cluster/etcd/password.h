@@ -3,8 +3,8 @@
 // Each node has a verifier in its settings. One that starts with another than it had last time has
 // been given a new password, which then replaces every node's, unless the cluster has had that
 // verifier before and the folder may be older than that. It travels through etcd, sealed with
-// the cluster's secret, and each folder remembers it in case etcd forgets. A node that etcd does not
-// answer asks the voters.
+// the cluster's secret, and each folder remembers it in case etcd forgets. A node that etcd does
+// not answer asks the voters.
 #pragma once
 
 #include <optional>

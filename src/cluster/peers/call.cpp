@@ -10,8 +10,8 @@ using nlohmann::json;
 using replication::Channel;
 using replication::kPatience;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, purpose, to, generation, from, epoch, votes, names,
-                                   may_copy, version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Call, purpose, to, generation, from, epoch, votes,
+                                                names, may_copy, version, stays)
 
 void place_call(Channel& channel, const replication::Secret& secret, const Call& call,
                 Deadline deadline) {
@@ -32,9 +32,11 @@ void answer_call(Channel& channel, const std::function<json()>& work) {
 }
 
 json ask(const runtime::Address& node, const replication::Secret& secret, const Call& call,
-         Deadline deadline) {
+         Deadline deadline, Lines* kept) {
   const Deadline began = Clock::now();
-  Channel channel(runtime::Socket::connect(node, deadline));
+  Lines own;
+  Channel& channel =
+      (kept != nullptr ? *kept : own).emplace_back(runtime::Socket::connect(node, deadline));
   constexpr int kRoundTrips = 5;  // A node that is far away is not slow to answer.
   deadline += kRoundTrips * (Clock::now() - began);
   place_call(channel, secret, call, deadline);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <future>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -48,6 +49,7 @@ struct Call {
   Names names;
   bool may_copy = false;     // In that fetch.
   ClusterVersion version{};  // The least after a switchover.
+  bool stays = false;        // The caller vouches only until it hangs up.
 };
 
 // Proves the secret on a new connection and sends the call.
@@ -57,9 +59,10 @@ Call receive_call(replication::Channel& channel);
 
 // Answers an operator with what `work` returns, or with the SqlError that it throws.
 void answer_call(replication::Channel& channel, const std::function<nlohmann::json()>& work);
+using Lines = std::list<replication::Channel>;  // Of calls that stay.
 // The operator's end of that. Throws runtime::NetworkError, or SqlError if the node refused.
 nlohmann::json ask(const runtime::Address& node, const replication::Secret& secret,
-                   const Call& call, Deadline deadline);
+                   const Call& call, Deadline deadline, Lines* kept = nullptr);
 // Its last step, after place_call().
 nlohmann::json receive_answer(replication::Channel& channel, Deadline deadline);
 

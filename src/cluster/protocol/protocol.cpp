@@ -20,7 +20,6 @@ constexpr Duration kLongestSteadyStep = 50ms;
 constexpr Duration kSettlingTime = 1s;  // Before beacons slow down.
 constexpr Duration kHurriedBeaconInterval = 3ms;
 constexpr Duration kCandidacyLimit = 3s;
-constexpr Duration kVouchLifetime = 30s;
 constexpr Duration kAbstention = 1s;
 constexpr Duration kRegistryInterval = 1s;
 constexpr Duration kRegistryRetry = 100ms;

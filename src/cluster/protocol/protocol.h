@@ -23,6 +23,8 @@ inline constexpr const char* kRecordWentBack =
     "the record in etcd is older than the logs or the nodes' own, as after a restore; run baton "
     "recover";
 
+inline constexpr Duration kVouchLifetime = std::chrono::seconds(30);
+
 class Protocol {
  public:
   // `remembered` is the newest record that the node's folder has seen.
