@@ -14,6 +14,9 @@ ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how
 ExprPtr coerce(Binder& binder, const ExprPtr& expr, Type to,
                CastContext how = CastContext::kImplicit);
 
+// Casts a quoted literal from text each time that the expression runs.
+ExprPtr read_when_run(const ExprPtr& literal, Type type);
+
 // For the argument of a construct, such as WHERE or LIMIT, that takes one type.
 ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to, std::string_view construct);
 
