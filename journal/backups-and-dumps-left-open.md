@@ -22,7 +22,6 @@
 |---|---|
 | A restore stops if a generated column names an index that its rows no longer fit | The index must exist before the rows. A load that sets entries aside, or an index that is replaced under its OID, would put more at risk than this. If the column is another table's, restore with `-T` for that table and then with `-t`. `tests/known_issues/test_restores.py` shows it |
 | A dump of PostgreSQL passes a row of over 8,000 bytes, which takes over 560 columns, and a key of over 2,704, which PostgreSQL compresses | The restore fails aloud. Only a rehearsal of the rows could tell earlier. Three tables that 0.2.0 had widened to 900 columns or more did restore |
-| Transaction IDs in a plain `bigint` column are given again after a restore of a dump by 0.2.0 | That dump has no next ID, and nothing marks the column. An `xid8`, or a default that is an ID, is found. Call `baton_skip_transaction_ids` |
 | `pg_dump`'s script fails on a name that 0.4.0 stored in a literal without its schema | [`baton restore` keeps it](bugs/view-names-a-routine.md). Define it again |
 | A chain in which views and functions take turns restores in quadratic time | Each round makes one link. 200 took 9 s |
 | Definitions that take over four fifths of the heap are refused | The same dump restores into a node with more `memory` |

@@ -14,4 +14,4 @@ outcome: `aborted` would invite a client to repeat a payment.
 **Test.** `test_transaction_ids_go_on_past_the_dumps`, in tests/e2e/test_dump_fidelity.py.
 
 **Cost.** It needs a superuser, and a restore by anyone else prints the call to make. An older dump's IDs in
-`bigint` columns are not found.
+`bigint` columns are [passed in another way](old-dump-gave-unmarked-ids-again.md).

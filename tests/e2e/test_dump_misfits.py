@@ -29,6 +29,12 @@ def refusal(node, sql):
     return raised.type
 
 
+def test_ids_pass_all_that_an_old_dumps_log_can_have_given(standalone, baton):
+    """That dump has no next ID, and a plain bigint could hold any up to its log's length."""
+    restore(baton, standalone, OLD_DUMPS / "generated_keys")
+    assert standalone.rows("SELECT txid_current()")[0][0] > 0x1EA1
+
+
 def test_rows_that_a_corrected_function_judges_anew_are_restored(standalone, baton):
     warnings = restore(baton, standalone, OLD_DUMPS / "misfits")
     for name in ["lower_case", "one_ending", "one_word", "by_rest", "town_pkey", "street_town_fkey",

@@ -45,6 +45,16 @@ std::uint64_t last_dumped_id(Connection& connection, const Manifest& manifest) {
   return last;
 }
 
+// An older dump has no next ID, and any bigint may hold one. But those releases skipped no IDs, and
+// logged each that they showed or stored. So there are fewer of them than bytes of log.
+std::uint64_t bound_on_unmarked_ids(Connection& connection, const Manifest& manifest) {
+  if (!manifest.next_id.empty() || manifest.position.empty()) {
+    return 0;
+  }
+  return std::stoull(connection.query_row(
+      fmt::format("SELECT {}::pg_lsn - '0/0'::pg_lsn", quote_literal(manifest.position)))[0]);
+}
+
 bool may_skip_ids(Connection& connection) {
   return connection.query_row("SHOW is_superuser")[0] == "on";
 }
@@ -74,7 +84,8 @@ void require_means_to_pass_ids(Connection& connection, const Manifest& manifest)
 
 void pass_dumped_ids(Connection& connection, const Manifest& manifest) {
   require_means_to_pass_ids(connection, manifest);
-  const std::uint64_t last = last_dumped_id(connection, manifest);
+  const std::uint64_t last =
+      std::max(last_dumped_id(connection, manifest), bound_on_unmarked_ids(connection, manifest));
   if (server_of(connection) == Server::kBaton) {
     if (may_skip_ids(connection)) {
       connection.query(skip_through(last));
