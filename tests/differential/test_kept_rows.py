@@ -30,6 +30,12 @@ START = """
       AS 'DECLARE e entry; BEGIN EXECUTE change; SELECT * INTO e FROM entry; RETURN e; END';
     CREATE FUNCTION late_record(change text) RETURNS record LANGUAGE plpgsql
       AS 'DECLARE r record; BEGIN EXECUTE change; SELECT * INTO r FROM entry; RETURN r; END';
+    CREATE PROCEDURE fill_late(change text, INOUT e entry) LANGUAGE plpgsql
+      AS 'BEGIN EXECUTE change; SELECT * INTO e FROM entry; END';
+    CREATE FUNCTION out_across(INOUT e entry, change text) LANGUAGE plpgsql
+      AS 'BEGIN EXECUTE change; END';
+    CREATE FUNCTION put(r record) RETURNS void LANGUAGE plpgsql
+      AS 'BEGIN INSERT INTO entry VALUES (r.*); END';
     CREATE FUNCTION across(e entry, change text) RETURNS entry LANGUAGE plpgsql
       AS 'BEGIN EXECUTE change; PERFORM FROM seen; RETURN e; END';
     CREATE FUNCTION set_across(change text) RETURNS SETOF entry LANGUAGE plpgsql AS
@@ -47,16 +53,29 @@ READS = [
     ("whole", "{new} := (SELECT entry FROM entry)"),
     ("nest", "SELECT entry AS part, ARRAY[entry] AS parts INTO {new} FROM entry"),
     ("list", "{new} := ARRAY(SELECT entry FROM entry)")]
+OPEN_READS = [(kind, read) for kind in ("row", "record") for read in (
+    "FOR {new} IN TABLE entry LOOP", "OPEN c FOR TABLE entry; LOOP FETCH c INTO {new}",
+    "OPEN c FOR TABLE entry FOR UPDATE; LOOP FETCH c INTO {new}")]
 # Another session's change comes in the middle of these.
 WAIT = "'SELECT pg_advisory_xact_lock(1)'"
 READS_ACROSS = [
     ("row", "{new} := across((SELECT entry FROM entry), {wait})"),
+    ("row", "{new} := out_across((SELECT entry FROM entry), {wait})"),
     ("row", "SELECT * INTO {new} FROM set_across({wait})"),
     ("row", "OPEN c FOR TABLE entry; EXECUTE {wait}; FETCH c INTO {new}"),
     ("record", "OPEN c FOR TABLE entry; EXECUTE {wait}; FETCH c INTO {new}")]
 LATE_READS = [("row", "{new} := late({wait})"), ("row", "{new} := late_record({wait})"),
               ("record", "{new} := late_record({wait})"), ("text", "{new} := late_record({wait})"),
-              ("record", "{new} := (SELECT ROW(entry.*) FROM entry)")]
+              ("record", "{new} := (SELECT ROW(entry.*) FROM entry)"),
+              ("row", "CALL fill_late({wait}, {new})"), ("whole", "{new} := late({wait})"),
+              ("text", "{new} := late({wait})")]
+# Each makes the change itself, and then gives a row.
+MIGRATIONS = ["late({})", "across(ROW(1, 2, 10, 20, 30), {})", "late_record({})",
+              "out_across(ROW(1, 2, 10, 20, 30), {})"]
+CALLERS = ["SELECT {}", "SELECT to_json({})", "SELECT {}::text", "SELECT json_agg({})",
+           "SELECT concat('row ', r) FROM (SELECT {} AS r) s", "DO $$BEGIN PERFORM {}; END$$",
+           "DO $$DECLARE r record; BEGIN r := {}; INSERT INTO seen VALUES (to_json(r)); END$$",
+           "DO $$DECLARE r record; BEGIN r := {}; INSERT INTO entry VALUES (r.*); END$$"]
 MOVES: dict[str, list[tuple[str, str]]] = {
     "row": [("row", "{new} := {old}"), ("row", "{new} := same({old})"), ("row", "{old}.id := 7"),
             ("row", "{new} := any_same(same({old}))"), ("row", "CALL pass({old}, {new})"),
@@ -78,9 +97,11 @@ NAMELESS_MOVES = {
     "row": [("other", "{new} := {old}"), ("text", "{new} := {old}"),
             ("record", "SELECT {old}.* INTO {new}"),
             ("record", "{new} := (SELECT s FROM (SELECT {old}.*) s)")],
-    "record": [("other", "{new} := {old}"), ("text", "{new} := {old}")],
+    "record": [("other", "{new} := {old}"), ("text", "{new} := {old}"),
+               ("record", "SELECT {old}.* INTO {new}"), ("row", "SELECT {old}.* INTO {new}"),
+               ("record", "FOR {new} IN SELECT {old}.* LOOP END LOOP")],
     "list": [("record", "SELECT * INTO {new} FROM unnest({old})")],
-    "other": [("row", "{new} := {old}")],
+    "other": [("row", "{new} := {old}"), ("other", "{new} := (SELECT {old})")],
     "text": [("row", "{new} := {old}"), ("row", "{new} := {old}::entry")]}
 PLAIN_CHANGES = [
     "DROP legacy", "DROP last", "ADD fee int", "DROP legacy, ADD fine int",
@@ -88,7 +109,8 @@ PLAIN_CHANGES = [
 CHANGES_THAT_PASS_A_NAME = [
     "DROP debit, ADD debit int", "RENAME debit TO was; ADD debit int",
     "ADD wide int; DROP debit; RENAME wide TO debit", "DROP debit; RENAME legacy TO debit",
-    "RENAME debit TO t; RENAME credit TO debit; RENAME t TO credit"]
+    "RENAME debit TO t; RENAME credit TO debit; RENAME t TO credit",
+    "DROP last, ADD last int", "DROP credit; RENAME last TO credit; ADD last int"]
 # After its own, PostgreSQL misreads a kept row, or gives the default only on some paths.
 CHANGES_BY_OTHERS = ["ALTER debit TYPE bigint", "ADD tax int DEFAULT 5"]
 Result = str | list[list[tuple[str | None, ...]]]
@@ -100,12 +122,15 @@ class Body:
         self.is_plain = seed % 3 == 0  # Then no change may cost it an error.
         self.kinds: list[str] = []
         self.steps: list[str] = []
+        self.in_postgres: dict[str, str] = {}  # It cannot expand a record, so it has other steps.
 
     def take(self, choices: list[tuple[str, str]]) -> None:
         """PostgreSQL misreads a variable that is set both before and after a change."""
         kind, step = self.random.choice(choices)
         count = len(self.kinds)
         self.steps.append(step.format(old=f"v{count - 1}", new=f"v{count}", wait=WAIT))
+        if "{old}.*" in step and self.kinds[-1] == "record":
+            self.in_postgres[self.steps[-1]] = f"v{count} := v{count - 1}"
         self.kinds += [kind] * ("{new}" in step)
 
     def move(self) -> None:
@@ -124,13 +149,26 @@ class Body:
         row = ROWS.get(self.kinds[-1], "{}").format(f"v{len(self.kinds) - 1}")
         looks = [f"seen VALUES (concat({row}.id, ' ', {row}.debit, ' ', {row}.credit))",
                  f"seen VALUES (to_json({row}))"]
-        if not self.is_plain and self.kinds[-1] != "record":  # PostgreSQL cannot expand one.
-            looks += [f"entry SELECT {row}.*", f"archive VALUES ({row}.*)"]
-        self.steps.append(f"INSERT INTO {self.random.choice(looks)}")
+        if not self.is_plain:
+            looks += [f"entry SELECT {row}.*", f"archive VALUES ({row}.*)",
+                      f"entry SELECT * FROM (SELECT {row}.*) s"]
+        steps = [f"INSERT INTO {look}" for look in looks]
+        step = self.random.choice(steps + [f"PERFORM put({row})"] * (not self.is_plain))
+        self.steps.append(step)
+        if self.kinds[-1] == "record" and "seen" not in step:
+            table = "archive" if "archive" in step else "entry"
+            self.in_postgres[step] = f"""EXECUTE (
+                SELECT format('INSERT INTO {table} VALUES (%s)', string_agg(value::text, ','))
+                FROM json_each(to_json({row})))"""
 
-    def text(self) -> str:
+    def text(self, for_postgres: bool = False) -> str:
         variables = "".join(f"v{at} {TYPES[kind]}; " for at, kind in enumerate(self.kinds))
-        return f"DO $$DECLARE c refcursor; {variables}BEGIN {'; '.join(self.steps)}; END$$"
+        steps = [self.in_postgres.get(step, step) if for_postgres else step for step in self.steps]
+        return f"DO $$DECLARE c refcursor; {variables}BEGIN {'; '.join(steps)}; END$$"
+
+    def may_get(self, result: Result) -> bool:
+        """An old record can also have too many fields for an INSERT."""
+        return not self.is_plain and result in ["40001"] + ["42601"] * bool(self.in_postgres)
 
 
 def tables(session: Session) -> Result:
@@ -143,6 +181,11 @@ def result_of(session: Session, *texts: str) -> Result:
         if error := failure(session.pgconn.exec_(text.encode())):
             return error.sqlstate
     return tables(session)
+
+
+def in_either_order(postgres: Session, body: Body, change: str) -> list[Result]:
+    text = body.text(for_postgres=True)
+    return [result_of(postgres, change, text), result_of(postgres, text, change)]
 
 
 def result_beside(caller: Session, other: Session, body: str, change: str) -> Result:
@@ -177,7 +220,8 @@ def test_a_body_that_changes_the_table_has_postgresqls_rows(standalone: Any, see
                 body.move()
                 body.look()
             body.look()
-            expected, actual = result_of(postgres, body.text()), result_of(baton, body.text())
+            expected = result_of(postgres, body.text(for_postgres=True))
+            actual = result_of(baton, body.text())
             if actual != expected:
                 differences.append(f"{body.text()}\n  {actual}, not {expected}")
     assert not differences, "\n".join(differences)
@@ -195,8 +239,42 @@ def test_anothers_change_comes_wholly_before_or_after_a_body(standalone: Any, se
             body.move()
             body.look()
             text, change = body.text(), body.change(*CHANGES_BY_OTHERS)
-            allowed = [result_of(postgres, change, text), result_of(postgres, text, change)]
+            allowed = in_either_order(postgres, body, change)
             actual = result_beside(baton, other, text, change)
-            if actual not in allowed and (body.is_plain or actual != "40001"):
+            if actual not in allowed and not body.may_get(actual):
                 differences.append(f"{text} | {change}\n  {actual}, not {allowed}")
     assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_change_under_a_reader_comes_wholly_before_or_after(standalone: Any, seed: int) -> None:
+    """PostgreSQL refuses such a change."""
+    differences = []
+    with postgres_session() as postgres, standalone.connect() as baton:
+        for body in bodies(seed)[::2]:
+            body.take(OPEN_READS)
+            body.move()
+            body.steps.append(f"EXECUTE {WAIT}")
+            body.move()
+            body.look()
+            body.steps.append("EXIT; END LOOP")
+            text, change = body.text(), body.change()
+            allowed = in_either_order(postgres, body, change)
+            actual = result_of(baton, text.replace(f"EXECUTE {WAIT}", change))
+            if actual not in allowed and not body.may_get(actual):
+                differences.append(f"{text} | {change}\n  {actual}, not {allowed}")
+    assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_migration_gives_its_caller_postgresqls_row(standalone: Any, seed: int) -> None:
+    def answer(session: Session, text: str) -> Any:
+        session.execute(START)
+        outcome = run(session, Statement(text))
+        return outcome.sqlstate, outcome.rows, tables(session)
+
+    with postgres_session() as postgres, standalone.connect() as baton:
+        for body in bodies(seed)[::2]:
+            call = body.random.choice(MIGRATIONS).format(f"'{body.change()}'")
+            text = body.random.choice(CALLERS).format(call)
+            assert answer(baton, text) == answer(postgres, text), text

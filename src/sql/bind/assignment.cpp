@@ -21,9 +21,10 @@ constexpr int kMostAssignedParts = 100;
 struct Source {
   const ast::Expr* written;
   ExprPtr bound;  // If it is one of several values that `written` stands for.
+  std::string_view name;  // Of such a one.
 };
 
-ExprList bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
+std::vector<NamedValue> bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
   if (input == nullptr) {
     throw unsupported("SET (...) = (SELECT ...) in ON CONFLICT or MERGE");
   }
@@ -31,30 +32,41 @@ ExprList bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr
   const ExprPtr row =
       maker.reference_for(bind_row_subquery(scope, *assignment.value->as<ast::Subquery>()->query));
   *input = maker.compute(std::move(*input));
-  return exprs_of(record_fields(scope.binder, row));
+  return record_fields(scope.binder, row);
 }
 
 std::vector<Source> sources_of(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
+  using Values = std::vector<NamedValue>;
   std::vector<Source> sources;
-  const auto add = [&](const ast::ExprPtr& written, const ExprList& values) {
-    for (const ExprPtr& value : values) {
-      sources.push_back({written.get(), value});
+  const auto add = [&](const ast::ExprPtr& written, const Values& values) {
+    for (const NamedValue& value : values) {
+      sources.push_back({written.get(), value.expr, value.name});
     }
   };
   if (assignment.spreads_row) {
     for (const ast::ExprPtr& field : assignment.value->as<ast::RowConstructor>()->fields) {
       const auto expanded = expand_star(scope, *field);
-      add(field, expanded ? exprs_of(*expanded) : ExprList(1));
+      add(field, expanded ? *expanded : Values(1));
     }
   } else {
     add(assignment.value,
-        assignment.columns.size() > 1 ? bind_row_source(scope, assignment, input) : ExprList(1));
+        assignment.columns.size() > 1 ? bind_row_source(scope, assignment, input) : Values(1));
   }
   if (sources.size() != assignment.columns.size()) {
     throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values")
         .at(assignment.value->offset);
   }
   return sources;
+}
+
+bound::Filling filling_of(const catalog::Table& table, const ast::Assignment& assignment,
+                          const std::vector<Source>& sources) {
+  bound::Filling filling{&table};
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    filling.values.push_back({std::string(sources[i].name), !sources[i].bound});
+    filling.columns.push_back(find_assigned_column(table, assignment.columns[i]));
+  }
+  return filling;
 }
 
 void check_updatable(const catalog::Column& column, const ast::Expr& value) {
@@ -118,6 +130,9 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
   const std::size_t need = scope.binder.need(table, catalog::kUpdate);
   for (const ast::Assignment& assignment : list) {
     const std::vector<Source> sources = sources_of(scope, assignment, input);
+    if (scope.binder.variables != nullptr && sources.size() > 1) {
+      scope.binder.statement.fillings.push_back(filling_of(table, assignment, sources));
+    }
     for (std::size_t i = 0; i < assignment.columns.size(); ++i) {
       const catalog::ColumnPosition position = find_assigned_column(table, assignment.columns[i]);
       const catalog::Column& column = table.columns[position];
@@ -128,7 +143,7 @@ std::vector<bound::Assignment> bind_set_list(Scope& scope, const catalog::Table&
                        column.name);
       }
       scope.binder.need_column(need, position);
-      const auto& [written, bound] = sources[i];
+      const auto& [written, bound, unused] = sources[i];
       check_updatable(column, *written);
       if (!part) {
         result.push_back({position, bound ? coerce_to_column(scope.binder, bound, column)

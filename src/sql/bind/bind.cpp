@@ -6,6 +6,7 @@
 #include "sql/bind/expression.h"
 #include "sql/bind/modify.h"
 #include "sql/bind/query.h"
+#include "sql/bound/whole_results.h"
 
 namespace baton::sql {
 namespace {
@@ -36,6 +37,7 @@ bound::Statement binding::bind_statement(Binder& binder, const ast::Query& query
     statement.output.push_back(
         {expr->as<bound::ColumnRef>()->id, std::string(name), type, origin.table, origin.number});
   }
+  bound::mark_whole_results(statement, bound::Output::kAsBound);
   return std::move(statement);
 } catch (SqlError& error) {
   name_enums(error, binder.catalog, binder.search_path);

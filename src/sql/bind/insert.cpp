@@ -1,5 +1,7 @@
 #include "sql/bind/insert.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "sql/bind/assignment.h"
@@ -17,6 +19,12 @@ namespace baton::sql::binding {
 namespace {
 
 using Overriding = ast::Insert::Overriding;
+
+bool is_star(const ast::Target& target) {
+  const auto* column = target.expr->as<ast::ColumnRef>();
+  const auto* field = target.expr->as<ast::FieldSelection>();
+  return (column != nullptr && column->star) || (field != nullptr && field->name.empty());
+}
 
 class RowBinder {
  public:
@@ -45,6 +53,7 @@ class RowBinder {
   struct Cell {
     const ast::Expr* written;
     ExprPtr bound;  // If it is one of the values that a star stands for.
+    std::string_view name;  // Empty unless it is a column or a field.
   };
 
   std::vector<Cell> cells_of(const ast::ExprList& row) {
@@ -53,8 +62,10 @@ class RowBinder {
     for (const ast::ExprPtr& written : row) {
       if (const auto expanded = expand_star(scope_, *written)) {
         for (const NamedValue& value : *expanded) {
-          cells.push_back({written.get(), value.expr});
+          cells.push_back({written.get(), value.expr, value.name});
         }
+      } else if (const auto* column = written->as<ast::ColumnRef>()) {
+        cells.push_back({written.get(), nullptr, column->path.back()});
       } else {
         cells.push_back({written.get()});
       }
@@ -116,6 +127,33 @@ class RowBinder {
                                                                    : default_value(binder_, column);
   }
 
+  void note_filling(const std::vector<catalog::ColumnPosition>& positions,
+                    absl::FunctionRef<bound::Filling::Value(std::size_t)> value_at) {
+    if (binder_.variables == nullptr) {
+      return;
+    }
+    bound::Filling filling{&table_};
+    for (std::size_t i = 0; i < positions.size(); ++i) {
+      filling.values.push_back(value_at(i));
+    }
+    if (!insert_.columns.empty()) {
+      filling.columns = positions;
+    }
+    if (filling.columns.empty() ||
+        !std::ranges::all_of(filling.values, &bound::Filling::Value::is_listed)) {
+      binder_.statement.fillings.push_back(std::move(filling));
+    }
+  }
+
+  void note_cells(const std::vector<catalog::ColumnPosition>& positions,
+                  const std::vector<Cell>& row) {
+    if (!std::ranges::all_of(row, &std::string_view::empty, &Cell::name)) {
+      note_filling(positions, [&](std::size_t i) {
+        return bound::Filling::Value{std::string(row[i].name), !row[i].bound};
+      });
+    }
+  }
+
   RelPtr bind_values(const ast::Values& values) {
     const Override in_values(scope_.clause,
                              Clause{.name = "VALUES", .sets = values.rows.size() == 1});
@@ -123,6 +161,7 @@ class RowBinder {
     const std::vector<catalog::ColumnPosition> positions = target_columns(row.size());
     given_.reserve(positions.size());
     if (values.rows.size() == 1) {
+      note_cells(positions, row);
       for (const Cell& cell : row) {
         const catalog::ColumnPosition position = positions[given_.size()];
         given_.push_back({position, bind_cell(cell, table_.columns[position])});
@@ -149,6 +188,7 @@ class RowBinder {
         row = cells_of(written);
       }
       check_row_length(written, row.size(), positions.size());
+      note_cells(positions, row);
       ExprList& cells = result.rows.emplace_back(row.size());
       for (std::size_t i = 0; i < row.size(); ++i) {
         cells[i] = bind_cell(row[i], table_.columns[positions[i]]);
@@ -159,12 +199,23 @@ class RowBinder {
 
   RelPtr bind_selected(const ast::Query& source) {
     const BoundQuery query = bind_query(binder_, &scope_, source);
-    give(exprs_of(query.columns));
+    const std::vector<catalog::ColumnPosition> positions = target_columns(query.columns.size());
+    note_filling(positions, [&](std::size_t i) -> bound::Filling::Value {
+      const auto* select = source.as<ast::Select>();
+      if (select == nullptr) {  // Its names are those of only one of its parts.
+        return {};
+      }
+      const std::span targets(select->targets);
+      const std::size_t rest = positions.size() - i;
+      return {std::string(query.columns[i].name),
+              std::ranges::none_of(targets.first(std::min(i + 1, targets.size())), is_star) ||
+                  std::ranges::none_of(targets.last(std::min(rest, targets.size())), is_star)};
+    });
+    give(exprs_of(query.columns), positions);
     return query.rel;
   }
 
-  void give(const ExprList& values) {
-    const std::vector<catalog::ColumnPosition> positions = target_columns(values.size());
+  void give(const ExprList& values, const std::vector<catalog::ColumnPosition>& positions) {
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const catalog::Column& column = table_.columns[positions[i]];
       // No validated rule covers a temporary table.

@@ -388,14 +388,6 @@ bool names_column(Scope& scope, std::span<const std::string> path, bool star) {
   return find_entry(scope, {}, path[0]).entry != nullptr;
 }
 
-std::vector<NamedValue> all_fields(Binder& binder, const ExprPtr& row) {
-  if (const auto* parameter = row->as<bound::Parameter>();
-      parameter != nullptr && binder.variables != nullptr) {
-    binder.variables->note_star(parameter->index);
-  }
-  return record_fields(binder, row);
-}
-
 ExprPtr variable_named(Scope& scope, const ast::ColumnRef& name) {
   return scope.binder.variables != nullptr && scope.binder.variables->has(name.path)
              ? bind_variable(scope.binder, name.path, names_column(scope, name.path, name.star))
@@ -449,13 +441,13 @@ std::optional<std::vector<NamedValue>> expand_star(Scope& scope, const ast::Expr
   return located(expr.offset, [&]() -> std::optional<std::vector<NamedValue>> {
     if (const auto* column = expr.as<ast::ColumnRef>(); column && column->star) {
       const ExprPtr variable = variable_named(scope, *column);
-      return variable ? all_fields(scope.binder, variable)
+      return variable ? record_fields(scope.binder, variable)
                       : expand_entries(scope, expr, column->path);
     }
     if (const auto* field = expr.as<ast::FieldSelection>(); field && field->name.empty()) {
       const ExprPtr row = bind_expr(scope, *field->argument);
       record_field_uses(scope.binder, row->type.id);
-      std::vector<NamedValue> fields = all_fields(scope.binder, row);
+      std::vector<NamedValue> fields = record_fields(scope.binder, row);
       const RangeEntry* entry = find_row(scope, *field).entry;
       for (std::size_t i = 0; entry != nullptr && i < fields.size(); ++i) {
         fields[i].name = entry->columns[i].name;

@@ -285,6 +285,8 @@ ExprPtr call_function(Scope& scope, const ast::FunctionCall& call, const Routine
   }
   const bool has_fields = type.id == TypeId::kRecord && !fields.empty();
   type = has_fields ? binder.record_type(fields) : type;
+  binder.statement.calls_for_rows |=
+      routine.is_volatile() && (types::holds_rows(type.id) || type.id == TypeId::kRecord);
   const bool is_in_list = routine.returns_set && !scope.clause.sets_are_tables;
   args.insert(
       args.begin(),

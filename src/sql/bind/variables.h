@@ -30,8 +30,6 @@ class Variables {
   // $1 goes by that name.
   virtual bool has(std::span<const std::string> path) const = 0;
   virtual Use use(std::span<const std::string> path) = 0;
-  // The statement takes every field of what this stands for, as in `row.*`.
-  virtual void note_star(std::uint32_t parameter) = 0;
   // A trigger's transition table, or null.
   virtual const catalog::Table* find_table(std::string_view name) const = 0;
 };

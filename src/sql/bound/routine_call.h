@@ -17,6 +17,10 @@ inline constexpr std::size_t kHiddenRoutineArguments = 2;
 // value, and a body in SQL makes only those that are asked for.
 inline constexpr std::int64_t kCallIsInSelectList = std::int64_t{1} << 33;
 
+// Added to it if the rows in the result may have other columns than the statement knows of. See
+// whole_results.h.
+inline constexpr std::int64_t kResultStaysWhole = std::int64_t{1} << 34;
+
 // The type modifier of a literal argument whose domain the body checks wherever it uses the value.
 inline constexpr std::int32_t kCheckedOnUse = -3;
 
@@ -36,6 +40,11 @@ inline catalog::Oid called_routine(const Expr& expr) {
   return call != nullptr && call->function->name.starts_with(catalog::kHiddenNamePrefix)
              ? static_cast<catalog::Oid>(expr.args[0]->as<Constant>()->value.as_int())
              : catalog::kNoOid;
+}
+
+inline bool result_stays_whole(const Expr& expr) {
+  return called_routine(expr) != catalog::kNoOid &&
+         (expr.args[0]->as<Constant>()->value.as_int() & kResultStaysWhole) != 0;
 }
 
 }  // namespace baton::sql::bound

@@ -43,6 +43,18 @@ struct PolicyCalls {
   std::vector<Test> tests;
 };
 
+// Values that a function's statement gives to a table's columns by their order.
+struct Filling {
+  struct Value {
+    std::string name;        // Of the column or field that it is. May be empty.
+    bool is_listed = false;  // The statement has it by itself, and not as a part of a row or `*`.
+  };
+
+  const catalog::Table* table = nullptr;
+  std::vector<Value> values;
+  std::vector<catalog::ColumnPosition> columns;  // Empty unless the statement names them.
+};
+
 // All of it that can be copied. A copy still points into the arena of the original.
 struct StatementParts {
   Command command = Command::kSelect;
@@ -51,6 +63,7 @@ struct StatementParts {
   bool returns_rows = true;    // False for a change with no RETURNING.
   bool reads_session = false;  // A literal was read by the clock or the time zone.
   bool calls_volatile_routine = false;
+  bool calls_for_rows = false;                      // The result of such a one may hold rows.
   bool calls_stable_routine = false;                // Or an immutable one.
   catalog::Oid called_procedure = catalog::kNoOid;  // Whose arguments the query of CALL gives.
   std::vector<types::Type> parameters;
@@ -60,6 +73,7 @@ struct StatementParts {
   std::vector<const catalog::Routine*> routines;  // And EXECUTE on these, even if an index answers.
   std::vector<const catalog::Routine*> skippable_routines;  // On these only if one does.
   std::vector<PolicyCalls> policies;
+  std::vector<Filling> fillings;
 };
 
 struct Statement : StatementParts {

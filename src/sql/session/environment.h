@@ -176,6 +176,7 @@ class Environment final : public system::Host,
   types::Context functions;
   SettingScopes settings;
   PreparedStatements statements;
+  QueryRuns query_runs;  // All that exist.
   Portals portals;  // After the transaction, so that their views end first.
   routines::Triggers triggers{*this};
   const routines::SchemaEvent* schema_event = nullptr;  // Whose trigger is running.

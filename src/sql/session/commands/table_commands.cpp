@@ -12,7 +12,6 @@
 #include "sql/ddl/temporary_meanings.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/routines/event_triggers.h"
-#include "sql/session/routines/interpreter.h"
 
 namespace baton::sql {
 namespace {
@@ -127,6 +126,17 @@ bool is_being_written(Environment& env, const catalog::Table& table) {
   });
 }
 
+// By a query or a cursor of this transaction, whose rows will go on having their present columns.
+bool is_being_read(const Environment& env, catalog::Oid table) {
+  const auto reads_it = [&](const plan::Plan& plan) {
+    return std::ranges::any_of(plan.statement.needs, [&](const catalog::Need& need) {
+      return need.table->oid == table && !(need.only_for_columns && need.columns.empty());
+    });
+  };
+  return std::ranges::any_of(env.query_runs, reads_it, &QueryRun::plan) ||
+         env.portals.any_of_this_transaction(reads_it);
+}
+
 bool changes_column_types(const ast::Ddl& ddl) {
   const auto* alter = std::get_if<ast::AlterTable>(&ddl);
   return alter != nullptr && std::ranges::any_of(alter->actions, [](const auto& action) {
@@ -171,11 +181,10 @@ ddl::Context ddl_context(Environment& env) {
   };
   if (env.running_body != nullptr) {
     context.will_save = [&env](const catalog::Table* before, const catalog::Table& after) {
-      // PostgreSQL lets no column come or go under a loop. The loop's rows go on coming in the old
-      // shape, as after another's change.
-      if (before == nullptr || before->live_columns() == after.live_columns() ||
-          !env.running_body->loops_over(after.oid)) {
-        env.block.own_changes.note(before, after);
+      env.block.own_changes.note(before, after);
+      if (before != nullptr && before->live_columns() != after.live_columns() &&
+          is_being_read(env, after.oid)) {
+        env.block.own_changes.disown();
       }
     };
   }

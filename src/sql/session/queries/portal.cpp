@@ -356,6 +356,15 @@ const PortalPtr* Portals::find_open(std::string_view name) const {
   return slot != nullptr && (*slot)->state() != Portal::State::kClosed ? slot : nullptr;
 }
 
+bool Portals::any_of_this_transaction(absl::FunctionRef<bool(const plan::Plan&)> test) const {
+  return std::ranges::any_of(named_, [&](const auto& named) {
+    const Portal& portal = *named.second;
+    return portal.state() != Portal::State::kClosed &&
+           portal.number_ > opened_before_transaction_ && portal.planned() &&
+           test(*portal.planned()->plan);
+  });
+}
+
 const Portal* Portals::find(std::string_view name) const {
   const PortalPtr* slot = find_open(name);
   return slot != nullptr ? slot->get() : nullptr;

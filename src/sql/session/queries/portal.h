@@ -157,6 +157,8 @@ class Portals {
   bool has_failed(std::string_view name) const;
   void close(std::string_view name);
   const auto& named() const { return named_; }
+  // Tries the plan of each named one that this transaction has opened, and not closed.
+  bool any_of_this_transaction(absl::FunctionRef<bool(const plan::Plan&)> test) const;
 
   std::uint64_t mark() const { return opened_; }
   void rollback_to(std::uint64_t mark) { close_opened_after(mark); }

@@ -7,6 +7,7 @@
 #include "runtime/heap_sizes.h"
 #include "runtime/interrupts.h"
 #include "sql/bind/bind.h"
+#include "sql/bound/whole_results.h"
 #include "sql/plan/any_values.h"
 #include "sql/session/environment.h"
 #include "sql/session/queries/query_memory.h"
@@ -99,6 +100,7 @@ Prepared::Prepared(SqlText text, std::optional<ast::Statement> statement, Declar
   if (ast::QueryPtr query = statement_ ? inner_query(*statement_) : nullptr) {
     inner_ = of_query(text_, std::move(query), declared_);
     inner_->share_memory_of(*this);
+    inner_->is_inner_ = true;
   }
 }
 
@@ -300,6 +302,9 @@ PlannedQueryPtr Prepared::make_planned(Environment& env, const txn::View& view,
     const runtime::heap::Refusable refusable;
     return declared_ ? bind_query(*query, context, types) : bind_query(*query, context);
   }();
+  if (!is_inner_) {
+    bound::mark_whole_results(bound, bound::Output::kAnyColumns);
+  }
   if (bound.reads_session && !first_reading_) {
     first_reading_ = std::make_unique<types::Context>(now.session);
   }

@@ -89,6 +89,7 @@ class Prepared {
   PreparedPtr inner_;
   std::unique_ptr<PatternUse> pattern_use_;  // Until it has a plan of its own.
   bool shares_plans_ = false;
+  bool is_inner_ = false;  // Any other's rows are only printed.
   bool has_fixed_types_ = false;
   bool has_fixed_columns_ = false;
   std::optional<ast::Statement> statement_;

@@ -117,6 +117,7 @@ void QueryRun::start(std::span<const types::Value> parameters) {
     growth_.emplace();
   }
   execution_ = planned_->borrow_execution();
+  env_.query_runs.push_back(*this);
   absl::Cleanup finish = [&] { execution_->finish(); };
   const StatementFrame::Running running(env_.frame(), plan().catalog, view_,
                                         &plan().written_tables);

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -21,7 +22,9 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
                          absl::FunctionRef<const plan::Plan&(const txn::View&)> plan_for);
 txn::View open_statement(Environment& env, Prepared& query);
 
-class QueryRun final : public exec::RowSource {
+class QueryRun final : public exec::RowSource,
+                       public boost::intrusive::list_base_hook<
+                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   // The parameters must outlive it.
   QueryRun(Environment& env, Prepared& query, std::span<const types::Value> parameters);
@@ -51,6 +54,8 @@ class QueryRun final : public exec::RowSource {
   std::optional<runtime::heap::Growth> growth_;  // If the execution is a new one.
   std::unique_ptr<exec::Execution> execution_;
 };
+
+using QueryRuns = boost::intrusive::list<QueryRun, boost::intrusive::constant_time_size<false>>;
 
 // Whether it inserts, updates or deletes, itself or in WITH.
 bool changes_rows(const ast::Query& query);

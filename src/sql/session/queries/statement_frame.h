@@ -93,9 +93,11 @@ class [[nodiscard]] StatementFrame {
       later = catalogs.snapshot_catalog();
     }
   }
+  void give_caller_rows_of(const catalog::CatalogPtr& catalog) { outer_->result_catalog = catalog; }
   void forget_later_catalog() { later_catalog_.reset(); }
   void use_newest_catalog() {
     catalog_ = nullptr;
+    result_catalog.reset();
     later_catalog_.reset();
   }
   // Copies the pointer only if it must, since all cores share its count.
@@ -133,6 +135,8 @@ class [[nodiscard]] StatementFrame {
   catalog::Oid reader = catalog::kNoOid;
   bool may_commit = false;         // It is a procedure's, and no view or handler is open around it.
   Variables* variables = nullptr;  // For a statement that is not a query.
+  // Of the last result that stayed whole. Null if that is the statement's own.
+  catalog::CatalogPtr result_catalog;
 
  private:
   StatementFrame*& innermost_;

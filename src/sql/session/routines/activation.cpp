@@ -148,6 +148,9 @@ void Activation::return_to_caller() {
   if (compiled->routine->is_volatile()) {
     frame_.show_changes_to_caller(env.catalogs);
   }
+  if (result_stays_whole) {
+    frame_.give_caller_rows_of(other_source_);
+  }
   if (own_settings_) {
     own_settings_->finish();
   }
@@ -202,7 +205,7 @@ void Activation::give(TypedValue given) {
   }
   result_ = given.type == type ? given.value
                                : types::convert_loosely(given.value, given.type, type, context());
-  if (other_source_) [[unlikely]] {
+  if (other_source_ && !result_stays_whole) [[unlikely]] {
     result_ = carry_over(result_, type.id, *other_source_, *compiled->catalog, context());
   }
   if (rows_) {
@@ -248,7 +251,7 @@ void Activation::give_fields(const ShapePtr& shape, std::span<const Value> value
   if (checks_domain && type.has_domain()) {
     types::fit_domain(types::make_record(*wanted, converted, scratch), type, context());
   }
-  if (other_source_) [[unlikely]] {
+  if (other_source_ && !result_stays_whole) [[unlikely]] {
     const std::vector<types::Field> fields =
         types::record_fields(carry_over(types::make_record(*wanted, converted, scratch), type.id,
                                         *other_source_, *compiled->catalog, context()));
@@ -258,21 +261,57 @@ void Activation::give_fields(const ShapePtr& shape, std::span<const Value> value
   if (rows_ && !is_in_list_) {
     return add_row(converted);
   }
-  result_ = types::make_record(*result_type_.shape, converted, scratch);
+  result_ = types::make_record(result_stays_whole ? *wanted : *result_type_.shape, converted, scratch);
   if (rows_) {
     add_row({&result_, 1});
   }
 }
 
+// A caller that knows only the old columns can have those, unless a name now means another.
+bool Activation::must_follow(const Variable& variable, const catalog::Catalog& now) const {
+  const TypeId type = variable.present_type().id;
+  const catalog::Table* is = relation_of_type(type, now);
+  const catalog::Table* was = is != nullptr ? relation_of_type(type, *variable.catalog()) : nullptr;
+  if (was == nullptr || !env.block.own_changes.have_changed(*was, *is)) {
+    return false;
+  }
+  return result_stays_whole ||
+         std::ranges::any_of(was->live_columns(), [&](catalog::ColumnPosition position) {
+           return is->find_column(was->columns[position].name).value_or(position) != position;
+         });
+}
+
+// That of the outputs, if they agree and need not follow. Otherwise the present one.
+catalog::CatalogPtr Activation::catalog_for_outputs() {
+  catalog::CatalogPtr now = env.catalogs.snapshot_catalog();
+  catalog::CatalogPtr theirs;
+  for (const pl::VariableId id : compiled->outputs) {
+    if (const Variable& output = variables[id]; output.catalog() != nullptr && !output.is_null()) {
+      if ((theirs && !output.goes_by(theirs)) || must_follow(output, *now)) {
+        return now;
+      }
+      theirs = output.catalog_or(compiled->catalog);
+    }
+  }
+  return theirs ? theirs : compiled->catalog;
+}
+
 void Activation::give_outputs() {
-  take_from(compiled->catalog);
+  if (compiled->routine->is_volatile() && !env.catalogs.is_current(compiled->catalog.get()) &&
+      std::ranges::any_of(compiled->outputs,
+                          [&](pl::VariableId id) { return variables[id].catalog() != nullptr; }))
+      [[unlikely]] {
+    take_from(catalog_for_outputs());
+  } else {
+    take_from(compiled->catalog);
+  }
   absl::InlinedVector<Value, 16> values;
   for (const pl::VariableId id : compiled->outputs) {
     const Variable& output = variables[id];
-    values.push_back(output.goes_by(compiled->catalog)
+    values.push_back(output.goes_by(source())
                          ? output.get(scratch)
                          : carry_over(output.get(scratch), output.type().id, *output.catalog(),
-                                      *compiled->catalog, context()));
+                                      *source(), context()));
   }
   if (values.size() == 1 && !compiled->routine->is_procedure) {
     give({values[0], variables[compiled->outputs[0]].type()});

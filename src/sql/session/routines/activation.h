@@ -60,6 +60,8 @@ class Activation {
   void give(TypedValue value);
   void give_row(const ShapePtr& shape, std::span<const Value> values);
   void give_outputs();
+  // Whether the result must show a change that this session has made since the variable was set.
+  bool must_follow(const Variable& variable, const catalog::Catalog& now) const;
   void set_result(Value value) { result_ = value; }  // It has the result's type, which is no set.
   // Throws 42804 unless a query's rows can be the result's as they are.
   void require_result_shape(const types::RowShape& shape) const;
@@ -82,6 +84,8 @@ class Activation {
   CompiledPtr compiled;
   std::vector<Variable> variables;
   Arena scratch;
+  // Then it keeps the columns of source(). Otherwise it is carried back to the caller's catalog.
+  bool result_stays_whole = false;
   // A trigger function's result, if RETURN named one of its rows. That spares making a record.
   const Variable* returned_row = nullptr;
   std::unique_ptr<EmbeddedStatement> unread;  // The last query of a body in SQL.
@@ -91,6 +95,7 @@ class Activation {
   void begin_rows();
   void return_to_caller();
   void refresh_context();
+  catalog::CatalogPtr catalog_for_outputs();
   void change_source(const catalog::CatalogPtr& catalog);
   const ShapePtr& result_shape() const {
     return source_shape_ ? source_shape_ : result_type_.shape;

@@ -14,10 +14,22 @@ bool has_value_for(const Variable& variable, const pl::Target& part) {
          std::ranges::count(*variable.shape(), part.fields.front(), &types::RowField::name) != 0;
 }
 
-bool has_same_columns(TypeId type, const catalog::Catalog& one, const catalog::Catalog& other) {
-  const catalog::Table* ours = relation_of_type(type, one);
-  const catalog::Table* theirs = relation_of_type(type, other);
-  return ours != nullptr && theirs != nullptr && ours->live_columns() == theirs->live_columns();
+// For a whole row of one table that is to fill another's, which has gained a column. If neither has
+// lost one, no field can shift, and this gives the row as its own table now has it.
+std::optional<Value> with_new_columns(const Variable& row, const catalog::Table& was,
+                                      const catalog::Catalog& catalog, types::Context& context) {
+  const auto has_lost_none = [&](const catalog::Table& table) {
+    const catalog::Table* now = catalog.find_table(table.oid);
+    return now != nullptr && std::ranges::includes(now->live_columns(), table.live_columns());
+  };
+  const catalog::Table* own = row.catalog()->find_table(row.origin());
+  if (own == nullptr || own == &was || row.is_null() ||
+      own->live_columns().size() != row.shape()->size() || !has_lost_none(*own) ||
+      !has_lost_none(was) || catalog.table(was.oid).columns.size() == was.columns.size()) {
+    return std::nullopt;
+  }
+  return carry_over(row.get(*context.arena), types::row_type_of(own->oid), *row.catalog(), catalog,
+                    context);
 }
 
 }  // namespace
@@ -33,6 +45,14 @@ bool has_same_columns(TypeId type, const catalog::Catalog& one, const catalog::C
   return *simple;
 }
 
+// A result that has stayed whole is assigned or given on as if by the statement that made it.
+void Interpreter::take_from_callee() {
+  if (const catalog::CatalogPtr catalog = std::exchange(env_.frame().result_catalog, nullptr)) {
+    env_.use_catalog(catalog);
+    call_.take_from(catalog);
+  }
+}
+
 // A variable's value is passed on as of the time when it was set, and follows its columns later.
 [[gnu::noinline]] TypedValue Interpreter::pass_on(TypedValue outdated, Keeper keeper,
                                                   const Type& to) {
@@ -46,10 +66,15 @@ bool has_same_columns(TypeId type, const catalog::Catalog& one, const catalog::C
                                                (keeper == Keeper::kCaller ||
                                                 !env_.block.own_changes.explain(*was, *now))
                                          : to.id == outdated.type.id || to.id == TypeId::kRecord;
-  // Or else a caller would get the value of a column that has been replaced since.
-  const bool suits_keeper = keeper == Keeper::kVariable || to.id == TypeId::kRecord ||
-                            has_same_columns(to.id, *then, *compiled_.catalog);
-  if (can_wait && suits_keeper && !to.has_domain() && !outdated.value.is_null()) {
+  if (can_wait && goes_by_position && keeper == Keeper::kVariable) {
+    if (const std::optional<Value> row =
+            with_new_columns(*outdated.variable, *was, *call_.source(), call_.context())) {
+      return {*row, TypeId::kRecord, outdated.variable};
+    }
+  }
+  if (can_wait && !to.has_domain() && !outdated.value.is_null() &&
+      (keeper == Keeper::kVariable || goes_by_position ||
+       !call_.must_follow(*outdated.variable, *call_.source()))) {
     call_.take_from(then);
   } else {
     outdated.value =

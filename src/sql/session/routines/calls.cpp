@@ -37,6 +37,10 @@ const Routine& callable(Environment& env, std::int64_t oid_and_mark) {
 
 namespace {
 
+bool stays_whole(const types::Call& call) {
+  return (call.args[0][0].as_int() & bound::kResultStaysWhole) != 0;
+}
+
 // False for a strict function with a NULL argument. `activation` may be left from the last row.
 bool call_for_row(Environment& env, const Routine& routine, const types::Call& call,
                   std::size_t row, std::optional<Activation>& activation) {
@@ -61,6 +65,7 @@ bool call_for_row(Environment& env, const Routine& routine, const types::Call& c
     }
     activation.emplace(env, routine, Usage{types});
     activation->expect(call.args[1][0]);
+    activation->result_stays_whole = stays_whole(call);
   }
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     activation->pass(i, arguments[i][row]);
@@ -125,7 +130,7 @@ class KeptCall {
 // takes a new activation, with the function's frame, role and settings.
 class ReturnedRows final : public types::RowSource {
  public:
-  explicit ReturnedRows(const types::Call& call) : env_(env_of(call)) {
+  explicit ReturnedRows(const types::Call& call) : env_(env_of(call)), stays_whole_(stays_whole(call)) {
     start(call);
     if (unread_ && reads_own_writes(*compiled_, *unread_->plan())) {
       call_.emplace(call);
@@ -170,11 +175,13 @@ class ReturnedRows final : public types::RowSource {
       env_.transaction.lock_table(table, txn::TableLock::kWrite);
     }
     Activation call(env_, *compiled_->routine, {compiled_->argument_types});
+    call.result_stays_whole = stays_whole_;
     call.resume(*unread_, rows);
     rows_ = call.take_rows();
   }
 
   Environment& env_;
+  const bool stays_whole_;
   std::optional<KeptCall> call_;
   std::weak_ptr<const void> work_;
   CompiledPtr compiled_;
@@ -240,6 +247,7 @@ Value run_procedure(Environment& env, catalog::Oid oid, Value arguments, bool ma
     return type;
   });
   Activation activation(env, routine, {types});
+  activation.result_stays_whole = true;
   for (std::size_t i = 0; i < fields.size(); ++i) {
     activation.pass(i, routine.parameters[i].is_input() ? fields[i].value : Value::null());
   }

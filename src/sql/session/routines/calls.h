@@ -11,7 +11,7 @@ namespace baton::sql::routines {
 void add_functions(types::Registry& registry);
 
 // `arguments` is the record that the query of an ast::Call gave, in the frame's catalog. Returns a
-// record of the procedure's outputs, if it has any.
+// record of the procedure's outputs, if it has any. They stay whole (bound/whole_results.h).
 types::Value run_procedure(Environment& env, catalog::Oid oid, types::Value arguments,
                            bool may_commit, Arena& arena);
 // For each output, which of the call's written arguments it is.

@@ -14,6 +14,24 @@ bool is_own_change(const catalog::Table& from, const catalog::Table& to,
   return context.host_as<Environment>().block.own_changes.explain(from, to);
 }
 
+bool has_column_again(const catalog::Table& table, ColumnPosition position,
+                      const types::Context& context) {
+  const catalog::CatalogPtr now = context.host_as<Environment>().catalogs.newest_catalog();
+  const catalog::Table* present = now->find_table(table.oid);
+  return present != nullptr && position < present->columns.size() &&
+         !present->columns[position].dropped;
+}
+
+CarriedRows& notes(const types::Context& context) {
+  return context.host_as<Environment>().block.carried_rows;
+}
+
+void note(CarriedRows::Names& names, std::string_view name) {
+  if (!names.contains(name)) {
+    names.emplace(name);
+  }
+}
+
 types::Value missing_value_of(const catalog::Column& column, Arena& arena) {
   if (!column.missing_value) {
     return {};
@@ -29,10 +47,10 @@ types::Field added_field(const catalog::Table& table, ColumnPosition position,
           missing_value_of(column, *context.arena)};
 }
 
-types::Field kept_field(const types::Field& field, ColumnPosition position,
+types::Field kept_field(const types::Field& field, ColumnPosition source, ColumnPosition position,
                         const catalog::Table& from, const catalog::Table& to,
                         types::Context& context) {
-  const types::Type was = from.columns[position].type;
+  const types::Type was = from.columns[source].type;
   const types::Type now = to.columns[position].type;
   types::Field kept{context.arena->copy(to.columns[position].name), now.id};
   if (field.value.is_null()) {
@@ -55,7 +73,7 @@ types::Field kept_field(const types::Field& field, ColumnPosition position,
 
 void require_none_cut(const catalog::Table& table, std::size_t position,
                       const types::Context& context) {
-  const auto& cut = context.host_as<Environment>().block.cut_columns;
+  const auto& cut = notes(context).cut_columns;
   for (; position < table.columns.size(); ++position) {
     if (!table.columns[position].dropped && cut.contains({table.oid, position})) {
       throw catalog::outdated_shape(table.name);
@@ -78,10 +96,19 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
   for (const ColumnPosition position : to.live_columns()) {
     const bool is_added = position >= from.columns.size();
     if (!is_added && from.columns[position].dropped) {
-      throw catalog::outdated_shape(to.name);
+      // An older statement that asks for a column which this session has replaced gets the new one.
+      const std::optional<ColumnPosition> heir = from.find_column(to.columns[position].name);
+      if (!heir || !is_own_change(from, to, context) || has_column_again(to, position, context)) {
+        throw catalog::outdated_shape(to.name);
+      }
+      carried.push_back(kept_field(field_of(*heir), *heir, position, from, to, context));
+      continue;
     }
     carried.push_back(is_added ? added_field(to, position, context)
-                               : kept_field(field_of(position), position, from, to, context));
+                               : kept_field(field_of(position), position, position, from, to, context));
+    if (!is_added && live[carried.size() - 1] != position && !is_own_change(from, to, context)) {
+      note(notes(context).moved_fields, carried.back().name);
+    }
     if (const std::optional<ColumnPosition> named = from.find_column(carried.back().name);
         named && named != position && !field_of(*named).value.identical(carried.back().value) &&
         !is_own_change(from, to, context)) {
@@ -91,7 +118,7 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
   for (const ColumnPosition position : live) {
     if (position >= to.columns.size() && !field_of(position).value.identical(missing_value_of(
                                              from.columns[position], *context.arena))) {
-      context.host_as<Environment>().block.cut_columns.emplace(to.oid, position);
+      notes(context).cut_columns.emplace(to.oid, position);
     }
   }
   return carried;
@@ -137,6 +164,9 @@ types::Value carry_over(types::Value value, types::TypeId type, const catalog::C
   std::vector<types::Field> fields = types::record_fields(value);
   for (types::Field& field : fields) {
     field.value = carry_over(field.value, field.type, from, to, context);
+    if (type == types::TypeId::kRecord) {
+      note(notes(context).loose_fields, field.name);
+    }
   }
   const catalog::Table* was = relation_of_type(type, from);
   const catalog::Table* now = relation_of_type(type, to);

@@ -81,14 +81,7 @@ class BodyVariables final : public Variables {
     return found != around_.transition_tables.end() ? &*found : nullptr;
   }
 
-  void note_star(std::uint32_t parameter) override {
-    if (parameter < uses.size() && !uses[parameter].field) {
-      stars.push_back(uses[parameter].variable);
-    }
-  }
-
   std::vector<EmbeddedPlan::Use> uses;
-  std::vector<pl::VariableId> stars;
 
  private:
   std::optional<pl::Program::Found> find(std::span<const std::string> path) const {
@@ -133,7 +126,6 @@ EmbeddedPlanPtr new_plan(const Environment& env, const catalog::CatalogPtr& cata
                          BodyVariables& variables, const bound::Statement& statement) {
   return boost::make_local_shared<EmbeddedPlan>(EmbeddedPlan{
       .uses = std::move(variables.uses),
-      .stars = std::move(variables.stars),
       .catalog = catalog,
       .search_path = {env.search_path().begin(), env.search_path().end()},
       .path_version = env.path_version(),
@@ -142,7 +134,7 @@ EmbeddedPlanPtr new_plan(const Environment& env, const catalog::CatalogPtr& cata
 
 EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
                            const ast::QueryPtr& query, catalog::CatalogPtr catalog,
-                           const txn::View& view) {
+                           const txn::View& view, bound::Output output) {
   Environment& env = around.env;
   env.use_catalog(catalog);
   BodyVariables variables(around, sql.names);
@@ -151,8 +143,9 @@ EmbeddedPlanPtr plan_query(const Surroundings& around, const pl::Sql& sql,
     return bind_query(*query, context_for(env, *catalog, variables));
   }();
   if (!all_hold(variables.uses, around)) {
-    return plan_query(around, sql, query, std::move(catalog), view);
+    return plan_query(around, sql, query, std::move(catalog), view, output);
   }
+  bound::mark_whole_results(bound, output);
   EmbeddedPlanPtr plan = new_plan(env, catalog, variables, bound);
   plan->shape = bound.returns_rows ? shape_of(bound.output) : nullptr;
   plan->origin = origin_of(bound.output);
@@ -181,7 +174,7 @@ bool takes_privileges(const bound::Statement& statement) {
 
 // Null if it is not simple.
 EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type wanted,
-                            const catalog::CatalogPtr& catalog) {
+ const catalog::CatalogPtr& catalog, Reading reading) {
   const auto* query = statement_of(sql).as<ast::QueryPtr>();
   BodyVariables variables(around, sql.names);
   const runtime::heap::Refusable refusable;
@@ -192,9 +185,15 @@ EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type
     return nullptr;
   }
   if (!all_hold(variables.uses, around)) {
-    return plan_simple(around, sql, wanted, catalog);
+    return plan_simple(around, sql, wanted, catalog, reading);
   }
   EmbeddedPlanPtr plan = new_plan(around.env, catalog, variables, bound->statement);
+  if (bound->statement.calls_for_rows) {
+    const bool takes_any = reading == Reading::kAsSet && around.is_volatile;
+    bound->expr = bound::mark_whole_results(
+        bound->expr, takes_any ? bound::Output::kAnyColumns : bound::Output::kAsBound);
+    plan->is_whole_result = bound::result_stays_whole(*bound->expr);
+  }
   plan->statement = std::move(bound->statement);
   plan->expression.emplace(*bound->expr);
   plan->type = bound->expr->type.id == TypeId::kRecord ? TypeId::kRecord : bound->expr->type;
@@ -251,7 +250,7 @@ std::optional<TypedValue> evaluate_simple(const Surroundings& around, const pl::
   }
   const catalog::CatalogPtr& catalog = env.frame().catalog(env.catalogs);
   if (!holds_for(catalog)) [[unlikely]] {
-    EmbeddedPlanPtr made = plan_simple(around, sql, wanted, catalog);
+    EmbeddedPlanPtr made = plan_simple(around, sql, wanted, catalog, reading);
     if (!made) {
       return std::nullopt;
     }
@@ -301,8 +300,8 @@ ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql) {
 }
 
 EmbeddedStatement::EmbeddedStatement(const Surroundings& around, const pl::Sql& sql,
-                                     EmbeddedPlanPtr& kept)
-    : around_(around), sql_(sql) {
+                                     EmbeddedPlanPtr& kept, bound::Output output)
+    : around_(around), sql_(sql), output_(output) {
   const ast::Statement& statement = statement_of(sql);
   if (const auto* query = statement.as<ast::QueryPtr>()) {
     start_query(around, sql, *query, kept);
@@ -325,7 +324,7 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
                            const txn::View& view) -> const plan::Plan& {
     if (!plan_ || !still_holds(*plan_, around, catalog) ||
         env.sizes.is_outgrown(plan_->planned, env.functions.statement_start, view)) {
-      kept = plan_ = plan_query(around, sql, query, catalog, view);
+      kept = plan_ = plan_query(around, sql, query, catalog, view, output_);
     }
     const plan::Plan& plan = *plan_->planned->plan;
     if (!around.is_volatile && !plan.written_tables.empty()) {
@@ -337,12 +336,12 @@ void EmbeddedStatement::start_query(const Surroundings& around, const pl::Sql& s
   };
   // The variables may change while a loop reads its rows.
   const auto parameters = [&]() -> std::span<const Value> {
-    for (const pl::VariableId star : plan_->stars) {
-      require_star_in_place(env, around.variables[star], *plan_->planned->plan);
-    }
     const runtime::heap::Refusable refusable;
     for (const EmbeddedPlan::Use& use : plan_->uses) {
       parameters_.push_back(read_use(use, around, plan_->catalog, arena_).copy_to(arena_));
+    }
+    for (const bound::Filling& filling : plan_->planned->plan->statement.fillings) {
+      require_in_place(env, filling, *plan_->catalog);
     }
     return parameters_;
   };

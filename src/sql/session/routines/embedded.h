@@ -9,6 +9,7 @@
 #include <span>
 
 #include "sql/ast/procedural.h"
+#include "sql/bound/whole_results.h"
 #include "sql/exec/scalar_expression.h"
 #include "sql/session/environment.h"
 #include "sql/session/routines/carry_over.h"
@@ -50,7 +51,6 @@ struct EmbeddedPlan {
   };
 
   std::vector<Use> uses;
-  std::vector<pl::VariableId> stars;  // Those that it expands with `.*`.
   catalog::CatalogPtr catalog;
   std::vector<std::string> search_path;
   std::uint64_t path_version = 0;
@@ -61,6 +61,7 @@ struct EmbeddedPlan {
   Type type;
   Type wanted;
   bool is_row_variable = false;  // It is just its one use, which may hold rows.
+  bool is_whole_result = false;  // It is a call whose row keeps its own catalog.
   bool needs_view = false;
   bool is_plain = false;  // It needs no privilege, no view and no one clock, and has few uses.
   // It is plain, and goes unchecked into a variable. Neither that nor those it uses hold rows.
@@ -97,7 +98,8 @@ struct TypedValue {
   const Variable* variable = nullptr;
 };
 
-// What an expression that is just a variable gives: rows of its own catalog, or of the variable's.
+// What an expression that is just a variable or a call gives: rows of its own catalog, or of the
+// one that they were made in.
 enum class Reading : bool { kCarried, kAsSet };
 
 // Nothing if it needs a query: if it is more than the SELECT of one plain expression. It may
@@ -146,7 +148,8 @@ ShapePtr describe_query(const Surroundings& around, const pl::Sql& sql);
 class EmbeddedStatement final : public exec::RowSource {
  public:
   // Any statement but a query has then done its work. For CALL, the one row has its arguments.
-  EmbeddedStatement(const Surroundings& around, const pl::Sql& sql, EmbeddedPlanPtr& kept);
+  EmbeddedStatement(const Surroundings& around, const pl::Sql& sql, EmbeddedPlanPtr& kept,
+ bound::Output output = bound::Output::kAsBound);
   ~EmbeddedStatement() override;
 
   const ShapePtr& shape() const { return shape_; }       // Null if it returns no rows.
@@ -174,6 +177,7 @@ class EmbeddedStatement final : public exec::RowSource {
 
   const Surroundings& around_;
   const pl::Sql& sql_;
+  const bound::Output output_;
   EmbeddedPlanPtr plan_;
   ShapePtr shape_;
   absl::InlinedVector<Value, 8> parameters_;

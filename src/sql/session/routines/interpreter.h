@@ -24,8 +24,6 @@ class Interpreter {
 
   const Activation& call() const { return call_; }
   const Interpreter* caller() const { return caller_; }
-  // Whether a loop of this body, or of one that it runs inside, is still reading the relation.
-  bool loops_over(catalog::Oid relation) const;
 
   void run();
   void resume(EmbeddedStatement& last_query, std::size_t rows);
@@ -86,10 +84,14 @@ class Interpreter {
   // Afterwards call_.source() is the value's catalog.
   TypedValue evaluate_for(Keeper keeper, pl::SqlId id, const Type& type) {
     const TypedValue given = evaluate(id, type, Reading::kAsSet);
+    if (env_.frame().result_catalog && compiled_.plans[id]->is_whole_result) [[unlikely]] {
+      take_from_callee();
+    }
     return given.variable == nullptr || given.variable->goes_by(call_.source())
                ? given
                : pass_on(given, keeper, type);
   }
+  void take_from_callee();
   TypedValue pass_on(TypedValue outdated, Keeper keeper, const Type& to);
   TypedValue evaluate_query(pl::SqlId id);
   Value evaluate_as(pl::SqlId id, const Type& type) {
@@ -168,9 +170,9 @@ class Interpreter {
   std::optional<Row> take_row(EmbeddedStatement& statement);
   static const ShapePtr& require_rows(const EmbeddedStatement& statement);
   static void run_to_end(EmbeddedStatement& statement);
-  void open(const pl::Source& source, Visit visit);
+  void open(const pl::Source& source, Visit visit, bound::Output output = bound::Output::kAsBound);
   void open_record(Value record, Visit visit);
-  void open_dynamic(const pl::Source& source, Visit visit);
+  void open_dynamic(const pl::Source& source, Visit visit, bound::Output output);
   Value call_procedure(std::optional<EmbeddedStatement>& statement,
                        std::vector<std::size_t>* output_places = nullptr);
   Value run_call(pl::SqlId id);

@@ -21,7 +21,6 @@ class LoopRows {
   exec::Batch next();
   // Makes it independent of the transaction.
   void store_rest();
-  bool is_stored() const { return rest_ != nullptr; }
   // For a loop that leaves before the rows have run out.
   void stop_early();
 

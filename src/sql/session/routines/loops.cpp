@@ -7,18 +7,6 @@
 
 namespace baton::sql::routines {
 
-bool Interpreter::loops_over(catalog::Oid relation) const {
-  const auto is_it = [&](const catalog::Need& need) { return need.table->oid == relation; };
-  for (const RunningLoop* loop = innermost_loop_; loop != nullptr; loop = loop->outer) {
-    if (const EmbeddedPlanPtr& plan = loop->statement.plan();
-        plan && !loop->rows.is_stored() &&
-        std::ranges::any_of(plan->planned->plan->statement.needs, is_it)) {
-      return true;
-    }
-  }
-  return caller_ != nullptr && caller_->loops_over(relation);
-}
-
 Interpreter::Flow Interpreter::run(const pl::Exit& step) {
   if (step.condition != pl::kNone && !is_true(step.condition)) {
     return Flow::kNext;

@@ -12,11 +12,31 @@ namespace {
 using catalog::Table;
 using routines::Interpreter;
 using routines::Variable;
+using Given = std::span<const bound::Filling::Value>;
 
 struct TableVersion {
   const Table* table;
   const catalog::Catalog* catalog;
 };
+
+// The statement's, and each that a running body can have had a row from, or two around it.
+std::vector<const catalog::Catalog*> spanned_catalogs(const Environment& env,
+                                                      const catalog::Catalog& of_statement) {
+  std::vector<const catalog::Catalog*> spanned{&of_statement};
+  const auto add = [&](const catalog::Catalog* catalog) {
+    if (catalog != nullptr && std::ranges::count(spanned, catalog) == 0) {
+      spanned.push_back(catalog);
+    }
+  };
+  for (const Interpreter* body = env.running_body; body != nullptr; body = body->caller()) {
+    add(body->call().source().get());
+    add(body->call().compiled->catalog.get());
+    for (const Variable& variable : body->call().variables) {
+      add(variable.catalog());  // A cursor's may be older than the body.
+    }
+  }
+  return spanned;
+}
 
 // The table in each catalog, and then any other that has had its name there.
 std::vector<TableVersion> versions_of(types::TypeId type,
@@ -60,15 +80,42 @@ bool differ_by_a_drop(const Table& one, const Table& other) {
          std::ranges::count_if(other.columns, &catalog::Column::dropped);
 }
 
-// Whether the fields may be laid out for `other`, or a version between, and be misplaced in `to`.
-bool may_shift(std::span<const types::Field> fields, const Table& other, const Table& to) {
-  const types::RowShape shape = row_shape_of(to);
+// Whether the values may be laid out for `other`, or a version between, and be misplaced in `to`.
+bool may_shift(Given values, const Table& other, const Table& to, const CarriedRows& carried) {
+  const types::RowShape theirs = row_shape_of(other);
   if (other.oid != to.oid) {
-    return looks_like_a_row_of(fields, row_shape_of(other)) && row_shape_of(other) != shape;
+    const auto may_be = [](const bound::Filling::Value& value, const types::RowField& column) {
+      return value.name.empty() || value.name == column.name;
+    };
+    const types::RowShape ours = row_shape_of(to);
+    return theirs != ours && std::ranges::equal(values, theirs, may_be) &&
+           !std::ranges::equal(values, ours, {}, &bound::Filling::Value::name,
+                               &types::RowField::name);
   }
-  return differ_by_a_drop(other, to) && !names_agree(fields, shape) &&
-         (differ_by_an_addition(other, to) || fields.size() != shape.size() ||
-          names_agree(fields, row_shape_of(other)));
+  bool is_after_a_drop = false;
+  for (std::size_t at = 0, place = 0; at < to.columns.size() && place < values.size(); ++at) {
+    const catalog::Column& column = to.columns[at];
+    is_after_a_drop |= column.dropped != (at < other.columns.size() && other.columns[at].dropped);
+    if (column.dropped) {
+      continue;
+    }
+    const auto& [name, is_listed] = values[place];
+    const bool fits_theirs = place < theirs.size() && theirs[place].name == name;
+    if (is_after_a_drop && (name == column.name ? fits_theirs && carried.loose_fields.contains(name)
+                                                : fits_theirs || !is_listed)) {
+      return true;
+    }
+    ++place;
+  }
+  return false;
+}
+
+// The other way round: a row has followed a drop that the table which it fills has not had.
+void require_unmoved(const bound::Filling::Value& value, std::string_view column, const Table& to,
+                     const CarriedRows& carried) {
+  if (!value.is_listed && value.name != column && carried.moved_fields.contains(value.name)) {
+    throw catalog::outdated_shape(to.name);
+  }
 }
 
 // The variables that have these very fields.
@@ -112,19 +159,16 @@ bool Environment::spans_a_schema_change() {
       return true;
     }
   }
-  return false;
+  return !block.carried_rows.loose_fields.empty() || frame().later_catalog() != nullptr;
 }
 
 void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_type,
                           const types::RowShape& shape, types::Context& context) {
-  if (fields.size() == shape.size() && names_agree(fields, shape)) {
+  CarriedRows& carried = block.carried_rows;
+  if (fields.size() == shape.size() && names_agree(fields, shape) && carried.loose_fields.empty()) {
     return;
   }
-  std::vector<const catalog::Catalog*> spanned{&statement_catalog()};
-  for (const Interpreter* body = running_body; body != nullptr; body = body->caller()) {
-    spanned.insert(spanned.end(),
-                   {body->call().source().get(), body->call().compiled->catalog.get()});
-  }
+  std::vector<const catalog::Catalog*> spanned = spanned_catalogs(*this, statement_catalog());
   catalog::CatalogPtr newest;  // A function that has just returned may have seen it.
   if (transaction.isolation() != txn::Isolation::kRepeatableRead && is_on_own_task()) {
     newest = catalogs.newest_catalog();
@@ -132,10 +176,14 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
   }
   const std::vector<TableVersion> versions = versions_of(row_type, spanned);
   const auto to = std::ranges::find_if(versions, [&](const TableVersion& each) {
-    return versions.size() > 1 && row_shape_of(*each.table) == shape;
+    return row_shape_of(*each.table) == shape;
   });
   if (to == versions.end()) {
     return;
+  }
+  std::vector<bound::Filling::Value> values(fields.size());
+  for (std::size_t i = 0; i < fields.size(); ++i) {
+    values[i].name = fields[i].name;
   }
   bool has_another_width = false;
   for (const auto& [other, unused] : versions) {
@@ -145,7 +193,13 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
     if (is_newer ? !looks_like_a_row_of(fields, its_shape) : is_own) {
       continue;
     }
-    if (may_shift(fields, *other, *to->table)) {
+    const bool has_lost_a_column =
+        other->oid == to->table->oid && differ_by_a_drop(*other, *to->table);
+    const bool is_known_by_width = has_lost_a_column && fields.size() == shape.size() &&
+                                   !differ_by_an_addition(*other, *to->table) &&
+                                   !names_agree(fields, its_shape);
+    if (is_newer ? has_lost_a_column
+                 : !is_known_by_width && may_shift(values, *other, *to->table, carried)) {
       auto moved = follow_kept_row(fields, running_body, *to, context);
       if (!moved) {
         throw catalog::outdated_shape(other->name);
@@ -154,11 +208,14 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
       return;
     }
     for (std::size_t at = to->table->columns.size(); is_newer && at < other->columns.size(); ++at) {
-      block.cut_columns.emplace(other->oid, at);
+      carried.cut_columns.emplace(other->oid, at);
     }
     const auto [fewest, most] = std::minmax({shape.size(), its_shape.size()});
     has_another_width |=
         other->oid == to->table->oid && fewest <= fields.size() && fields.size() <= most;
+  }
+  for (std::size_t i = 0; i < std::min(values.size(), shape.size()); ++i) {
+    require_unmoved(values[i], shape[i].name, *to->table, carried);
   }
   if (has_another_width) {
     if (fields.size() < shape.size() && !holders_of(fields, running_body, *context.arena).empty()) {
@@ -168,31 +225,30 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
   }
 }
 
-void routines::require_star_in_place(const Environment& env, const Variable& variable,
-                                     const plan::Plan& plan) {
-  if (variable.goes_by(plan.catalog) || variable.is_null()) {
+void routines::require_in_place(Environment& env, const bound::Filling& filling,
+                                const catalog::Catalog& catalog) {
+  const CarriedRows& carried = env.block.carried_rows;
+  if (!env.spans_a_schema_change() && carried.moved_fields.empty()) [[likely]] {
     return;
   }
-  const auto has_lost_a_column = [&](catalog::Oid oid) {
-    const Table* was = variable.catalog()->find_table(oid);
-    const Table* now = plan.catalog->find_table(oid);
-    return was != nullptr && now != nullptr && differ_by_a_drop(*was, *now) &&
-           !env.block.own_changes.explain(*was, *now);
-  };
-  const Table* source = relation_of_type(variable.present_type().id, *plan.catalog);
-  for (const catalog::Oid oid : plan.target_tables) {
-    if (const Table* was = variable.catalog()->find_table(oid)) {
-      require_none_cut(plan.catalog->table(oid), was->columns.size(), env.functions);
+  const Table& to = *filling.table;
+  const Given values = filling.values;
+  const auto columns = filling.columns.empty() ? to.live_columns() : filling.columns;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    require_unmoved(values[i], to.columns[columns[i]].name, to, carried);
+  }
+  if (!filling.columns.empty()) {
+    return;
+  }
+  for (const auto& [other, unused] :
+       versions_of(types::row_type_of(to.oid), spanned_catalogs(env, catalog))) {
+    if (!env.block.own_changes.explain(*other, to) && may_shift(values, *other, to, carried)) {
+      throw catalog::outdated_shape(to.name);
     }
-    const Table* cut = has_lost_a_column(oid) ? &plan.catalog->table(oid) : source;
-    if (cut != nullptr && has_lost_a_column(cut->oid)) {
-      const types::RowShape columns = row_shape_of(plan.catalog->table(oid));
-      const types::RowShape fields = source != nullptr ? row_shape_of(*source) : *variable.shape();
-      if (std::ranges::search(columns, fields, {}, &types::RowField::name, &types::RowField::name)
-              .empty()) {
-        throw catalog::outdated_shape(cut->name);
-      }
-    }
+  }
+  if (values.size() < columns.size() &&
+      !std::ranges::all_of(values, &bound::Filling::Value::is_listed)) {
+    require_none_cut(to, columns[values.size()], env.functions);
   }
 }
 

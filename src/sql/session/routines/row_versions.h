@@ -2,17 +2,19 @@
 // session can drop a column while a function holds values that are laid out for the old ones.
 //
 // Invariant: a field leaves its place only to follow the column that it was read from. Where its
-// place is in doubt and that column is not known, the statement gets 40001.
+// place is in doubt and that column is not known, the statement gets 40001. The doubt is about the
+// values' names and all versions of the table that the running bodies can have seen, so it does not
+// matter which way the values came.
 #pragma once
 
-#include "sql/plan/plan.h"
+#include "sql/bound/statement.h"
 #include "sql/session/environment.h"
-#include "sql/session/routines/variable.h"
 
 namespace baton::sql::routines {
 
-// For a statement that has `variable.*`, whose values may go into a table by position.
-void require_star_in_place(const Environment& env, const Variable& variable,
-                           const plan::Plan& plan);
+// For a statement that is about to run in that catalog. Environment::realign() puts values that
+// become a row to the same test.
+void require_in_place(Environment& env, const bound::Filling& filling,
+                      const catalog::Catalog& catalog);
 
 }  // namespace baton::sql::routines

@@ -76,15 +76,15 @@ void Interpreter::run_to_end(EmbeddedStatement& statement) {
 }
 
 // Visits the statement, or the last one of EXECUTE's text.
-void Interpreter::open(const pl::Source& source, Visit visit) {
+void Interpreter::open(const pl::Source& source, Visit visit, bound::Output output) {
   if (source.is_dynamic) {
-    return open_dynamic(source, visit);
+    return open_dynamic(source, visit, output);
   }
-  EmbeddedStatement statement(around_, program_.sql[source.sql], compiled_.plans[source.sql]);
+  EmbeddedStatement statement(around_, program_.sql[source.sql], compiled_.plans[source.sql], output);
   visit(statement);
 }
 
-[[gnu::noinline]] void Interpreter::open_dynamic(const pl::Source& source, Visit visit) {
+[[gnu::noinline]] void Interpreter::open_dynamic(const pl::Source& source, Visit visit, bound::Output output) {
   const std::optional<std::string> text = evaluate_text(source.sql);
   if (!text) {
     throw SqlError(sqlstate::kNullValueNotAllowed, "query string argument of EXECUTE is null");
@@ -108,7 +108,7 @@ void Interpreter::open(const pl::Source& source, Visit visit) {
                       std::move(parsed), std::nullopt,
                       static_cast<pl::NameId>(arguments.size()) - 1};
     EmbeddedPlanPtr plan;
-    std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan);
+    std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan, is_last ? output : bound::Output::kAnyColumns);
     if (statement->called_procedure() != catalog::kNoOid) {
       std::vector<std::size_t> places;
       const Value outputs = call_procedure(statement, &places);
@@ -158,7 +158,9 @@ Value Interpreter::call_procedure(std::optional<EmbeddedStatement>& statement,
   if (output_places != nullptr) {
     *output_places = places_of_outputs(*env_.statement_catalog().find_routine(oid), arguments);
   }
-  return run_procedure(env_, oid, arguments, env_.frame().may_commit, call_.scratch);
+  const Value outputs = run_procedure(env_, oid, arguments, env_.frame().may_commit, call_.scratch);
+  take_from_callee();
+  return outputs;
 }
 
 [[gnu::noinline]] Value Interpreter::run_call(pl::SqlId id) {
@@ -216,7 +218,7 @@ void Interpreter::take_into(const pl::Run& step, EmbeddedStatement& statement) {
     return Flow::kNext;
   }
   row_count_ = 0;
-  open(step.source, [&](EmbeddedStatement& statement) {
+  const auto visit = [&](EmbeddedStatement& statement) {
     if (!step.into.empty()) {
       take_into(step, statement);
     } else if (statement.shape() && !step.discards_rows) {
@@ -235,7 +237,8 @@ void Interpreter::take_into(const pl::Run& step, EmbeddedStatement& statement) {
     if (row_count_ != 0 && ends_in_void(*compiled_.routine, program_, step, statement)) {
       call_.give({Value::of_bytes(""), TypeId::kVoid});
     }
-  });
+  };
+  open(step.source, visit, step.into.empty() ? bound::Output::kAnyColumns : bound::Output::kAsBound);
   return Flow::kNext;
 }
 

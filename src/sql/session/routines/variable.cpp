@@ -192,18 +192,23 @@ void Variable::set_field(std::size_t index, Value value, Type from, types::Conte
 
 void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
                        types::Context& context, catalog::Oid origin) {
-  set_fields(shape, values, true, context);
+  set_fields(shape, values, true, context,
+             origin != catalog::kNoOid && types::row_type_of(origin) != type_.id);
   origin_ = origin;
 }
 
 void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain,
-                          types::Context& context) {
+                          types::Context& context, bool is_of_another_table) {
   if (const std::optional<Value> record =
           shape && shape_ ? types::realigned(*shape, values, type_.id, *shape_, context)
                           : std::nullopt) [[unlikely]] {
     std::vector<Value> moved;
     const ShapePtr found = split_record(*record, shape_, moved, true);
-    return set_fields(found, moved, checks_domain, context);
+    // Only a table's own older rows have a new column's default.
+    if (!is_of_another_table || moved.size() <= values.size() ||
+        !std::ranges::equal(values, std::span(moved).first(values.size()), &Value::identical)) {
+      return set_fields(found, moved, checks_domain, context);
+    }
   }
   std::size_t growth = 0;
   const Cell fresh;

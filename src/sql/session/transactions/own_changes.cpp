@@ -28,6 +28,9 @@ void OwnChanges::note(const catalog::Table* before, const catalog::Table& after)
 }
 
 bool OwnChanges::explain(const catalog::Table& one, const catalog::Table& other) const {
+  if (is_disowned_) {
+    return one.oid == other.oid && names_of(one) == names_of(other);
+  }
   if (&one == &other || one.is_temporary()) {
     return true;
   }

@@ -135,7 +135,7 @@ void TransactionBlock::ended(bool committed) {
   parts_.end_transaction(committed);
   if (env_.running_body == nullptr) {
     own_changes.clear();
-    cut_columns.clear();
+    carried_rows = {};
   }
 }
 

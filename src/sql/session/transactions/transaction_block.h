@@ -13,6 +13,7 @@
 #include "runtime/heap_kept.h"
 #include "runtime/task.h"
 #include "sql/ast/statement.h"
+#include "sql/session/transactions/carried_rows.h"
 #include "sql/session/transactions/own_changes.h"
 #include "sql/session/transactions/transaction_parts.h"
 
@@ -91,8 +92,7 @@ class TransactionBlock {
 
   // These last until a transaction ends outside any function.
   OwnChanges own_changes;
-  // Where a row has lost a value by going back to a statement that is older than the column.
-  std::set<std::pair<catalog::Oid, std::size_t>> cut_columns;
+  CarriedRows carried_rows;
 
  private:
   struct Modes {
