@@ -14,3 +14,8 @@ Each was tried or read by a model. Those that were fixed are in [bugs](bugs/READ
 
 A subscriber can still differ from its publisher with no error where the publisher was told to send nothing: for a table that is taken out
 of its publication and put back between two refreshes, and for a partition that is attached, detached or dropped under a published root.
+
+## Draining a publication that is given up
+
+This was built for the three losses in `tests/known_issues/test_moved_tables.py`, and passed 139 end-to-end tests. But the net for followers, with a new step that moves tables,
+then failed for two of its three pairs on seed 901. The cause was not found, so the change was left out.

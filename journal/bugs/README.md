@@ -14,6 +14,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A bulk insert streamed in an order that broke a unique key](bulk-insert-stream-order.md)
 - [A busy primary's hung disk took 20 s to fail over](hung-primary-was-replaced-late.md)
 - [A CALL after a SELECT was refused](call-after-a-select-is-refused.md)
+- [A caller got the value of a column that had been replaced](caller-gets-a-replaced-columns-value.md)
 - [A cancel turned a saved commit's reply into an error](cancel-after-commit.md)
 - [A cancelled commit notified twice](cancelled-save-notifies-twice.md)
 - [A cancelled lock call held its lock on a healthy cluster](cancelled-advisory-lock-is-held.md)
@@ -54,6 +55,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A concurrent GIN build stalled writers](concurrent-gin-build-stalls-writers.md)
 - [A consumer could get changes from after its privilege was revoked](stream-outlived-its-privilege.md)
 - [A copy deadlocked with itself](exclusion-constraint-deadlocks-the-copy.md)
+- [A copy of a record shifted](copied-record-shifts.md)
 - [A copy of the catalog had a zero byte](zero-byte-from-the-catalog.md)
 - [A copy that started again emptied a consumer's table](restarted-copy-empties-a-consumer.md)
 - [A copy that started again reached consumers twice](restarted-copy-is-streamed-twice.md)
@@ -68,6 +70,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A cursor took the policies of a later role](cursor-takes-the-policies-of-a-later-role.md)
 - [A damaged identity file kept a node shut](damaged-identity-kept-node-shut.md)
 - [A damaged manifest stopped pruning, with no alarm](damaged-manifest-stops-pruning-unnoticed.md)
+- [A damaged map of free pages stopped the copying of shards](damaged-map-stops-shard-copies.md)
 - [A damaged page of old versions kept every login out](stranded-schema-change-kept-logins-out.md)
 - [A deep jsonb could end the node](deep-jsonb-ended-the-node.md)
 - [A default partition refused a range that had been freed](default-partition-refuses-a-freed-range.md)
@@ -133,6 +136,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A function that lost IMMUTABLE stopped a restore](function-that-lost-immutable-stops-the-restore.md)
 - [A function's column list was not enforced](column-list-of-a-function-is-not-enforced.md)
 - [A function's cursor outlived a REVOKE](functions-cursor-outlives-a-revoke.md)
+- [A function's result lost its new columns](result-loses-its-new-columns.md)
 - [A function's row lost its type](row-of-a-function-loses-its-type.md)
 - [A GIN index hid the row to update](gin-index-hides-the-row.md)
 - [A GIN index made the upgrade end the node](gin-index-makes-a-waiting-upgrade-kill-the-node-for-good.md)
@@ -153,7 +157,9 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A jump of the wall clock timed statements out](wall-clock-timed-statements-out.md)
 - [A kept relpartbound showed a later bound](kept-bound-shows-a-later-one.md)
 - [A key in an error showed its function's OID](key-shows-a-functions-oid.md)
+- [A key in two spellings counted as two](one-key-in-two-spellings.md)
 - [A key's order was taken to cover a value computed from a set](order-over-a-set-returning-call.md)
+- [A killed `baton recover` left its word with the voters](killed-recover-left-its-word.md)
 - [A large date failed in a list of timestamps](large-date-in-a-list-of-timestamps-fails.md)
 - [A large delete or load under a foreign key got 54000](many-waiting-keys.md)
 - [A large locker was handed rows that another had locked](large-locker-passes-a-lock.md)
@@ -169,11 +175,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A literal that named a routine or a type stopped dumps and restores](view-names-a-routine.md)
 - [A literal time in a body stayed frozen](time-literal-in-a-body-stays-frozen.md)
 - [A lock call that timed out held its lock](failed-advisory-lock-is-held.md)
+- [A lock's holder waited for memory behind its own waiters](holder-waits-for-memory.md)
 - [A lone Describe, and a SET of the timeout, waited without limit](lone-describe-ignores-timeout.md)
 - [A long date pattern kept its worker](long-date-pattern-holds-worker.md)
 - [A long parse could not be stopped](long-parse-ignores-cancel.md)
 - [A loop consumed the changes that it had read ahead](loop-consumes-changes-that-it-read-ahead.md)
 - [A loop in a procedure ran its whole query first](loop-in-a-procedure-runs-its-whole-query.md)
+- [A loop that altered its table shifted its later rows](loop-shifts-the-rows-that-it-alters.md)
 - [A loop's query kept an earlier round's setting](loop-keeps-an-earlier-rounds-setting.md)
 - [A lost connection in a copy disabled the subscription](lost-connection-in-a-first-copy-disables-the-subscription.md)
 - [A lost first copy went unnoticed if a replica had given it](lost-copy-from-a-replica.md)
@@ -210,6 +218,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A node that was put back to an image spoiled its archive](archive-joined-two-histories.md)
 - [A node took another replica for the primary](call-reached-another-node.md)
 - [A node with a smaller disk never got room back](smaller-node-never-got-room-back.md)
+- [A node without etcd took the old password](old-password-without-etcd.md)
 - [A NULL in a NOT NULL domain stopped the restore](null-in-a-required-domain-stops-the-restore.md)
 - [A numbered parameter could not take an output](numbered-parameter-takes-no-output.md)
 - [A page server at a lost one's address was counted twice](page-server-counted-twice.md)
@@ -272,6 +281,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A replaced primary key let NULLs into a partition](new-primary-key-lets-nulls-in.md)
 - [A replaced trigger stayed off in partitions](replaced-trigger-stays-off-in-partitions.md)
 - [A replica answered with commits that it knew were given up](stranded-replica-answers-with-lost-commits.md)
+- [A replica called an index valid that rows did not fit](replica-called-a-misfit-index-valid.md)
 - [A replica in a third zone never got its zone's vote](replica-in-a-third-zone-never-votes.md)
 - [A replica over 300 ms away never joined](distant-replica-never-reaches-etcd.md)
 - [A replica that got no log passed `/health/replica`](stale-replica-passed-its-health-check.md)
@@ -326,12 +336,14 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A row variable could not be read after an undone change](row-variable-after-an-undone-change.md)
 - [A row's queue stopped for good, with no holder](free-row-never-granted.md)
 - [A schema change broke a policy](schema-change-breaks-a-policy.md)
+- [A schema change could commit into a file that a slow log had yet to make](schema-change-outruns-a-slow-log.md)
 - [A schema change failed over a row that had been deleted](build-failed-on-a-deleted-row.md)
 - [A schema change just after the disk filled stopped every login](schema-change-without-room-stops-logins.md)
 - [A schema change starved behind slow writers](schema-change-starves.md)
 - [A schema change waited for the whole of a `pg_dump`](migration-waited-for-a-dump.md)
 - [A schema change's error showed a hidden row](schema-changes-error-shows-a-hidden-row.md)
 - [A second loss gave the same sequence values as the first](second-loss-repeated-sequence-values.md)
+- [A second loss of etcd dropped a member that was down](second-loss-of-etcd-dropped-a-member.md)
 - [A second start on a disk with no room waited for room](second-start-without-a-reserve.md)
 - [A session kept a domain's old check](session-keeps-an-old-domain-check.md)
 - [A session with no search path shared another's declarations](empty-search-path-shares-declarations.md)
@@ -459,6 +471,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [After going back to a node's history, `WAIT FOR LSN` confirmed a commit of the other one](other-historys-position-passed.md)
 - [AFTER triggers waited for all foreign keys](after-triggers-wait-for-all-foreign-keys.md)
 - [All samples of a statement were one](samples-of-one-statement-are-the-same.md)
+- [An absent backup mount shut the cluster under systemd](backup-mount-under-systemd.md)
 - [An absent page server lost its log at once](absent-server-loses-its-log-at-once.md)
 - [An AFTER trigger lost its settings](after-trigger-loses-its-settings.md)
 - [An aggregate checked the wrong role](aggregate-checks-the-wrong-role.md)
@@ -517,6 +530,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An upsert beside a data-changing WITH corrupted its row](upsert-beside-with.md)
 - [An upsert locked a row that it never met](upsert-locks-a-row-it-never-meets.md)
 - [An upsert that might assign a key locked the row too weakly](upsert-locked-a-key-weakly.md)
+- [Another table's row got a new column's default](another-tables-row-gets-a-default.md)
 - [Any certificate of the authority could rewrite the cluster's record](any-certificate-rewrites-etcd.md)
 - [Any role became a superuser when a dump was restored](role-setting-became-sql-on-restore.md)
 - [Any role could switch event triggers off](any-role-can-switch-event-triggers-off.md)
@@ -609,6 +623,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Idle sessions kept old catalogs, past `memory`](idle-sessions-keep-old-catalogs.md)
 - [Idle sessions kept the stack of their deepest statement](idle-sessions-keep-deep-stacks.md)
 - [Idle timeouts stayed off after a failed COPY](idle-timeouts-stay-off-after-a-failed-copy.md)
+- [IDs in a plain bigint were given again after an old dump was restored](old-dump-gave-unmarked-ids-again.md)
 - [In a bucket, a lost manifest gave a shorter history](lost-manifest-in-a-bucket-shortens-history.md)
 - [In a cluster with no commit, voters ended if they started before the page servers](empty-cluster-needs-page-servers.md)
 - [In a restore, a policy read a materialized view before it was filled](policy-read-an-unfilled-view-in-a-restore.md)
@@ -631,6 +646,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Many workers took a small node past its memory bound](busy-workers-escape-memory.md)
 - [Memory that statements had freed took a node past its limit](allocator-keeps-freed-memory.md)
 - [Missing features were blamed on the user](missing-features-are-blamed-on-the-user.md)
+- [MOVE 0 was refused as a step backward](move-zero-was-refused.md)
 - [MSK, vectors in arrays, and a variance's last decimal](three-corners-of-types.md)
 - [Nested composites ignored the timeout](nested-composites-ignore-the-timeout.md)
 - [No metric showed that the log's device was full](full-log-device-raises-no-alert.md)
@@ -653,6 +669,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [One flipped bit in a small file or a page map kept all data out of reach, and no check saw it](damaged-small-file-keeps-data-shut.md)
 - [One function's error ended the check](one-functions-error-ends-the-check.md)
 - [One large write drained the reserve, and still waited](large-write-drained-the-reserve.md)
+- [One silent connection stopped the archive over HTTP/2](silent-http2-connection-stops-the-archive.md)
 - [One silent request failed the whole backup](silent-request-fails-the-backup.md)
 - [One slow answer from etcd ended an operator's command](commands-give-up-on-a-slow-etcd.md)
 - [One unreadable block and a DROP TABLE ended a node at every start](unreadable-block-stops-shrinking-node.md)
@@ -704,6 +721,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Rows got XX001 for minutes after their page was repaired](rows-stay-refused-after-their-page-is-repaired.md)
 - [Savepoints escaped the memory limit](savepoints-escape-memory.md)
 - [Savepoints restarted a waiter's `lock_timeout`](savepoints-restart-a-waiters-lock-timeout.md)
+- [Scans of a growing table never ended on a replica that was short of CPU](scans-chase-new-rows.md)
 - [Schema changes that waited acted on the table that used to have the name](ddl-acts-on-a-name-that-has-moved.md)
 - [`SET (a, b) = ROW(t.*)` was a syntax error](set-from-row-star.md)
 - [SET (slot_name) did not go on after the publisher's recovery](naming-a-slot-does-not-go-on-after-publishers-recover.md)
@@ -765,9 +783,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The stream printed a regclass value with the consumer's newest catalog](stream-gives-newer-object-name.md)
 - [The stream sent an enum's old label, or one that it could not decode](stream-enum-labels.md)
 - [The test of a voter that is deposed during its replay hung now and then](test-of-a-deposed-voter-hung.md)
+- [The two releases disagreed about accents](releases-disagreed-about-accents.md)
 - [The upgrade copied a table in which no value changed](upgrade-copies-unchanged-table.md)
 - [The upgrade gave composite types and domains other OIDs](regtype-renumbering.md)
 - [The upgrade left rows in the wrong partition](upgrade-leaves-rows-in-the-wrong-partition.md)
+- [The upgrade missed corrections in functions' bodies](upgrade-missed-corrections-in-bodies.md)
 - [The upgrade missed make_timestamptz](upgrade-misses-make-timestamptz.md)
 - [The upgrade missed mixed IN lists](upgrade-misses-mixed-in-lists.md)
 - [The upgrade missed stored comparisons of rows](upgrade-leaves-an-index-on-rows-stale.md)

@@ -1,0 +1,54 @@
+"""Needs PostgreSQL 16 or later, named in BATON_TEST_PUBLISHER."""
+
+import threading
+
+import publishers
+import pytest
+from expected import bug, known_issue
+from harness import wait_until
+from publishers import catch_up, subscribe
+
+start_postgres = publishers.start_postgres
+TABLES = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);"
+ISSUE = known_issue("After a refresh from a PostgreSQL standby that has yet to replay a table's "
+                    "joining, that table's changes are left out in silence")
+
+
+@pytest.mark.parametrize("lags", [False, pytest.param(True, marks=ISSUE)])
+def test_a_transaction_is_whole_or_stops(standalone, start_postgres, lags):
+    source = start_postgres()
+    if int(source.psql("SHOW server_version_num")) < 160000:
+        pytest.skip("an older standby cannot publish")
+    source.psql(TABLES + "CREATE PUBLICATION p FOR TABLE t")
+    standalone.psql(TABLES)
+    standby = start_postgres(source)
+    standby.psql(f"""ALTER SYSTEM SET primary_conninfo = '{source.conninfo}';
+                     ALTER SYSTEM SET hot_standby_feedback = on; SELECT pg_reload_conf()""")
+    subscribing = threading.Thread(target=subscribe, args=[standalone, standby])
+    subscribing.start()
+
+    def await_rows(sql):  # A standby makes a slot only once it has replayed such a record.
+        wait_until(lambda: source.rows("SELECT pg_log_standby_snapshot()")
+                   and standalone.rows(sql), sql)
+
+    await_rows("SELECT 1 FROM baton_subscriptions WHERE state = 'following'")
+    subscribing.join()
+    source.psql("INSERT INTO t VALUES (1)")
+    catch_up(standalone, source)
+    if lags:
+        standby.psql("SELECT pg_wal_replay_pause()")
+        wait_until(lambda: standby.rows("SELECT pg_get_wal_replay_pause_state()") == [("paused",)],
+                   "replay pauses")
+    source.psql("""ALTER PUBLICATION p ADD TABLE u;
+                   BEGIN; INSERT INTO u VALUES (2); INSERT INTO t VALUES (2); COMMIT""")
+    (end,), = source.rows("SELECT pg_current_wal_lsn()::text")
+    step = "receive" if lags else "replay"
+    wait_until(lambda: standby.rows(f"SELECT 1 WHERE pg_last_wal_{step}_lsn() >= '{end}'"),
+               "the standby has the log")
+    standalone.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+    standby.psql("SELECT pg_wal_replay_resume()")
+    stop = "SELECT 1 FROM baton_subscriptions WHERE error_code = '55000'"
+    await_rows(f"SELECT 1 FROM t WHERE id = 2 UNION ALL {stop}")
+    if standalone.rows("SELECT 1 FROM t WHERE id = 2"):
+        with bug():
+            assert standalone.rows("TABLE u") == [(2,)]
