@@ -12,3 +12,5 @@ since a silent voter must not delay a proposal. A voter of 0.4.0 hangs up on the
 **Left.** A node that reaches nobody [cannot know](../limits-after-a-loss.md).
 
 **Test.** `test_a_node_without_etcd_learns_of_a_new_password`.
+
+The call is new, so it waits for cluster version 5. Until then such a node keeps the old password.

@@ -307,7 +307,9 @@ void Node::ask_voters_for_password(const RegistryRequest& request) {
     }
     use_password();
   }
-  if (request.revision == 0 || Clock::now() < next_password_call_) {
+  constexpr ClusterVersion kFirstToAnswer{5};
+  if (request.revision == 0 || request.known.version < kFirstToAnswer ||
+      Clock::now() < next_password_call_) {
     return;
   }
   next_password_call_ = after(1s);
@@ -318,7 +320,7 @@ void Node::ask_voters_for_password(const RegistryRequest& request) {
                  {.purpose = Purpose::kPassword, .to = voter.name, .generation = generation},
                  after(kSilenceLimit));
     } catch (const runtime::NetworkError&) {
-      return {};  // Release 0.4.0 hangs up.
+      return {};
     }
   };
   voters_passwords_ =
