@@ -19,3 +19,6 @@ of its publication and put back between two refreshes, and for a partition that 
 
 This was built for the three losses in `tests/known_issues/test_moved_tables.py`, and passed 139 end-to-end tests. But the net for followers, with a new step that moves tables,
 then failed for two of its three pairs on seed 901. The cause was not found, so the change was left out.
+
+The old publication stayed in the stream up to the primary's position, and only the new list's tables and kinds of change were applied. By reading, one failure was of a table that had left with changes waiting,
+which the drain ignored. The other was of a moved table that was then replaced, and known only by its new OID. That step was not run without the change, so both may be older losses.

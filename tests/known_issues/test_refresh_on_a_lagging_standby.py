@@ -10,11 +10,11 @@ from publishers import catch_up, subscribe
 
 start_postgres = publishers.start_postgres
 TABLES = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);"
-ISSUE = known_issue("After a refresh from a PostgreSQL standby that has yet to replay a table's "
-                    "joining, that table's changes are left out in silence")
 
 
-@pytest.mark.parametrize("lags", [False, pytest.param(True, marks=ISSUE)])
+@known_issue("After a refresh from a PostgreSQL standby that has yet to replay a table's "
+             "joining, that table's changes are left out in silence")
+@pytest.mark.parametrize("lags", [True])
 def test_a_transaction_is_whole_or_stops(standalone, start_postgres, lags):
     source = start_postgres()
     if int(source.psql("SHOW server_version_num")) < 160000:

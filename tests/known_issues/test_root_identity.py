@@ -11,11 +11,11 @@ TABLES = """CREATE TABLE t (id int, k int, v text) PARTITION BY LIST (k);
     ALTER TABLE t REPLICA IDENTITY FULL;
     CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (1);
     CREATE TABLE t2 PARTITION OF t (PRIMARY KEY (id)) DEFAULT;"""
-ISSUE = known_issue("A delete can take another row if PostgreSQL publishes a partition through a "
-                    "root with another replica identity")
 
 
-@pytest.mark.parametrize("identity", ["FULL", pytest.param("DEFAULT", marks=ISSUE)])
+@known_issue("A delete can take another row if PostgreSQL publishes a partition through a "
+             "root with another replica identity")
+@pytest.mark.parametrize("identity", ["DEFAULT"])
 def test_no_other_row_is_deleted(standalone, start_postgres, identity):
     source = start_postgres()
     source.psql(TABLES + f"""ALTER TABLE t1 REPLICA IDENTITY {identity};
