@@ -20,11 +20,12 @@ constexpr int kMostAssignedParts = 100;
 // What one column is set to.
 struct Source {
   const ast::Expr* written;
-  ExprPtr bound;  // If it is one of several values that `written` stands for.
+  ExprPtr bound;          // If it is one of several values that `written` stands for.
   std::string_view name;  // Of such a one.
 };
 
-std::vector<NamedValue> bind_row_source(Scope& scope, const ast::Assignment& assignment, RelPtr* input) {
+std::vector<NamedValue> bind_row_source(Scope& scope, const ast::Assignment& assignment,
+                                        RelPtr* input) {
   if (input == nullptr) {
     throw unsupported("SET (...) = (SELECT ...) in ON CONFLICT or MERGE");
   }

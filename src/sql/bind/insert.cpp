@@ -52,7 +52,7 @@ class RowBinder {
 
   struct Cell {
     const ast::Expr* written;
-    ExprPtr bound;  // If it is one of the values that a star stands for.
+    ExprPtr bound;          // If it is one of the values that a star stands for.
     std::string_view name;  // Empty unless it is a column or a field.
   };
 

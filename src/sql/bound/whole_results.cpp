@@ -51,11 +51,11 @@ class WholeValues {
 
   RelPtr in(const RelPtr& rel) const {
     const std::vector<ExprPtr> whole = whole_values_of(*rel);
-    return map_expressions(map_inputs(rel, [&](const RelPtr& input) { return in(input); }),
-                           [&](const ExprPtr& expr, bool /*is_condition*/) {
-                             return in(expr, may_have_rows(*expr) &&
-                                                 std::ranges::count(whole, expr) != 0);
-                           });
+    return map_expressions(
+        map_inputs(rel, [&](const RelPtr& input) { return in(input); }),
+        [&](const ExprPtr& expr, bool /*is_condition*/) {
+          return in(expr, may_have_rows(*expr) && std::ranges::count(whole, expr) != 0);
+        });
   }
 
  private:

@@ -177,7 +177,7 @@ class Environment final : public system::Host,
   SettingScopes settings;
   PreparedStatements statements;
   QueryRuns query_runs;  // All that exist.
-  Portals portals;  // After the transaction, so that their views end first.
+  Portals portals;       // After the transaction, so that their views end first.
   routines::Triggers triggers{*this};
   const routines::SchemaEvent* schema_event = nullptr;  // Whose trigger is running.
   const routines::Interpreter* running_body = nullptr;  // The innermost.

@@ -261,7 +261,8 @@ void Activation::give_fields(const ShapePtr& shape, std::span<const Value> value
   if (rows_ && !is_in_list_) {
     return add_row(converted);
   }
-  result_ = types::make_record(result_stays_whole ? *wanted : *result_type_.shape, converted, scratch);
+  result_ =
+      types::make_record(result_stays_whole ? *wanted : *result_type_.shape, converted, scratch);
   if (rows_) {
     add_row({&result_, 1});
   }
@@ -298,9 +299,9 @@ catalog::CatalogPtr Activation::catalog_for_outputs() {
 
 void Activation::give_outputs() {
   if (compiled->routine->is_volatile() && !env.catalogs.is_current(compiled->catalog.get()) &&
-      std::ranges::any_of(compiled->outputs,
-                          [&](pl::VariableId id) { return variables[id].catalog() != nullptr; }))
-      [[unlikely]] {
+      std::ranges::any_of(compiled->outputs, [&](pl::VariableId id) {
+        return variables[id].catalog() != nullptr;
+      })) [[unlikely]] {
     take_from(catalog_for_outputs());
   } else {
     take_from(compiled->catalog);

@@ -130,7 +130,8 @@ class KeptCall {
 // takes a new activation, with the function's frame, role and settings.
 class ReturnedRows final : public types::RowSource {
  public:
-  explicit ReturnedRows(const types::Call& call) : env_(env_of(call)), stays_whole_(stays_whole(call)) {
+  explicit ReturnedRows(const types::Call& call)
+      : env_(env_of(call)), stays_whole_(stays_whole(call)) {
     start(call);
     if (unread_ && reads_own_writes(*compiled_, *unread_->plan())) {
       call_.emplace(call);

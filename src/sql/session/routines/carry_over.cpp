@@ -104,8 +104,9 @@ std::vector<types::Field> follow_columns(std::span<const types::Field> fields,
       carried.push_back(kept_field(field_of(*heir), *heir, position, from, to, context));
       continue;
     }
-    carried.push_back(is_added ? added_field(to, position, context)
-                               : kept_field(field_of(position), position, position, from, to, context));
+    carried.push_back(is_added
+                          ? added_field(to, position, context)
+                          : kept_field(field_of(position), position, position, from, to, context));
     if (!is_added && live[carried.size() - 1] != position && !is_own_change(from, to, context)) {
       note(notes(context).moved_fields, carried.back().name);
     }

@@ -174,7 +174,7 @@ bool takes_privileges(const bound::Statement& statement) {
 
 // Null if it is not simple.
 EmbeddedPlanPtr plan_simple(const Surroundings& around, const pl::Sql& sql, Type wanted,
- const catalog::CatalogPtr& catalog, Reading reading) {
+                            const catalog::CatalogPtr& catalog, Reading reading) {
   const auto* query = statement_of(sql).as<ast::QueryPtr>();
   BodyVariables variables(around, sql.names);
   const runtime::heap::Refusable refusable;

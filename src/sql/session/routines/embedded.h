@@ -149,7 +149,7 @@ class EmbeddedStatement final : public exec::RowSource {
  public:
   // Any statement but a query has then done its work. For CALL, the one row has its arguments.
   EmbeddedStatement(const Surroundings& around, const pl::Sql& sql, EmbeddedPlanPtr& kept,
- bound::Output output = bound::Output::kAsBound);
+                    bound::Output output = bound::Output::kAsBound);
   ~EmbeddedStatement() override;
 
   const ShapePtr& shape() const { return shape_; }       // Null if it returns no rows.

@@ -175,9 +175,8 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
     spanned.push_back(newest.get());
   }
   const std::vector<TableVersion> versions = versions_of(row_type, spanned);
-  const auto to = std::ranges::find_if(versions, [&](const TableVersion& each) {
-    return row_shape_of(*each.table) == shape;
-  });
+  const auto to = std::ranges::find_if(
+      versions, [&](const TableVersion& each) { return row_shape_of(*each.table) == shape; });
   if (to == versions.end()) {
     return;
   }

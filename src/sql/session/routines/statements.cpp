@@ -80,11 +80,13 @@ void Interpreter::open(const pl::Source& source, Visit visit, bound::Output outp
   if (source.is_dynamic) {
     return open_dynamic(source, visit, output);
   }
-  EmbeddedStatement statement(around_, program_.sql[source.sql], compiled_.plans[source.sql], output);
+  EmbeddedStatement statement(around_, program_.sql[source.sql], compiled_.plans[source.sql],
+                              output);
   visit(statement);
 }
 
-[[gnu::noinline]] void Interpreter::open_dynamic(const pl::Source& source, Visit visit, bound::Output output) {
+[[gnu::noinline]] void Interpreter::open_dynamic(const pl::Source& source, Visit visit,
+                                                 bound::Output output) {
   const std::optional<std::string> text = evaluate_text(source.sql);
   if (!text) {
     throw SqlError(sqlstate::kNullValueNotAllowed, "query string argument of EXECUTE is null");
@@ -108,7 +110,8 @@ void Interpreter::open(const pl::Source& source, Visit visit, bound::Output outp
                       std::move(parsed), std::nullopt,
                       static_cast<pl::NameId>(arguments.size()) - 1};
     EmbeddedPlanPtr plan;
-    std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan, is_last ? output : bound::Output::kAnyColumns);
+    std::optional<EmbeddedStatement> statement(std::in_place, around, sql, plan,
+                                               is_last ? output : bound::Output::kAnyColumns);
     if (statement->called_procedure() != catalog::kNoOid) {
       std::vector<std::size_t> places;
       const Value outputs = call_procedure(statement, &places);
@@ -238,7 +241,8 @@ void Interpreter::take_into(const pl::Run& step, EmbeddedStatement& statement) {
       call_.give({Value::of_bytes(""), TypeId::kVoid});
     }
   };
-  open(step.source, visit, step.into.empty() ? bound::Output::kAnyColumns : bound::Output::kAsBound);
+  open(step.source, visit,
+       step.into.empty() ? bound::Output::kAnyColumns : bound::Output::kAsBound);
   return Flow::kNext;
 }
 
