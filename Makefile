@@ -19,9 +19,10 @@ WITH_HUGE_PAGES := GLIBC_TUNABLES=glibc.malloc.hugetlb=1
 TIDY := $(WITH_HUGE_PAGES) run-clang-tidy-22 -j $(CORES) -quiet \
   -extra-arg=-Wno-unknown-warning-option
 
-# Release 0.4.0, which the tests upgrade from.
-PREVIOUS_COMMIT := 0817cba4
-PREVIOUS := build/baton-$(PREVIOUS_COMMIT)
+# The releases that the tests upgrade from, and their commits.
+RELEASES := build/baton-0.4.0 build/baton-0.5.0
+COMMIT_0.4.0 := 0817cba4
+COMMIT_0.5.0 := 38fefbaa
 
 # So that checkouts in different folders share the compiler's cache.
 export CCACHE_BASEDIR := $(CURDIR)
@@ -55,7 +56,7 @@ test: test-layers test-processes test-models
 test-layers: compile-build
 	$(CTEST) build
 
-test-processes: compile-build $(PREVIOUS)
+test-processes: compile-build $(RELEASES)
 	$(call PYTEST,2)
 
 test-models: packages-test
@@ -100,13 +101,12 @@ clean:
 compile-%: packages-test %/build.ninja
 	$(WITH_HUGE_PAGES) cmake --build $*
 
-$(PREVIOUS): | packages-test
+$(RELEASES): build/baton-%: | packages-test
 	rm -rf $@.source && mkdir -p $@.source
-	git archive --output=$@.source/source.tar $(PREVIOUS_COMMIT)
+	git archive --output=$@.source/source.tar $(COMMIT_$*)
 	tar --extract --file=$@.source/source.tar --directory=$@.source
 	$(WITH_HUGE_PAGES) $(MAKE) --directory=$@.source
 	mv $@.source/build/baton $@ && rm -r $@.source
-	ln --symbolic --force $(@F) build/baton-previous
 
 packages-%:
 	@scripts/install-packages.sh $*

@@ -3,6 +3,6 @@
 namespace baton {
 
 const Release kThisRelease{
-    .name = BATON_VERSION, .oldest = ClusterVersion{4}, .newest = ClusterVersion{5}};
+    .name = BATON_VERSION, .oldest = ClusterVersion{4}, .newest = ClusterVersion{6}};
 
 }  // namespace baton

@@ -52,7 +52,7 @@ def test_a_disowned_node_sets_only_its_own_data_aside(cluster):
 
 
 def test_a_sound_cluster_passes_in_the_middle_of_its_upgrade(start_cluster, build, baton):
-    cluster = start_cluster(memory="64MB", program="baton-previous")
+    cluster = start_cluster(memory="64MB", program="baton-0.4.0")
     cluster.psql("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES")
     cluster.wait_for_replicas()
     for old, node in (3, 2), (2, 1), (1, 0):

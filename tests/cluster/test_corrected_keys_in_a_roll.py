@@ -12,7 +12,7 @@ LOOKUP = f"SELECT name FROM people WHERE {KEY} = '{{}}'"
 
 def start_mixed(start_cluster, build, schema):
     """Only node0, which leads, has yet to be upgraded."""
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     cluster.psql(schema)
     for node in 2, 1:
         install(cluster, node, build / "baton")

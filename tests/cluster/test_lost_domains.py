@@ -18,7 +18,7 @@ HOLDERS = "SELECT attrelid::regclass::text FROM pg_attribute WHERE atttypid = 'c
 
 
 def test_partitions_get_the_domains_of_their_table(start_cluster, build):
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     cluster.psql(DAMAGE)
     primary = cluster.primary()
     for node in sorted(range(3), key=lambda node: node == primary):
@@ -34,7 +34,7 @@ def test_partitions_get_the_domains_of_their_table(start_cluster, build):
 
 
 def test_a_view_of_a_split_composite_column_still_works(start_cluster, build):
-    cluster = start_cluster(replicas=0, program="baton-previous")
+    cluster = start_cluster(replicas=0, program="baton-0.4.0")
     cluster.psql("""
         CREATE TYPE place AS (city text, zip int);
         CREATE FUNCTION quote() RETURNS TABLE (dest place, fee int) LANGUAGE sql

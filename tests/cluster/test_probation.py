@@ -26,7 +26,7 @@ def leave_an_epoch_unopened(cluster):
 
 @pytest.fixture
 def old(start_cluster):
-    cluster = start_cluster(memory="32MB", program="baton-previous")
+    cluster = start_cluster(memory="32MB", program="baton-0.4.0")
     cluster.psql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")
     leave_an_epoch_unopened(cluster)
     return cluster

@@ -20,14 +20,14 @@ def restart(cluster, program):
 
 @pytest.fixture
 def unraised(start_cluster, build):
-    cluster = start_cluster(memory="64MB", program="baton-previous")
+    cluster = start_cluster(memory="64MB", program="baton-0.4.0")
     restart(cluster, build / "baton")
     await_versions(cluster, "cluster_version", 4)
     return cluster
 
 
 def test_a_change_that_is_older_than_its_publication_is_not_skipped(start_cluster, build):
-    cluster = start_cluster(memory="64MB", program="baton-previous")
+    cluster = start_cluster(memory="64MB", program="baton-0.4.0")
     publish(cluster).psql("INSERT INTO t VALUES (1); CREATE PUBLICATION old FOR TABLE t")
     restart(cluster, build / "baton")
     cluster.psql("CREATE PUBLICATION new FOR TABLE t; INSERT INTO t VALUES (2)")
@@ -43,7 +43,7 @@ def test_a_lost_transaction_stops_both_releases(unraised, start_postgres, build)
         catch_up(unraised, source)
         unraised.stop()
     source.psql("INSERT INTO t SELECT generate_series(2, 1000)")
-    for program in "baton", "baton-previous":
+    for program in "baton", "baton-0.4.0":
         restart(unraised, build / program)
         wait_until(lambda: unraised.rows("""SELECT FROM baton_subscriptions
             WHERE error_code = '55000' OR EXISTS (SELECT FROM t WHERE id > 1)"""), "it has tried")

@@ -50,7 +50,7 @@ def test_both_releases_derive_the_same(start_cluster, build, baton, is_old):
 
 
 def test_the_function_and_what_it_derived_change_at_once(start_cluster, build, baton):
-    cluster = start_cluster(replicas=3, program="baton-previous")
+    cluster = start_cluster(replicas=3, program="baton-0.4.0")
     cluster.psql(PLAIN + TABLES + """INSERT INTO slugs VALUES ('Ștefan');
         CREATE TABLE hold_up (); CREATE TABLE large AS SELECT 1 AS id;
         CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql

@@ -90,7 +90,7 @@ def test_init_gives_each_zone_a_voter_and_a_member_of_etcd(baton, tmp_path):
 
 
 def test_raising_the_version_keeps_commits_in_two_zones(start_cluster, build, baton):
-    cluster = start_cluster(memory="64MB", program="baton-previous")
+    cluster = start_cluster(memory="64MB", program="baton-0.4.0")
     cluster.load_night(ACCOUNTS)
     cluster.program = build / "baton"
     restart_with(cluster, "zone = 'alone'", "zone = 'shared'", "zone = 'shared'")

@@ -26,12 +26,12 @@ def assert_right_until_indexed(cluster, lookup):
 
 
 def test_each_release_reads_only_its_own_keys(start_cluster, build):
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     cluster.psql(TABLE)
     change_program(cluster, build / "baton")
     assert_right_until_indexed(cluster, LOOKUP.format("t"))
     cluster.psql("CREATE TABLE later AS TABLE t; CREATE UNIQUE INDEX ON later (third(x))")
-    for row, program in (2, "baton-previous"), (4, "baton"):
+    for row, program in (2, "baton-0.4.0"), (4, "baton"):
         change_program(cluster, build / program)
         for table in "t", "later":
             assert_right_until_indexed(cluster, LOOKUP.format(table))
@@ -44,7 +44,7 @@ def test_what_the_previous_release_would_misread_waits(start_cluster, build, bat
                "CREATE VIEW by_place AS SELECT b FROM priced() x(a, b)",
                "CREATE POLICY p ON t USING (EXISTS (SELECT FROM priced() WHERE p IS NULL))",
                "CREATE FUNCTION f(cents) RETURNS int LANGUAGE sql AS 'SELECT 2'"]
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     change_program(cluster, build / "baton")
     cluster.psql("""CREATE TYPE price AS (amount int, currency text); CREATE TABLE t ();
         CREATE FUNCTION priced() RETURNS TABLE (p price, n int) LANGUAGE sql
@@ -58,7 +58,7 @@ def test_what_the_previous_release_would_misread_waits(start_cluster, build, bat
             with pytest.raises(psycopg.errors.FeatureNotSupported, match="version"):
                 session.execute(sql)
     assert cluster.rows("TABLE star") == [(None, None, 2)]
-    change_program(cluster, build / "baton-previous")
+    change_program(cluster, build / "baton-0.4.0")
     assert cluster.rows("TABLE star") == [(None, None, 2)]
     assert cluster.rows("SELECT n, f(1) FROM part") == [(2, 1)]
     change_program(cluster, build / "baton")
@@ -71,7 +71,7 @@ def test_what_the_previous_release_would_misread_waits(start_cluster, build, bat
 
 def test_the_upgrade_guesses_no_time_zone(start_cluster, build):
     lookup = "SELECT id FROM t WHERE day_of(at) = '2020-01-02' AND rate IN (usual, 0.1, 0.5)"
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql("""SET TimeZone = 'Asia/Tokyo';
         CREATE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql
           AS 'SELECT $1::date';
@@ -90,17 +90,17 @@ def test_the_upgrade_guesses_no_time_zone(start_cluster, build):
 def test_a_type_keeps_its_oid(start_cluster, build):
     kept = "SELECT typname FROM kept JOIN pg_type USING (oid) ORDER BY 1"
     make = "CREATE DOMAIN {0} AS int; INSERT INTO kept VALUES ('{0}'::regtype), ('{0}[]'::regtype)"
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     cluster.psql("CREATE TABLE kept (oid oid);" + make.format("a"))
     change_program(cluster, build / "baton")
     cluster.psql(make.format("b"))
     assert cluster.psql(kept).split() == ["_a", "_b", "a", "b"]
-    change_program(cluster, build / "baton-previous")
+    change_program(cluster, build / "baton-0.4.0")
     assert cluster.psql(kept).split() == ["_a", "_b", "a", "b"]
 
 
 def test_only_a_new_type_gets_a_signed_oid(start_cluster, build):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql("CREATE TYPE price AS (n int); CREATE TABLE t AS SELECT 'price'::regtype::oid")
     change_program(node, build / "baton")
     node.psql("CREATE TYPE fee AS (n int)")
@@ -110,7 +110,7 @@ def test_only_a_new_type_gets_a_signed_oid(start_cluster, build):
 
 def test_a_policy_that_the_previous_release_took_is_taken(start_cluster, build):
     policy = "CREATE POLICY p{0} ON t USING (EXISTS (SELECT * FROM f() WHERE n + {0} = id))"
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     cluster.psql("""CREATE TYPE price AS (amount int, currency text); CREATE ROLE ann;
         CREATE TABLE t AS SELECT generate_series(1, 3) AS id; GRANT SELECT ON t TO ann;
         CREATE FUNCTION f() RETURNS TABLE (p price, n int) LANGUAGE sql AS 'SELECT NULL::price, 2';
@@ -118,17 +118,17 @@ def test_a_policy_that_the_previous_release_took_is_taken(start_cluster, build):
     change_program(cluster, build / "baton")
     assert cluster.psql("SET ROLE ann; TABLE t").split() == ["2"]
     assert cluster.psql(policy.format(1) + "; SET ROLE ann; TABLE t").split() == ["2", "3"]
-    change_program(cluster, build / "baton-previous")
+    change_program(cluster, build / "baton-0.4.0")
     assert cluster.psql("SET ROLE ann; TABLE t").split() == ["2", "3"]
 
 
 def test_an_old_view_with_a_rows_star_follows_a_rename(start_cluster, build):
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     cluster.psql("""CREATE TABLE t AS SELECT 1 AS a, 2 AS b;
         CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql AS 'TABLE t';
         CREATE VIEW v AS SELECT (f()).*; CREATE VIEW w AS SELECT a FROM (SELECT (f()).*) s""")
     change_program(cluster, build / "baton")
     cluster.psql("ALTER TABLE t RENAME a TO old; ALTER TABLE t RENAME b TO a")
     assert cluster.rows("SELECT v.a, b, w.a FROM v, w") == [(1, 2, 1)]
-    change_program(cluster, build / "baton-previous")
+    change_program(cluster, build / "baton-0.4.0")
     assert cluster.rows("SELECT v.a, b, w.a FROM v, w") == [(1, 2, 1)]

@@ -73,4 +73,4 @@ def test_a_dump_that_knows_no_guards_is_refused(standalone, build, tmp_path, gua
     standalone.psql(f"CREATE TABLE t (n int); SELECT baton_snapshot_position(); {guard}")
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         standalone.rows("SELECT baton_snapshot_position()")
-    standalone.run(build / "baton-previous", "dump", "-f", tmp_path / "dump")
+    standalone.run(build / "baton-0.4.0", "dump", "-f", tmp_path / "dump")

@@ -184,7 +184,7 @@ def test_a_superuser_restores_more_definitions_than_could_be_created(standalone,
     assert refusal(target, "CREATE TABLE more (id int)") is errors.OutOfMemory
 
 
-@pytest.mark.parametrize("program", ["baton", "baton-previous"])
+@pytest.mark.parametrize("program", ["baton", "baton-0.4.0"])
 def test_an_unfinished_key_is_not_trusted(start_cluster, baton, tmp_path, program):
     source = start_cluster(replicas=0, program=program)
     source.psql("""CREATE TABLE event (id int NOT NULL, n int) PARTITION BY RANGE (id);

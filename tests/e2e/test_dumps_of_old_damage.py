@@ -27,7 +27,7 @@ def test_an_index_that_cannot_set_a_row_aside_is_left_empty(standalone, start_cl
 
 
 def test_a_partition_that_lacks_its_not_null_is_attached(start_cluster, baton, tmp_path):
-    old = start_cluster(replicas=0, program="baton-previous")
+    old = start_cluster(replicas=0, program="baton-0.4.0")
     old.psql("""CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
         CREATE TABLE a PARTITION OF t DEFAULT; ALTER TABLE a ADD UNIQUE (id, n);
         ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, n);
@@ -37,7 +37,7 @@ def test_a_partition_that_lacks_its_not_null_is_attached(start_cluster, baton, t
 
 def test_a_date_in_a_composite_is_read_in_the_restorers_order(start_cluster, baton, tmp_path,
                                                               monkeypatch):
-    old = start_cluster(replicas=0, program="baton-previous")
+    old = start_cluster(replicas=0, program="baton-0.4.0")
     monkeypatch.setenv("PGOPTIONS", "-c DateStyle=ISO,DMY")
     old.psql("CREATE TYPE c AS (d date); CREATE VIEW v AS SELECT '(31/12/2020)'::c")
     target = copy_of(old, start_cluster, baton, tmp_path / "dump")

@@ -4,7 +4,7 @@ import pytest
 
 
 def upgraded(start_cluster, build, sql):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql(sql)
     before = node.rows("SELECT derived FROM t WHERE v IS NOT NULL")
     node.stop()

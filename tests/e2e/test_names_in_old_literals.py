@@ -21,9 +21,9 @@ def assert_named(node):
         (1, "h", "h(integer)", "(h,mood)")]
 
 
-@pytest.mark.parametrize("dumper", ["baton-previous", "baton"])
+@pytest.mark.parametrize("dumper", ["baton-0.4.0", "baton"])
 def test_they_are_restored(start_cluster, build, baton, tmp_path, dumper):
-    source = start_cluster(replicas=0, program="baton-previous")
+    source = start_cluster(replicas=0, program="baton-0.4.0")
     # That release could dump no such view.
     source.psql((NAMED if dumper == "baton" else NAMED.replace("SELECT 'h'", "SELECT 'h'::text")
                  .replace("{mood}'", "{mood}'::text")) + DANGLING)
@@ -32,18 +32,18 @@ def test_they_are_restored(start_cluster, build, baton, tmp_path, dumper):
 
 
 def test_that_release_gets_no_oids_to_dump(start_cluster, build, baton, tmp_path):
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     change_program(cluster, build / "baton")
     cluster.psql(NAMED)
     assert_named(copy_of(cluster, start_cluster, baton, tmp_path / "dump"))
-    change_program(cluster, build / "baton-previous")
+    change_program(cluster, build / "baton-0.4.0")
     assert_named(cluster)
     assert cluster.rows("SELECT pg_get_expr(adbin, adrelid) ~ 'public.h' FROM pg_attrdef") == [
         (True,)] * 3
 
 
 def test_a_policy_and_a_check_with_one_come_back(start_cluster, build, baton, tmp_path):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql(NAMED + """CREATE TABLE t (f regproc CHECK (f = 'h'::regproc));
         CREATE ROLE ann; GRANT SELECT ON t TO ann; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
         CREATE POLICY p ON t USING (has_function_privilege('h(int)'::regprocedure, 'execute'))""")

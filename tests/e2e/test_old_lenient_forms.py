@@ -2,7 +2,7 @@
 
 
 def test_they_go_on_working_after_the_upgrade(start_cluster, build):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql("""CREATE TYPE price AS (cents int); CREATE TYPE total AS (cents bigint);
         CREATE TABLE item AS SELECT ROW(1)::price AS p;
         CREATE MATERIALIZED VIEW m AS SELECT p::total::text, p = ROW(1)::total AS same,

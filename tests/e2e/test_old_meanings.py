@@ -8,7 +8,7 @@ import pytest
 def carried_over(start_cluster, build, tmp_path):
     """The old node upgraded, and restores of its dumps from before and after that."""
     def carry(sql):
-        node = start_cluster(replicas=0, program="baton-previous")
+        node = start_cluster(replicas=0, program="baton-0.4.0")
         node.psql(sql)
         node.run(node.program, "dump", "-f", tmp_path / "before")
         node.stop()

@@ -95,7 +95,7 @@ def test_a_lost_oldest_manifest_is_noticed(standalone, vault):
 
 @pytest.mark.parametrize("has_log", [False, True])
 def test_what_the_previous_release_has_pruned_is_not_lost(start_cluster, baton, tmp_path, has_log):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     folder = Vault(baton, tmp_path / "vault")
     if has_log:
         folder.receive_from(node)

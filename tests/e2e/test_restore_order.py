@@ -132,7 +132,7 @@ def test_it_comes_back(standalone, start_cluster, baton, tmp_path, name):
 def test_it_comes_back_from_a_dump_by_the_previous_release(start_cluster, standalone, baton,
                                                            tmp_path, name):
     statements, probe = SCHEMAS[name]
-    source = start_cluster(replicas=0, program="baton-previous")
+    source = start_cluster(replicas=0, program="baton-0.4.0")
     source.psql(statements)
     source.run(source.program, "dump", "-f", tmp_path / "dump")
     assert "warning" not in restore(baton, standalone, tmp_path / "dump")

@@ -15,7 +15,7 @@ ENABLE = "ALTER SUBSCRIPTION s ENABLE;"
 
 
 @pytest.mark.parametrize("program, before_backup",
-                         [("baton", ""), ("baton", NAME_THE_SLOT), ("baton-previous", "")],
+                         [("baton", ""), ("baton", NAME_THE_SLOT), ("baton-0.4.0", "")],
                          ids=["created", "named anew", "by the previous release"])
 def test_it_stops_until_the_slot_is_named_there(start_cluster, vault, restore, program,
                                                 before_backup):

@@ -145,7 +145,7 @@ def test_a_column_that_gets_its_own_name_back_stops_nothing(standalone, start_cl
 
 
 def test_a_subscription_of_the_previous_release_notices_a_replaced_table(start_cluster, build):
-    source, old = start_cluster(replicas=0), start_cluster(replicas=0, program="baton-previous")
+    source, old = start_cluster(replicas=0), start_cluster(replicas=0, program="baton-0.4.0")
     follow(old, source, first=FIRST)
     old.stop()
     source.psql("CREATE SCHEMA later")

@@ -6,7 +6,7 @@ SEARCH = "SELECT id FROM person WHERE plain(name) = 'Nguyen'"
 
 
 def test_the_upgrade_rebuilds_it(start_cluster, build):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql("""CREATE EXTENSION unaccent;
         CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql
           AS 'SELECT public.unaccent($1)';

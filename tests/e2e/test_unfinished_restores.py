@@ -113,7 +113,7 @@ def test_a_restore_that_the_previous_release_began_carries_on(standalone, start_
         standalone.psql("UPDATE t SET id = id + 1")
         standalone.run(standalone.program, "dump", "-f", tmp_path / name)
     target = start_cluster(replicas=0)
-    interrupt_restore(target, tmp_path / "dump", build / "baton-previous")
+    interrupt_restore(target, tmp_path / "dump", build / "baton-0.4.0")
     refused = baton("restore", "-f", tmp_path / "other", env=target.environment())
     assert "unfinished restore of another dump" in refused.stderr
     assert "carrying on" in restore(baton, target, tmp_path / "dump")

@@ -7,7 +7,7 @@ from driver.processes import ROOT
 
 
 def test_it_finds_a_forbidden_value_and_lends_no_rights(start_cluster, build):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql("""
         CREATE DOMAIN positive AS int CHECK (VALUE > 0);
         CREATE TABLE whole (n positive) PARTITION BY LIST (n);
@@ -30,7 +30,7 @@ def test_it_finds_a_forbidden_value_and_lends_no_rights(start_cluster, build):
 
 
 def test_it_names_a_column_with_a_zero_byte(start_cluster, build):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql(r"""CREATE TABLE sound AS SELECT '\x00 \000 é' AS t;
                   CREATE TABLE inventory AS SELECT tablename::text FROM pg_tables""")
     node.stop()

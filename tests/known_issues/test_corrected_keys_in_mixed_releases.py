@@ -19,7 +19,7 @@ SCHEMA = f"""CREATE TABLE people (name text) PARTITION BY LIST ({KEY});
 @pytest.fixture
 def mixed(start_cluster, build):
     """Only node1 is upgraded, and it leads."""
-    cluster = start_cluster(program="baton-previous")
+    cluster = start_cluster(program="baton-0.4.0")
     cluster.psql(SCHEMA)
     install(cluster, 1, build / "baton")
     wait_until(lambda: cluster.switch_over(1), "node1 leads")

@@ -12,7 +12,7 @@ from test_definitions_across_releases import change_program
 @known_issue("A dump by 0.4.0 is refused if a view reads a function that returns that view's rows")
 def test_an_old_dump_of_a_view_in_a_circle(start_cluster, baton, tmp_path):
     def dump(kind, folder):
-        source = start_cluster(replicas=0, program="baton-previous")
+        source = start_cluster(replicas=0, program="baton-0.4.0")
         source.psql(f"""CREATE VIEW report AS SELECT 1::{kind} n;
             CREATE FUNCTION f() RETURNS SETOF report LANGUAGE sql AS 'SELECT 2';
             CREATE OR REPLACE VIEW report AS SELECT n FROM f()""")
@@ -41,7 +41,7 @@ def test_a_named_index_with_misfits_is_restored(standalone, start_cluster, baton
 @known_issue("`pg_dump`'s script fails on a `regproc` or composite literal in which 0.4.0 stored a "
              "name without its schema")
 def test_pg_dump_carries_an_old_regproc_literal(start_cluster, build):
-    node = start_cluster(replicas=0, program="baton-previous")
+    node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql("""CREATE FUNCTION handle() RETURNS int LANGUAGE sql AS 'SELECT 1';
                  CREATE TABLE job (handler regproc DEFAULT 'handle')""")
     change_program(node, build / "baton")
