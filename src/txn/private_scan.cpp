@@ -4,19 +4,19 @@
 #include <tuple>
 
 #include "runtime/task.h"
-#include "txn/private_trees.h"
+#include "txn/seen_private_tree.h"
 
 namespace baton::txn {
 
-void PrivateScan::restart(const View& view, TreeId tree, const KeyRange& range) {
-  std::tie(first_, end_) = view.private_tree(tree).ranks(range);
+void PrivateScan::restart(const TreeView& tree, const KeyRange& range) {
+  std::tie(first_, end_) = SeenPrivateTree(tree).entries().ranks(range);
 }
 
-std::span<const Entry> PrivateScan::next(const View& view, TreeId tree, Direction direction,
+std::span<const Entry> PrivateScan::next(const TreeView& tree, Direction direction,
                                          std::size_t limit, std::vector<Entry>& entries) {
   leaf_.reset();
   runtime::yield_point();
-  const PrivateTree& seen = view.private_tree(tree);
+  const PrivateTree& seen = SeenPrivateTree(tree).entries();
   end_ = std::min(end_, seen.size());
   if (first_ >= end_) {
     return {};

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "txn/view.h"
+#include "txn/tree_view.h"
 
 namespace baton::txn {
 
@@ -13,8 +13,8 @@ struct PrivateBuffer;
 
 class PrivateScan {
  public:
-  void restart(const View& view, TreeId tree, const KeyRange& range);
-  std::span<const Entry> next(const View& view, TreeId tree, Direction direction, std::size_t limit,
+  void restart(const TreeView& tree, const KeyRange& range);
+  std::span<const Entry> next(const TreeView& tree, Direction direction, std::size_t limit,
                               std::vector<Entry>& entries);
 
  private:

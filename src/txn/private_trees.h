@@ -1,6 +1,6 @@
 // A session's private trees, which hold its temporary tables. They follow its transactions and
-// savepoints, write no log, and so work on a replica too. View, Scan and Transaction pass to these
-// whatever is asked about a tree for which is_private(). Not thread-safe, except for reading.
+// savepoints, write no log, and so work on a replica too. SeenPrivateTree reads them, and
+// PrivateRowAccess changes them. Not thread-safe, except for reading.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -50,7 +50,7 @@ class PrivateTrees {
   // For a view that will read none of them. Its statement's changes then need no copies.
   static void let_go(View& view) { view.private_state_.reset(); }
 
-  // These are as View's and Transaction's.
+  // These are as TreeView's and Transaction's.
   const PrivateTree& seen_by(const View& view, TreeId tree) const;
   bool has_changed(const View& view, TreeId tree, std::string_view key) const;
   bool has_later_change(const View& view, TreeId tree, std::string_view key) const;

@@ -8,6 +8,7 @@
 #include "txn/core.h"
 #include "txn/graveyard.h"
 #include "txn/patience.h"
+#include "txn/seen_stored_tree.h"
 #include "txn/token.h"
 
 namespace baton::txn {
@@ -51,8 +52,9 @@ void RowAccess::check_sizes(std::string_view key, std::size_t value_bytes) {
 
 void RowAccess::latch(std::optional<std::size_t> value_bytes, tree::Scope scope) {
   check_sizes(row_.key, value_bytes.value_or(0));
-  entry_ = tree::LatchedEntry::find(core_.forest, row_.tree, row_.key, value_bytes, scope);
-  view_.pin().check();
+  entry_ = SeenStoredTree(view_.of(row_.tree)).copy([&](tree::Forest& forest, TreeId id) {
+    return tree::LatchedEntry::find(forest, id, row_.key, value_bytes, scope);
+  });
   CHECK(entry_, "tree {} was freed while a transaction writes to it", raw(row_.tree));
 }
 
@@ -359,8 +361,9 @@ void RowAccess::write(std::uint8_t flags, std::string_view value) {
 
 bool RowAccess::try_insert_unread(std::string_view value) {
   check_sizes(row_.key, value.size());
-  auto leaf = tree::UnreadLeaf::find(core_.forest, row_.tree, {row_.key, value});
-  view_.pin().check();
+  auto leaf = SeenStoredTree(view_.of(row_.tree)).copy([&](tree::Forest& forest, TreeId id) {
+    return tree::UnreadLeaf::find(forest, id, {row_.key, value});
+  });
   if (!leaf) {
     return false;
   }
@@ -403,7 +406,7 @@ bool RowAccess::insert_now(std::string_view value) {
   }
   if (unseen && is_repeatable() && !is_absent_from_view_) {
     entry_.reset();
-    if (std::string unused; view_.read(row_.tree, row_.key, unused)) {
+    if (std::string unused; view_.of(row_.tree).read(row_.key, unused)) {
       throw concurrent_change("reuse of a key");  // The view would have to show two rows under it.
     }
     is_absent_from_view_ = true;

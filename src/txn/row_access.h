@@ -28,7 +28,7 @@ class RowAccess {
 
   bool insert(std::string_view value);
   std::optional<bool> try_insert(std::string_view value, std::string& unfinished);
-  bool try_insert_unread(std::string_view value);
+  bool insert_unused(std::string_view value) { return try_insert_unread(value) || insert(value); }
   std::size_t insert_run(std::span<const Entry> rising);
   Outcome update(std::string_view value, LockMode mode, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
@@ -54,6 +54,8 @@ class RowAccess {
   bool is_held_elsewhere(LockMode mode, bool will_queue);
   // Under the latch. Returns with it too, once no other open writer's stamp is on the entry.
   void outwait_writers(std::optional<std::size_t> value_bytes);
+  // Returns false, having changed nothing, if the leaf must be read.
+  bool try_insert_unread(std::string_view value);
   // Under the latch, with no such stamp there.
   bool insert_now(std::string_view value);
   bool has_open_writer() const;

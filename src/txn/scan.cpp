@@ -10,6 +10,7 @@
 #include "log/file_format.h"
 #include "runtime/task.h"
 #include "txn/core.h"
+#include "txn/seen_stored_tree.h"
 
 namespace baton::txn {
 namespace {
@@ -30,14 +31,17 @@ Target end_of(const std::optional<std::string>& upper) {
 
 }  // namespace
 
-Scan::Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction)
-    : view_(&view), tree_(tree), direction_(direction), read_ahead_(view.core_->forest.pool) {
+Scan::Scan(const TreeView& tree, const KeyRange& range, Direction direction)
+    : tree_(tree), direction_(direction), read_ahead_(tree.view().core_->forest.pool) {
+  if (is_private(tree.id())) [[unlikely]] {
+    private_scan_.emplace();
+  }
   restart(range);
 }
 
 void Scan::restart(const KeyRange& range) {
-  if (is_private(tree_)) [[unlikely]] {
-    return private_scan_.restart(*view_, tree_, range);
+  if (private_scan_) [[unlikely]] {
+    return private_scan_->restart(tree_, range);
   }
   lower_ = range.lower;
   upper_ = range.upper;
@@ -54,8 +58,7 @@ void Scan::restart(const KeyRange& range) {
 
 void Scan::restart_in(const tree::PageBuffer& leaf, const KeyRange& range) {
   restart(range);
-  view_->pin().check();
-  *leaf_ = leaf;
+  SeenStoredTree(tree_).copy([&](tree::Forest&, TreeId) { return &(*leaf_ = leaf); });
   const tree::NodeView node(leaf_->bytes);
   slot_ = node.lower_bound(lower_);
   slots_left_ = (upper_ != node.fences().upper ? node.lower_bound(*upper_) : node.count()) - slot_;
@@ -67,8 +70,8 @@ std::span<const Entry> Scan::next(std::size_t limit) {
   if (columns_ != nullptr) {
     columns_->clear();
   }
-  if (is_private(tree_)) [[unlikely]] {
-    return private_scan_.next(*view_, tree_, direction_, limit, entries_);
+  if (private_scan_) [[unlikely]] {
+    return private_scan_->next(tree_, direction_, limit, entries_);
   }
   while (entries_.empty() && limit > 0) {
     walks_.clear();
@@ -100,7 +103,7 @@ std::span<const Entry> Scan::next(std::size_t limit) {
 }
 
 tree::Need Scan::need() const {
-  return {lower_, upper_, wanted_, view_->pin().snapshot().xmin(), columns_};
+  return {lower_, upper_, wanted_, view().pin().snapshot().xmin(), columns_};
 }
 
 // Every step seeks the last leaf's fence from the root. Whatever has split or merged meanwhile, the
@@ -111,13 +114,13 @@ bool Scan::load_next_leaf() {
   }
   runtime::yield_point();
   schedule_point("scan.before_leaf");
-  tree::Forest& forest = view_->core_->forest;
-  const Lsn saved_position = view_->pin().snapshot().position;
+  tree::Forest& forest = view().core_->forest;
+  const Lsn saved_position = view().pin().snapshot().position;
   const bool may_jump = notes_dead_leaves_ || leaves_read_ % kLeavesPerJump == 0;
   if (may_jump && forward()) {
-    forest.dead_ranges.raise(tree_, saved_position, lower_);
+    forest.dead_ranges.raise(tree_.id(), saved_position, lower_);
   } else if (may_jump && upper_) {
-    forest.dead_ranges.lower(tree_, saved_position, *upper_);
+    forest.dead_ranges.lower(tree_.id(), saved_position, *upper_);
   }
   if ((upper_ && lower_ >= *upper_) || is_at_pause()) {
     return false;
@@ -127,16 +130,18 @@ bool Scan::load_next_leaf() {
   }
   const Target end = end_of(upper_);
   const Target next = forward() ? Target{lower_} : end;
-  is_excerpt_ = leaves_read_ > 1 && borrow_leaf(next);
-  if (leaves_read_ > 1 && !loans_) {
-    read_ahead_.advance(*path_, forward() ? 1 : -1,
-                        forward() ? std::optional<std::string_view>(upper_) : lower_);
-  }
-  if (!is_excerpt_) {
-    path_ = tree::copy_leaf(forest, tree_, next, *leaf_, need());
-  }
-  view_->pin().check();
-  CHECK(path_, "tree {} was freed while a snapshot needs it", raw(tree_));
+  is_excerpt_ = SeenStoredTree(tree_).copy([&](tree::Forest&, TreeId id) {
+    if (leaves_read_ > 1 && borrow_leaf(next)) {
+      return true;
+    }
+    if (leaves_read_ > 1 && !loans_) {
+      read_ahead_.advance(*path_, forward() ? 1 : -1,
+                          forward() ? std::optional<std::string_view>(upper_) : lower_);
+    }
+    path_ = tree::copy_leaf(forest, id, next, *leaf_, need());
+    return false;
+  });
+  CHECK(path_, "tree {} was freed while a snapshot needs it", raw(tree_.id()));
 
   const tree::NodeView leaf(leaf_->bytes);
   const tree::Fences fences = leaf.fences();
@@ -160,11 +165,12 @@ bool Scan::load_next_leaf() {
 }
 
 bool Scan::borrow_leaf(const Target& target) {
-  Core& core = *view_->core_;
+  Core& core = *view().core_;
   pages::BufferPool& pool = core.forest.pool;
   if (!loans_ && (only_reads_ || wanted_ != nullptr || !core.order.leading()) &&
       (pool.borrower().takes_excerpts() || pool.loader().lets_pages_pass())) {
-    loans_ = std::make_unique<tree::ScanLoans>(core.forest, tree_, tree::ScanLoans::Way{forward()});
+    loans_ =
+        std::make_unique<tree::ScanLoans>(core.forest, tree_.id(), tree::ScanLoans::Way{forward()});
   }
   if (!loans_ || !loans_->copy_leaf(target, *leaf_, need())) {
     return false;
@@ -175,8 +181,9 @@ bool Scan::borrow_leaf(const Target& target) {
 
 // Copying a whole leaf would take longer than all else that a scan of a few rows does.
 bool Scan::load_short_range() {
-  const auto slots = tree::copy_short_range(view_->core_->forest, tree_, need(), *leaf_);
-  view_->pin().check();
+  const auto slots = SeenStoredTree(tree_).copy([&](tree::Forest& forest, TreeId id) {
+    return tree::copy_short_range(forest, id, need(), *leaf_);
+  });
   if (slots) {
     slot_ = forward() ? slots->first : slots->end - 1;
     slots_left_ = slots->end - slots->first;
@@ -186,13 +193,13 @@ bool Scan::load_short_range() {
 }
 
 bool Scan::sees(const Stamp& stamp) {
-  is_settled_ = is_settled_ && view_->pin().snapshot().finished(stamp.writer);
-  return view_->sees(stamp);
+  is_settled_ = is_settled_ && view().pin().snapshot().finished(stamp.writer);
+  return view().sees(stamp);
 }
 
 void Scan::collect(std::size_t limit) {
   const tree::NodeView leaf(leaf_->bytes);
-  const TxnId xmin = view_->pin().snapshot().xmin();
+  const TxnId xmin = view().pin().snapshot().xmin();
   const int step = forward() ? 1 : -1;
   const std::size_t earlier = entries_.size();
   entries_.resize(std::min(limit, earlier + slots_left_));
@@ -233,10 +240,10 @@ void Scan::collect_more_leaves(std::size_t limit) {
 }
 
 void Scan::fetch_versions() const {
-  tree::Forest& forest = view_->core_->forest;
+  tree::Forest& forest = view().core_->forest;
   std::vector<PageId> absent;
   for (const Walk& walk : walks_) {
-    const tree::VersionAddress address = view_->first_read(walk.stamp);
+    const tree::VersionAddress address = view().first_read(walk.stamp);
     forest.versions.prefetch(address);
     if (const PageId page = tree::version_page_id(tree::page_number_of(address));
         !version_loans_ && !forest.pool.is_cached(page)) {
@@ -253,12 +260,12 @@ void Scan::step_walks() {
   for (Walk& walk : walks_) {
     Entry& entry = entries_[walk.entry];
     value_ = entry.value;
-    if (!view_->step_back(walk.stamp, value_, true, version_loans_.get())) {
+    if (!view().step_back(walk.stamp, value_, true, version_loans_.get())) {
       *kept++ = walk;
       continue;
     }
     entry.value = old_values_.copy(value_);
-    const bool seen = view_->sees(walk.stamp);
+    const bool seen = view().sees(walk.stamp);
     if (!seen && walk.stamp.previous != tree::VersionAddress{}) {
       *kept++ = walk;
     } else if (!seen || walk.stamp.deleted()) {
@@ -269,14 +276,14 @@ void Scan::step_walks() {
 }
 
 void Scan::find_old_versions(std::size_t limit) {
-  tree::Forest& forest = view_->core_->forest;
+  tree::Forest& forest = view().core_->forest;
   if (!version_loans_ && forest.pool.borrower().takes_excerpts()) {
-    version_loans_ = std::make_unique<tree::VersionLoans>(forest, tree_);
+    version_loans_ = std::make_unique<tree::VersionLoans>(forest, tree_.id());
   }
   if (version_loans_) {
     version_loans_->clear();
     if (!std::ranges::all_of(walks_, [this](const Walk& walk) {
-          return version_loans_->is_at_hand(view_->first_read(walk.stamp));
+          return version_loans_->is_at_hand(view().first_read(walk.stamp));
         })) {
       collect_more_leaves(limit);
     }
@@ -297,9 +304,11 @@ void Scan::end_at_last_key() {
   const Target end = end_of(upper_);
   bool is_copied = false;
   // The scan may never get that far, so damage there is no error yet.
-  log::is_undamaged(
-      [&] { is_copied = tree::copy_leaf(view_->core_->forest, tree_, end, *last).has_value(); });
-  view_->pin().check();
+  log::is_undamaged([&] {
+    is_copied = SeenStoredTree(tree_).copy([&](tree::Forest& forest, TreeId id) {
+      return tree::copy_leaf(forest, id, end, *last).has_value();
+    });
+  });
   if (is_copied) {
     const tree::NodeView leaf(last->bytes);
     const int keys = end.slot_in(leaf);
@@ -311,7 +320,7 @@ void Scan::pass_empty_leaf() {
   if (empty_leaves_ >= kLeavesInGap && forward() && !is_settled_ && !is_cut_short_) {
     end_at_last_key();
   }
-  if (!view_->is_lasting_snapshot()) {
+  if (!view().is_lasting_snapshot()) {
     return;
   }
   std::string& reached = forward() ? lower_ : upper_.value();
@@ -320,17 +329,17 @@ void Scan::pass_empty_leaf() {
   } else if (empty_leaves_ % kLeavesInGap == 0) {
     const auto& [lower, upper] = std::minmax(gap_start_, reached);
     const tree::UnseenRanges::Range gap =
-        view_->core_->forest.unseen_ranges.add({tree_, view_->position(), lower, upper});
+        view().core_->forest.unseen_ranges.add({tree_.id(), view().position(), lower, upper});
     reached = forward() ? gap.upper : gap.lower;
     is_settled_ = false;
-    std::atomic_ref(view_->met_newer_version_).store(true, std::memory_order_relaxed);
+    std::atomic_ref(view().met_newer_version_).store(true, std::memory_order_relaxed);
   }
 }
 
 void Scan::note_if_dead() {
   const tree::NodeView leaf(leaf_->bytes);
   const tree::Fences fences = leaf.fences();
-  const Snapshot& saved = view_->pin().snapshot();
+  const Snapshot& saved = view().pin().snapshot();
   if (!fences.upper) {
     return;
   }
@@ -340,14 +349,14 @@ void Scan::note_if_dead() {
       return;
     }
   }
-  tree::DeadRanges& dead = view_->core_->forest.dead_ranges;
-  if (!dead.is_worth_adding(tree_, fences.lower, *fences.upper)) {
+  tree::DeadRanges& dead = view().core_->forest.dead_ranges;
+  if (!dead.is_worth_adding(tree_.id(), fences.lower, *fences.upper)) {
     return;
   }
   schedule_point("scan.before_noting_dead_leaf");
   if (const std::optional<pages::WriteGuard> unchanged = path_->node.try_upgrade()) {
     if (tree::NodeView(unchanged->data()).count() == leaf.count()) {  // The copy may lack some.
-      notes_dead_leaves_ = dead.add(tree_, fences.lower, *fences.upper, saved.position);
+      notes_dead_leaves_ = dead.add(tree_.id(), fences.lower, *fences.upper, saved.position);
     }
   }
 }

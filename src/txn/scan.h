@@ -23,7 +23,9 @@ namespace baton::txn {
 class Scan {
  public:
   // Copies the range. The view must outlive the scan and stay where it is.
-  Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction);
+  Scan(const TreeView& tree, const KeyRange& range, Direction direction);
+  Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction)
+      : Scan(view.of(tree), range, direction) {}
 
   // Says that only some bytes of each value will be read. `wanted` must outlive the scan.
   void want(const tree::Wanted& wanted) { wanted_ = &wanted; }
@@ -73,6 +75,7 @@ class Scan {
 
   static constexpr char kUnseen = 0;  // Only its address counts.
 
+  const View& view() const { return tree_.view(); }
   bool forward() const { return direction_ == Direction::kForward; }
   bool is_at_pause() const { return pause_ && lower_ >= *pause_ && !(upper_ && lower_ >= *upper_); }
   tree::Need need() const;
@@ -89,8 +92,7 @@ class Scan {
   void pass_empty_leaf();
   void end_at_last_key();
 
-  const View* view_;
-  TreeId tree_;
+  TreeView tree_;
   Direction direction_;
   const tree::Wanted* wanted_ = nullptr;
   tree::ColumnRun* columns_ = nullptr;
@@ -119,7 +121,7 @@ class Scan {
   int slot_ = 0;  // The next to look at.
   int slots_left_ = 0;
 
-  PrivateScan private_scan_;
+  std::optional<PrivateScan> private_scan_;  // Then nothing above but the direction is used.
   std::vector<Entry> entries_;
   std::vector<Walk> walks_;
   std::unique_ptr<tree::VersionLoans> version_loans_;

@@ -3,6 +3,7 @@
 #include "log/file_format.h"
 #include "txn/core.h"
 #include "txn/scan.h"
+#include "txn/seen_stored_tree.h"
 
 namespace baton::txn {
 namespace {
@@ -15,12 +16,11 @@ constexpr int kReadsOfAPopularStripe = 4;
 }  // namespace
 
 std::optional<Stripe> Stripes::at(std::string_view key) const {
-  if (is_private(tree_)) {
+  if (is_private(tree_.id())) {
     return std::nullopt;
   }
-  std::optional<Stripe> stripe = tree::stripe_at(view_.core_->forest, tree_, key);
-  view_.pin().check();
-  return stripe;
+  return SeenStoredTree(tree_).copy(
+      [&](tree::Forest& forest, TreeId id) { return tree::stripe_at(forest, id, key); });
 }
 
 std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
@@ -51,7 +51,7 @@ double Stripes::steady_share(double entries) const {
   constexpr int kSamples = 8;
   constexpr double kPoolBytesForEntry = 64;  // A few columns, in a quarter of the pool.
   tree::Forest& forest = view_.core_->forest;
-  if (is_private(tree_) || !forest.stripes.is_in_use() ||
+  if (is_private(tree_.id()) || !forest.stripes.is_in_use() ||
       entries * kPoolBytesForEntry >
           static_cast<double>(forest.pool.capacity() * pages::kPageBytes)) {
     return 0;
@@ -59,7 +59,7 @@ double Stripes::steady_share(double entries) const {
   double steady = 0;
   log::is_undamaged([&] {
     for (int sample = 0; sample < kSamples; ++sample) {
-      const auto stripe = tree::stripe_near(forest, tree_, (sample + 0.5) / kSamples);
+      const auto stripe = tree::stripe_near(forest, tree_.id(), (sample + 0.5) / kSamples);
       steady += stripe && if_steady(*stripe) ? 1 : 0;
     }
   });

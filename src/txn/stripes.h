@@ -55,7 +55,8 @@ class SteadyStripe {
 
 class Stripes {
  public:
-  Stripes(const View& view, TreeId tree) : view_(view), tree_(tree) {}
+  explicit Stripes(const TreeView& tree) : view_(tree.view()), tree_(tree) {}
+  Stripes(const View& view, TreeId tree) : Stripes(view.of(tree)) {}
 
   // None if the tree has only one leaf, or is not the store's.
   std::optional<Stripe> at(std::string_view key) const;
@@ -69,7 +70,7 @@ class Stripes {
 
  private:
   const View& view_;
-  TreeId tree_;
+  TreeView tree_;
 };
 
 }  // namespace baton::txn

@@ -6,7 +6,7 @@
 #include "tree/structure.h"
 #include "txn/core.h"
 #include "txn/graveyard.h"
-#include "txn/private_trees.h"
+#include "txn/private_row_access.h"
 #include "txn/row_access.h"
 #include "txn/transaction.h"
 #include "txn/tree_build.h"
@@ -16,86 +16,86 @@ namespace baton::txn {
 
 using tree::LatchedEntry;
 
+namespace {
+
+enum class RowUse : bool { kLock, kChange };
+
+// Gives `call` the access to one entry that suits its tree.
+template <RowUse Use, class Call>
+auto with_row(Transaction& transaction, const TreeView& tree, std::string_view key, Call call,
+              const std::optional<tree::Stamp>& move = std::nullopt) {
+  if (is_private(tree.id())) [[unlikely]] {
+    return call(PrivateRowAccess(transaction.private_trees(), tree.view(), tree.id(), key));
+  }
+  if constexpr (Use == RowUse::kChange) {
+    require_room(transaction.store().core(), tree.id(), transaction.id());
+  }
+  return call(RowAccess(transaction, tree.view(), tree.id(), key, move));
+}
+
+}  // namespace
+
 bool Transaction::insert(const View& view, TreeId tree, std::string_view key,
                          std::string_view value) {
-  if (is_private(tree)) [[unlikely]] {
-    const Entry entry{key, value};
-    return private_->insert_run(view, tree, {&entry, 1}) != 0;
-  }
-  require_room(core_, tree, id());
-  return RowAccess(*this, view, tree, key).insert(value);
+  return with_row<RowUse::kChange>(*this, view.of(tree), key,
+                                   [&](auto&& row) { return row.insert(value); });
 }
 
 std::optional<bool> Transaction::try_insert(const View& view, TreeId tree, const Entry& entry,
                                             std::string& unfinished) {
-  if (is_private(tree)) [[unlikely]] {
-    return insert(view, tree, entry.key, entry.value);
-  }
-  require_room(core_, tree, id());
-  return RowAccess(*this, view, tree, entry.key).try_insert(entry.value, unfinished);
+  return with_row<RowUse::kChange>(*this, view.of(tree), entry.key, [&](auto&& row) {
+    return row.try_insert(entry.value, unfinished);
+  });
 }
 
 bool Transaction::insert_unused(const View& view, TreeId tree, const Entry& entry) {
-  if (is_private(tree)) [[unlikely]] {
-    return insert(view, tree, entry.key, entry.value);
-  }
-  require_room(core_, tree, id());
-  RowAccess access(*this, view, tree, entry.key);
-  return access.try_insert_unread(entry.value) || access.insert(entry.value);
+  return with_row<RowUse::kChange>(*this, view.of(tree), entry.key,
+                                   [&](auto&& row) { return row.insert_unused(entry.value); });
 }
 
 std::size_t Transaction::insert_run(const View& view, TreeId tree, std::span<const Entry> rising) {
-  if (is_private(tree)) [[unlikely]] {
-    return private_->insert_run(view, tree, rising);
-  }
-  require_room(core_, tree, id());
-  return RowAccess(*this, view, tree, rising.front().key).insert_run(rising);
+  return with_row<RowUse::kChange>(*this, view.of(tree), rising.front().key,
+                                   [&](auto&& row) { return row.insert_run(rising); });
 }
 
 Outcome Transaction::update(const View& view, TreeId tree, std::string_view key,
                             std::string_view value, Basis basis, std::string& newest,
                             LockMode mode) {
-  if (is_private(tree)) [[unlikely]] {
-    return private_->update(view, tree, {key, value}, basis);
-  }
-  require_room(core_, tree, id());
-  return RowAccess(*this, view, tree, key).update(value, mode, basis, newest);
+  return with_row<RowUse::kChange>(*this, view.of(tree), key, [&](auto&& row) {
+    return row.update(value, mode, basis, newest);
+  });
 }
 
 Outcome Transaction::erase(const View& view, TreeId tree, std::string_view key, Basis basis,
                            std::string& newest, std::optional<std::string_view> moved_to) {
-  if (is_private(tree)) [[unlikely]] {
-    return private_->erase(view, tree, key, basis);
-  }
-  require_room(core_, tree, id());
-  return RowAccess(*this, view, tree, key).erase(moved_to, basis, newest);
+  return with_row<RowUse::kChange>(*this, view.of(tree), key,
+                                   [&](auto&& row) { return row.erase(moved_to, basis, newest); });
 }
 
 Outcome Transaction::lock(const View& view, TreeId tree, std::string_view key, LockMode mode,
                           WaitPolicy policy, Basis basis, std::string& newest) {
-  if (is_private(tree)) [[unlikely]] {
-    return private_->lock(view, tree, key, basis, &newest);
-  }
-  return RowAccess(*this, view, tree, key).lock(mode, policy, basis, newest);
+  return with_row<RowUse::kLock>(*this, view.of(tree), key,
+                                 [&](auto&& row) { return row.lock(mode, policy, basis, newest); });
 }
 
 Outcome Transaction::follow(const View& view, TreeId tree, std::string& key, LockMode mode,
                             WaitPolicy policy, std::string& newest) {
-  if (is_private(tree)) [[unlikely]] {
-    return private_->lock(view, tree, key, Basis::kView, &newest);
-  }
   for (std::optional<tree::Stamp> move;; key = newest) {
-    RowAccess access(*this, view, tree, key, move);
-    const Outcome outcome = access.lock(mode, policy, Basis::kView, newest);
+    const auto lock_row = [&](auto&& row) {
+      const Outcome locked = row.lock(mode, policy, Basis::kView, newest);
+      move = row.move();
+      return locked;
+    };
+    const Outcome outcome = with_row<RowUse::kLock>(*this, view.of(tree), key, lock_row, move);
     if (outcome != Outcome::kMoved) {
       return outcome == Outcome::kChanged ? Outcome::kDone : outcome;
     }
-    move = access.move();
   }
 }
 
 void Transaction::outwait_writers(TreeId tree, std::string_view key) {
-  RowAccess(*this, newest_view(), tree, key).await_no_writer();
+  with_row<RowUse::kLock>(*this, newest_view().of(tree), key,
+                          [](auto&& row) { row.await_no_writer(); });
 }
 
 void Transaction::run_alone(const LockName& name, absl::FunctionRef<void()> brief) {

@@ -16,6 +16,7 @@
 #include "tree/stamp.h"
 #include "txn/dependencies.h"
 #include "txn/pins.h"
+#include "txn/tree_view.h"
 #include "txn/types.h"
 
 namespace baton::tree {
@@ -25,7 +26,6 @@ class VersionLoans;
 namespace baton::txn {
 
 struct Core;
-class PrivateTree;
 class PrivateTrees;
 struct PrivateState;
 using PrivateStatePtr = std::shared_ptr<const PrivateState>;
@@ -41,30 +41,46 @@ class [[nodiscard]] View {
   // schema version see the same catalog, apart from their own transaction's changes.
   Lsn schema_version() const { return snapshot().schema_version; }
 
-  bool read(TreeId tree, std::string_view key, std::string& value) const;
+  TreeView of(TreeId tree) const { return {*this, tree}; }
 
-  // Whether the entry's newest version is by this view's own statement, or by a later one.
-  bool has_changed(TreeId tree, std::string_view key) const;
-
-  // Whether it is by a later statement of this view's transaction.
-  bool has_later_change(TreeId tree, std::string_view key) const;
-  // Whether it is by this view's transaction at all.
-  bool has_written(TreeId tree, std::string_view key) const;
-  // Whether a version that it does not see was written under the entry's strongest lock.
-  bool misses_key_change(TreeId tree, std::string_view key) const;
-
-  // Looks up many keys, overlapping their cache misses. Values are copied into the arena.
-  void read_many(TreeId tree, std::span<const std::string_view> keys, Arena& arena,
-                 std::span<std::optional<std::string_view>> values) const;
-
-  // About how many entries the range holds, from a few page reads. For planning.
-  double estimate_entries(TreeId tree, const KeyRange& range) const;
-  // A key about that far through the tree, from 0 to 1, to scan from. For sampling.
-  std::string key_near(TreeId tree, double fraction) const;
-  // Call before many of those. Each would otherwise wait for its own reads.
-  void fetch_near(TreeId tree, std::span<const double> fractions) const;
-  // Rising keys, strictly inside the range, that cut it into at most `pieces` of about equal size.
-  std::vector<std::string> cut_range(TreeId tree, const KeyRange& range, std::size_t pieces) const;
+  template <class... Args>
+  auto read(TreeId tree, Args&&... args) const {
+    return of(tree).read(std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  auto read_many(TreeId tree, Args&&... args) const {
+    return of(tree).read_many(std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  auto has_changed(TreeId tree, Args&&... args) const {
+    return of(tree).has_changed(std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  auto has_later_change(TreeId tree, Args&&... args) const {
+    return of(tree).has_later_change(std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  auto has_written(TreeId tree, Args&&... args) const {
+    return of(tree).has_written(std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  auto misses_key_change(TreeId tree, Args&&... args) const {
+    return of(tree).misses_key_change(std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  auto key_near(TreeId tree, Args&&... args) const {
+    return of(tree).key_near(std::forward<Args>(args)...);
+  }
+  template <class... Args>
+  auto fetch_near(TreeId tree, Args&&... args) const {
+    return of(tree).fetch_near(std::forward<Args>(args)...);
+  }
+  double estimate_entries(TreeId tree, const KeyRange& range) const {
+    return of(tree).estimate_entries(range);
+  }
+  auto cut_range(TreeId tree, const KeyRange& range, std::size_t pieces) const {
+    return of(tree).cut_range(range, pieces);
+  }
 
   // Whether a read has passed over a version by another transaction that this view does not see.
   bool met_newer_version() const { return met_newer_version_; }
@@ -74,7 +90,9 @@ class [[nodiscard]] View {
   friend class Stripes;
   friend class Transaction;
   friend class RowAccess;
-  friend class PrivateScan;
+  friend class TreeView;
+  friend class SeenStoredTree;
+  friend class SeenPrivateTree;
   friend class PrivateTrees;
 
   View(Core& core, const TxnId& own_id, Dependencies& dependencies, std::uint32_t statement)
@@ -86,6 +104,9 @@ class [[nodiscard]] View {
   bool is_lasting_snapshot() const { return !own_pin_ && !appended_ && *own_id_ == TxnId{}; }
   bool is_own(const tree::Stamp& stamp) const {
     return stamp.writer == *own_id_ && stamp.writer != TxnId{};
+  }
+  bool is_last_statement() const {
+    return last_statement_ != nullptr && *last_statement_ == statement_;
   }
   // Also notes what the reply now depends on.
   bool sees(const tree::Stamp& stamp) const;
@@ -101,8 +122,6 @@ class [[nodiscard]] View {
   // nothing, if `loans` must fetch one first.
   bool step_back(tree::Stamp& stamp, std::string& value, bool may_skip,
                  tree::VersionLoans* loans = nullptr) const;
-
-  const PrivateTree& private_tree(TreeId tree) const;
 
   Core* core_;
   const TxnId* own_id_;  // The transaction may get its ID after the view is made.

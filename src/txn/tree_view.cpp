@@ -1,0 +1,61 @@
+#include "txn/tree_view.h"
+
+#include "txn/seen_private_tree.h"
+#include "txn/seen_stored_tree.h"
+
+namespace baton::txn {
+namespace {
+
+template <class Call>
+auto ask(const TreeView& tree, Call call) {
+  if (is_private(tree.id())) [[unlikely]] {
+    return call(SeenPrivateTree(tree));
+  }
+  return call(SeenStoredTree(tree));
+}
+
+}  // namespace
+
+bool TreeView::read(std::string_view key, std::string& value) const {
+  return ask(*this, [&](const auto& tree) { return tree.read(key, value); });
+}
+
+void TreeView::read_many(std::span<const std::string_view> keys, Arena& arena,
+                         std::span<std::optional<std::string_view>> values) const {
+  ask(*this, [&](const auto& tree) { tree.read_many(keys, arena, values); });
+}
+
+bool TreeView::has_changed(std::string_view key) const {
+  return ask(*this, [&](const auto& tree) { return tree.has_changed(key); });
+}
+
+bool TreeView::has_later_change(std::string_view key) const {
+  return !view_->is_last_statement() &&
+         ask(*this, [&](const auto& tree) { return tree.has_later_change(key); });
+}
+
+bool TreeView::has_written(std::string_view key) const {
+  return ask(*this, [&](const auto& tree) { return tree.has_written(key); });
+}
+
+bool TreeView::misses_key_change(std::string_view key) const {
+  return ask(*this, [&](const auto& tree) { return tree.misses_key_change(key); });
+}
+
+double TreeView::estimate_entries(const KeyRange& range) const {
+  return ask(*this, [&](const auto& tree) { return tree.estimate_entries(range); });
+}
+
+std::string TreeView::key_near(double fraction) const {
+  return ask(*this, [&](const auto& tree) { return tree.key_near(fraction); });
+}
+
+void TreeView::fetch_near(std::span<const double> fractions) const {
+  ask(*this, [&](const auto& tree) { tree.fetch_near(fractions); });
+}
+
+std::vector<std::string> TreeView::cut_range(const KeyRange& range, std::size_t pieces) const {
+  return ask(*this, [&](const auto& tree) { return tree.cut_range(range, pieces); });
+}
+
+}  // namespace baton::txn
