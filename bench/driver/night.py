@@ -22,6 +22,7 @@ from .pgbench import (Pgbench, pgbench, read_logs, report_arguments, start_writi
 from .processes import RunError
 from .purge import Purge, Purger, invariants
 from .recompute import ReportSampler
+from .traffic import Traffic, TrafficMeter, statistics_file
 from .usage import Costs, CpuMeter, DiskMeter, costs_at
 
 SESSIONS_OPENED_PER_SECOND = 250
@@ -37,6 +38,7 @@ class Outcome:
     stored_bytes_each: float | None = None
     costs: Costs | None = None
     page_files: tuple[int, int] | None = None  # The page servers' bytes, live and in all.
+    traffic: Traffic | None = None
     reports: figures.Reports | None = None
     lag: figures.Lag | None = None
     settled_lag: figures.Lag | None = None
@@ -164,7 +166,9 @@ class Night:
             sessions = len(range(index, options.sessions, len(readers)))
             self.reporters.append(self.stack.enter_context(pgbench(
                 self.cluster, node, self.logs / f"reports{index}",
-                report_arguments(options.accounts, sessions, threads, seconds))))
+                [*report_arguments(options.accounts, sessions, threads, seconds),
+                 *([f"--rate={options.report_rate * sessions / options.sessions}"]
+                   if options.report_rate else [])])))
         time.sleep(warm_up)
         self.sampler = ReportSampler(
             replace(self.cluster, replicas=[node for _, node in own]), options.accounts)
@@ -189,6 +193,7 @@ class Night:
             self.start_dump()
         meter = CpuMeter(self.process_groups())
         disk = DiskMeter(self.cluster, counts_pages=self.options.engine == "baton")
+        traffic = self.meter_traffic()
         first_waits = {node: waits.scrape(node, self.options.tls)
                        for node in self.cluster.nodes if node.http_port}
         if self.options.hold_snapshot and (margin := self.options.hold_margin):
@@ -196,6 +201,7 @@ class Night:
         self.sleep_while_writing(end - SETTLING_SECONDS)
         self.outcome.cores_used = meter.cores_used()
         self.disk_rates = disk.rates()
+        self.outcome.traffic = traffic.traffic() if traffic else None
         self.outcome.node_waits = {
             str(node): waits.between(first, waits.scrape(node, self.options.tls), end - start)
             for node, first in first_waits.items()}
@@ -206,6 +212,12 @@ class Night:
             raise RunError(f"the writers failed:\n{complaint}")
         self.outcome.backup_seconds = backups.result() if backups else None
         return start, end
+
+    def meter_traffic(self) -> TrafficMeter | None:
+        statistics = self.options.folder and statistics_file(self.options.folder)
+        servers = ("primary", "replicas", "page servers")
+        groups = {name: pids for name, pids in self.process_groups().items() if name in servers}
+        return TrafficMeter(statistics, groups) if statistics else None
 
     def start_dump(self, snapshot: str = "") -> None:
         assert self.dump

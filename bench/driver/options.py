@@ -16,11 +16,20 @@ FULL_TOGETHER = {"clients": 1024, "replica_memory": "4GB", "dump_mb_s": 550}
 SMALL = {"accounts": 100_000, "replicas": 2, "sessions": 8, "dump_workers": 4, "clients": 16,
          "rates": [1000], "seconds": 15, "memory": "512MB", "replica_memory": "512MB"}
 # Each is run on page servers, with one copy of each page, and its data is kept for the next run.
-LARGE = {"100gb": {"accounts": 410_000_000, "memory": "10GB", "replica_memory": "2GB",
-                   "page_server_memory": "38GB", "seconds": 180},
-         "10gb": {"accounts": 41_000_000, "memory": "1GB", "replica_memory": "400MB",
-                  "page_server_memory": "3800MB", "seconds": 60}}
-LARGE_TOGETHER = {"page_servers": 2, "clients": 512, "p99_ms": 25}
+# Sizes whose names begin alike share that data.
+LARGE_TOGETHER: dict[str, object] = {"page_servers": 2, "clients": 512, "p99_ms": 25}
+LARGE: dict[str, dict[str, object]] = {
+    "100gb": {"accounts": 410_000_000, "memory": "10GB", "replica_memory": "2GB",
+              "page_server_memory": "38GB", "seconds": 180},
+    "100gb-on-disk": {"accounts": 410_000_000, "memory": "2GB", "replica_memory": "512MB",
+                      "page_server_memory": "13GB", "seconds": 180, "clients": 1024},
+    "10gb": {"accounts": 41_000_000, "memory": "1GB", "replica_memory": "400MB",
+             "page_server_memory": "3800MB", "seconds": 60},
+    # A twentieth of 100gb-on-disk, in data, memory and every rate.
+    "5gb-on-disk": {"accounts": 20_500_000, "memory": "102MB", "replica_memory": "154MB",
+                    "page_server_memory": "666MB", "seconds": 60, "clients": 51, "replicas": 2,
+                    "rates": [2000], "sessions": 100, "report_rate": 1000, "dump_workers": 3,
+                    "dump_mb_s": 27.5}}
 MOST_ACCOUNTS_TO_SORT = 100_000_000
 PAY_SCRIPTS = {"zipfian": "pay.sql", "uniform": "pay_uniform.sql", "house": "pay_house.sql"}
 
@@ -56,6 +65,7 @@ class Options:
     form: str
     skew: str
     sessions: int
+    report_rate: int
     dump_workers: int
     dump_mb_s: float
     dump_on: str
@@ -153,6 +163,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add("--form", choices=["pipelined", "interactive"], default="pipelined")
     add("--skew", choices=list(PAY_SCRIPTS), default="zipfian")
     add("--sessions", type=int, help="report sessions, over all replicas")
+    add("--report-rate", type=rate, metavar="R", help="offered reports a second, or max")
     add("--dump-workers", type=int)
     add("--dump-mb-s", type=float, help="hold the dump to this speed, or with 0 do not")
     add("--dump-on", choices=["replicas", "replica", "primary"],
@@ -189,11 +200,13 @@ def parse_options(arguments: list[str] | None = None) -> Options:
     cores = sorted(os.sched_getaffinity(0))
     full = size in ("full", *LARGE) or (size is None and len(cores) >= FULL_CORES)
     defaults: dict[str, object] = {"dump_mb_s": 0, "page_servers": 0, "p99_ms": 10,
+                                   "report_rate": 0,
                                    "page_server_memory": "1GB", **(FULL if full else SMALL)}
     if full and not only:
         defaults.update(FULL_TOGETHER)
     if size in LARGE:
-        defaults.update(LARGE[size], **LARGE_TOGETHER, folder=given["build"] / f"night-{size}")
+        defaults.update({**LARGE_TOGETHER, **LARGE[size]},
+                        folder=given["build"] / f"night-{size.removesuffix('-on-disk')}")
     defaults.update(zip(("primary_cores", "replica_cores", "client_cores"),
                         split_cores(cores, size in LARGE)))
     defaults["dump_on"] = "replicas" if given["engine"] == "baton" else "replica"

@@ -45,6 +45,7 @@ def departures(options: Options, rate: int) -> list[str]:
     conditions = {
         f"{options.seconds} s": options.seconds < (1800 if options.primary else 120),
         "no offered rate": not rate or not options.clients,
+        f"{options.report_rate:,} reports a second": bool(options.report_rate),
         options.form: options.form != "pipelined",
         options.skew: options.skew != "zipfian",
         "a primary on more than 8 cores": not options.primary and len(options.primary_cores) > 8,
@@ -130,6 +131,12 @@ def show_figures(outcome: Outcome) -> None:
         live, files = outcome.page_files
         show("Pages", f"the page servers' tables take {files / 1e6:,.0f} MB of files, "
              f"{files / live:.2f} times what is live in them")
+    if disk := outcome.traffic:
+        show("Disk", f"load {disk.load:.3f}: {disk.reads:,.0f} reads/s of {disk.read_mb:,.1f} "
+             f"MB/s, {disk.writes:,.0f} writes/s of {disk.written_mb:,.1f} MB/s")
+        show("", "MB/s read and written: " + ", ".join(
+            f"{name} {read:,.1f} and {written:,.1f}"
+            for name, (read, written) in disk.mb_by_group.items()))
     if reports := outcome.reports:
         show("Reports", f"{reports.per_second:,.0f}/s, p50 {reports.p50_ms:.1f} ms, p99 "
              f"{reports.p99_ms:.1f}, {reports.cancelled} cancelled")

@@ -1,9 +1,9 @@
 """The driver's arithmetic, on logs whose figures can be worked out by hand."""
 
 import pytest
-from driver import figures, summary
+from driver import figures, summary, traffic
 from driver.night import Outcome
-from driver.options import split_cores
+from driver.options import parse_options, split_cores
 from driver.pgbench import read_logs
 from driver.processes import format_cores, parse_cores
 
@@ -70,3 +70,22 @@ def test_lag_is_that_of_the_worst_replica():
 ])
 def test_cores_are_shared_out(cores, groups):
     assert [format_cores(group) for group in split_cores(parse_cores(cores))] == groups
+
+
+def test_the_disks_load_counts_requests_and_bytes(tmp_path, monkeypatch):
+    statistics, now = tmp_path / "stat", iter([100.0, 110.0])
+    monkeypatch.setattr(traffic.time, "monotonic", lambda: next(now))
+    statistics.write_text("5 1 50 1 7 1 70 1 0 1 1\n")
+    meter = traffic.TrafficMeter(statistics, {})
+    statistics.write_text("900005 9 13671925 9 100007 9 3418039 9 0 9 9\n")
+    measured = meter.traffic()
+    assert (measured.reads, measured.writes) == (90_000, 10_000)
+    assert (measured.read_mb, measured.written_mb) == pytest.approx((700, 175))
+    assert measured.load == pytest.approx(0.5 + 0.5)
+
+
+def test_the_night_on_disk_has_34_gb_and_the_data_of_the_night_in_memory():
+    in_memory, on_disk = (parse_options([f"--size={size}"]) for size in ("100gb", "100gb-on-disk"))
+    assert (on_disk.folder, on_disk.accounts) == (in_memory.folder, in_memory.accounts)
+    assert (on_disk.memory, on_disk.page_servers, on_disk.page_server_memory, on_disk.replicas,
+            on_disk.replica_memory) == ("2GB", 2, "13GB", 12, "512MB")
