@@ -86,10 +86,16 @@ void Gate::resume() {
   }
 }
 
-StoreOptions StoreTest::options_for(const char* name) const {
+StoreOptions StoreTest::options_for(const char* name, io::Disk* disk) const {
   StoreOptions options = options_;
   options.storage.dir = dir_.path() / name;
+  options.storage.disk = disk != nullptr ? disk : options.storage.disk;
   return options;
+}
+
+void StoreTest::stop_both() {
+  replica_.reset();
+  primary_.reset();
 }
 
 void StoreTest::start(Saving saving) {
@@ -108,10 +114,10 @@ void StoreTest::restart_primary(Saving saving) {
   }
   primary_.reset();
   if (saving == Saving::kAtOnce) {
-    primary_ = Store::open_standalone(options_for("primary"));
+    primary_ = Store::open_standalone(options_for("primary", primary_disk_));
     return;
   }
-  primary_ = std::make_unique<Store>(options_for("primary"));
+  primary_ = std::make_unique<Store>(options_for("primary", primary_disk_));
   log::Log& log = primary_->log();
   log.lead(successor(log.last_epoch()), log::Log::Replicas::kSynchronous);
   save();
@@ -127,7 +133,7 @@ void StoreTest::save() {
 
 Store& StoreTest::replica() {
   if (!replica_) {
-    replica_ = std::make_unique<Store>(options_for("replica"));
+    replica_ = std::make_unique<Store>(options_for("replica", replica_disk_));
   }
   return *replica_;
 }

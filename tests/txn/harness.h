@@ -89,6 +89,10 @@ class StoreTest : public testing::Test {
   Store& primary() { return *primary_; }
   Store& replica();
   void restart_replica() { replica_.reset(); }
+  // Has the node open on this disk from its next start on. The disk must outlive the node.
+  void set_primary_disk(io::Disk& disk) { primary_disk_ = &disk; }
+  void set_replica_disk(io::Disk& disk) { replica_disk_ = &disk; }
+  void stop_both();
   // Sends the replica all saved log. The second also waits for its replay.
   Lsn ship_log();
   void catch_up();
@@ -103,8 +107,10 @@ class StoreTest : public testing::Test {
   TreeId tree_{};
 
  private:
-  StoreOptions options_for(const char* name) const;
+  StoreOptions options_for(const char* name, io::Disk* disk) const;
 
+  io::Disk* primary_disk_ = nullptr;
+  io::Disk* replica_disk_ = nullptr;
   std::unique_ptr<Store> primary_;
   std::unique_ptr<Store> replica_;
 };

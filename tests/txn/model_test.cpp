@@ -1,10 +1,12 @@
 // Random histories, judged by maps. Writers interleave, roll back and use savepoints; readers hold
-// snapshots on the primary and on a replica; cleanup, checkpoints and restarts fall in between.
+// snapshots on the primary and on a replica; cleanup, checkpoints, restarts and power cuts fall in
+// between.
 #include <absl/hash/hash.h>
 
 #include <deque>
 #include <random>
 
+#include "support/sim_disk.h"
 #include "txn/harness.h"
 #include "txn/stripes.h"
 
@@ -22,6 +24,7 @@ struct Shape {
   bool keeps_edits_local = false;  // So that chains keep wide margins for long.
   pages::Packing packing = pages::Packing::kWhenShort;
   std::size_t memory_bytes = 6 << 20;
+  bool cuts_power = false;
 };
 
 std::string differences(const Rows& got, const Rows& expected) {
@@ -54,7 +57,20 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     options_.storage.memory_bytes = GetParam().memory_bytes;
     options_.storage.packing = GetParam().packing;
     options_.old_snapshot_transactions = GetParam().old_snapshot_transactions;
+    if (GetParam().cuts_power) {
+      options_.storage.log_segment_bytes = 2 << 20;
+      set_primary_disk(*primary_disk_);
+      set_replica_disk(*replica_disk_);
+    }
     start();
+    plan_power_cut(*primary_disk_);
+    plan_power_cut(*replica_disk_);
+  }
+
+  void TearDown() override {
+    readers_.clear();
+    writers_.clear();
+    stop_both();
   }
 
   std::uint64_t below(std::uint64_t end) { return random_() % end; }
@@ -228,6 +244,64 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     below(2) == 0 ? restart_primary() : restart_replica();
   }
 
+  void step() {
+    const std::uint64_t choice = below(200);
+    if (choice < 140) {
+      step_writer();
+    } else if (choice < 185) {
+      step_reader();
+    } else if (choice < 195) {
+      clean_up();
+    } else if (choice < 199) {
+      ASSERT_TRUE((below(2) == 0 ? primary() : replica()).storage().checkpoint_now(kNever));
+    } else {
+      restart();
+    }
+  }
+
+  void plan_power_cut(test::SimDisk& disk) {
+    if (GetParam().cuts_power) {
+      disk.plan_power_cut(static_cast<int>(below(500)), random_());
+    }
+  }
+
+  // The power may fail in any write, sync or change of a name: in a commit, a checkpoint, an
+  // eviction or the recovery from the last cut. The step runs on to its end, and is then forgotten.
+  // A cut that has not come by itself comes between two steps.
+  void step_until_power_fails(int number) {
+    const Rows acknowledged = committed_;
+    step();
+    if (primary_disk_->power_was_cut() || number % 200 == 0) {
+      return_to_primarys_cut(acknowledged);
+    } else if (replica_disk_->power_was_cut() || number % 200 == 100) {
+      readers_.clear();
+      restart_replica();
+      use_for_replica(replica_disk_->take_power_cut());
+    }
+  }
+
+  void use_for_replica(std::unique_ptr<test::SimDisk> disk) {
+    replica_disk_ = std::move(disk);
+    set_replica_disk(*replica_disk_);
+    plan_power_cut(*replica_disk_);
+  }
+
+  void return_to_primarys_cut(const Rows& acknowledged) {
+    TearDown();
+    primary_disk_ = primary_disk_->take_power_cut();
+    set_primary_disk(*primary_disk_);
+    plan_power_cut(*primary_disk_);
+    use_for_replica(std::make_unique<test::SimDisk>());  // The old one has log from after the cut.
+    restart_primary();
+    const Rows recovered = Client(primary(), tree_).rows();
+    if (recovered != committed_) {  // The last step's commit is wholly there, or wholly gone.
+      ASSERT_EQ(differences(recovered, acknowledged), "");
+      committed_ = acknowledged;
+    }
+  }
+
+  std::unique_ptr<test::SimDisk> primary_disk_ = std::make_unique<test::SimDisk>();
+  std::unique_ptr<test::SimDisk> replica_disk_ = std::make_unique<test::SimDisk>();
   std::mt19937_64 random_{GetParam().seed};
   const std::vector<std::string> favourites_ = [] {
     std::vector<std::string> keys(100);
@@ -243,19 +317,8 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
 };
 
 TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
-  for (int step = 0; step < 1500 && !HasFailure(); ++step) {
-    const std::uint64_t choice = below(200);
-    if (choice < 140) {
-      step_writer();
-    } else if (choice < 185) {
-      step_reader();
-    } else if (choice < 195) {
-      clean_up();
-    } else if (choice < 199) {
-      ASSERT_TRUE((below(2) == 0 ? primary() : replica()).storage().checkpoint_now(kNever));
-    } else {
-      restart();
-    }
+  for (int number = 1; number <= 1500 && !HasFailure(); ++number) {
+    GetParam().cuts_power&& number < 1300 ? step_until_power_fails(number) : step();
   }
   readers_.clear();
   writers_.clear();
@@ -272,6 +335,14 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
     ASSERT_EQ(client.remove(key), Outcome::kDone);
   }
   client.commit();
+  for (Transaction orphans(primary());
+       ;) {  // What a power cut left open is undone in the background.
+    const Snapshot now = orphans.newest_view().snapshot();
+    if (now.xmin() == now.xmax) {
+      break;
+    }
+    orphans.await_oldest_writer(now.xmax);
+  }
   primary().release_floor("replica");
   primary().clean_up();
   EXPECT_EQ(allocated_pages(), 1U);
@@ -303,6 +374,14 @@ INSTANTIATE_TEST_SUITE_P(Forms, ModelTest, testing::ValuesIn(shapes_in_each_form
                            return fmt::format("seed{}_packing{}", shape.param.seed,
                                               raw(shape.param.packing));
                          });
+
+INSTANTIATE_TEST_SUITE_P(
+    PowerCuts, ModelTest,
+    testing::Values(Shape{12, 0, 400, 3000, 1 << 17, false, pages::Packing::kWhenShort, 2 << 20,
+                          true},
+                    Shape{13, 300, 60, 3000, 3, true, pages::Packing::kAlways, 2 << 20, true},
+                    Shape{14, 1200, 2000, 400, 3, false, pages::Packing::kNever, 6 << 20, true}),
+    [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
 
 }  // namespace
 }  // namespace baton::txn
