@@ -11,7 +11,7 @@ namespace baton::stream {
 namespace {
 
 // A row's key is its kind and a table. No table stands for the subscription itself.
-enum class RowKind : std::uint8_t { kPosition, kHistory, kSource };
+enum class RowKind : std::uint8_t { kPosition, kHistory, kSource, kDoubt, kFingerprint };
 
 std::string progress_key(RowKind kind, std::uint64_t table = catalog::kNoOid) {
   std::string key;
@@ -35,22 +35,51 @@ void replace_progress_row(txn::Transaction& transaction, TreeId tree, std::strin
   }
 }
 
-template <typename Value>
-std::map<catalog::Oid, Value> read_table_rows(const txn::View& view, TreeId tree, RowKind kind,
-                                              Value (*decode)(ByteReader)) {
+void visit_table_rows(const txn::View& view, TreeId tree, RowKind kind, const auto& visit) {
   constexpr std::size_t kBatch = 256;
-  std::map<catalog::Oid, Value> rows;
   const std::string first = progress_key(kind, 1);
   const std::string end = progress_key(kind, std::uint64_t{1} << 32);
   txn::Scan scan(view, tree, {first, end}, txn::Direction::kForward);
   for (auto entries = scan.next(kBatch); !entries.empty(); entries = scan.next(kBatch)) {
     for (const txn::Entry& entry : entries) {
-      rows.emplace(
-          static_cast<catalog::Oid>(__builtin_bswap64(load<std::uint64_t>(entry.key.data()))),
-          decode(ByteReader(entry.value)));
+      visit(static_cast<catalog::Oid>(__builtin_bswap64(load<std::uint64_t>(entry.key.data()))),
+            entry.value);
     }
   }
+}
+
+template <typename Value>
+std::map<catalog::Oid, Value> read_table_rows(const txn::View& view, TreeId tree, RowKind kind,
+                                              Value (*decode)(ByteReader)) {
+  std::map<catalog::Oid, Value> rows;
+  visit_table_rows(view, tree, kind, [&](catalog::Oid table, std::string_view value) {
+    rows.emplace(table, decode(ByteReader(value)));
+  });
   return rows;
+}
+
+// A text takes as many rows as it needs, whose keys end with a number.
+std::map<catalog::Oid, std::string> read_texts(const txn::View& view, TreeId tree, RowKind kind) {
+  std::map<catalog::Oid, std::string> texts;
+  visit_table_rows(view, tree, kind,
+                   [&](catalog::Oid table, std::string_view piece) { texts[table] += piece; });
+  return texts;
+}
+
+void replace_text(txn::Transaction& transaction, TreeId tree, RowKind kind, catalog::Oid table,
+                  std::string_view text) {
+  constexpr std::size_t kBytesInAPiece = 2000;
+  std::string stored;
+  for (std::uint64_t number = 0;; ++number) {
+    std::string key = progress_key(kind, table);
+    catalog::append_number(number, key);
+    if (text.empty() && !transaction.newest_view().read(tree, key, stored)) {
+      return;
+    }
+    const std::string_view piece = text.substr(0, kBytesInAPiece);
+    replace_progress_row(transaction, tree, key, piece);
+    text.remove_prefix(piece.size());
+  }
 }
 
 // Never zero.
@@ -92,6 +121,40 @@ bool TableSource::is_same_as(const TableSource& later) const {
 bool can_store_history(txn::Transaction& transaction) {
   constexpr ClusterVersion kVersionOfHistory{5};
   return transaction.store().log().version() >= kVersionOfHistory;
+}
+
+bool can_store_fingerprints(txn::Transaction& transaction) {
+  constexpr ClusterVersion kVersionOfFingerprints{6};
+  return transaction.store().log().version() >= kVersionOfFingerprints;
+}
+
+Doubts read_doubts(const txn::View& view, const catalog::Subscription& subscription) {
+  Doubts doubts = read_texts(view, subscription.progress, RowKind::kDoubt);
+  for (const auto& [table, source] : read_sources(view, subscription)) {
+    if (source.remote == catalog::kNoOid) {
+      doubts.emplace(table, "it has changed there in a way that the stream does not carry");
+    }
+  }
+  return doubts;
+}
+
+void write_doubt(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                 catalog::Oid table, std::string_view reason) {
+  if (can_store_fingerprints(transaction)) {
+    replace_text(transaction, subscription.progress, RowKind::kDoubt, table, reason);
+  } else if (!reason.empty()) {
+    write_source(transaction, subscription, table, TableSource());
+  }
+}
+
+std::map<catalog::Oid, std::string> read_fingerprints(const txn::View& view,
+                                                      const catalog::Subscription& subscription) {
+  return read_texts(view, subscription.progress, RowKind::kFingerprint);
+}
+
+void write_fingerprint(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                       catalog::Oid table, std::string_view bytes) {
+  replace_text(transaction, subscription.progress, RowKind::kFingerprint, table, bytes);
 }
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription) {

@@ -97,13 +97,22 @@ struct TableSource {
 };
 using TableSources = std::map<catalog::Oid, TableSource>;
 
+// The tables that may differ from the publisher's, each with the reason.
+using Doubts = std::map<catalog::Oid, std::string>;
+
 // Whether the cluster's version allows more than a Progress and TableStarts.
 bool can_store_history(txn::Transaction& transaction);
+// Whether it allows fingerprints, and the reasons for doubts.
+bool can_store_fingerprints(txn::Transaction& transaction);
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription);
 TableStarts read_table_starts(const txn::View& view, const catalog::Subscription& subscription);
 TableSources read_sources(const txn::View& view, const catalog::Subscription& subscription);
 TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription);
+Doubts read_doubts(const txn::View& view, const catalog::Subscription& subscription);
+// As they were written.
+std::map<catalog::Oid, std::string> read_fingerprints(const txn::View& view,
+                                                      const catalog::Subscription& subscription);
 
 // The caller holds a lock on the subscription's OID. No start takes the table out.
 void write_progress(txn::Transaction& transaction, const catalog::Subscription& subscription,
@@ -115,5 +124,12 @@ void write_source(txn::Transaction& transaction, const catalog::Subscription& su
                   catalog::Oid table, const std::optional<TableSource>& source);
 void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,
                    const TableHistory& history);
+// No reason lifts it. Before cluster version 6, a doubt is a source that is no table, at which
+// release 0.5.0 stops too, and only a new source lifts it.
+void write_doubt(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                 catalog::Oid table, std::string_view reason);
+// Of any length, and none to erase it. Requires can_store_fingerprints().
+void write_fingerprint(txn::Transaction& transaction, const catalog::Subscription& subscription,
+                       catalog::Oid table, std::string_view bytes);
 
 }  // namespace baton::stream

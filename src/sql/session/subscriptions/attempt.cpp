@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/shape_rows.h"
+#include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/receiver.h"
 #include "sql/session/subscriptions/table_history.h"
@@ -65,6 +66,7 @@ class FollowingAttempt {
     copy_new_tables(session_, publisher, starts_, sources_, timeline);
     counter_ = "apply_error_count";
     const stream::StreamFrom from = check_slot(publisher);
+    require_no_doubts();
     date_former_publications(publisher);
     stream::start_stream(publisher, subscription_, progress_, history_.former, from);
     is_streaming_ = true;
@@ -83,8 +85,7 @@ class FollowingAttempt {
     stream::ColumnLookup columns(publisher);
     const bool looks_up_columns =
         !publisher.is_baton() && stream::can_store_history(env_.transaction);
-    Applier applier(session_, progress_, starts_, history_, sources_,
-                    env_.engine.subscribers->status_of(subscription_.oid).held_at, &timeline,
+    Applier applier(session_, progress_, starts_, history_, sources_, held_at_, &timeline,
                     looks_up_columns ? &columns : nullptr);
     for (const auto& [oid, relation] : relations_) {
       applier.take(relation);
@@ -97,6 +98,20 @@ class FollowingAttempt {
         failed_commit_ = may_pass_by_itself(error) ? Lsn{} : unfinished;
       }
       throw;
+    }
+  }
+
+  void require_no_doubts() {
+    stream::Doubts doubts;
+    catalog::CatalogPtr newest;
+    session_.commit([&] {
+      newest = env_.catalogs.newest_catalog();
+      doubts = find_doubts(env_.transaction.newest_view(), *newest, subscription_);
+    });
+    held_at_ = env_.engine.subscribers->status_of(subscription_.oid).held_at;
+    if (!doubts.empty() && held_at_ == Lsn{}) {
+      is_streaming_ = true;  // No other host would do better.
+      throw stop_for(doubts, *newest, subscription_);
     }
   }
 
@@ -213,6 +228,7 @@ class FollowingAttempt {
   stream::TableStarts starts_;
   stream::TableHistory history_;
   stream::TableSources sources_;
+  Lsn held_at_{};
   bool tries_later_host_ = false;
   bool is_streaming_ = false;
   stream::DescribedRelations relations_;

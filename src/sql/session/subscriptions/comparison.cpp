@@ -7,6 +7,7 @@
 
 #include "catalog/partitions.h"
 #include "catalog/row_reader.h"
+#include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
 #include "stream/remote_slot.h"
 #include "txn/scan.h"
@@ -24,6 +25,11 @@ struct RowsDigest {
 };
 
 struct ComparedTable {
+  bool is_equal() const {
+    return theirs.rows == ours.rows && theirs.sum == ours.sum && !has_misfits;
+  }
+
+  stream::TableSource source;
   const catalog::Table* table = nullptr;
   stream::RemoteTable remote;
   std::vector<catalog::ColumnPosition> positions;
@@ -95,13 +101,37 @@ class SubscriptionComparison {
       rows.add(types::Value::of_int(oid));
       rows.add(types::Value::of_int(each.theirs.rows));
       rows.add(types::Value::of_int(each.ours.rows));
-      rows.add(types::Value::of_bool(each.theirs.rows == each.ours.rows &&
-                                     each.theirs.sum == each.ours.sum && !each.has_misfits));
+      rows.add(types::Value::of_bool(each.is_equal()));
     }
+    lift_doubts();
     return rewritten;
   }
 
  private:
+  // Unless another comparison has taken the subscription further meanwhile.
+  void lift_doubts() {
+    const stream::Doubts doubts = find_doubts(view_, *catalog_, subscription_);
+    if (doubts.empty()) {
+      return;
+    }
+    const Lsn applied = stream::read_progress(view_, subscription_).applied;
+    SubscriberSession session(engine_, subscription_);
+    txn::Transaction& transaction = session.env().transaction;
+    session.begin();
+    transaction.lock_table(subscription_.oid, txn::TableLock::kExclusive);
+    session.commit([&] {
+      if (stream::read_progress(transaction.newest_view(), subscription_).applied != applied) {
+        return;
+      }
+      for (const auto& [oid, each] : tables_) {
+        if (doubts.contains(oid) && !each.was_rewritten && each.is_equal()) {
+          adopt_source(session.env(), subscription_, oid, each.source);
+        }
+      }
+      engine_.subscribers->restart(subscription_.oid);
+    });
+  }
+
   void hold_at(Lsn position) {
     engine_.subscribers->update(subscription_.oid,
                                 [&](Status& status) { status.held_at = position; });
@@ -137,7 +167,8 @@ class SubscriptionComparison {
     const Status status = engine_.subscribers->status_of(subscription_.oid);
     if (now == nullptr || now->revision != subscription_.revision ||
         !now->is_enabled_in(engine_.store.identifier()) ||
-        (status.error && !may_pass_by_itself(*status.error)) ||
+        (status.error && !may_pass_by_itself(*status.error) &&
+         !is_stop_for_doubts(*status.error)) ||
         std::ranges::any_of(stream::read_table_starts(view, *now),
                             [](const auto& each) { return each.second == stream::kAwaitsCopy; })) {
       throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -157,6 +188,8 @@ class SubscriptionComparison {
                                             [&](Oid table) { return !done.contains(table); })) {
       ComparedTable& each = tables_[oid];
       each.table = &catalog_->table(oid);
+      each.source =
+          remote.as_source_of(*each.table, slot_.position, stream::TableSource::Basis::kKnown);
       each.their_types = stream::complete_columns(publisher, remote, [&](const std::string& name) {
         return each.table->find_column(name).has_value();
       });

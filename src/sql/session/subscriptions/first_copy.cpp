@@ -7,6 +7,7 @@
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/query_run.h"
+#include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
 #include "sql/session/subscriptions/table_history.h"
 #include "sql/session/subscriptions/target_table.h"
@@ -122,8 +123,7 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
     session.commit([&] {
       stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
                                 slot.position);
-      stream::write_source(session.env().transaction, session.subscription(), table.oid,
-                           table.source);
+      adopt_source(session.env(), session.subscription(), table.oid, table.source);
       if (table.is_filling) {
         change_filling(session, [&](std::vector<Oid>& filling) { std::erase(filling, table.oid); });
       }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "sql/parse/parse.h"
 #include "stream/publisher.h"
 
 namespace baton::sql::subscriptions {
@@ -55,6 +56,25 @@ class OptionList {
                      *text);
     }
     return text;
+  }
+
+  // The text is read as the list of a TRUNCATE, which is never run.
+  std::vector<ast::QualifiedName> take_tables(std::string_view name) {
+    const std::optional<std::string> text = take_text(name);
+    if (!text) {
+      return {};
+    }
+    try {
+      const std::vector<ast::Statement> parsed = parse("TRUNCATE TABLE " + *text + " RESTRICT");
+      if (parsed.size() == 1) {
+        return std::get<ast::Truncate>(*parsed.front().as<ast::Ddl>()).tables;
+      }
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kSyntaxError) {
+        throw;
+      }
+    }
+    throw SqlError(sqlstate::kInvalidName, "{} requires a list of tables", name);
   }
 
   void require_none_left() const {
@@ -134,6 +154,10 @@ Wishes read_options(const ast::SubscriptionCommand& command, catalog::Subscripti
   } else if (command.kind == kRefresh || !command.publications.empty()) {
     wishes.refresh = command.kind == kRefresh || options.take_boolean("refresh", true);
     wishes.copy_data = options.take_boolean("copy_data", true);
+    if (wishes.refresh) {
+      wishes.copy_again = options.take_tables("copy_again");
+      wishes.keep_rows = options.take_tables("keep_rows");
+    }
   }
   options.require_none_left();
   refuse_together(subscription.slot.empty() && subscription.enabled, "slot_name = NONE", "enabled");

@@ -13,6 +13,8 @@ struct Wishes {
   bool copy_data = false;
   bool refresh = false;
   bool names_slot = false;
+  std::vector<ast::QualifiedName> copy_again;
+  std::vector<ast::QualifiedName> keep_rows;
 };
 
 // Sets the others in `subscription`.

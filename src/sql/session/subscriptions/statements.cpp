@@ -7,6 +7,7 @@
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/routines/event_triggers.h"
+#include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/subscriber_session.h"
@@ -125,7 +126,8 @@ class SubscriptionEditor {
     }
     for (auto [table, source] : listing.tables) {
       const auto known = starts.contains(table) ? sources.find(table) : sources.end();
-      if (known != sources.end() && known->second.is_same_as(source)) {
+      if (known != sources.end() &&
+          (known->second.is_same_as(source) || known->second.remote == catalog::kNoOid)) {
         continue;
       }
       if (known != sources.end() && copies && starts.at(table) != stream::kAwaitsCopy) {
@@ -142,7 +144,11 @@ class SubscriptionEditor {
       if (known != sources.end()) {
         source.basis = stream::TableSource::Basis::kKnown;
       }
-      stream::write_source(env_.transaction, subscription_, table, source);
+      if (known == sources.end() && starts.contains(table)) {
+        stream::write_source(env_.transaction, subscription_, table, source);
+      } else {
+        adopt_source(env_, subscription_, table, source);
+      }
     }
   }
 
@@ -301,6 +307,7 @@ class SubscriptionEditor {
     if (wishes.refresh) {
       env_.block.require_alone("ALTER SUBSCRIPTION with refresh");
       Listing listing = list_tables(progress());
+      settle_doubts(env_, subscription_, wishes, listing.tables);
       record(std::move(listing), progress(), wishes.copy_data);
     }
   }

@@ -1,5 +1,6 @@
 #include "sql/session/subscriptions/views.h"
 
+#include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/system_tables.h"
@@ -121,7 +122,14 @@ void add_origin_row(const Shown& shown, RowBuilder& rows) {
 }
 
 void add_summary_row(const Shown& shown, RowBuilder& rows) {
-  const std::optional<SqlError>& error = shown.status.error;
+  std::optional<SqlError> error = shown.status.error;
+  if (const stream::Doubts doubts =
+          find_doubts(shown.context.view, shown.context.catalog, shown.subscription);
+      !doubts.empty() && (!error || is_stop_for_doubts(*error))) {
+    error = stop_for(doubts, shown.context.catalog, shown.subscription);
+  } else if (error && is_stop_for_doubts(*error)) {  // They have been lifted since.
+    error.reset();
+  }
   const bool is_ready = std::ranges::all_of(shown.starts(), [&](const auto& each) {
     return shown.state_of(each.first, each.second) == 'r';
   });
@@ -133,7 +141,7 @@ void add_summary_row(const Shown& shown, RowBuilder& rows) {
               {"applied_lsn", unless_zero(shown.progress.passed)},
               {"applied_commit_time", unless_zero(shown.progress.applied_time)}});
   if (error) {
-    rows.set({{"error_time", shown.status.failed_at},
+    rows.set({{"error_time", unless_zero(shown.status.failed_at)},
               {"error_lsn", unless_zero(shown.status.failed_commit)},
               {"error_code", std::string_view(error->state.code)},
               {"error_message", shown.secret(error->message)},

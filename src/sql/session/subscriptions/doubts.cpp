@@ -1,0 +1,128 @@
+#include "sql/session/subscriptions/doubts.h"
+
+#include <absl/strings/str_join.h>
+
+#include "catalog/partitions.h"
+#include "sql/ddl/edit.h"
+#include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/subscriber_session.h"
+#include "stream/pgoutput.h"
+#include "types/io.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+constexpr std::string_view kCureOfDoubts =
+    "A clean baton_compare_subscription() lifts this stop. Otherwise copy again with ";
+
+// Emptying it would take that one's rows too.
+void require_no_other_feed(Environment& env, const catalog::Subscription& subscription,
+                           const catalog::Table& table) {
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  std::vector<const catalog::Table*> relatives = catalog::family_of(*newest, table);
+  std::ranges::copy(catalog::lineage_of(*newest, table), std::back_inserter(relatives));
+  for (const catalog::Subscription& other : newest->subscriptions()) {
+    const auto starts = stream::read_table_starts(env.transaction.newest_view(), other);
+    if (other.oid != subscription.oid &&
+        std::ranges::any_of(relatives, [&](auto* each) { return starts.contains(each->oid); })) {
+      throw SqlError(sqlstate::kObjectInUse, R"(table "{}" also has rows of subscription "{}")",
+                     table.name, other.name)
+          .with_hint("Mend its rows by hand, and use keep_rows.");
+    }
+  }
+}
+
+void copy_again(Environment& env, const catalog::Subscription& subscription,
+                const std::vector<Oid>& tables) {
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  for (const Oid table : tables) {
+    require_no_other_feed(env, subscription, newest->table(table));
+    stream::write_table_start(env.transaction, subscription, table, stream::kAwaitsCopy);
+  }
+  env.engine.subscribers->restart(subscription.oid);  // Its session may have them locked.
+  if (newest->has_publications()) {  // The publisher may follow us, with origin = none.
+    env.transaction.log_message({&stream::kOriginMark, 1});
+  }
+  truncate_as_replica(env, tables);
+}
+
+}  // namespace
+
+void doubt_table(Environment& env, const catalog::Subscription& subscription, Oid table,
+                 std::string_view reason) {
+  stream::write_doubt(env.transaction, subscription, table, reason);
+}
+
+void adopt_source(Environment& env, const catalog::Subscription& subscription, Oid table,
+                  const stream::TableSource& source) {
+  stream::write_source(env.transaction, subscription, table, source);
+  stream::write_doubt(env.transaction, subscription, table, "");
+}
+
+stream::Doubts find_doubts(const txn::View& view, const catalog::Catalog& catalog,
+                           const catalog::Subscription& subscription) {
+  stream::Doubts doubts = stream::read_doubts(view, subscription);
+  if (!doubts.empty()) {
+    const stream::TableStarts starts = stream::read_table_starts(view, subscription);
+    std::erase_if(doubts, [&](const auto& doubt) {
+      const auto start = starts.find(doubt.first);
+      return start == starts.end() || start->second == stream::kAwaitsCopy ||
+             catalog.find_table(doubt.first) == nullptr;
+    });
+  }
+  return doubts;
+}
+
+SqlError stop_for(const stream::Doubts& doubts, const catalog::Catalog& catalog,
+                  const catalog::Subscription& subscription) {
+  const std::string names = absl::StrJoin(doubts, ", ", [&](std::string* out, const auto& doubt) {
+    const catalog::Table& table = catalog.table(doubt.first);
+    *out += fmt::format("{}.{}", types::quote_identifier(catalog.schema_name(table.schema)),
+                        types::quote_identifier(table.name));
+  });
+  const catalog::Table& first = catalog.table(doubts.begin()->first);
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                  R"(table "{}.{}" may differ from the publisher's: {})",
+                  catalog.schema_name(first.schema), first.name, doubts.begin()->second)
+      .with_hint(fmt::format("{}ALTER SUBSCRIPTION {} REFRESH PUBLICATION WITH (copy_again = {}).",
+                             kCureOfDoubts, types::quote_identifier(subscription.name),
+                             types::quote_literal(names)));
+}
+
+bool is_stop_for_doubts(const SqlError& error) {
+  return !error.is_raised && error.hint.starts_with(kCureOfDoubts);
+}
+
+void settle_doubts(Environment& env, const catalog::Subscription& subscription,
+                   const Wishes& wishes, const stream::TableSources& listed) {
+  const ddl::Context context = ddl_context(env);
+  ddl::Edit edit(context);
+  const catalog::CatalogPtr newest = edit.catalog();
+  const auto starts = stream::read_table_starts(env.transaction.newest_view(), subscription);
+  const auto adopt = [&](const ast::QualifiedName& name) {
+    const Oid table = edit.resolve_table(*newest, name).oid;
+    if (!starts.contains(table) || !listed.contains(table)) {
+      throw SqlError(sqlstate::kUndefinedObject, R"(table "{}" is not part of subscription "{}")",
+                     name.name, subscription.name);
+    }
+    stream::TableSource source = listed.at(table);
+    source.basis = stream::TableSource::Basis::kKnown;
+    adopt_source(env, subscription, table, source);
+    return table;
+  };
+  std::ranges::for_each(wishes.keep_rows, adopt);
+  std::vector<Oid> copied(wishes.copy_again.size());
+  std::ranges::transform(wishes.copy_again, copied.begin(), adopt);
+  if (!copied.empty()) {
+    copy_again(env, subscription, copied);
+  }
+  for (const auto& [table, reason] :
+       stream::read_doubts(env.transaction.newest_view(), subscription)) {
+    if (!listed.contains(table)) {
+      stream::write_table_start(env.transaction, subscription, table, {});
+      stream::write_doubt(env.transaction, subscription, table, "");
+    }
+  }
+}
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,39 @@
+// Tables that a subscription cannot prove to be as the publisher has them.
+//
+// Invariant: while it has one, it applies nothing, except to bring a comparison to its snapshot. A
+// doubt is stored, and only adopt_source() lifts it: for a new copy, a clean comparison, or the
+// operator's word.
+//
+// Whoever calls a function that writes holds a lock on the subscription's OID.
+#pragma once
+
+#include "sql/session/environment.h"
+#include "sql/session/subscriptions/options.h"
+#include "stream/progress.h"
+
+namespace baton::sql::subscriptions {
+
+// The `reason` completes: table "t" may differ from the publisher's: ...
+void doubt_table(Environment& env, const catalog::Subscription& subscription, catalog::Oid table,
+                 std::string_view reason);
+
+// Takes the table's rows to be those of that source.
+void adopt_source(Environment& env, const catalog::Subscription& subscription, catalog::Oid table,
+                  const stream::TableSource& source);
+
+// Leaves out tables that are gone, or that await a copy.
+stream::Doubts find_doubts(const txn::View& view, const catalog::Catalog& catalog,
+                           const catalog::Subscription& subscription);
+
+// 55000, with the command that copies them again. There is at least one.
+SqlError stop_for(const stream::Doubts& doubts, const catalog::Catalog& catalog,
+                  const catalog::Subscription& subscription);
+// Whether it came from there.
+bool is_stop_for_doubts(const SqlError& error);
+
+// Carries out a refresh's copy_again and keep_rows, and gives up the doubted tables that are not
+// `listed` any more, with their waiting changes.
+void settle_doubts(Environment& env, const catalog::Subscription& subscription,
+                   const Wishes& wishes, const stream::TableSources& listed);
+
+}  // namespace baton::sql::subscriptions
