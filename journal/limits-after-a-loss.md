@@ -30,7 +30,6 @@ If only one is left, its log may have the only copy of a commit, so it must be a
 | Limit | What it would take |
 |---|---|
 | Restores in quick succession take IDs ahead of the calendar, so one with no note can be below them | Passing a noted restore by seconds, not by an era. But the era also covers that restore's own skips, which leave no note. So IDs would go back though the notes are there |
-| A deposed primary whose clocks all stood still gives the count of a change by key | A round trip to a voter under the row's lock, in every interactive payment. The count is of a change that can never commit |
 | A replica that is too far behind to compare logs is copied over, though it may have another history | Setting aside the data of every replica that was long away, which needs twice its room |
 | An old primary had a million unsaved transactions | A longer skip, which [broke the stream's 32-bit IDs](bugs/lost-payment-called-committed.md) |
 | A deployment from before the second authority lets any of its certificates write to etcd; a member cannot be expelled | New keys on every machine, which only the operator can install |
@@ -54,7 +53,7 @@ A model ran these on four shared cores, once each unless it says otherwise.
 |---|---|
 | The cluster opens on an old log | It does, and has an expected failure |
 | A killed `baton recover` opens the cluster | It does, if a proposal was on its way. It has an expected failure |
-| A stopped primary gives the count of a change | It said `UPDATE 1` of a row that its successor had deleted. That needs time left on a 400 ms lease, and has an expected failure. Its `COMMIT` then hung, though with a true clock such a one ends after 3 s. By the code, the faked clock makes the kernel's timers fire early |
+| A stopped primary gives the count of a change | It said `UPDATE 1` of a row that its successor had deleted. That needs time left on a 400 ms lease, and [has since been fixed](confirming-every-reply.md). Its `COMMIT` then hung, though with a true clock such a one ends after 3 s. By the code, the faked clock makes the kernel's timers fire early |
 | A million unsaved transactions | Not reached. With both voters' logs stalled, four loops of rollbacks left 657 bytes unsaved. Thousands of sessions were not tried |
 | Replies ignore timeouts while voters stall | With a timeout of 0.5 s, `setval` and a commit waited 20 s, until the primary ended their sessions. A logical message and a new slot gave up within 1.5 s. Reads, an unlock and a cancel did not wait |
 | etcd fails as a voter is replaced | Commits went on with the other voter, and stopped once that was killed. They were back 0.2 s after etcd. Counting the old and the new voter jointly would change the rules that the Spin model proves, and was not tried. It has an expected failure |

@@ -9,8 +9,8 @@ with time left on its lease and gave an old value.
 
 **Fix.** A reply waits until a counted voter has answered a question that was put after the request came. Sessions share rounds. A
 saved commit of the session's own counts as one. The questions have a connection of their own: on the log's stream they would wait
-for the voter's disk, and reads must go on when that is full or hung. The count of a change by key is let through, or an
-interactive payment would hold a hot row's lock for one more round trip each statement. The lease still covers those.
+for the voter's disk, and reads must go on when that is full or hung. The count of a change by key was at first let through, which
+was [a bug too](deposed-primary-counted-a-row.md).
 
 **Test.** `test_a_primary_whose_machine_was_suspended_answers_nothing_stale[1]`, and `tests/pgwire/confirmation_test.cpp`.
 

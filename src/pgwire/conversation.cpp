@@ -428,7 +428,8 @@ void Conversation::execute(MessageReader body) {
   const std::string_view portal = read_name(body);
   const std::int32_t max_rows = body.int32();
   body.expect_end();
-  if (!session_.execute(portal, std::max(max_rows, 0))) {
+  const bool is_last = channel_.unread().starts_with('S') || channel_.unread().starts_with('H');
+  if (!session_.execute(portal, std::max(max_rows, 0), is_last)) {
     channel_.write('s').finish();
   }
 }

@@ -21,6 +21,7 @@
 #include "runtime/sync.h"
 #include "sql/session/queries/lent_work.h"
 #include "sql/session/subscriptions/subscribers.h"
+#include "txn/core.h"
 #include "txn/slots.h"
 
 namespace baton::pgwire {
@@ -378,8 +379,11 @@ class Server::Service {
     });
   }
 
+  // Whether a login works tells of the roles, which a deposed primary no longer knows.
   Account account_of(const std::string& user, std::int32_t pid) {
     const auto admission = admit(pid);
+    txn::ReadLease& lease = engine_->store.core().read_lease;
+    lease.await_confirmation(lease.next_round());
     std::unique_lock lock(mutex_);
     Verifier first = verifier_;
     lock.unlock();

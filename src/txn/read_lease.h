@@ -49,10 +49,16 @@ class ReadLease {
   // The first that will begin after this moment.
   Round next_round() const { return Round{begun_.load() + 1}; }
   bool is_confirmed(Round round) const { return !in_use_ || confirmed_.value() >= raw(round); }
-  // Interruptible.
-  void await_confirmation(Round round) {
+  // Has that round begun, without waiting for it.
+  void ask_for(Round round) {
     if (!is_confirmed(round)) {
       wanted_.advance(raw(round));
+    }
+  }
+  // Asks for it too. Interruptible.
+  void await_confirmation(Round round) {
+    if (!is_confirmed(round)) {
+      ask_for(round);
       const runtime::Waiting waiting(kWait);
       confirmed_.wait(raw(round), kNever, runtime::Interruptible::kYes);
     }
@@ -60,7 +66,7 @@ class ReadLease {
 
   // For those who ask the voters. Until the first call, every round counts as confirmed.
   void require_confirmations() { in_use_ = true; }
-  // Begins one once somebody waits for a round after `last`, or at the deadline.
+  // Begins one once somebody asks for a round after `last`, or at the deadline.
   Round begin_round(Round last, Deadline deadline) {
     wanted_.wait(std::max(raw(last), confirmed_.value()) + 1, deadline,
                  runtime::Interruptible::kNo);

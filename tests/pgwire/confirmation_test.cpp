@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
 #include <thread>
 
 #include "pgwire/raw_client.h"
@@ -35,10 +36,18 @@ class Confirmation : public testing::Test {
     return client.receive();
   }
 
+  // Confirms a round if one is asked for within that time.
+  bool is_asked_within(Duration time) {
+    const Deadline deadline = after(time);
+    lease.confirm(last = lease.begin_round(last, deadline));
+    return Clock::now() < deadline;
+  }
+
   TestServer node;
   txn::ReadLease& lease = node.store->core().read_lease;
   txn::ReadLease::Round last{};
   RawClient client{node.conninfo()};
+  RawClient other{node.conninfo()};
 };
 
 class Unconfirmed : public Confirmation, public testing::WithParamInterface<const char*> {};
@@ -53,16 +62,65 @@ TEST_P(Unconfirmed, IsNotAnswered) {
   EXPECT_EQ(replies_without_voters(query(GetParam())), "E(57P01) (closed)");
 }
 
+class UnconfirmedInABlock : public Confirmation, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Changes, UnconfirmedInABlock,
+    testing::Values("UPDATE a SET n = 1 WHERE id = 1", "DELETE FROM a WHERE id = 1",
+                    "INSERT INTO a VALUES (2, 0)",
+                    "INSERT INTO a VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = 1",
+                    "LOCK TABLE a"));
+
+TEST_P(UnconfirmedInABlock, IsNotCounted) {
+  EXPECT_EQ(client.exchange(query("BEGIN")), "C(BEGIN) Z(T)");
+  EXPECT_EQ(replies_without_voters(query(GetParam())), "E(57P01) (closed)");
+}
+
+TEST_F(Confirmation, AParseTellsThatItsTableExists) {
+  EXPECT_EQ(replies_without_voters(parse("q", "TABLE a") + sync()), "E(57P01) (closed)");
+}
+
+TEST_F(Confirmation, ALoginTellsOfTheRoles) {
+  auto login = std::async(std::launch::async,
+                          [&] { return PQstatus(connect_libpq(node.conninfo()).get()); });
+  lease.begin_round(last, after(60s));
+  node.server.refuse("deposed");
+  EXPECT_EQ(login.get(), CONNECTION_BAD);
+}
+
 TEST_F(Confirmation, ARoundServesOnlyTheRequestsThatCameBeforeIt) {
   EXPECT_EQ(replies_after_one_round(query("SELECT n FROM a")), "T(n) D(0) C(SELECT 1) Z(I)");
   EXPECT_EQ(replies_without_voters(query("SELECT n FROM a")), "E(57P01) (closed)");
 }
 
-TEST_F(Confirmation, APaymentNeedsNoneBesideItsCommit) {
-  EXPECT_EQ(client.exchange(query("BEGIN")), "C(BEGIN) Z(T)");
-  EXPECT_EQ(client.exchange(query("UPDATE a SET n = 1 WHERE id = 1")), "C(UPDATE 1) Z(T)");
-  EXPECT_EQ(client.exchange(query("COMMIT")), "C(COMMIT) Z(I)");
+TEST_F(Confirmation, APaymentInOnePieceNeedsNoneBesideItsCommit) {
+  const char* change = "UPDATE a SET n = 1 WHERE id = 1";
+  EXPECT_EQ(client.exchange(query(fmt::format("BEGIN; {}; COMMIT", change))),
+            "C(BEGIN) C(UPDATE 1) C(COMMIT) Z(I)");
+  EXPECT_EQ(client.exchange(pipelined("BEGIN") + pipelined(change) + pipelined("COMMIT") + sync()),
+            "1 2 C(BEGIN) 1 2 C(UPDATE 1) 1 2 C(COMMIT) Z(I)");
   EXPECT_EQ(client.exchange(query("UPDATE a SET n = 2 RETURNING n")), "T(n) D(2) C(UPDATE 1) Z(I)");
+  EXPECT_FALSE(is_asked_within(20ms));
+}
+
+TEST_F(Confirmation, AnInteractivePaymentNeedsOneForEachChange) {
+  EXPECT_EQ(client.exchange(query("BEGIN")), "C(BEGIN) Z(T)");
+  EXPECT_EQ(replies_after_one_round(query("UPDATE a SET n = 1 WHERE id = 1")), "C(UPDATE 1) Z(T)");
+  EXPECT_EQ(client.exchange(query("COMMIT")), "C(COMMIT) Z(I)");
+  EXPECT_FALSE(is_asked_within(20ms));
+}
+
+TEST_F(Confirmation, AChangeIsConfirmedWhileItWaitsForItsRow) {
+  const char* change = "UPDATE a SET n = n + 1 WHERE id = 1";
+  for (const std::string& request : {query(change), pipelined(change) + sync()}) {
+    replies_after_one_round(query(fmt::format("BEGIN; {}", change)));
+    other.exchange(query("BEGIN"));
+    other.send(request);
+    ASSERT_TRUE(is_asked_within(60s));
+    client.exchange(query("COMMIT"));
+    EXPECT_THAT(other.receive(), testing::EndsWith("C(UPDATE 1) Z(T)"));
+    other.exchange(query("COMMIT"));
+  }
 }
 
 TEST_F(Confirmation, ATimeoutEndsTheWait) {
@@ -73,7 +131,7 @@ TEST_F(Confirmation, ATimeoutEndsTheWait) {
 TEST_F(Confirmation, ATimeoutEndsTheWaitAtAFlush) {
   replies_after_one_round(query("SET statement_timeout = 200"));
   client.send(pipelined("SELECT n FROM a") + message('H'));
-  EXPECT_EQ(client.receive('E'), "1 2 E(57014)");
+  EXPECT_EQ(client.receive('E'), "E(57014)");
   EXPECT_EQ(client.exchange(sync()), "Z(I)");
 }
 
@@ -99,7 +157,7 @@ TEST_F(Confirmation, ATimeoutEndsTheWaitOfAnyStatement) {
 }
 
 TEST_F(Confirmation, ATimeoutEndsTheWaitOfALoneDescribe) {
-  client.exchange(parse("q", "TABLE a") + sync());
+  replies_after_one_round(parse("q", "TABLE a") + sync());
   replies_after_one_round(query("SET statement_timeout = 200"));
   EXPECT_EQ(client.exchange(describe('S', "q") + sync()), "E(57014) Z(I)");
   EXPECT_EQ(client.exchange(describe('S', "q") + message('H'), 'E'), "E(57014)");

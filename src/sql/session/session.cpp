@@ -159,6 +159,15 @@ void Session::admit(const Prepared& statement) {
   }
 }
 
+// For a request's last statement. In a block no commit will stand in for its confirmation. If that
+// has come by the time the statement gets its lock, the lock is held no longer for it.
+void Session::confirm_ahead(const Prepared& statement) {
+  if (status() == TransactionStatus::kInBlock &&
+      statement.statement()->as<ast::Transaction>() == nullptr) {
+    env_.replies.ask_for_confirmation();
+  }
+}
+
 void Session::run(std::string_view text) {
   types::check_utf8(text);
   const auto shared_text = keep_text(text);
@@ -238,6 +247,9 @@ void Session::start(Portal& portal) {
 void Session::run_statement(const PreparedPtr& statement, std::unique_ptr<PatternUse> use,
                             bool is_last) {
   admit(*statement);
+  if (is_last) {
+    confirm_ahead(*statement);
+  }
   const PortalPtr portal = env_.portals.open("", statement);
   const PatternPtr pattern = use ? use->pattern : nullptr;
   if (use && statement->is_query()) {
@@ -264,9 +276,6 @@ void Session::count(Portal& portal, const Prepared& statement, StatementLog::Ent
   timer_.finished(entry, env_.current_role(),
                   parsed.length == 0 ? text : text.substr(parsed.offset, parsed.length),
                   portal.rows_handled(), std::exchange(portal.earlier_microseconds, 0));
-  if (statement.is_query() && portal.rows_handled() == 0) {
-    env_.replies.find_nothing();
-  }
 }
 
 void Session::fetch_foreseen() {
@@ -433,7 +442,7 @@ void Session::foresee(const PlannedQueryPtr& planned, std::span<const Parameter>
   });
 }
 
-bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
+bool Session::execute(std::string_view portal_name, std::uint64_t max_rows, bool is_last) {
   const PortalPtr portal = env_.portals.get(portal_name, "portal");
   const Prepared& statement = *portal->statement();
   if (statement.statement() == nullptr) {
@@ -442,6 +451,9 @@ bool Session::execute(std::string_view portal_name, std::uint64_t max_rows) {
   }
   begin_step(statement.text(), Step::kFollowing);
   admit(statement);
+  if (is_last) {
+    confirm_ahead(statement);
+  }
   if (!portal_name.empty()) {
     env_.replies.note_moved_cursor(portal_name);
   }

@@ -45,8 +45,9 @@ class Session {
   void prepare(std::string_view name, std::string_view text, std::span<const types::TypeId> types);
   void bind(std::string_view portal, std::string_view statement,
             std::span<const Parameter> parameters, std::span<const Format> result_formats);
-  // Returns false if it stopped at `max_rows`, where zero is no limit.
-  bool execute(std::string_view portal, std::uint64_t max_rows);
+  // Returns false if it stopped at `max_rows`, where zero is no limit. `is_last` says that the
+  // client has asked for the replies next.
+  bool execute(std::string_view portal, std::uint64_t max_rows, bool is_last);
   Description describe_statement(std::string_view name);
   const Portal& describe_portal(std::string_view name);
   void close_statement(std::string_view name);
@@ -126,6 +127,7 @@ class Session {
   PreparedPtr read_statement(std::string_view text, std::span<const types::TypeId> types);
   void prepare_to_use_data();
   void admit(const Prepared& statement);
+  void confirm_ahead(const Prepared& statement);
   bool run_if_replication_command(std::string_view text);
   void start(Portal& portal);
   void run_statement(const PreparedPtr& statement, std::unique_ptr<PatternUse> use, bool is_last);

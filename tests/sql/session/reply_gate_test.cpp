@@ -16,7 +16,6 @@ enum class Event {
   kStep,
   kRows,
   kCount,
-  kCountOfNone,
   kLock,
   kEffect,
   kPrepare,
@@ -27,7 +26,7 @@ enum class Event {
   kCancel,
   kFlush,
 };
-constexpr int kEvents = 13;
+constexpr int kEvents = 12;
 constexpr int kLongestSequence = 6;
 
 struct World {
@@ -95,14 +94,11 @@ struct World {
         shows_unsaved |= unsaved_row || unsaved_key;
         shows_unconfirmed = true;
         break;
-      case Event::kCountOfNone:
-        gate.find_nothing();
-        shows_unconfirmed = true;
-        [[fallthrough]];
       case Event::kCount:
         use_data();
         gate.reveal(Reveals::kExistence);
         shows_unsaved |= unsaved_key;
+        shows_unconfirmed = true;
         break;
       case Event::kLock:
         gate.take_lock();
@@ -175,8 +171,10 @@ TEST(ReplyGate, ACountDoesNotWaitForAnUnsavedChangeOfARow) {
   World world = at_new_exchange();
   world.apply(Event::kReadUnsavedRow);
   world.apply(Event::kCount);
+  world.confirmed = true;
   EXPECT_EQ(world.gate.to_send(world.needs_are_met()), Action::kSend);
   world.apply(Event::kRows);
+  world.confirmed = true;
   EXPECT_EQ(world.gate.to_send(world.needs_are_met()), Action::kWaitOrWithdraw);
   world.apply(Event::kEffect);
   EXPECT_EQ(world.gate.to_send(world.needs_are_met()), Action::kWait);

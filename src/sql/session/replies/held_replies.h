@@ -59,7 +59,6 @@ class HeldReplies {
     note_request();
   }
   void note_request();
-  void find_nothing() { gate_.find_nothing(); }
   void note_lock(const txn::AdvisoryLock& lock);
   // Call at once after an unlock, a setval(), a change to a slot and the like. It puts off cancels
   // and timeouts, so that the statement can end.
@@ -84,6 +83,9 @@ class HeldReplies {
       throw SqlError(*withdrawal_);
     }
   }
+
+  // Begins the newest request's confirmation, so that it runs while the statement does.
+  void ask_for_confirmation() { lease_.ask_for(round_); }
 
   // Lets the replies so far go, if they may, so that only later ones can be withdrawn.
   void reopen();

@@ -7,6 +7,7 @@
 //
 // Invariants:
 // - Replies leave only once their needs are met.
+// - Whatever tells of data, be it only by a count or by not failing, needs a confirmation.
 // - They are never withdrawn if they tell of something that failing would not undo.
 // - Until the next exchange, what they need only grows, unless they are withdrawn.
 #pragma once
@@ -38,7 +39,7 @@ class ReplyGate {
   void begin_exchange() {
     reveals_ = txn::Reveals::kExistence;
     only_steered_ = true;
-    found_nothing_ = has_unreleased_commit_ = just_committed_ = false;
+    has_unreleased_commit_ = just_committed_ = false;
   }
   void begin_step() { step_took_lock_ = just_committed_ = step_had_effect_ = false; }
   // ReadyForQuery is written, so no error that follows can be taken for the last step's outcome.
@@ -50,8 +51,6 @@ class ReplyGate {
   void reveal(txn::Reveals reveals) {
     reveals_ = reveals == txn::Reveals::kContents ? reveals : reveals_;
   }
-  // A change had no row to make.
-  void find_nothing() { found_nothing_ = true; }
   // An advisory lock of the session, which a withdrawal gives back.
   void take_lock() { step_took_lock_ = has_locks_ = true; }
   void make_irreversible_effect() {
@@ -80,16 +79,13 @@ class ReplyGate {
   }
 
   Needs needs() const {
-    if (held_ == Held::kWithdrawn || (only_steered_ && reveals_ != txn::Reveals::kContents)) {
+    if (held_ == Held::kWithdrawn || !tells_of_data()) {
       return {};
     }
     return {reveals_, wants_confirmation()};
   }
-  // Without contents, a reply only begins or ends a transaction, or counts changes that were made.
-  // A deposed primary can never commit those, and a wait would hold their locks.
-  bool wants_confirmation() const {
-    return (reveals_ == txn::Reveals::kContents || found_nothing_) && !committed_since_request_;
-  }
+  // Whether the replies would be stale if this primary had been deposed before the request came.
+  bool wants_confirmation() const { return tells_of_data() && !committed_since_request_; }
 
   Action to_send(bool needs_are_met) const {
     return needs_are_met ? Action::kSend : can_withdraw() ? Action::kWaitOrWithdraw : Action::kWait;
@@ -116,13 +112,13 @@ class ReplyGate {
     kWithdrawn,     // It has, and shows nothing of what they waited for.
   };
 
+  bool tells_of_data() const { return !only_steered_ || reveals_ == txn::Reveals::kContents; }
   bool can_withdraw() const { return held_ == Held::kWithdrawable && !is_irreversible_; }
 
   Held held_ = Held::kFinal;
   txn::Reveals reveals_ =
       txn::Reveals::kExistence;  // The most that any reply of the exchange tells.
   bool only_steered_ = false;
-  bool found_nothing_ = false;
   bool committed_since_request_ = false;
   bool has_unreleased_commit_ = false;
   bool just_committed_ = false;
