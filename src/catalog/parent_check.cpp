@@ -51,6 +51,9 @@ ParentFinder::ParentFinder(const Catalog& catalog, const ForeignKey& key)
 // A unique key has every column of the partition keys, at every level.
 bool ParentFinder::turn_to_partition(std::span<const Value> values) {
   for (parent_ = &referenced_; parent_->partitioning;) {
+    if (has_stray_rows(*parent_)) [[unlikely]] {
+      throw stray_rows_error(*parent_);
+    }
     partition_key_.clear();
     for (const IndexPart& part : parent_->partitioning->key.parts) {
       const auto found =

@@ -115,11 +115,19 @@ const Index* part_of_index(const Catalog& catalog, const Table& table, Oid index
   return nullptr;
 }
 
+SqlError stray_rows_error(const Table& table) {
+  return SqlError(
+             sqlstate::kObjectNotInPrerequisiteState,
+             R"(cannot check a key of "{}", since some of its rows are in the wrong partitions)",
+             table.name)
+      .with_hint("Delete those rows or detach their partitions, and run REINDEX TABLE.");
+}
+
 bool has_doubtful_key(const Catalog& catalog, const Table& table) {
   const Index* key = table.declared_primary_key();
   const auto lacks_valid_part = [&](const Table* member) {
     const Index* part = part_of_index(catalog, *member, key->oid);
-    return part == nullptr || !part->readable;
+    return part == nullptr || !part->readable || has_stray_rows(*member);
   };
   return table.has_doubtful_key() ||
          (key != nullptr && table.partitioning &&
@@ -233,11 +241,20 @@ PartitionCheck::PartitionCheck(const Catalog& catalog, const Table& member, cons
     const Table& parent = catalog.table(below->partition_of);
     levels_.emplace_back(PartitionFinder(parent, rows, &compiler), below->oid);
     merge_columns(uses_, levels_.back().first.columns());
+    for (const Index& index : parent.indexes) {
+      if (has_stray_rows(parent) && index.is_declared_unique()) {
+        with_stray_keys_ = &parent;
+        merge_columns(uses_, positions_in(rows, parent, index.uses));
+      }
+    }
     below = &parent;
   }
 }
 
 bool PartitionCheck::passes(std::span<const types::Value> row, Arena& arena) {
+  if (with_stray_keys_ != nullptr) [[unlikely]] {
+    throw stray_rows_error(*with_stray_keys_);
+  }
   return std::ranges::all_of(
       levels_, [&](auto& level) { return level.first.find(row, arena) == level.second; });
 }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "catalog/catalog.h"
 #include "catalog/column_set.h"
 #include "catalog/row_expression.h"
@@ -27,7 +28,15 @@ std::vector<const Table*> family_of(const Catalog& catalog, const Table& table);
 std::vector<ColumnPosition> positions_in(const Table& to, const Table& from, Columns columns);
 // The part of an ancestor's index that the table has, or null.
 const Index* part_of_index(const Catalog& catalog, const Table& table, Oid index);
-// As Table::has_doubtful_key, but also if a partition's part of the key is missing or not valid.
+// Whether some rows may lie in another of its own partitions than their key names. Then the key
+// must not be used to find rows, and no partition alone can tell that a unique key is free.
+inline bool has_stray_rows(const Table& table) {
+  return table.partitioning && !table.partitioning->key.readable;
+}
+// For what would have to find a row by its key in such a table.
+SqlError stray_rows_error(const Table& table);
+// As Table::has_doubtful_key, but also if a partition's part of the key is missing or not valid,
+// or if there are stray rows.
 bool has_doubtful_key(const Catalog& catalog, const Table& table);
 
 // Whether an update of these columns can take a row from one partition to another.
@@ -73,11 +82,14 @@ class PartitionCheck {
   PartitionCheck(const Catalog& catalog, const Table& member, const Table& rows,
                  ExpressionCompiler& compiler);
 
+  // Throws 55000 if a stray row may have one of the row's unique keys.
   bool passes(std::span<const types::Value> row, Arena& arena);
+  // A change to any of these needs the check.
   Columns columns() const { return uses_; }
 
  private:
   std::vector<std::pair<PartitionFinder, Oid>> levels_;
+  const Table* with_stray_keys_ = nullptr;
   std::vector<ColumnPosition> uses_;
 };
 

@@ -66,10 +66,11 @@ void postpone_not_null(Step& domain, Definitions& definitions) {
   domain.sql = sql.text({0, sql.size() - 2});
 }
 
-// Release 0.4.0 compared records of unlike fields, which now gets 42804.
+// Release 0.4.0 compared records of unlike fields, which now gets 42804. A key cannot be looked for
+// among rows that are in the wrong partitions, which gets 55000.
 bool is_about_values(const ClientError& error) {
   return error.sqlstate.starts_with("22") || error.sqlstate.starts_with("23") ||
-         error.sqlstate.starts_with("54") || error.sqlstate == "42804";
+         error.sqlstate.starts_with("54") || error.sqlstate == "42804" || error.sqlstate == "55000";
 }
 
 // A user's function can raise anything, but a cancel or a fault of the node says nothing of a step.
@@ -160,7 +161,8 @@ std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const 
     connection.query(kAsStored);
     run();
     connection.query("SET LOCAL baton.as_stored = off");
-    outcome = attaches ? "a partition may keep rows that do not fit its bounds or rules"
+    outcome = attaches ? "a partition may keep rows that do not fit its bounds or rules, and then "
+                         "queries read all partitions until REINDEX TABLE"
               : error->sqlstate == "23502" ? "a primary key is left with NULLs"
               : has(sql, whole, "primary") && error->sqlstate.starts_with("54")
                   ? "a primary key becomes an index of its own"

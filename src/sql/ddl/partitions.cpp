@@ -13,6 +13,7 @@
 #include "sql/ddl/publications.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/row_cursor.h"
+#include "sql/ddl/stray_rows.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/triggers.h"
 #include "sql/exec/row_expression.h"
@@ -200,15 +201,22 @@ bool attaches_as_it_was(Edit& edit) {
   return edit.context().as_stored && edit.context().is_restoring;
 }
 
+// With a function in a key, an owner can leave any row in any partition as it is.
+bool leaves_rows_unchecked(Edit& edit, const catalog::Catalog& tree, const Table& parent) {
+  const auto has_function = [](const Table* above) {
+    return catalog::calls_routines(above->partitioning->key);
+  };
+  return attaches_as_it_was(edit) ||
+         (edit.context().as_stored && edit.context().is_of_restore &&
+          std::ranges::any_of(catalog::lineage_of(tree, parent), has_function));
+}
+
 // Its own queries will rely on the bounds, so they must hold in a fixed snapshot too.
 bool rows_belong(Edit& edit, const catalog::Catalog& tree, const Table& parent, Oid member) {
-  bool has_function = false;  // With one, an owner can leave any row in any partition as it is.
   for (const Table* above : catalog::lineage_of(tree, parent)) {
     hold_routines_of(edit, above->partitioning->key);
-    has_function = has_function || catalog::calls_routines(above->partitioning->key);
   }
-  if (attaches_as_it_was(edit) ||
-      (has_function && edit.context().as_stored && edit.context().is_of_restore)) {
+  if (leaves_rows_unchecked(edit, tree, parent)) {
     return true;
   }
   txn::Transaction& transaction = edit.transaction();
@@ -292,15 +300,6 @@ std::string bounds_of(const catalog::Catalog& catalog, const Table& parent,
   return bounds;
 }
 
-// Their writers learn from the new revisions that other rows belong in them now.
-void revise_family(Edit& edit, Oid top) {
-  const CatalogPtr newest = edit.catalog();
-  for (const Table* each : catalog::family_of(*newest, newest->table(top))) {
-    Table shape = *each;
-    edit.save(shape);
-  }
-}
-
 void narrow_default(Edit& edit, const Table& parent) {
   const Oid fallback = parent.partitioning->default_partition;
   edit.lock_family(fallback);
@@ -362,6 +361,9 @@ void link_partition(Edit& edit, Table locked, Table partition, const ast::Partit
   partition.partition_of = parent.oid;
   edit.save(partition);
   edit.save(parent);
+  if (leaves_rows_unchecked(edit, *edit.catalog(), parent)) {
+    note_stray_rows(edit, partition.oid);
+  }
   inherit(edit, partition.oid);
 }
 
@@ -386,6 +388,7 @@ void validate_partitions(Edit& edit, const Table& table) {
   for (const Oid partition : catalog::partitions_of(table)) {
     require_rows_belong(edit, *newest, table, newest->table(partition));
   }
+  set_stray_rows(edit, table.oid, leaves_rows_unchecked(edit, *newest, table));
   revise_family(edit, table.oid);
 }
 

@@ -25,7 +25,8 @@ void unlist_partition(Edit& edit, const Table& partition);
 
 // Throws 42809 unless it is partitioned.
 void require_partitioned(const Table& table);
-// Throws 23514 unless each row is where the table's key would put it now.
+// Throws 23514 unless each row is where the table's key would put it now. Then the table has no
+// stray rows.
 void validate_partitions(Edit& edit, const Table& table);
 
 }  // namespace baton::sql::ddl

@@ -6,6 +6,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "catalog/routine_reach.h"
+#include "sql/ddl/partitions.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_data.h"
 
@@ -57,13 +58,16 @@ void reindex(Edit& edit, const ast::Reindex& statement) {
   const CatalogPtr newest = edit.catalog();
   for (const Table* member : catalog::family_of(*newest, target.table)) {
     const Index* part = catalog::part_of_index(*newest, *member, target.index);
-    rebuild(edit, *member, [&](const Index& index) {
+    rebuild(edit, edit.catalog()->table(member->oid), [&](const Index& index) {
       // One that was made ON ONLY its table becomes valid as its parts are attached.
       const bool awaits_parts =
           member->partitioning && !index.readable && index.fault == catalog::IndexFault::kNone;
       return !awaits_parts &&
              (target.index == catalog::kNoOid || (part != nullptr && index.oid == part->oid));
     });
+    if (target.index == catalog::kNoOid && catalog::has_stray_rows(*member)) {
+      validate_partitions(edit, *member);
+    }
   }
 }
 

@@ -62,7 +62,7 @@ bool follows_bounds(const bound::Scan& scan, std::span<const SortKey> order) {
   const catalog::Partitioning& partitioning = *scan.table->partitioning;
   const std::vector<catalog::IndexPart>& parts = partitioning.key.parts;
   return partitioning.strategy == catalog::PartitionStrategy::kRange &&
-         order.size() >= parts.size() &&
+         !catalog::has_stray_rows(*scan.table) && order.size() >= parts.size() &&
          std::ranges::equal(parts, order.first(parts.size()),
                             [&](const auto& part, const SortKey& key) {
                               return part.column && scan.columns[*part.column] == key.column &&
@@ -134,7 +134,9 @@ const bound::Scan& Planner::scan_of_partition(const bound::Scan& parent, Oid par
 NodePtr Planner::plan_partitions(const bound::Scan& scan, Request request) {
   stack_.check();
   const catalog::Table& table = *scan.table;
-  Conditions unused = has_rows_in_place(table, catalog()) ? request.filters : Conditions();
+  Conditions unused = has_rows_in_place(table, catalog()) && !catalog::has_stray_rows(table)
+                          ? request.filters
+                          : Conditions();
   TableScan keys = *KeyMatcher(*this, scan, table.partitioning->key).match(unused, false);
   std::vector<Oid> partitions = catalog::partitions_of(table);
   if (const std::optional<std::vector<Oid>> selected = select_by_constants(keys)) {

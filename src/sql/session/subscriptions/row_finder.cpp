@@ -20,7 +20,8 @@ RowFinder::Member& RowFinder::member_for(const catalog::Table& table) {
   Member& member = place->second;
   if (is_new && table.partitioning) {
     member.router.emplace(table, table_, &compiler_);
-    if (!std::ranges::all_of(member.router->columns(),
+    if (catalog::has_stray_rows(table) ||
+        !std::ranges::all_of(member.router->columns(),
                              [&](auto column) { return catalog::contains(identity_, column); })) {
       member.router.reset();
     }
