@@ -387,8 +387,8 @@ FACTS = [
     "WHERE contypid <> 0",
     "SELECT oid::regclass::text, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) "
     "FROM pg_class WHERE oid >= 16384",
-    "SELECT inhrelid::regclass::text, inhparent::regclass::text FROM pg_inherits "
-    "WHERE inhrelid NOT IN (SELECT indexrelid FROM pg_index)",  # Twin indexes may swap parents.
+    "SELECT inhrelid::regclass::text, inhparent::regclass::text FROM pg_inherits",
+    "SELECT setdatabase <> 0, setrole::regrole::text, setconfig FROM pg_db_role_setting",
     "SELECT rolname, rolsuper, rolinherit, rolconfig, rolcanlogin, rolcreaterole, rolconnlimit, "
     "rolvaliduntil::text FROM pg_roles",
     "SELECT pg_get_userbyid(roleid), pg_get_userbyid(member), admin_option FROM pg_auth_members",

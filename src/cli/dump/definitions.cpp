@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <stdexcept>
 
+#include "cli/dump/index_order.h"
 #include "cli/dump/policies.h"
 #include "cli/dump/privileges.h"
 #include "cli/dump/routines.h"
@@ -40,7 +42,7 @@ struct Table {
   Object object;
   std::map<int, Column> columns;         // By attribute number.
   std::vector<std::string> constraints;  // Those that go inside CREATE TABLE.
-  Steps indexes;
+  std::multimap<IndexOrder::Rank, Step> indexes;
   std::string options;
   bool is_partitioned = false;
 };
@@ -110,12 +112,14 @@ class SchemaReader {
     read_columns();
     read_sequences();
     read_routines(connection_, definitions());
-    read_indexes(read_constraints());
+    const IndexOrder order(connection_, left_by_upgrade_);
+    read_indexes(read_constraints(order), order);
     read_partitions();
     for (const auto& [oid, table] : tables_) {
       definitions().before_rows.push_back({create_table(table), {table.object}});
       if (!table.indexes.empty()) {
-        definitions().indexes.push_back(table.indexes);
+        const auto steps = std::views::values(table.indexes);
+        definitions().indexes.emplace_back(steps.begin(), steps.end());
       }
       if (!table.is_partitioned) {
         schema_.tables.push_back(describe_rows(oid, table, keeps_generated(oid, table)));
@@ -423,7 +427,7 @@ class SchemaReader {
   }
 
   // Returns the indexes that the constraints create by themselves.
-  std::set<Oid> read_constraints() {
+  std::set<Oid> read_constraints(const IndexOrder& order) {
     std::set<Oid> implied_indexes;
     std::map<std::string, Row> by_oid;
     std::vector<std::string> inherited;
@@ -481,10 +485,10 @@ class SchemaReader {
         continue;
       }
       // A table is clustered by its primary key, so adding that after the rows would copy them.
-      if ((kind == "p" && row[3] == "f") || kind == "c") {
+      if ((kind == "p" && row[3] == "f" && !order.follows_a_twin(to_oid(row[4]))) || kind == "c") {
         table->constraints.push_back(clause);
       } else {
-        table->indexes.push_back(alter);
+        table->indexes.emplace(order.rank_of(to_oid(row[4])), alter);
       }
     }
     keep_comments_of(inherited, by_oid, parents);
@@ -512,7 +516,7 @@ class SchemaReader {
     }
   }
 
-  void read_indexes(const std::set<Oid>& implied_indexes) {
+  void read_indexes(const std::set<Oid>& implied_indexes, const IndexOrder& order) {
     for (const Row& row :
          connection_.query("SELECT indrelid, indexrelid, pg_catalog.pg_get_indexdef(indexrelid), "
                            "indisvalid FROM pg_catalog.pg_index")) {
@@ -535,7 +539,8 @@ class SchemaReader {
       }
       schema_.owners[row[1]] = table->object;
       if (!implied_indexes.contains(to_oid(row[1]))) {
-        table->indexes.push_back({printed(row[2], table->name), {table->object}});
+        table->indexes.emplace(order.rank_of(to_oid(row[1])),
+                               Step(printed(row[2], table->name), {table->object}));
       }
     }
   }

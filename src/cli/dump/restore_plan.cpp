@@ -264,6 +264,15 @@ class RestorePlanner {
     plan_.objects.insert(plan_.objects.end(), loans.begin(), loans.end());
   }
 
+  // Whether two indexes of a table may be twins, which must keep their order (index_order.h).
+  bool must_precede(const Step& first, const Step& second) const {
+    const auto has_it = [&](const auto& link) {
+      return link.first == first.needs[0] || link.second == first.needs[0];
+    };
+    return !first.needs.empty() && std::ranges::any_of(parents_, has_it) &&
+           routines_called_in(first.sql) == routines_called_in(second.sql);
+  }
+
   // No column can be added once the rows are there, so the indexes that those name come first too.
   void advance_indexes() {
     std::vector<const Step*> all;
@@ -277,11 +286,14 @@ class RestorePlanner {
     const std::set<const Step*> needed = StepGraph(all).reached_from(tables);
     for (Steps& indexes : plan_.indexes) {
       Steps others;
-      for (const Step& step : indexes) {
-        if (needed.contains(&step) && !step.needs.empty()) {
-          with_advanced_indexes_.insert(step.needs[0]);
+      for (auto step = indexes.begin(); step != indexes.end(); ++step) {
+        const bool is_early = std::any_of(step, indexes.end(), [&](const Step& later) {
+          return needed.contains(&later) && (&later == &*step || must_precede(*step, later));
+        });
+        if (is_early && !step->needs.empty()) {
+          with_advanced_indexes_.insert(step->needs[0]);
         }
-        (needed.contains(&step) ? plan_.objects : others).push_back(step);
+        (is_early ? plan_.objects : others).push_back(*step);
       }
       indexes = std::move(others);
     }

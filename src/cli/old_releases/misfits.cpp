@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
@@ -25,6 +26,17 @@ bool names_any(const SqlText& sql, SqlText::Span span, const std::set<std::strin
   return false;
 }
 
+// A table's indexes must keep their order (index_order.h).
+void add_first_index(Definitions& definitions, const Step& step) {
+  auto list = std::ranges::find_if(definitions.indexes, [&](const Steps& each) {
+    return !each.empty() && each[0].needs == step.needs;
+  });
+  if (list == definitions.indexes.end()) {
+    list = definitions.indexes.emplace(list);
+  }
+  list->insert(list->begin(), step);
+}
+
 // Generated values may be computed anew, and a table's own key does not take every pg_lsn.
 void postpone_in(Step& step, Definitions& definitions) {
   const SqlText sql(step.sql);
@@ -42,7 +54,7 @@ void postpone_in(Step& step, Definitions& definitions) {
       continue;
     }
     if (key != element.to && names_any(sql, {key + 2, sql.after_group(key + 2)}, doubtful)) {
-      definitions.indexes.push_back({alter("ADD " + sql.text(element))});
+      add_first_index(definitions, alter("ADD " + sql.text(element)));
       continue;
     }
     if (is_generated || sql[element.from + 1].is_word("pg_lsn")) {

@@ -1,6 +1,7 @@
 #include "sql/ddl/inheritance.h"
 
 #include <algorithm>
+#include <map>
 
 #include "catalog/partitions.h"
 #include "runtime/task.h"
@@ -33,17 +34,19 @@ bool is_copy_of(const Table& table, const Index& index, const Table& parent, con
           index.constraint != catalog::IndexConstraint::kNone);
 }
 
+// As in PostgreSQL, the oldest index adopts the oldest copy. Dumps rely on that to keep twins
+// apart.
 void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& table) {
-  const auto find_copy = [&] {
-    return std::ranges::find_if(table.indexes, [&](const Index& index) {
-      return index.inherits == catalog::kNoOid &&
-             (index.readable ||
-              (edit.context().is_of_restore && index.fault != catalog::IndexFault::kNone)) &&
-             is_copy_of(table, index, parent, model);
-    });
+  const auto is_free_copy = [&](const Index& index) {
+    return index.inherits == catalog::kNoOid &&
+           (index.readable ||
+            (edit.context().is_of_restore && index.fault != catalog::IndexFault::kNone)) &&
+           is_copy_of(table, index, parent, model);
   };
-  auto copy = find_copy();
-  if (copy == table.indexes.end()) {
+  auto copy = std::ranges::min_element(table.indexes, {}, [&](const Index& index) {
+    return std::pair(!is_free_copy(index), index.oid);
+  });
+  if (copy == table.indexes.end() || !is_free_copy(*copy)) {
     const std::vector<Index> before = table.indexes;
     ExpandedTable syntax;
     copy_index(parent, model, syntax);
@@ -128,11 +131,15 @@ void inherit_all_but_keys(Edit& edit, Oid oid, bool is_new) {
   const auto before = summary();
   inherit_checks(edit, parent, table);
   inherit_triggers(edit, parent, table);
+  std::map<Oid, const Index*> missing;
   for (const Index& model : parent.indexes) {
     if ((is_new || model.readable) &&
         std::ranges::count(table.indexes, model.oid, &Index::inherits) == 0) {
-      inherit_index(edit, parent, model, table);
+      missing[model.oid] = &model;
     }
+  }
+  for (const auto& [model_oid, model] : missing) {
+    inherit_index(edit, parent, *model, table);
   }
   if (summary() != before) {
     edit.save(table);
