@@ -79,7 +79,9 @@ def test_every_kind_of_object_survives_pg_dump(standalone, start_cluster, tmp_pa
             CREATE FUNCTION z() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
             CREATE TRIGGER z AFTER INSERT ON z FOR EACH ROW EXECUTE FUNCTION z();
             ALTER TABLE part DISABLE TRIGGER z;
-            CREATE TABLE a (r regclass CHECK (r <> 'z'::regclass))""")
+            CREATE TABLE a (r regclass CHECK (r <> 'z'::regclass));
+            CREATE TABLE b (r regclass, g bool GENERATED ALWAYS AS (r = 'z'::regclass) STORED);
+            CREATE TABLE c (r regclass) PARTITION BY LIST ((r = 'z'::regclass))""")
         # pg_dump repeats a grant as its grantor, who must reach the table and be no superuser.
         session.execute("""DO $$ DECLARE step text; BEGIN FOR step IN
             SELECT DISTINCT format('ALTER ROLE %s NOSUPERUSER; GRANT USAGE ON SCHEMA %s TO %1$s',

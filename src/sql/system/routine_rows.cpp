@@ -292,7 +292,9 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
   const auto add_named = [&](types::Oid kind, types::Oid oid,
                              const std::vector<types::Oid>& named) {
     for (const types::Oid relation : named) {
-      add(kind, oid, 'n', kClassTable, relation);
+      if (relation != oid) {
+        add(kind, oid, 'n', kClassTable, relation);
+      }
     }
   };
   for (const catalog::Routine& routine : catalog.routines()) {
@@ -322,6 +324,7 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
     for (const catalog::Column& column : table->columns) {
       add_uses(kDefaultTable, column.default_oid, catalog::objects_in(column.default_sql));
       add_uses(kClassTable, table->oid, catalog::objects_in(column.generated_sql));
+      add_named(kClassTable, table->oid, catalog::relations_in(column.generated_sql));
       if (!column.dropped && types::holds_rows(column.type.declared().id)) {
         add_uses(kClassTable, table->oid, {types::object_of(column.type.declared().id)});
       }
@@ -334,6 +337,9 @@ void add_routine_dependencies(const catalog::VirtualContext& context, catalog::R
     }
     if (table->partitioning) {
       add_uses(kClassTable, table->oid, catalog::objects_used_by(table->partitioning->key));
+      for (const catalog::IndexPart& part : table->partitioning->key.parts) {
+        add_named(kClassTable, table->oid, catalog::relations_in(part.expression_sql));
+      }
     }
     for (const catalog::Trigger& trigger : table->triggers) {
       add(kTriggerTable, trigger.oid, 'a', kClassTable, table->oid);
