@@ -69,7 +69,9 @@ std::size_t bytes_of(const Routine& routine) {
 }
 
 std::size_t bytes_of(const Role& role) {
-  return sizeof(role) + 3 * kLookupBytes + text_bytes(role.settings) + bytes_of(role.member_of) +
+  return sizeof(role) + 3 * kLookupBytes + text_bytes(role.settings.anywhere) +
+         text_bytes(role.settings.in_database) + text_bytes(role.settings_of_all.anywhere) +
+         text_bytes(role.settings_of_all.in_database) + bytes_of(role.member_of) +
          bytes_of(role.default_grants);
 }
 

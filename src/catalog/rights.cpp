@@ -222,6 +222,20 @@ Rights::Rights(const Rights& before, const Changes& changes)
   set_roles(std::move(roles));
 }
 
+std::vector<std::pair<std::string_view, std::string_view>> Rights::settings_at_login(
+    const Role& role) const {
+  std::vector<std::pair<std::string_view, std::string_view>> all;
+  for (const LoginSettings* level : {&roles_.front().role().settings_of_all, &role.settings}) {
+    for (const std::vector<std::string>* list : {&level->anywhere, &level->in_database}) {
+      for (const std::string_view setting : *list) {
+        const std::size_t equals = setting.find('=');
+        all.emplace_back(setting.substr(0, equals), setting.substr(equals + 1));
+      }
+    }
+  }
+  return all;
+}
+
 void Rights::set_roles(std::vector<std::shared_ptr<const Role>> roles) {
   std::ranges::sort(roles, {}, &Role::oid);
   if (roles.front()->oid != kBootstrapRole) {

@@ -133,6 +133,10 @@ class Rights {
   const Authority& acting(Oid role) const;
   // Has only what was granted to PUBLIC.
   const Authority& everyone() const { return everyone_; }
+  // The names and values that a session of the role starts with. Each overrules those before it.
+  // For the role of everyone(), they are those of the database and of all roles.
+  std::vector<std::pair<std::string_view, std::string_view>> settings_at_login(
+      const Role& role) const;
   // The OID's digits for a role that has been dropped.
   std::string name_of(Oid role) const;
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/release.h"
 #include "catalog/grants.h"
 
 namespace baton::catalog {
@@ -36,6 +37,15 @@ struct Membership {
   bool admin = false;
 };
 
+// What sessions start with, as "name=value". Those for the database overrule the others.
+struct LoginSettings {
+  std::vector<std::string> anywhere;
+  std::vector<std::string> in_database;
+};
+
+// Before this version, a role has only `settings.anywhere`.
+inline constexpr ClusterVersion kVersionOfDatabaseSettings{6};
+
 struct Role {
   Oid oid = 0;
   std::string name;
@@ -50,7 +60,8 @@ struct Role {
   std::optional<std::int64_t> valid_until;  // When the password expires, as a timestamptz.
   std::string verifier;                     // As verifier.h makes it. Empty for no password.
   std::vector<Membership> member_of;
-  std::vector<std::string> settings;  // What its sessions start with, as "name=value".
+  LoginSettings settings;
+  LoginSettings settings_of_all;  // Of every role. Only the bootstrap superuser's row has any.
   std::vector<DefaultGrants> default_grants;
 };
 

@@ -97,7 +97,12 @@ auto fields(DefaultGrants& d) { return std::tie(d.oid, d.schema, d.kind, d.acl);
 auto fields(Role& r) {
   return std::tie(r.oid, r.name, r.superuser, r.inherit, r.create_role, r.create_database, r.login,
                   r.replication, r.bypass_row_security, r.connection_limit, r.valid_until,
-                  r.verifier, r.member_of, r.settings, r.default_grants);
+                  r.verifier, r.member_of, r.settings.anywhere, r.default_grants);
+}
+// These follow a role, if it has any of them.
+auto database_settings(Role& r) {
+  return std::array{&r.settings.in_database, &r.settings_of_all.anywhere,
+                    &r.settings_of_all.in_database};
 }
 
 // Format 2 stores these after the others. A shape of format 1 leaves them at their defaults.
@@ -318,8 +323,13 @@ Shape decode_shape(std::string_view bytes, std::string_view unstored_states) {
       return decode_as<Schema>(in);
     case ShapeKind::kTable:
       return decode_table(in, unstored_states);
-    case ShapeKind::kRole:
-      return decode_as<Role>(in);
+    case ShapeKind::kRole: {
+      auto role = decode_as<Role>(in);
+      if (!in.done()) {
+        std::ranges::for_each(database_settings(*role), [&](auto* list) { get(in, *list); });
+      }
+      return role;
+    }
     case ShapeKind::kAccess: {
       auto access = decode_as<Access>(in);
       if (!in.done()) {
@@ -488,7 +498,13 @@ void write_shape(Session& session, const Table& table) {
 }
 
 void write_shape(Session& session, const Role& role) {
-  replace_pieces(session, role.oid, encode(ShapeKind::kRole, role));
+  std::string bytes = encode(ShapeKind::kRole, role);
+  Role copy = role;
+  if (!std::ranges::all_of(database_settings(copy), &std::vector<std::string>::empty)) {
+    ByteWriter out(bytes);
+    std::ranges::for_each(database_settings(copy), [&](auto* list) { put(out, *list); });
+  }
+  replace_pieces(session, role.oid, bytes);
 }
 
 void write_shape(Session& session, const Publication& publication) {

@@ -31,7 +31,7 @@ UNCARRIED = """
     CREATE TABLE day_one PARTITION OF by_day DEFAULT; CREATE TABLE entry (n int REFERENCES by_day);
     CREATE MATERIALIZED VIEW totals AS SELECT 1; CREATE TYPE shell;
     CREATE PUBLICATION feed; SELECT lo_create(0);
-    ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'; REVOKE SELECT ON pg_class FROM PUBLIC;
+    ALTER DATABASE postgres SET bytea_output = escape; REVOKE SELECT ON pg_class FROM PUBLIC;
     CREATE SCHEMA aside; CREATE TABLE aside.t (n int); CREATE POLICY other ON aside.t"""
 NAMES = """
     collation of public.ledger.note
@@ -44,7 +44,7 @@ NAMES = """
     privileges on pg_catalog.pg_class
     publication feed
     rule keep on public.base
-    setting TimeZone of the database
+    setting bytea_output of the database
     trigger stamped on public.invoked
     type public.shell""".strip().split("\n    ")
 

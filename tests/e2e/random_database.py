@@ -368,6 +368,11 @@ class HistoryOfEverything(HistoryWithPartitions, HistoryWithRoutines):
             f"ALTER TABLE {self.relation('p')} DETACH PARTITION {table}",
             f"CREATE INDEX ON {self.relation('m')} ({column})", f"REINDEX TABLE {table}"])
 
+    def change_others(self):
+        level = self.pick(["DATABASE baton", "ROLE ALL", f"ROLE {self.role()} IN DATABASE baton"])
+        return self.pick([super().change_others()] * 15 + [
+            f"ALTER {level} SET app.{self.new_name()} = {literal(self.pick(TEXTS))}"])
+
 
 FACTS = [
     "SELECT extname, extnamespace::regnamespace::text FROM pg_extension",

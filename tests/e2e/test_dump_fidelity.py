@@ -57,9 +57,9 @@ def test_every_kind_of_object_comes_back(standalone, start_cluster, tmp_path, se
 
 class HistoryForPgDump(HistoryOfEverything):
     """Without what pg_dump does not carry: an identity's own type, comments on inherited
-    constraints, and an identity whose index is gone."""
+    constraints, an identity whose index is gone, and the database's settings."""
 
-    LEFT_OUT = re.compile("AS bigint$|COMMENT ON CONSTRAINT|USING INDEX")
+    LEFT_OUT = re.compile("AS bigint$|COMMENT ON CONSTRAINT|USING INDEX|DATABASE baton|ROLE ALL")
 
     def change(self):
         return self.insert() if self.LEFT_OUT.search(sql := super().change()) else sql

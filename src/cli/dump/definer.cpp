@@ -1,13 +1,14 @@
 #include "cli/dump/definer.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
 #include <stdexcept>
 #include <utility>
 
+#include "cli/dump/login_settings.h"
 #include "cli/dump/session.h"
 #include "cli/dump/step_names.h"
 #include "cli/old_releases/old_restores.h"
@@ -165,9 +166,14 @@ std::optional<ClientError> Definer::attempt_or_widen_identity(const std::string&
 
 std::optional<ClientError> Definer::attempt_step(const Step& step) {
   std::string sql = step.sql;
-  if (std::ranges::count(plan_.database_privileges, step) > 0) {
+  // No name can hold the mark, but a setting's value can.
+  if (const std::size_t mark = sql.find(kDatabaseMark);
+      mark != std::string::npos &&
+      (setting_stored_by(sql)
+           ? SqlText(sql)[1].is_word("database") || SqlText(sql)[3].is_keyword("in")
+           : std::ranges::count(plan_.database_privileges, step) > 0)) {
     const Row database = connection_.query_row("SELECT current_database()");
-    absl::StrReplaceAll({{kDatabaseMark, "DATABASE " + quote_identifier(database[0])}}, &sql);
+    sql.replace(mark, std::strlen(kDatabaseMark), "DATABASE " + quote_identifier(database[0]));
   }
   // In Baton that role is the first superuser, whose objects go to whoever restores.
   if (constexpr std::string_view kRole = R"("pg_database_owner")";
@@ -229,6 +235,11 @@ void Definer::create_roles() {
     if (!connection_
              .query("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = " + quote_literal(role.name))
              .empty()) {
+      for (const std::string& sql : role.once_all_exist) {
+        if (const auto setting = setting_stored_by(sql); setting && changes_answers(*setting)) {
+          fmt::print(stderr, "left out, since the role is there already: {}\n", sql);
+        }
+      }
       continue;
     }
     if (const auto error = attempt(role.creation)) {
@@ -243,11 +254,13 @@ void Definer::create_roles() {
 }
 
 bool Definer::is_idle_setting(const std::string& sql, const ClientError& error) {
-  return sql.starts_with("ALTER ROLE ") && error.sqlstate != "42501" && error.sqlstate != "0A000";
+  const std::optional<std::string> setting = setting_stored_by(sql);
+  return setting && !changes_answers(*setting) && error.sqlstate != "42501" &&
+         error.sqlstate != "0A000";
 }
 
 void Definer::set_up_role(const std::string& sql) {
-  const std::optional<ClientError> error = attempt(sql);
+  const std::optional<ClientError> error = attempt_step(sql);
   if (error && is_idle_setting(sql, *error)) {
     fmt::print(stderr, "left out a role's setting: {}\n", with_statement(*error, sql));
   } else if (error) {
@@ -324,6 +337,7 @@ void Definer::require_no_failure() const {
 
 Definer::Notes Definer::start(const MisfitKeeper& misfits) {
   create_roles();
+  report(try_all(plan_.settings));
   skip_existing_types();
   create_objects();
   if (missing_.empty()) {  // Version 1 does not say which steps would touch what is there already.

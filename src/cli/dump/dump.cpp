@@ -13,6 +13,7 @@
 #include "cli/dump/extras.h"
 #include "cli/dump/folder_claim.h"
 #include "cli/dump/key_ranges.h"
+#include "cli/dump/login_settings.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/omissions.h"
 #include "cli/dump/part_queue.h"
@@ -127,6 +128,7 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
     guard.emplace(coordinator, options, schema);
   } else {
     manifest.position = coordinator.query_row("SELECT baton_snapshot_position()")[0];
+    read_common_settings(coordinator, schema.definitions);
   }
   manifest.next_id = coordinator.query_row("SELECT txid_snapshot_xmax(txid_current_snapshot())")[0];
   read_extras(coordinator, server, schema);
@@ -134,8 +136,11 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
   manifest.parts = plan_parts(coordinator, server, schema.tables, options);
   options.selection.apply(manifest, schema.unchosen);
   if (server == Server::kPostgres) {
+    const std::vector<std::string> accepted = accepted_omissions(options);
+    read_postgres_settings(coordinator, options.selection.has(kWholeDatabase), accepted,
+                           manifest.definitions, omissions);
     omissions.names.merge(take_out_refused(manifest, std::move(schema.unchosen)));
-    require_accepted(omissions, accepted_omissions(options));
+    require_accepted(omissions, accepted);
     for (const auto& [name, reason] : omissions.names) {
       manifest.left_out.push_back(name);
     }

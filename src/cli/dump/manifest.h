@@ -60,7 +60,7 @@ struct Definitions {
   Steps after_indexes;                // Foreign keys, and checks that are not in their tables.
   Steps after_views;                  // Comments, publications, and defaults that name relations.
   Steps privileges;                   // Owners and grants.
-  Steps database_privileges;          // These say kDatabaseMark for its name.
+  Steps database_privileges;          // And settings. These say kDatabaseMark for its name.
 };
 
 struct Digest {

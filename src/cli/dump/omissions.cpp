@@ -79,12 +79,10 @@ constexpr std::array kQueries{
        WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database()))",
     R"(SELECT 'large objects', 0, 0, 0 WHERE EXISTS (SELECT FROM pg_largeobject_metadata))",
     R"(SELECT 'security labels', 0, 0, 0 WHERE EXISTS (SELECT FROM pg_seclabel))",
-    R"(SELECT format('setting %s of %s', split_part(setting, '=', 1), CASE
-         WHEN setrole <> 0 THEN 'role ' || setrole::regrole
-         WHEN setdatabase <> 0 THEN 'the database' ELSE 'all roles' END), 0, 0, 0
+    R"(SELECT format('setting %s of role %s', split_part(setting, '=', 1), setrole::regrole), 0, 0, 0
        FROM pg_db_role_setting, unnest(setconfig) setting
-       WHERE setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database()) OR
-         setdatabase = 0 AND setrole IN (0, 10))",
+       WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND
+         setrole <> 0 AND (setrole = 10 OR setting ~* '^plpgsql\.(variable_conflict|extra_errors)='))",
     R"(SELECT format('options of membership of %s in %s', member::regrole, roleid::regrole), 0, 0, 0
        FROM pg_auth_members m JOIN pg_roles r ON r.oid = member
        WHERE member >= 16384 AND (to_jsonb(m) @> '{"set_option": false}' OR

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/dump/login_settings.h"
 #include "cli/dump/routines.h"
 #include "cli/dump/sql_text.h"
 
@@ -122,16 +123,17 @@ class PrivilegeReader {
 
   void read_role_settings() {
     for (const Row& row :
-         connection_.query("SELECT oid, pg_catalog.unnest(rolconfig) FROM pg_catalog.pg_roles")) {
-      const std::string name = row[1].substr(0, row[1].find('='));
-      const std::string value = row[1].substr(name.size() + 1);
+         connection_.query("SELECT setrole, setdatabase, pg_catalog.unnest(setconfig) "
+                           "FROM pg_catalog.pg_db_role_setting WHERE setrole <> 0 AND (setdatabase "
+                           "= 0 OR setdatabase = "
+                           "(SELECT oid FROM pg_catalog.pg_database WHERE datname = "
+                           "pg_catalog.current_database()))")) {
       if (row[0] == kBootstrapRole) {
-        fmt::print(stderr, "left out a setting of the first superuser: {}\n", name);
+        fmt::print(stderr, "left out a setting of the first superuser: {}\n",
+                   row[2].substr(0, row[2].find('=')));
       }
-      add_to_role(
-          row[0],
-          fmt::format("ALTER ROLE {} SET {} = {}", names_.at(row[0]), quote_identifier(name),
-                      name == "search_path" ? quote_path(value) : quote_literal(value)));
+      const std::string place = row[1] == "0" ? "" : fmt::format(" IN {}", kDatabaseMark);
+      add_to_role(row[0], setting_statement("ROLE " + names_.at(row[0]) + place, row[2]));
     }
   }
 

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "cli/dump/definer.h"
+#include "cli/dump/login_settings.h"
 #include "cli/dump/scratch_node.h"
 #include "cli/dump/selection.h"
 #include "cli/dump/session.h"
@@ -45,6 +46,9 @@ std::string name_of_step(const Step& step) {
   if (sql[0].is_word("alter") && sql[5].is_word("add") && sql[6].is_keyword("constraint")) {
     return fmt::format("constraint {} on {}", types::quote_identifier(sql[7].text),
                        plain_name(names.at(0)));
+  }
+  if (sql[0].is_word("alter") && sql[1].is_word("database")) {
+    return name_of_database_setting(setting_stored_by(step.sql).value());
   }
   std::string line = absl::StrReplaceAll(step.sql, {{"\n", " "}, {"\r", " "}});
   absl::RemoveExtraAsciiWhitespace(&line);

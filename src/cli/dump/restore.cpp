@@ -162,6 +162,9 @@ class Loader {
     RestoreRecord::close(connection(0), relations_made_by(plan_.objects));
     require_means_to_pass_ids(connection(0), manifest_);
     connection(0).query("COMMIT");
+    if (!plan_.settings.empty()) {
+      connections_[0].reset();  // Only a new session has them.
+    }
   }
 
   void fill_tables() {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cli/client/connection.h"
+#include "cli/dump/login_settings.h"
 #include "cli/dump/refresh_order.h"
 #include "cli/dump/step_names.h"
 
@@ -55,6 +56,7 @@ class RestorePlanner {
     postpone_computed_indexes();
     close_routines();
     withhold_initial_rights();
+    advance_settings();
     plan_.refreshes = refreshes_needed_by(plan_.refreshes, plan_.refreshes, plan_.objects,
                                           plan_.defaults_and_policies);
   }
@@ -349,8 +351,21 @@ class RestorePlanner {
         closings.back().sql += "; " + step.sql;
       }
     }
-    std::ranges::copy_if(plan_.database_privileges, std::back_inserter(closings),
-                         [](const Step& step) { return !step.sql.starts_with("GRANT CREATE "); });
+    std::ranges::copy_if(
+        plan_.database_privileges, std::back_inserter(closings), [](const Step& step) {
+          return !step.sql.starts_with("GRANT CREATE ") && !setting_stored_by(step.sql);
+        });
+  }
+
+  void advance_settings() {
+    std::erase_if(plan_.database_privileges, [&](const Step& step) {
+      const std::optional<std::string> name = setting_stored_by(step.sql);
+      const bool is_early = name && name != "role" && !name->starts_with("default_transaction_");
+      if (is_early) {
+        plan_.settings.push_back(step);
+      }
+      return is_early;
+    });
   }
 
   // Anyone may call a new routine. One with its owner's rights would reach the unguarded tables.

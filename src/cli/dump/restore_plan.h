@@ -18,6 +18,7 @@ struct RestorePlan {
 
   // The first transaction.
   std::vector<RoleDefinition> roles;
+  Steps settings;               // Of the database, so that the rules are made under them.
   Steps objects;                // In no particular order.
   Steps closings;               // For what others could use without a grant.
   Steps closings_by_superuser;  // These would shut any other restorer out.
@@ -32,8 +33,8 @@ struct RestorePlan {
   std::set<std::string> held_back;
 
   // The last transaction.
-  Steps privileges;  // Owners too, though a superuser gives those in the first.
-  Steps database_privileges;
+  Steps privileges;           // Owners too, though a superuser gives those in the first.
+  Steps database_privileges;  // With the settings that could hinder the restore itself.
   Steps defaults_and_policies;
   Steps refreshes_for_indexes;  // Of the materialized views that an index's function may read.
   Steps computed_indexes;       // Those that call a routine. A partition's come before its table's.

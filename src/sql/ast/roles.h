@@ -49,11 +49,14 @@ struct RenameRole {
   std::string new_name;
 };
 
+// ALTER ROLE ... SET, or ALTER DATABASE ... SET.
 struct AlterRoleSetting {
-  RoleSpec role;
+  std::optional<RoleSpec> role;     // Nothing for all roles.
   std::string database;             // Empty if none was given.
   std::string name;                 // Empty for RESET ALL.
   std::vector<std::string> values;  // Empty for RESET.
+  bool from_current = false;
+  bool alters_database = false;
 };
 
 struct DropRole {

@@ -1,6 +1,5 @@
 #include "sql/ddl/key_settings.h"
 
-#include <absl/strings/match.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 #include "catalog/partitions.h"
 #include "sql/ddl/row_cursor.h"
 #include "types/io.h"
+#include "types/scan.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -35,13 +35,13 @@ std::uint64_t digest_of(const txn::View& view, TreeId tree) {
   return digest;
 }
 
-KeySettings at_login(const catalog::Role& role, KeySettings settings) {
-  for (const std::string& each : role.settings) {
-    for (const auto& [name, value] : {std::pair{"search_path=", &settings.search_path},
-                                      {"TimeZone=", &settings.time_zone},
-                                      {"DateStyle=", &settings.date_style}}) {
-      if (absl::StartsWithIgnoreCase(each, name)) {
-        *value = each.substr(each.find('=') + 1);
+KeySettings at_login(const catalog::Authority& role, KeySettings settings) {
+  for (const auto& [name, text] : role.rights().settings_at_login(role.role())) {
+    for (const auto& [wanted, value] : {std::pair{"search_path", &settings.search_path},
+                                        {"TimeZone", &settings.time_zone},
+                                        {"DateStyle", &settings.date_style}}) {
+      if (types::equals_ignoring_case(name, wanted)) {
+        *value = text;
       }
     }
   }
@@ -90,7 +90,7 @@ std::vector<std::string> KeyTrials::likely_paths() const {
   }
   const catalog::Rights& rights = newest->rights();
   if (const catalog::Authority* owner = rights.find(rights.access(table_.oid).owner)) {
-    if (std::string path = at_login(owner->role(), {}).search_path; !path.empty()) {
+    if (std::string path = at_login(*owner, {}).search_path; !path.empty()) {
       add_if_new(paths, std::move(path));
     }
   }
@@ -133,9 +133,10 @@ std::vector<KeySettings> KeyTrials::candidates() const {
     const auto may_write = [&](const Table* table) {
       return (each.held_on_any_column(*table) & catalog::kInsert) != 0;
     };
-    if (zones.size() < kMostZones && !each.role().settings.empty() &&
+    const catalog::LoginSettings& its_own = each.role().settings;
+    if (zones.size() < kMostZones && !(its_own.anywhere.empty() && its_own.in_database.empty()) &&
         std::ranges::any_of(lineage, may_write)) {
-      add_zone(at_login(each.role(), server));
+      add_zone(at_login(each, server));
     }
   }
   std::vector<std::string> paths = is_owner ? likely_paths() : std::vector<std::string>();

@@ -64,12 +64,26 @@ ast::CreateRole convert_create(const CreateRoleStmt& create) {
   return {create.role, std::move(options)};
 }
 
+ast::AlterRoleSetting convert_setting(const VariableSetStmt& set, const char* database) {
+  refuse_if(set.kind == VAR_SET_MULTI, "this form of SET for a role or database");
+  return {.database = text(database),
+          .name = text(set.name),
+          .values = map(set.args, value_text),
+          .from_current = set.kind == VAR_SET_CURRENT};
+}
+
 ast::AlterRoleSetting convert_setting(const AlterRoleSetStmt& alter) {
-  refuse_if(alter.role == nullptr, "ALTER ROLE ALL");
-  const VariableSetStmt& set = *alter.setstmt;
-  refuse_if(set.kind == VAR_SET_CURRENT || set.kind == VAR_SET_MULTI, "this form of ALTER ROLE");
-  return {convert_role(*alter.role), text(alter.database), text(set.name),
-          map(set.args, value_text)};
+  ast::AlterRoleSetting setting = convert_setting(*alter.setstmt, alter.database);
+  if (alter.role != nullptr) {
+    setting.role = convert_role(*alter.role);
+  }
+  return setting;
+}
+
+ast::AlterRoleSetting convert_setting(const AlterDatabaseSetStmt& alter) {
+  ast::AlterRoleSetting setting = convert_setting(*alter.setstmt, alter.dbname);
+  setting.alters_database = true;
+  return setting;
 }
 
 ast::GrantRole convert_membership(const GrantRoleStmt& grant) {
@@ -179,6 +193,8 @@ std::optional<ast::AccessControl> convert_access_control(const Node& node) {
       return std::nullopt;
     case T_AlterRoleSetStmt:
       return convert_setting(as<AlterRoleSetStmt>(&node));
+    case T_AlterDatabaseSetStmt:
+      return convert_setting(as<AlterDatabaseSetStmt>(&node));
     case T_DropRoleStmt: {
       const auto& drop = as<DropRoleStmt>(&node);
       return ast::DropRole{convert_roles(drop.roles), drop.missing_ok};

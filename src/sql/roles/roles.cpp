@@ -6,6 +6,7 @@
 #include "catalog/shape_rows.h"
 #include "catalog/verifier.h"
 #include "sql/roles/role_rows.h"
+#include "txn/store.h"
 #include "types/io.h"
 
 namespace baton::sql::roles {
@@ -135,6 +136,24 @@ void require_may_remove(const Edit& edit, const Role& role, std::string_view ver
   if (!actor.superuser && (role.superuser || !may_manage(edit, role))) {
     throw denied(role.superuser ? fmt::format("must be superuser to {} superusers", verb)
                                 : fmt::format("permission denied to {} role", verb));
+  }
+}
+
+void require_may_give_settings(const Edit& edit, const Role& role) {
+  const Role actor = current_role(edit);
+  if (!actor.superuser && (role.superuser || (!may_manage(edit, role) && actor.oid != role.oid))) {
+    throw denied(role.superuser ? "must be superuser to alter superusers" : "permission denied");
+  }
+}
+
+void require_may_set_for_all(const Edit& edit, std::string_view database) {
+  const CatalogPtr newest = edit.catalog();
+  const catalog::Authority& actor = edit.authority(*newest);
+  if (database.empty() && !actor.is_superuser()) {
+    throw denied("must be superuser to alter settings globally");
+  }
+  if (!actor.owns(catalog::kDatabase)) {
+    throw catalog::not_the_owner("database", database);
   }
 }
 
@@ -278,13 +297,19 @@ void change_settings(Edit& edit, const ast::AlterRoleSetting& statement,
   if (!statement.database.empty()) {
     require_database(edit, statement.database);
   }
-  Role role = lock_role_if(edit, ddl::find_role(edit, statement.role), [&](const Role& now) {
-    const Role actor = current_role(edit);
-    if (!actor.superuser && (now.superuser || (!may_manage(edit, now) && actor.oid != now.oid))) {
-      throw denied(now.superuser ? "must be superuser to alter superusers" : "permission denied");
-    }
+  const bool can_store_all =
+      edit.transaction().store().log().version() >= catalog::kVersionOfDatabaseSettings;
+  const Oid oid = statement.role ? ddl::find_role(edit, *statement.role) : catalog::kBootstrapRole;
+  Role role = lock_role_if(edit, oid, [&](const Role& now) {
+    statement.role ? require_may_give_settings(edit, now)
+                   : require_may_set_for_all(edit, statement.database);
   });
-  change(role.settings);
+  if (!statement.role && !can_store_all) {
+    throw unsupported("a setting for the database or for all roles at this cluster version")
+        .with_hint("Raise the cluster's version first.");
+  }
+  catalog::LoginSettings& settings = statement.role ? role.settings : role.settings_of_all;
+  change(statement.database.empty() || !can_store_all ? settings.anywhere : settings.in_database);
   save_role(edit, role);
 }
 

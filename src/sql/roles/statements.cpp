@@ -10,7 +10,9 @@ std::string_view command_name(const ast::AccessControl& statement) {
           [](const ast::CreateRole&) { return "CREATE ROLE"; },
           [](const ast::AlterRole&) { return "ALTER ROLE"; },
           [](const ast::RenameRole&) { return "ALTER ROLE"; },
-          [](const ast::AlterRoleSetting&) { return "ALTER ROLE"; },
+          [](const ast::AlterRoleSetting& each) {
+            return each.alters_database ? "ALTER DATABASE" : "ALTER ROLE";
+          },
           [](const ast::DropRole&) { return "DROP ROLE"; },
           [](const ast::GrantRole& each) { return each.revoke ? "REVOKE ROLE" : "GRANT ROLE"; },
           [](const ast::Grant& each) { return each.revoke ? "REVOKE" : "GRANT"; },

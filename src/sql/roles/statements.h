@@ -27,7 +27,8 @@ void run(Edit& edit, const ast::AlterDefaultPrivileges& statement);
 void run(Edit& edit, const ast::ReassignOwned& statement);
 void run(Edit& edit, const ast::DropOwned& statement);
 
-// Lets `change` edit the role's "name=value" settings, which only the session can judge.
+// Lets `change` edit the list of "name=value" that the statement is for. Only the session can judge
+// those.
 void change_settings(Edit& edit, const ast::AlterRoleSetting& statement,
                      absl::FunctionRef<void(std::vector<std::string>&)> change);
 

@@ -28,7 +28,16 @@ SqlError may_not_set(std::string_view name) {
   return {sqlstate::kInsufficientPrivilege, "permission denied to set parameter \"{}\"", name};
 }
 
-// The client's overrule the role's, and those the node's.
+// What a session starts with if neither its role nor its client has any settings.
+SettingsPtr common_settings(const Engine& engine, const catalog::Rights& rights) {
+  SettingsPtr settings = engine.options.settings;
+  for (const auto& [name, text] : rights.settings_at_login(rights.everyone().role())) {
+    settings = name == "role" ? settings : settings->with(name, text);
+  }
+  return settings;
+}
+
+// The client's overrule the role's, those the database's, and those the node's.
 SettingsPtr login_settings(const Engine& engine, const Identity& identity, const Login& login,
                            Client& client) {
   SettingsPtr settings =
@@ -42,9 +51,8 @@ SettingsPtr login_settings(const Engine& engine, const Identity& identity, const
       settings = settings->with(name, text);
     }
   };
-  for (const std::string_view setting : identity.login().role().settings) {
-    const std::size_t equals = setting.find('=');
-    add(setting.substr(0, equals), setting.substr(equals + 1));
+  for (const auto& [name, text] : identity.rights().settings_at_login(identity.login().role())) {
+    add(name, text);
   }
   for (const auto& [name, text] : login.settings) {
     if (is_for_superusers(name) && !identity.is_superuser()) {
@@ -137,8 +145,9 @@ void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> 
     own = own->with("search_path", *path);
   }
   if (!authority().owns(relation)) {
-    own = settings_for_others_ ? settings_for_others_
-                               : engine.options.settings->with("search_path", "pg_catalog");
+    own = settings_for_others_
+              ? settings_for_others_
+              : common_settings(engine, identity.rights())->with("search_path", "pg_catalog");
   }
   run_as(relation, own, work);
 }
@@ -155,7 +164,8 @@ void Environment::run_under(const exec::KeySettings& chosen, absl::FunctionRef<v
   const absl::Cleanup end =
       [this,
        for_others =
-           std::exchange(settings_for_others_, on_top_of(*engine.options.settings, "pg_catalog")),
+           std::exchange(settings_for_others_,
+                         on_top_of(*common_settings(engine, identity.rights()), "pg_catalog")),
        was_odd = std::exchange(has_odd_output_, chosen.has_odd_output)] {
         settings_for_others_ = for_others;
         has_odd_output_ = was_odd;
@@ -168,7 +178,7 @@ exec::KeySettings Environment::session_settings() const {
 }
 
 exec::KeySettings Environment::server_settings() const {
-  return key_settings_in(*engine.options.settings);
+  return key_settings_in(*common_settings(engine, identity.rights()));
 }
 
 bool Environment::has_set(std::string_view name) const {

@@ -46,7 +46,7 @@ void user_rows(const VirtualContext& context, RowSink& sink, bool shows_verifier
            {"usebypassrls", role.bypass_row_security},
            {"passwd", RowBuilder::text_or_null(shows_verifiers ? role.verifier : kHiddenPassword)},
            {"valuntil", expiry_of(role)},
-           {"useconfig", rows.texts(role.settings)}});
+           {"useconfig", rows.texts(role.settings.anywhere)}});
     }
   }
 }
@@ -101,7 +101,8 @@ void pg_roles_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
   for (const Authority& each : context.catalog.rights().roles()) {
     start_role(rows, each.role())
-        .set({{"rolpassword", kHiddenPassword}, {"rolconfig", rows.texts(each.role().settings)}})
+        .set({{"rolpassword", kHiddenPassword},
+              {"rolconfig", rows.texts(each.role().settings.anywhere)}})
         .finish();
   }
 }
@@ -126,10 +127,17 @@ void pg_auth_members_rows(const VirtualContext& context, RowSink& sink) {
 
 void pg_db_role_setting_rows(const VirtualContext& context, RowSink& sink) {
   RowBuilder rows(context, sink);
-  for (const Authority& each : context.catalog.rights().roles()) {
-    if (!each.role().settings.empty()) {
-      rows.add({{"setrole", each.role().oid}, {"setconfig", rows.texts(each.role().settings)}});
+  const auto add = [&](catalog::Oid role, const catalog::LoginSettings& settings) {
+    for (const auto& [database, list] : {std::pair{catalog::kNoOid, &settings.anywhere},
+                                         {catalog::kDatabase, &settings.in_database}}) {
+      if (!list->empty()) {
+        rows.add({{"setdatabase", database}, {"setrole", role}, {"setconfig", rows.texts(*list)}});
+      }
     }
+  };
+  for (const Authority& each : context.catalog.rights().roles()) {
+    add(catalog::kNoOid, each.role().settings_of_all);
+    add(each.role().oid, each.role().settings);
   }
 }
 

@@ -24,7 +24,8 @@ void change_settings(Environment& env, const ast::AlterRoleSetting& statement,
   const std::string name(canonical_setting_name(statement.name));
   env.require_may_set(name);
   std::erase_if(settings, [&](const std::string& each) { return name_of(each) == name; });
-  const std::optional<std::string> value = joined_values({statement.name, statement.values});
+  const std::optional<std::string> value =
+      statement.from_current ? env.show(name) : joined_values({statement.name, statement.values});
   if (!value) {
     return;
   }
@@ -36,8 +37,8 @@ void change_settings(Environment& env, const ast::AlterRoleSetting& statement,
     Settings::defaults()->with(name, *value);
   }
   if (settings.size() == kMaxRoleSettings) {
-    throw SqlError(sqlstate::kProgramLimitExceeded, "a role can have at most {} settings",
-                   kMaxRoleSettings);
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "a role or database can have at most {} settings", kMaxRoleSettings);
   }
   settings.push_back(name + "=" + *value);
 }
