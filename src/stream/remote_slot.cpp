@@ -100,10 +100,13 @@ bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newe
 }
 
 // PostgreSQL's stream does not say what lies beneath every domain, so their bytes cannot be read.
+// Those of information_schema are always there, and count once a user's column has one.
 bool may_send_domains(Publisher& publisher) {
-  return !publisher.is_baton() &&
-         !publisher.query("SELECT FROM pg_type WHERE typtype = 'd' AND oid >= 16384 LIMIT 1")
-              .empty();
+  constexpr const char* kDomainsInUse = R"(
+      SELECT FROM pg_type WHERE typtype = 'd' AND (oid >= 16384 OR EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid >= 16384 AND atttypid IN (pg_type.oid, typarray)))
+      LIMIT 1)";
+  return !publisher.is_baton() && !publisher.query(kDomainsInUse).empty();
 }
 
 std::string as_name_list(const std::vector<std::string>& names) {

@@ -147,6 +147,19 @@ def test_a_domains_bytes_are_not_read_as_another_type(standalone, start_postgres
     assert standalone.rows("SELECT cents::text FROM t") == [(value,)]
 
 
+@pytest.mark.parametrize("array, value", [("", "5"), ("[]", "{5}")])
+def test_a_built_in_domain_is_read_as_text(standalone, start_postgres, array, value):
+    postgres = start_postgres()
+    table = "CREATE TABLE t (id int PRIMARY KEY, n {});"
+    postgres.psql(table.format("information_schema.cardinal_number" + array) + PUBLISH)
+    standalone.psql(table.format("int" + array))
+    subscribe(standalone, postgres, "binary")
+    catch_up(standalone, postgres)
+    postgres.psql(f"INSERT INTO t VALUES (2, '{value}')")
+    assert error_or_arrival(standalone) is None
+    assert standalone.rows("SELECT n::text FROM t") == [(value,)]
+
+
 def test_the_copy_and_the_changes_are_of_one_table(standalone, source):
     def swap_at_the_copys_connection():
         if next(connections) == 3:  # After the statement's and the snapshot's.
