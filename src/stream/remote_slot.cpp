@@ -95,7 +95,7 @@ bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newe
   }
   const RemoteSystem system = identify_system(publisher);
   return system.id == progress.system &&
-         std::pair(system.timeline, system.position) <
+         std::pair(system.timeline, visible_position(publisher)) <
              std::pair(progress.timeline, std::max(newest, progress.passed));
 }
 
@@ -196,6 +196,13 @@ bool drop_remote_slot(Publisher& publisher, const std::string& slot) {
 }
 
 Lsn current_position(Publisher& publisher) { return identify_system(publisher).position; }
+
+Lsn visible_position(Publisher& publisher) {
+  const Lsn end = current_position(publisher);
+  return !publisher.is_baton() && is_in_recovery(publisher)
+             ? parse_position(publisher.query_row("SELECT pg_last_wal_replay_lsn()", 1)[0])
+             : end;
+}
 
 Lsn position_of_held_slot(const Publisher& streaming, const std::string& slot) {
   Publisher second(streaming.route_for_copies());

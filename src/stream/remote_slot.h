@@ -18,7 +18,10 @@ std::string in_quotes(const std::string& text, const std::string& quote = "\"");
 // The value of pgoutput's option, in quotes.
 std::string publication_names(const catalog::Subscription& subscription);
 
+// The end of its log. A PostgreSQL standby may not have replayed all of that.
 Lsn current_position(Publisher& publisher);
+// Its next query sees the commits up to here.
+Lsn visible_position(Publisher& publisher);
 Lsn confirmed_position(Publisher& publisher, const std::string& slot);
 // Where the slot of a stream that has started is. It asks the same server over a second connection.
 Lsn position_of_held_slot(const Publisher& streaming, const std::string& slot);

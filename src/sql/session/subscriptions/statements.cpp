@@ -101,7 +101,7 @@ class SubscriptionEditor {
 
   Listing list_tables(const stream::Progress& progress) {
     stream::connect_to_current(subscription_, progress, publisher_);
-    Listing listing{stream::current_position(*publisher_)};
+    Listing listing{stream::visible_position(*publisher_)};
     for (const stream::RemoteTable& remote :
          stream::list_remote_tables(*publisher_, subscription_.publications)) {
       const catalog::CatalogPtr newest = edit_.catalog();

@@ -1,10 +1,11 @@
-"""Needs PostgreSQL 16 or later, named in BATON_TEST_PUBLISHER."""
+"""Commands of a subscription that reach a PostgreSQL standby."""
 
+import os
 import threading
+from pathlib import Path
 
 import publishers
 import pytest
-from expected import bug, known_issue
 from harness import wait_until
 from publishers import catch_up, subscribe
 
@@ -12,10 +13,10 @@ start_postgres = publishers.start_postgres
 TABLES = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);"
 
 
-@known_issue("After a refresh from a PostgreSQL standby that has yet to replay a table's "
-             "joining, that table's changes are left out in silence")
-@pytest.mark.parametrize("lags", [True])
-def test_a_transaction_is_whole_or_stops(standalone, start_postgres, lags):
+def test_a_refresh_from_a_lagging_standby_splits_no_transaction(standalone, start_postgres,
+                                                                monkeypatch):
+    if "PG18_BIN" in os.environ:
+        monkeypatch.setattr(publishers, "PROGRAMS", Path(os.environ["PG18_BIN"]))
     source = start_postgres()
     if int(source.psql("SHOW server_version_num")) < 160000:
         pytest.skip("an older standby cannot publish")
@@ -35,20 +36,19 @@ def test_a_transaction_is_whole_or_stops(standalone, start_postgres, lags):
     subscribing.join()
     source.psql("INSERT INTO t VALUES (1)")
     catch_up(standalone, source)
-    if lags:
-        standby.psql("SELECT pg_wal_replay_pause()")
-        wait_until(lambda: standby.rows("SELECT pg_get_wal_replay_pause_state()") == [("paused",)],
-                   "replay pauses")
+    standby.psql("SELECT pg_wal_replay_pause()")
+    wait_until(lambda: standby.rows("SELECT pg_get_wal_replay_pause_state()") == [("paused",)],
+               "replay pauses")
     source.psql("""ALTER PUBLICATION p ADD TABLE u;
                    BEGIN; INSERT INTO u VALUES (2); INSERT INTO t VALUES (2); COMMIT""")
     (end,), = source.rows("SELECT pg_current_wal_lsn()::text")
-    step = "receive" if lags else "replay"
-    wait_until(lambda: standby.rows(f"SELECT 1 WHERE pg_last_wal_{step}_lsn() >= '{end}'"),
+    wait_until(lambda: standby.rows(f"SELECT 1 WHERE pg_last_wal_receive_lsn() >= '{end}'"),
                "the standby has the log")
     standalone.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
     standby.psql("SELECT pg_wal_replay_resume()")
     stop = "SELECT 1 FROM baton_subscriptions WHERE error_code = '55000'"
     await_rows(f"SELECT 1 FROM t WHERE id = 2 UNION ALL {stop}")
-    if standalone.rows("SELECT 1 FROM t WHERE id = 2"):
-        with bug():
-            assert standalone.rows("TABLE u") == [(2,)]
+    assert standalone.rows("TABLE t") == [(1,)]
+    standalone.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+    await_rows("SELECT 1 FROM t WHERE id = 2")
+    assert standalone.rows("TABLE u") == [(2,)]
