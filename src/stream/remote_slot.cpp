@@ -88,17 +88,6 @@ Lsn end_of_kept_log(Publisher& baton, Lsn confirmed, Lsn end) {
   return kept;
 }
 
-// Only a primary that lacks a commit has lost it.
-bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newest) {
-  if (progress.has_parted() || !is_in_recovery(publisher)) {
-    return false;
-  }
-  const RemoteSystem system = identify_system(publisher);
-  return system.id == progress.system &&
-         std::pair(system.timeline, visible_position(publisher)) <
-             std::pair(progress.timeline, std::max(newest, progress.passed));
-}
-
 // PostgreSQL's stream does not say what lies beneath every domain, so their bytes cannot be read.
 // Those of information_schema are always there, and count once a user's column has one.
 bool may_send_domains(Publisher& publisher) {
@@ -156,17 +145,14 @@ std::string publication_names(const catalog::Subscription& subscription) {
   return as_name_list(subscription.publications);
 }
 
-void connect_to_current(const catalog::Subscription& subscription, const Progress& progress,
-                        std::optional<Publisher>& publisher) {
-  const auto route_after = [&](std::size_t hosts) {
-    return Publisher::route_to(subscription.connection, subscription.name, hosts);
-  };
-  for (std::size_t hosts = 0;
-       is_lagging_replica(publisher.emplace(route_after(hosts)), progress, progress.listed);) {
-    if (route_after(++hosts) == route_after(0)) {
-      throw replica_is_behind();
-    }
+bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newest) {
+  if (progress.has_parted() || !is_in_recovery(publisher)) {
+    return false;
   }
+  const RemoteSystem system = identify_system(publisher);
+  return system.id == progress.system &&
+         std::pair(system.timeline, visible_position(publisher)) <
+             std::pair(progress.timeline, std::max(newest, progress.passed));
 }
 
 Progress create_remote_slot(Publisher& publisher, const catalog::Subscription& subscription) {

@@ -53,9 +53,9 @@ enum class StreamFrom : bool {
 StreamFrom require_continuity(Publisher& publisher, const catalog::Subscription& subscription,
                               Progress& progress, TableStarts& starts);
 
-// To the first host that has all that the subscription has seen. Throws 57P03 if none has.
-void connect_to_current(const catalog::Subscription& subscription, const Progress& progress,
-                        std::optional<Publisher>& publisher);
+// Whether it is a replica that has yet to reach `newest`, or all that the subscription has passed.
+// Only a primary that lacks a commit has lost it.
+bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newest);
 
 // Throws 55000 if the slot, once it is held, turns out to be ahead of the subscriber.
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription,

@@ -4,9 +4,11 @@ import os
 import threading
 from pathlib import Path
 
+import psycopg
 import publishers
 import pytest
 from harness import wait_until
+from psycopg.conninfo import make_conninfo
 from publishers import catch_up, subscribe
 
 start_postgres = publishers.start_postgres
@@ -52,3 +54,22 @@ def test_a_refresh_from_a_lagging_standby_splits_no_transaction(standalone, star
     standalone.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
     await_rows("SELECT 1 FROM t WHERE id = 2")
     assert standalone.rows("TABLE u") == [(2,)]
+
+
+def test_a_drop_that_reaches_a_standby_leaves_no_slot(standalone, start_postgres):
+    def list_hosts(*servers):
+        hosts = make_conninfo(primary.conninfo, host=",".join("127.0.0.1" for _ in servers),
+                              port=",".join(str(server.port) for server in servers))
+        standalone.psql(f"ALTER SUBSCRIPTION s CONNECTION '{hosts}'")
+
+    primary = start_postgres()
+    primary.psql(TABLES + "CREATE PUBLICATION p FOR TABLE t")
+    standalone.psql(TABLES)
+    standby = start_postgres(standby_of=primary)
+    subscribe(standalone, primary)
+    list_hosts(standby)
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        standalone.rows("DROP SUBSCRIPTION s")
+    list_hosts(standby, primary)
+    standalone.psql("DROP SUBSCRIPTION s")
+    assert not primary.rows("TABLE pg_replication_slots")

@@ -12,7 +12,7 @@
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "sql/session/subscriptions/table_history.h"
-#include "stream/remote_slot.h"
+#include "stream/remote_hosts.h"
 #include "stream/remote_tables.h"
 
 namespace baton::sql {
@@ -317,22 +317,28 @@ class SubscriptionEditor {
     const bool has_slot = !subscription_.slot.empty() && subscription_.cluster == cluster_;
     if (has_slot) {
       env_.block.require_alone("DROP SUBSCRIPTION");
-      try {
-        connect();
-      } catch (SqlError& error) {
-        error.hint =
-            "To leave the slot, use ALTER SUBSCRIPTION ... DISABLE and then ALTER SUBSCRIPTION ... "
-            "SET (slot_name = NONE).";
-        throw;
-      }
+      reach_slot([&] { connect(); });
     }
     env_.engine.subscribers->restart(subscription_.oid);
     empty_unfinished_tables(env_, subscription_);
     env_.transaction.drop_tree(subscription_.progress);
     catalog::erase_shape(env_.catalogs, subscription_.oid);
-    if (has_slot && stream::drop_remote_slot(*publisher_, subscription_.slot)) {
-      edit_.notice("dropped replication slot \"{}\" on publisher", subscription_.slot);
+    if (has_slot) {
+      reach_slot([&] {
+        if (stream::drop_slot_on_any_host(*publisher_, subscription_)) {
+          edit_.notice("dropped replication slot \"{}\" on publisher", subscription_.slot);
+        }
+      });
     }
+  }
+
+  static void reach_slot(absl::FunctionRef<void()> step) try {
+    step();
+  } catch (SqlError& error) {
+    error.hint =
+        "To leave the slot, use ALTER SUBSCRIPTION ... DISABLE and then ALTER SUBSCRIPTION ... SET "
+        "(slot_name = NONE).";
+    throw;
   }
 
   Environment& env_;
