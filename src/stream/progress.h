@@ -63,7 +63,7 @@ struct TableHistory {
   std::map<catalog::Oid, Departure> departures;
   Lsn known_from{};               // Tables may have left before this without a Departure.
   Lsn witness{};                  // Of the newest copy (witness.h), if it has one.
-  std::uint64_t fingerprint = 0;  // Of the log that ends there, in place of a message. Or zero.
+  std::uint64_t fingerprint = 0;  // Stands in for a message there. Or zero.
   FormerPublications former;
 };
 

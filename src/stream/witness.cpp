@@ -100,8 +100,12 @@ std::uint64_t fingerprint_of_log(const Publisher& publisher, Lsn end) try {
   return 0;
 }
 
-bool find_witness(Publisher& publisher, const catalog::Subscription& subscription, Lsn copied,
-                  const TableHistory& history) {
+std::uint64_t fingerprint_of_start(const std::string& start_time) {
+  return XXH3_64bits(start_time.data(), start_time.size()) << 2U | 2U;
+}
+
+Witness find_witness(Publisher& publisher, const catalog::Subscription& subscription, Lsn copied,
+                     const TableHistory& history) {
   const Lsn witness = history.witness;
   const bool is_within_log = current_position(publisher) >= witness;
   if (!is_within_log && is_in_recovery(publisher)) {
@@ -109,24 +113,29 @@ bool find_witness(Publisher& publisher, const catalog::Subscription& subscriptio
   }
   try {
     if (is_within_log && history.fingerprint != 0) {
-      const std::uint64_t found = fingerprint_of_log(publisher, witness);
-      if (found == 0 || found == history.fingerprint) {
-        return found != 0;
+      const bool is_of_log = history.fingerprint % 2 == 1;
+      const std::uint64_t found = is_of_log ? fingerprint_of_log(publisher, witness)
+                                            : fingerprint_of_start(start_time_of(publisher));
+      if (found == history.fingerprint) {
+        return Witness::kFound;
+      }
+      if (found == 0 || !is_of_log) {
+        return Witness::kUnknown;
       }
     } else if (is_within_log && streams_witness(Publisher(publisher.route_to_same_server()),
                                                 subscription, copied, witness)) {
       await_free_slot(publisher, subscription.slot);
-      return true;
+      return Witness::kFound;
     }
   } catch (const SqlError& error) {
     if (!is_publishers_refusal(error)) {
       throw;
     }
-    return false;
+    return Witness::kOutOfReach;
   }
   // The last connection's confirmation may have arrived only after the slot was looked at.
   if (confirmed_position(publisher, subscription.slot) >= copied) {
-    return true;
+    return Witness::kFound;
   }
   throw LostCommits(fmt::format("the publisher has lost the log up to {}, where tables were copied",
                                 log::format_position(copied)));

@@ -2,12 +2,14 @@
 
 import contextlib
 import shutil
+from types import SimpleNamespace
 
 import publishers
 import pytest
 import test_subscriptions
 from harness import wait_until
 from publishers import catch_up, conninfo_of, subscribe
+from relay import Relay
 from test_subscriptions import TABLE
 
 start_postgres, publisher = publishers.start_postgres, test_subscriptions.publisher
@@ -52,6 +54,15 @@ def state_once_the_log_has_grown(subscriber, publisher):
         """), "it has tried")[0][0]
 
 
+def deny_messages(subscriber, publisher):
+    publisher.psql(f"""
+        CREATE ROLE plain LOGIN REPLICATION PASSWORD '{publishers.PASSWORD}';
+        GRANT SELECT ON t, late TO plain;
+        SELECT format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', oid::regprocedure) FROM pg_proc
+          WHERE proname = 'pg_logical_emit_message' \\gexec""")
+    subscriber.psql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher.conninfo}?user=plain'")
+
+
 def test_a_copy_of_lost_rows_stops_the_subscription(subscriber, publisher):
     is_postgres = isinstance(publisher, publishers.Postgres)
     with publisher.going_back() if is_postgres else going_back(publisher):
@@ -64,18 +75,44 @@ def test_a_copy_of_lost_rows_stops_the_subscription(subscriber, publisher):
 @pytest.mark.parametrize("publisher", ["postgresql"], indirect=True)
 @pytest.mark.parametrize("is_lost", [True, False])
 def test_a_publisher_that_takes_no_message(subscriber, publisher, is_lost):
-    publisher.psql(f"""
-        CREATE ROLE plain LOGIN REPLICATION PASSWORD '{publishers.PASSWORD}';
-        GRANT SELECT ON t, late TO plain;
-        SELECT format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', oid::regprocedure) FROM pg_proc
-          WHERE proname = 'pg_logical_emit_message' \\gexec""")
-    subscriber.psql(f"ALTER SUBSCRIPTION s CONNECTION '{publisher.conninfo}?user=plain'")
+    deny_messages(subscriber, publisher)
     with publisher.going_back() if is_lost else contextlib.nullcontext():
         copy_late_table(subscriber, publisher)
     publisher.stop()
     publisher.start()
     state = state_once_the_log_has_grown(subscriber, publisher)
     assert state == ("stopped" if is_lost else "following")
+
+
+class WithoutPhysicalReplication(Relay):
+    def pass_on(self, source, sink, until_action):
+        def send(chunk):
+            sink.sendall(chunk.replace(b"PHYSICAL", b"REFUSED!"))
+
+        super().pass_on(source, SimpleNamespace(sendall=send, shutdown=sink.shutdown), until_action)
+
+
+@pytest.mark.parametrize("publisher", ["postgresql"], indirect=True)
+@pytest.mark.parametrize("fault", ["none", "restart", "going back"])
+def test_a_publisher_that_gives_no_fingerprint_either(subscriber, publisher, fault):
+    deny_messages(subscriber, publisher)
+    address = SimpleNamespace(host="127.0.0.1", port=publisher.port)
+    with WithoutPhysicalReplication(address, None, None) as relay:
+        subscriber.psql(f"""INSERT INTO t VALUES (1); ALTER SUBSCRIPTION s
+            CONNECTION '{publisher.conninfo}?user=plain&port={relay.port}'""")
+        publisher.psql("INSERT INTO t VALUES (1)")  # The slot stays before this.
+        with publisher.going_back() if fault == "going back" else contextlib.nullcontext():
+            copy_late_table(subscriber, publisher)
+        for server in (subscriber, publisher) if fault == "restart" else (subscriber,):
+            server.stop()
+            server.start()
+        subscriber.psql("DELETE FROM t")
+        state = state_once_the_log_has_grown(subscriber, publisher)
+        assert state == ("following" if fault == "none" else "stopped")
+        if fault == "restart":
+            assert subscriber.rows("""SELECT bool_and(is_equal)
+                                      FROM baton_compare_subscription('s')""") == [(True,)]
+            catch_up(subscriber, publisher)
 
 
 @pytest.mark.parametrize("is_lost", [True, False])

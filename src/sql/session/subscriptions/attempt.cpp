@@ -59,8 +59,7 @@ class FollowingAttempt {
     tries_later_host_ = route != route_after(0);
     stream::Publisher publisher(route);
     stream::TimelineWatch timeline(publisher);
-    check_slot(publisher);
-    check_copies(publisher);
+    check_copies(publisher, check_slot(publisher));
     record_missing_sources(session_, publisher, starts_, sources_);
     counter_ = "sync_error_count";
     copy_new_tables(session_, publisher, starts_, sources_, timeline);
@@ -166,20 +165,43 @@ class FollowingAttempt {
   }
 
   // This may read a long backlog, so it is done once for each start of the publisher.
-  void check_copies(stream::Publisher& publisher) {
+  void check_copies(stream::Publisher& publisher, stream::StreamFrom from) {
     Lsn copied{};
     for (const auto& [table, start] : starts_) {
       copied = std::max(copied, start);
     }
-    if (history_.witness < copied ||
-        stream::confirmed_position(publisher, subscription_.slot) >= copied) {
+    if (history_.witness < copied) {
       return;
     }
+    const Lsn confirmed = stream::confirmed_position(publisher, subscription_.slot);
     const std::string started = stream::start_time_of(publisher);
-    if (started != env_.engine.subscribers->status_of(subscription_.oid).witnessed_start &&
-        stream::find_witness(publisher, subscription_, copied, history_)) {
-      session_.update_status([&](Status& status) { status.witnessed_start = started; });
+    if (confirmed >= copied ||
+        started == env_.engine.subscribers->status_of(subscription_.oid).witnessed_start) {
+      return;
     }
+    const stream::Witness witness =
+        stream::find_witness(publisher, subscription_, copied, history_);
+    // A later transaction that comes again as it was shows the same.
+    const bool gets_later_one =
+        from == stream::StreamFrom::kBeforeLastApplied && progress_.applied > copied;
+    if (witness == stream::Witness::kFound) {
+      session_.update_status([&](Status& status) { status.witnessed_start = started; });
+    } else if (witness == stream::Witness::kUnknown && !gets_later_one) {
+      doubt_copies_after(confirmed, started);
+    }
+  }
+
+  void doubt_copies_after(Lsn confirmed, const std::string& started) {
+    session_.commit([&] {
+      for (const auto& [table, start] : starts_) {
+        if (start > confirmed) {
+          doubt_table(env_, subscription_, table,
+                      "the publisher has restarted, and cannot show that it has what was copied");
+        }
+      }
+      history_.fingerprint = stream::fingerprint_of_start(started);
+      keep_history(env_, subscription_, history_);
+    });
   }
 
   // The log gets each error once, and without its detail or inner context, which may show a row.

@@ -133,9 +133,12 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
 
 void keep_witness(SubscriberSession& session, stream::Publisher& publisher, Lsn copied) {
   const Lsn witness = stream::leave_witness(publisher, session.subscription());
-  const std::uint64_t fingerprint =
-      witness == Lsn{} ? stream::fingerprint_of_log(publisher, copied) : 0;
   const std::string started = stream::start_time_of(publisher);
+  std::uint64_t fingerprint = 0;
+  if (witness == Lsn{}) {
+    fingerprint = stream::fingerprint_of_log(publisher, copied);
+    fingerprint = fingerprint != 0 ? fingerprint : stream::fingerprint_of_start(started);
+  }
   session.update_status([&](Status& status) { status.witnessed_start = started; });
   session.commit([&] {
     stream::TableHistory history = find_history(session.env(), session.subscription());
