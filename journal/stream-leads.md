@@ -17,7 +17,7 @@ of its publication and put back between two refreshes, and for a partition that 
 
 ## Draining a publication that is given up
 
-This was built for the three losses in `tests/known_issues/test_moved_tables.py`, and passed 139 end-to-end tests. But the net for followers, with a new step that moves tables,
+This was built for three losses of moved tables, which were later [fixed another way](changing-publications.md), and passed 139 end-to-end tests. But the net for followers, with a new step that moves tables,
 then failed for two of its three pairs on seed 901. The cause was not found, so the change was left out.
 
 The old publication stayed in the stream up to the primary's position, and only the new list's tables and kinds of change were applied. By reading, one failure was of a table that had left with changes waiting,

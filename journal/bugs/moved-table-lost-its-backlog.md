@@ -15,9 +15,6 @@ publication was not recognised, and now is by its first name. A table that then 
 A third found that on a replica the old publication then never ended, and sent deletes that the new one excludes. It now answers
 only for what precedes the stream's start. One that was renamed and then dropped is still open: the subscriber would need its OID.
 
-**Still open with PostgreSQL,** as it is for its own subscribers. Two ways were worked out, and not built. Naming the
-old publication again brings back its other tables, and its 42704 if it is dropped or too new, which is often why it was
-given up. Comparing `pg_publication_rel.xmin` with the slot's `catalog_xmin` would stop sound subscriptions, since the
-latter lags.
+**Replaced.** All of this gave way to [a wait or a stop](../changing-publications.md), which also covers PostgreSQL.
 
-**Test.** `test_a_table_that_changes_publication_loses_nothing` in `tests/e2e/test_moving_tables.py`.
+**Test.** `tests/e2e/test_moving_tables.py`.

@@ -26,18 +26,9 @@ SqlError older_than(const catalog::Publication& publication, Lsn commit) {
 }  // namespace
 
 FollowedPublications::FollowedPublications(catalog::Session& session,
-                                           std::span<const std::string> names,
-                                           FormerPublications former)
-    : former_(std::move(former)) {
+                                           std::span<const std::string> names) {
   const catalog::CatalogPtr catalog = session.newest_catalog();
   began_at_ = catalog::end_of_log(session.transaction());
-  // Which tables are followed is known only as of now.
-  former_.until = former_.until == Lsn{} ? began_at_ : std::min(former_.until, began_at_);
-  for (const catalog::Publication& renamed : catalog->publications()) {
-    if (std::ranges::count(former_.names, renamed.first_name) != 0) {
-      former_.names.push_back(renamed.name);
-    }
-  }
   for (const std::string& name : names) {
     Followed& followed = all_.emplace_back(Followed{catalog->resolve_publication(name)});
     followed.writer =
@@ -56,8 +47,6 @@ std::vector<catalog::StreamShape::Publication> FollowedPublications::among(
     const catalog::StreamShape& shape, const Commit& commit) const {
   using Logged = catalog::StreamShape::Publication;
   std::vector<Logged> found;
-  catalog::ChangeKinds sent_then = 0;
-  catalog::ChangeKinds sent_now = 0;
   for (const Followed& followed : all_) {
     const catalog::Publication& wanted = followed.publication;
     auto logged = std::ranges::find_if(shape.publications, [&](const Logged& each) {
@@ -68,17 +57,6 @@ std::vector<catalog::StreamShape::Publication> FollowedPublications::among(
     }
     if (logged != shape.publications.end()) {
       found.push_back(*logged);
-      sent_then |= logged->kinds;
-    }
-    if (followed.tables.contains(shape.oid) && !followed.is_newer_than(commit)) {
-      sent_now |= wanted.kinds;
-    }
-  }
-  for (Logged logged : shape.publications) {
-    logged.kinds &= sent_now & ~sent_then;
-    if (logged.kinds != 0 && commit.position <= former_.until &&
-        std::ranges::count(former_.names, logged.name) != 0) {
-      found.push_back(std::move(logged));
     }
   }
   return found;

@@ -17,7 +17,6 @@
 #include "catalog/change_format.h"
 #include "catalog/session.h"
 #include "stream/commit_reader.h"
-#include "stream/former_publications.h"
 
 namespace baton::stream {
 
@@ -25,8 +24,7 @@ class FollowedPublications {
  public:
   FollowedPublications() = default;
   // Throws 42704 if the newest catalog lacks one.
-  FollowedPublications(catalog::Session& session, std::span<const std::string> names,
-                       FormerPublications former);
+  FollowedPublications(catalog::Session& session, std::span<const std::string> names);
 
   // Those of the shape's that are followed.
   std::vector<catalog::StreamShape::Publication> among(const catalog::StreamShape& shape,
@@ -63,7 +61,6 @@ class FollowedPublications {
   };
 
   std::vector<Followed> all_;
-  FormerPublications former_;
   Lsn began_at_{};
   Lsn last_naming_{};
 };

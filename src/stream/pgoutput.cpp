@@ -92,9 +92,8 @@ OutputOptions OutputOptions::parse(const NamedOptions& given) {
     } else if (name == "baton_passed") {
       options.passed = parse_position(value.value_or(""));
     } else if (name == "baton_former_names") {
-      options.former.names = split_names(value.value_or(""));
-    } else if (name == "baton_former_until") {
-      options.former.until = parse_position(value.value_or(""));
+      throw unsupported("a subscriber of release 0.5.0 that has given up a publication")
+          .with_hint("Upgrade the subscriber.");
     } else if (name == "origin") {
       options.only_local = absl::AsciiStrToLower(value.value_or("")) == "none";
     } else if (name != "streaming" && name != "two_phase") {

@@ -32,7 +32,6 @@ struct OutputOptions {
   static OutputOptions parse(const NamedOptions& given);
 
   std::vector<std::string> publications;
-  FormerPublications former;
   bool binary = false;
   bool messages = false;
   bool only_local = false;  // Leaves out what subscriptions have applied.

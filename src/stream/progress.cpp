@@ -200,13 +200,9 @@ TableHistory read_history(const txn::View& view, const catalog::Subscription& su
       read_table_rows<Departure>(
           view, subscription.progress, RowKind::kHistory,
           [](ByteReader in) { return Departure{in.varint<Lsn>(), in.varint<Lsn>()}; }),
-      own.varint<Lsn>(),
-      own.varint<Lsn>(),
-      own.varint(),
-      {.until = own.varint<Lsn>()}};
-  while (!own.done()) {
-    history.former.names.emplace_back(own.sized());
-  }
+      own.varint<Lsn>(), own.varint<Lsn>(), own.varint()};
+  history.given_up_at = own.varint<Lsn>();
+  history.given_up = own.rest();
   return history;
 }
 
@@ -251,14 +247,12 @@ void write_source(txn::Transaction& transaction, const catalog::Subscription& su
 void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,
                    const TableHistory& history) {
   const auto replace = [&](catalog::Oid table, std::initializer_list<Lsn> fields,
-                           std::span<const std::string> names = {}) {
+                           std::string_view rest = {}) {
     std::string value;
     for (const Lsn field : fields) {
       ByteWriter(value).varint(field);
     }
-    for (const std::string& name : names) {
-      ByteWriter(value).sized(name);
-    }
+    value += rest;
     replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kHistory, table),
                          value);
   };
@@ -272,8 +266,8 @@ void write_history(txn::Transaction& transaction, const catalog::Subscription& s
     replace(table, {left.start, left.noticed_at});
   }
   replace(catalog::kNoOid,
-          {history.known_from, history.witness, Lsn{history.fingerprint}, history.former.until},
-          history.former.names);
+          {history.known_from, history.witness, Lsn{history.fingerprint}, history.given_up_at},
+          history.given_up);
 }
 
 }  // namespace baton::stream

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "catalog/subscription.h"
-#include "stream/former_publications.h"
 #include "txn/transaction.h"
 
 namespace baton::stream {
@@ -64,7 +63,10 @@ struct TableHistory {
   Lsn known_from{};               // Tables may have left before this without a Departure.
   Lsn witness{};                  // Of the newest copy (witness.h), if it has one.
   std::uint64_t fingerprint = 0;  // Stands in for a message there. Or zero.
-  FormerPublications former;
+  // Release 0.5.0 gave up publications without waiting for the stream. These are their names as it
+  // stored them, and a position after that, or zero if it had none.
+  std::string given_up;
+  Lsn given_up_at{};
 };
 
 // What a table's rows have come from. Changes name their tables and columns, and on the publisher a

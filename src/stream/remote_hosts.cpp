@@ -31,6 +31,16 @@ void connect_to_current(const catalog::Subscription& subscription, const Progres
   throw replica_is_behind();
 }
 
+void connect_to_newest(const catalog::Subscription& subscription, const Progress& progress,
+                       std::optional<Publisher>& publisher) try {
+  publisher.emplace(wanting(routes_to_each_host(subscription).front(), "primary"));
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kConnectionFailure) {
+    throw;
+  }
+  connect_to_current(subscription, progress, publisher);
+}
+
 bool drop_slot_on_any_host(Publisher& first, const catalog::Subscription& subscription) {
   const std::vector<Publisher::Route> routes = routes_to_each_host(subscription);
   bool is_dropped = false;
@@ -57,10 +67,10 @@ bool drop_slot_on_any_host(Publisher& first, const catalog::Subscription& subscr
     }
   }
   if (!is_dropped && !has_asked_primary) {
-    throw failure.value_or(SqlError(
-        sqlstate::kCannotConnectNow,
-        "replication slot \"{}\" may be on the publisher's primary, which was not reached",
-        subscription.slot));
+    throw failure.value_or(
+        SqlError(sqlstate::kCannotConnectNow,
+                 "replication slot \"{}\" may be on the publisher's primary, which was not reached",
+                 subscription.slot));
   }
   return is_dropped;
 }

@@ -12,6 +12,10 @@ std::vector<Publisher::Route> routes_to_each_host(const catalog::Subscription& s
 void connect_to_current(const catalog::Subscription& subscription, const Progress& progress,
                         std::optional<Publisher>& publisher);
 
+// The same, but to the primary if it answers.
+void connect_to_newest(const catalog::Subscription& subscription, const Progress& progress,
+                       std::optional<Publisher>& publisher);
+
 // Asks `first`, and then the others, since a PostgreSQL standby has slots of its own. Returns false
 // if the primary has no such slot, and no standby that answers. Throws if that is not known.
 bool drop_slot_on_any_host(Publisher& first, const catalog::Subscription& subscription);

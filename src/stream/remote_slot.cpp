@@ -98,19 +98,9 @@ bool may_send_domains(Publisher& publisher) {
   return !publisher.is_baton() && !publisher.query(kDomainsInUse).empty();
 }
 
-std::string as_name_list(const std::vector<std::string>& names) {
-  const auto quote = [](std::string* out, const std::string& name) { *out += in_quotes(name); };
-  return in_quotes(absl::StrJoin(names, ",", quote), "'");
-}
-
-std::string options_for_baton(const Progress& progress, const FormerPublications& former) {
-  std::string options =
-      fmt::format(", baton_rewrites 'true', baton_passed '{}'", format_position(progress.passed));
-  if (!former.names.empty()) {
-    options += fmt::format(", baton_former_names {}, baton_former_until '{}'",
-                           as_name_list(former.names), format_position(former.until));
-  }
-  return options;
+std::string options_for_baton(const Progress& progress) {
+  return fmt::format(", baton_rewrites 'true', baton_passed '{}'",
+                     format_position(progress.passed));
 }
 
 }  // namespace
@@ -142,7 +132,8 @@ SqlError replica_is_behind() {
 }
 
 std::string publication_names(const catalog::Subscription& subscription) {
-  return as_name_list(subscription.publications);
+  const auto quote = [](std::string* out, const std::string& name) { *out += in_quotes(name); };
+  return in_quotes(absl::StrJoin(subscription.publications, ",", quote), "'");
 }
 
 bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newest) {
@@ -293,7 +284,7 @@ void TimelineWatch::update(Progress& progress) {
 }
 
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
-                  const Progress& progress, const FormerPublications& former, StreamFrom from) {
+                  const Progress& progress, StreamFrom from) {
   const Lsn resend_from =
       publisher.is_baton() ? Lsn{raw(progress.applied) - 1} : progress.resend_from;
   const Lsn applied = from == StreamFrom::kBeforeLastApplied ? resend_from : progress.applied;
@@ -304,7 +295,7 @@ void start_stream(Publisher& publisher, const catalog::Subscription& subscriptio
       "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{}{}{})",
       in_quotes(subscription.slot), format_position(applied), publication_names(subscription),
       is_binary ? ", binary 'true'" : "", subscription.any_origin ? "" : ", origin 'none'",
-      knows_subscribers ? options_for_baton(progress, former) : ""));
+      knows_subscribers ? options_for_baton(progress) : ""));
   // Until a stream has claimed the slot from the primary, a replica knows it only as it has
   // replayed it. A newer one has compared it with `baton_passed`.
   if (is_old_replica) {

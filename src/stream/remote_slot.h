@@ -59,7 +59,7 @@ bool is_lagging_replica(Publisher& publisher, const Progress& progress, Lsn newe
 
 // Throws 55000 if the slot, once it is held, turns out to be ahead of the subscriber.
 void start_stream(Publisher& publisher, const catalog::Subscription& subscription,
-                  const Progress& progress, const FormerPublications& former, StreamFrom from);
+                  const Progress& progress, StreamFrom from);
 
 // A PostgreSQL standby goes on to a new timeline without a word to those that it serves. So it is
 // asked, over a connection of its own.

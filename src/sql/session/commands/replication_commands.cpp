@@ -156,7 +156,7 @@ stream::StreamRequest make_request(Environment& env, std::string slot, Lsn start
   }
   stream::StreamRequest request{std::move(slot), {start}, stream::OutputOptions::parse(named)};
   request.start.leaves_out_copies = env.is_postgresql_subscriber;
-  request.publications = {env.catalogs, request.output.publications, request.output.former};
+  request.publications = {env.catalogs, request.output.publications};
   return request;
 }
 

@@ -3,6 +3,7 @@
 
 #include "sql/session/commands/replication.h"
 #include "sql/system/row_builder.h"
+#include "stream/publication_age.h"
 #include "types/row_list.h"
 
 namespace baton::sql {
@@ -209,6 +210,13 @@ void add_slot_functions(types::Registry& registry) {
                   const log::Log& log = env_of(call).engine.store.log();
                   const Lsn position = log.numbering().position_of(position_of(number));
                   return static_cast<std::int64_t>(log.history().writer_of(position).nonce);
+                })
+      .varying();
+  registry
+      .function("baton_publication_is_older", {kName, kName}, kBool,
+                [](const Call& call, std::string_view publication, std::string_view slot) {
+                  env_of(call).require_replication("use replication slots");
+                  return stream::is_older_than_slot(env_of(call).catalogs, publication, slot);
                 })
       .varying();
   add_reader(registry, "pg_logical_slot_get_binary_changes", ChangeRows<true>::open);

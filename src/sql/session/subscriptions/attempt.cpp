@@ -3,9 +3,12 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "catalog/shape_rows.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/first_copy.h"
+#include "sql/session/subscriptions/list_change.h"
 #include "sql/session/subscriptions/receiver.h"
 #include "sql/session/subscriptions/table_history.h"
 #include "stream/remote_slot.h"
@@ -61,13 +64,18 @@ class FollowingAttempt {
     stream::TimelineWatch timeline(publisher);
     check_copies(publisher, check_slot(publisher));
     record_missing_sources(session_, publisher, starts_, sources_);
+    judge_unawaited_change(session_, publisher, history_, progress_.passed);
     counter_ = "sync_error_count";
     copy_new_tables(session_, publisher, starts_, sources_, timeline);
     counter_ = "apply_error_count";
-    const stream::StreamFrom from = check_slot(publisher);
+    stream::StreamFrom from = check_slot(publisher);
     require_no_doubts();
-    date_former_publications(publisher);
-    stream::start_stream(publisher, subscription_, progress_, history_.former, from);
+    stream::Progress start = progress_;
+    if (const Lsn copied = end_of_refused_backlog(); copied > progress_.passed) {
+      start.applied = copied;
+      from = stream::StreamFrom::kAfterLastApplied;
+    }
+    stream::start_stream(publisher, subscription_, start, from);
     is_streaming_ = true;
     if (from == stream::StreamFrom::kBeforeLastApplied) {
       relations_ = stream::pass_resent(publisher, subscription_, progress_);
@@ -149,19 +157,14 @@ class FollowingAttempt {
     return from;
   }
 
-  void date_former_publications(stream::Publisher& publisher) {
-    stream::FormerPublications& former = history_.former;
-    if (former.names.empty() || stream::is_in_recovery(publisher)) {  // A replica may be behind.
-      return;
-    }
-    if (former.until == Lsn{}) {
-      former.until = stream::current_position(publisher);
-    } else if (former.until <= stream::confirmed_position(publisher, subscription_.slot)) {
-      former = {};
-    } else {
-      return;
-    }
-    session_.commit([&] { keep_history(env_, subscription_, history_); });
+  // A publisher refuses changes that are older than their publication. Once every table has been
+  // copied since, none of them is needed. Zero if it has refused nothing.
+  Lsn end_of_refused_backlog() const {
+    const std::optional<SqlError> error =
+        env_.engine.subscribers->status_of(subscription_.oid).error;
+    return error && error->state == sqlstate::kUndefinedObject && !starts_.empty()
+               ? std::ranges::min(starts_ | std::views::values)
+               : Lsn{};
   }
 
   // This may read a long backlog, so it is done once for each start of the publisher.

@@ -9,6 +9,7 @@
 #include "sql/session/routines/event_triggers.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/first_copy.h"
+#include "sql/session/subscriptions/list_change.h"
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "sql/session/subscriptions/table_history.h"
@@ -22,6 +23,7 @@ namespace {
 using Command = ast::SubscriptionCommand;
 
 constexpr std::size_t kMostSubscriptions = 100;
+constexpr std::string_view kRefreshing = "ALTER SUBSCRIPTION with refresh";
 
 class SubscriptionEditor {
  public:
@@ -75,11 +77,29 @@ class SubscriptionEditor {
   // Its own sessions may change it until the second lock is granted.
   bool lock() {
     const catalog::Subscription* found = find(command_.name);
-    if (found != nullptr) {
-      env_.transaction.lock_table(found->oid, txn::TableLock::kExclusive);
-      subscription_ = *find(command_.name);
+    if (found == nullptr) {
+      return false;
     }
-    return found != nullptr;
+    subscription_ = *found;
+    begin_list_change();
+    env_.transaction.lock_table(subscription_.oid, txn::TableLock::kExclusive);
+    subscription_ = *find(command_.name);
+    return true;
+  }
+
+  void begin_list_change() {
+    const std::vector<std::string> before = subscription_.publications;
+    change_publications();
+    if (std::ranges::all_of(before, [&](const std::string& name) {
+          return std::ranges::count(subscription_.publications, name) != 0;
+        })) {
+      return;
+    }
+    subscription_.enabled = subscription_.is_enabled_in(cluster_);
+    if (read_options(command_, subscription_).refresh) {
+      env_.block.require_alone(kRefreshing);
+    }
+    list_change_.emplace(env_, subscription_);
   }
 
   void take_name(const std::string& name) {
@@ -241,19 +261,11 @@ class SubscriptionEditor {
     }
   }
 
-  void note_given_up(const std::vector<std::string>& named_before) {
-    stream::TableHistory history = find_history(env_, subscription_);
-    auto& [names, until] = history.former;
-    if (const Lsn end = std::exchange(until, {}); end != Lsn{} && end < progress().applied) {
-      names.clear();
+  void change_publications() {
+    if (command_.kind == Command::Kind::kSetPublications) {
+      subscription_.publications.clear();
     }
-    for (const std::string& name : named_before) {
-      if (std::ranges::count(subscription_.publications, name) + std::ranges::count(names, name) ==
-          0) {
-        names.push_back(name);
-      }
-    }
-    keep_history(env_, subscription_, history);
+    command_.kind == Command::Kind::kDropPublications ? drop_publications() : add_publications();
   }
 
   void alter() {
@@ -266,8 +278,6 @@ class SubscriptionEditor {
       stream::Publisher::check_syntax(subscription_.connection = command_.connection);
     } else if (command_.kind == kRename) {
       take_name(command_.new_name);
-    } else if (command_.kind == kSetPublications) {
-      subscription_.publications.clear();
     } else if (command_.kind == kSetOwner &&
                ddl::find_role(edit_, command_.owner) != catalog::kBootstrapRole) {
       throw unsupported("giving a subscription to a role other than the first superuser");
@@ -277,7 +287,7 @@ class SubscriptionEditor {
                      "skip WAL location (LSN {}) must be greater than origin LSN {}",
                      to_text(subscription_.skipped), to_text(progress().applied));
     }
-    command_.kind == kDropPublications ? drop_publications() : add_publications();
+    change_publications();
     if (stream::Progress restored = progress();
         before.cluster != cluster_ && restored.slot_named_at == Lsn{}) {
       restored.slot_named_at = Lsn{1};  // It was before the backup.
@@ -302,13 +312,17 @@ class SubscriptionEditor {
       stream::Progress changed = progress();
       changed.forget_how_to_resend();
       stream::write_progress(env_.transaction, subscription_, changed);
-      note_given_up(before.publications);
     }
+    const stream::TableStarts earlier =
+        stream::read_table_starts(env_.transaction.newest_view(), subscription_);
     if (wishes.refresh) {
-      env_.block.require_alone("ALTER SUBSCRIPTION with refresh");
+      env_.block.require_alone(kRefreshing);
       Listing listing = list_tables(progress());
       settle_doubts(env_, subscription_, wishes, listing.tables);
       record(std::move(listing), progress(), wishes.copy_data);
+    }
+    if (list_change_) {
+      list_change_->finish(earlier, wishes);
     }
   }
 
@@ -332,9 +346,7 @@ class SubscriptionEditor {
     }
   }
 
-  static void reach_slot(absl::FunctionRef<void()> step) try {
-    step();
-  } catch (SqlError& error) {
+  static void reach_slot(absl::FunctionRef<void()> step) try { step(); } catch (SqlError& error) {
     error.hint =
         "To leave the slot, use ALTER SUBSCRIPTION ... DISABLE and then ALTER SUBSCRIPTION ... SET "
         "(slot_name = NONE).";
@@ -348,6 +360,7 @@ class SubscriptionEditor {
   const std::uint64_t cluster_ = env_.engine.store.identifier();
   catalog::Subscription subscription_;
   std::optional<stream::Publisher> publisher_;
+  std::optional<ListChange> list_change_;
   bool has_made_slot_ = false;
 };
 
