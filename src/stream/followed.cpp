@@ -45,21 +45,31 @@ FollowedPublications::FollowedPublications(catalog::Session& session,
 
 std::vector<catalog::StreamShape::Publication> FollowedPublications::among(
     const catalog::StreamShape& shape, const Commit& commit) const {
-  using Logged = catalog::StreamShape::Publication;
   std::vector<Logged> found;
   for (const Followed& followed : all_) {
-    const catalog::Publication& wanted = followed.publication;
-    auto logged = std::ranges::find_if(shape.publications, [&](const Logged& each) {
-      return each.oid != catalog::kNoOid ? each.oid == wanted.oid : each.name == wanted.first_name;
-    });
-    if (logged == shape.publications.end() && commit.position <= began_at_) {
-      logged = std::ranges::find(shape.publications, wanted.name, &Logged::name);
-    }
-    if (logged != shape.publications.end()) {
+    if (const Logged* logged = find_logged(followed, shape, commit)) {
       found.push_back(*logged);
+      found.back().kinds &= ~followed.disowned_kinds(*logged);
     }
   }
   return found;
+}
+
+const FollowedPublications::Logged* FollowedPublications::find_logged(
+    const Followed& followed, const catalog::StreamShape& shape, const Commit& commit) const {
+  const catalog::Publication& wanted = followed.publication;
+  auto logged = std::ranges::find_if(shape.publications, [&](const Logged& each) {
+    return each.oid != catalog::kNoOid ? each.oid == wanted.oid : each.name == wanted.first_name;
+  });
+  if (logged == shape.publications.end() && commit.position <= began_at_) {
+    logged = std::ranges::find(shape.publications, wanted.name, &Logged::name);
+  }
+  return logged != shape.publications.end() ? &*logged : nullptr;
+}
+
+catalog::ChangeKinds FollowedPublications::Followed::disowned_kinds(const Logged& logged) const {
+  const bool is_another = logged.oid != catalog::kNoOid && logged.oid != publication.oid;
+  return is_another ? logged.kinds & ~publication.kinds : 0;
 }
 
 void FollowedPublications::require_not_missed(const catalog::StreamShape& shape,
@@ -67,10 +77,16 @@ void FollowedPublications::require_not_missed(const catalog::StreamShape& shape,
                                               const Commit& commit) const {
   for (const Followed& followed : all_) {
     const catalog::Publication& publication = followed.publication;
+    const Logged* logged = find_logged(followed, shape, commit);
+    if (logged != nullptr && (followed.disowned_kinds(*logged) & kind) != 0) {
+      throw older_than(publication, commit.position)
+          .with_detail(fmt::format(
+              R"(Another of that name published a change to "{}.{}" at {}, of a kind that it does not.)",
+              shape.schema, shape.name, log::format_position(commit.position)));
+    }
     if (followed.is_newer_than(commit) && (publication.kinds & kind) != 0 &&
         followed.tables.contains(shape.oid) &&
-        std::ranges::count(shape.publications, publication.name,
-                           &catalog::StreamShape::Publication::name) == 0) {
+        std::ranges::count(shape.publications, publication.name, &Logged::name) == 0) {
       throw older_than(publication, commit.position);
     }
   }

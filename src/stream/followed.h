@@ -3,7 +3,8 @@
 //
 // A name means the publication that had it when the stream began, whatever that is called before or
 // after. It means another only where that one cannot answer: in an earlier change that it did not
-// have, or once it has been dropped.
+// have, or once it has been dropped. If that other sent a kind of change that it does not, nothing
+// tells which the consumer wants, and the stream stops.
 //
 // Invariant: a stream never passes a commit that it would have sent, had the publication existed.
 // It stops there with 42704.
@@ -47,6 +48,8 @@ class FollowedPublications {
   void require_in(const catalog::Catalog& newest) const;
 
  private:
+  using Logged = catalog::StreamShape::Publication;
+
   struct Followed {
     catalog::Publication publication;
     absl::flat_hash_set<catalog::Oid> tables;  // When the stream began.
@@ -58,7 +61,13 @@ class FollowedPublications {
       return publication.whole_from != Lsn{} ? commit.position <= publication.whole_from
                                              : commit.id < writer;
     }
+    // Those that an earlier publication of its name sent, and it does not.
+    catalog::ChangeKinds disowned_kinds(const Logged& logged) const;
   };
+
+  // The one of the shape's that answers for it, or null.
+  const Logged* find_logged(const Followed& followed, const catalog::StreamShape& shape,
+                            const Commit& commit) const;
 
   std::vector<Followed> all_;
   Lsn began_at_{};

@@ -123,6 +123,17 @@ def test_a_publication_that_has_given_its_name_away_is_not_followed(standalone):
         assert take(consumer) + take(consumer) == ["I t id=1", "I t id=2"]
 
 
+@pytest.mark.parametrize("giving_way", ["DROP PUBLICATION p", "ALTER PUBLICATION p RENAME TO old"])
+def test_a_name_does_not_bring_its_former_owners_deletes(standalone, giving_way):
+    publish(standalone).psql(f"""
+        CREATE PUBLICATION n WITH (publish = 'insert'); INSERT INTO t VALUES (1); DELETE FROM t;
+        {giving_way}; {TAKE_OVER} INSERT INTO t VALUES (2)""")
+    with stream(standalone) as consumer:
+        assert take(consumer) == ["I t id=1"]
+        with pytest.raises(psycopg2.errors.UndefinedObject, match="public.t"):
+            take(consumer)
+
+
 def test_a_running_stream_keeps_to_its_publication_through_a_swap_of_names(standalone):
     publish(standalone).psql("CREATE TABLE u (id int); CREATE PUBLICATION q FOR TABLE u")
     with stream(standalone) as consumer:
