@@ -179,6 +179,7 @@ class Drawing:
 
     def history(self, rounds: int) -> Steps:
         """A round has few moves, since the stop that one earns would hide the others' harm."""
+        moves = self.moves()
         yield from self.beginning()
         if self.maybe(0.85):
             yield self.check
@@ -187,7 +188,7 @@ class Drawing:
             for _ in range(self.random.choice([1, 1, 2, 2, 3, 5])):
                 yield from self.writes()
                 with contextlib.suppress(IndexError):
-                    yield from self.random.choice(self.moves())()
+                    yield from self.pick(*moves)()
                 yield from self.disturb()
             yield from self.writes()
             yield self.check

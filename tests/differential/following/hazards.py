@@ -17,18 +17,25 @@ def swap(rename: str, one: str, other: str, spare: str) -> list[str]:
 
 class Hazards(Drawing):
     def moves(self) -> Sequence[Move]:
-        return [
+        """Some histories keep to one field, where moves meet each other more often."""
+        columns = [
             self.add_column, self.drop_column, self.replace_column, self.replace_column,
             self.rename_column, self.swap_columns, self.retype_column, self.retype_column,
             self.change_formula, self.change_labels, self.change_labels, self.replace_enum,
-            self.change_domain, self.change_composite, self.add_partition, self.attach, self.detach,
-            self.detach_and_attach, self.drop_partition, self.change_identity, self.add_table,
-            self.rename_table, self.swap_tables, self.remake_table, self.move_to_schema,
-            self.swap_schemas, self.rewrite_table, self.change_here_and_back, self.leave_open,
+            self.change_domain, self.change_composite, self.change_here_and_back]
+        tables = [
+            self.add_partition, self.attach, self.detach, self.detach_and_attach,
+            self.drop_partition, self.change_identity, self.add_table, self.rename_table,
+            self.swap_tables, self.remake_table, self.move_to_schema, self.swap_schemas,
+            self.rewrite_table]
+        publications = [
             self.join, self.leave, self.leave_and_return, self.move_between_publications,
-            self.set_tables, self.add_publication, self.rename_publication, self.swap_publications,
-            self.remake_publication, self.change_options, self.change_list, self.change_list,
-            self.change_list_and_back, self.refresh]
+            self.move_between_publications, self.set_tables, self.add_publication,
+            self.rename_publication, self.swap_publications, self.remake_publication,
+            self.change_options, self.change_list, self.change_list, self.change_list_and_back]
+        everything = columns + tables + publications
+        return [self.leave_open, self.refresh, self.copy_again,
+                *self.pick(columns, tables, publications, everything, everything)]
 
     def first_publications(self) -> Steps:
         for name in ["p1", "p2"][:self.random.randint(1, 2)]:
@@ -400,6 +407,9 @@ class Hazards(Drawing):
 
     def refresh(self) -> Steps:
         yield Step("alter", "REFRESH PUBLICATION")
+
+    def copy_again(self) -> Steps:
+        yield Step("alter", f"REFRESH PUBLICATION WITH (copy_again = '{self.table().name}')")
 
     def often_refresh(self) -> Steps:
         if self.maybe(0.6):
