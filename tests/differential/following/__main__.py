@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--mode", choices=MODES, default="hazards")
     parser.add_argument("--seeds", default="1-100", metavar="FIRST-LAST")
     parser.add_argument("--rounds", type=int, default=3, help="the checks in one history")
+    parser.add_argument("--only", default="", metavar="REGEX", help="the moves to draw, by name")
     parser.add_argument("--shrink", action="store_true", help="cut each failure down")
     parser.add_argument("--out", type=Path, help="a folder for the scripts, instead of printing")
     parser.add_argument("--replay", type=Path, nargs="+", metavar="SCRIPT")
@@ -40,7 +41,7 @@ def outcomes(pair: Pair, options: argparse.Namespace) -> Iterator[tuple[str, Fin
     first, _, last = options.seeds.partition("-")
     for seed in [] if options.replay else range(int(first), int(last or first) + 1):
         yield (f"{options.publisher}-{options.mode}-{seed}",
-               pair.run_seed(options.mode, seed, options.rounds))
+               pair.run_seed(options.mode, seed, options.rounds, options.only))
 
 
 def main() -> int:

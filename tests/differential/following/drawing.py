@@ -6,6 +6,7 @@ from small pools, so that they are often used again.
 
 import contextlib
 import itertools
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from random import Random
 from typing import TypeVar
@@ -35,7 +36,8 @@ class Drawing:
         self.is_from_postgres = not isinstance(self.publisher, BatonEnd)
         self.numbers = itertools.count(1)
 
-    def moves(self) -> Sequence[Move]:
+    def moves(self, only: str) -> Sequence[Move]:
+        """All of them if `only` is set, for the caller to choose from."""
         raise NotImplementedError
 
     def look(self) -> None:
@@ -158,6 +160,8 @@ class Drawing:
                 yield Step("there", self.insert(table))
         yield from self.first_publications()
         self.look()
+        if not self.publications:
+            yield Step("there", self.publishing("p1", self.roots()))
         names = self.some(self.publications) or ["p1"]
         yield Step("subscribe", ", ".join(names) + " WITH (binary)" * self.maybe(0.3))
 
@@ -177,9 +181,9 @@ class Drawing:
             yield Step(self.pick("resume", "wait"))
             yield from self.fall_behind()
 
-    def history(self, rounds: int) -> Steps:
+    def history(self, rounds: int, only: str) -> Steps:
         """A round has few moves, since the stop that one earns would hide the others' harm."""
-        moves = self.moves()
+        moves = [move for move in self.moves(only) if re.search(only, move.__name__)]
         yield from self.beginning()
         if self.maybe(0.85):
             yield self.check

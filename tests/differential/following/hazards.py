@@ -16,8 +16,7 @@ def swap(rename: str, one: str, other: str, spare: str) -> list[str]:
 
 
 class Hazards(Drawing):
-    def moves(self) -> Sequence[Move]:
-        """Some histories keep to one field, where moves meet each other more often."""
+    def moves(self, only: str) -> Sequence[Move]:
         columns = [
             self.add_column, self.drop_column, self.replace_column, self.replace_column,
             self.rename_column, self.swap_columns, self.retype_column, self.retype_column,
@@ -34,8 +33,9 @@ class Hazards(Drawing):
             self.rename_publication, self.swap_publications, self.remake_publication,
             self.change_options, self.change_list, self.change_list, self.change_list_and_back]
         everything = columns + tables + publications
-        return [self.leave_open, self.refresh, self.copy_again,
-                *self.pick(columns, tables, publications, everything, everything)]
+        # Some histories keep to one field, where moves meet each other more often.
+        field = self.pick(columns, tables, publications, everything, everything)
+        return [self.leave_open, self.refresh, self.copy_again, *(everything if only else field)]
 
     def first_publications(self) -> Steps:
         for name in ["p1", "p2"][:self.random.randint(1, 2)]:

@@ -10,7 +10,7 @@ from .steps import Step
 class Migrations(Drawing):
     check = Step("flows")
 
-    def moves(self) -> Sequence[Move]:
+    def moves(self, only: str) -> Sequence[Move]:
         return [self.add_column, self.add_column, self.drop_column, self.rename_column,
                 self.widen_column, self.add_label, self.tune, self.add_partition,
                 self.add_partition, self.add_table, self.rename_table, self.take_out,

@@ -35,9 +35,9 @@ class Pair:
     def trial(self) -> Trial:
         return Trial(self.publisher, self.subscriber, self.tally)
 
-    def run_seed(self, mode: str, seed: int, rounds: int) -> Find | None:
+    def run_seed(self, mode: str, seed: int, rounds: int, only: str = "") -> Find | None:
         trial = self.trial()
-        failure = trial.play(MODES[mode](seed, trial.subscription).history(rounds))
+        failure = trial.play(MODES[mode](seed, trial.subscription).history(rounds, only))
         return Find(failure, trial.steps) if failure else None
 
     def replay(self, steps: list[Step]) -> Find | None:

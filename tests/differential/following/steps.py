@@ -25,6 +25,7 @@ from typing import NamedTuple
 
 WRITE = re.compile(r"INSERT|UPDATE|DELETE|TRUNCATE")
 OF_PUBLICATION = re.compile(r"\w+ PUBLICATION")
+KEPT = {"subscribe", "flows"}  # Without a wait, a migration may earn its stop.
 
 
 class Step(NamedTuple):
@@ -59,7 +60,7 @@ def shrink(steps: list[Step], fails: Callable[[list[Step]], bool]) -> list[Step]
         end = len(steps) - 1
         while end > 0:
             start = max(end - length, 0)
-            fewer = steps[:start] + [step for step in steps[start:end] if step.verb == "subscribe"]
+            fewer = steps[:start] + [step for step in steps[start:end] if step.verb in KEPT]
             if len(fewer) < end and fails(fewer + steps[end:]):
                 steps = fewer + steps[end:]
             end = start

@@ -30,6 +30,7 @@ class Stop:
     code: str
     message: str  # With its detail and context.
     hint: str
+    position: str | None = None
 
     def tables(self) -> list[str]:
         return re.findall(r"\b(?:t\d+|gate)\b", self.message)
@@ -109,6 +110,10 @@ class Subscription:
         self.spoiled -= {each.oid for name, table in self.followed().items() if name in names
                          for each in table.family()}
 
+    def skip(self, position: str) -> None:
+        self.alter(f"SKIP (lsn = '{position}')")
+        self.spoiled |= self.fed
+
     def catch_up(self) -> Stop | None:
         """A stream that is running is left to run. An error counts only if a new try gets it."""
         position, = self.publisher.values(  # The row spares the wait for an idle stream's save.
@@ -121,10 +126,10 @@ class Subscription:
             status, = self.subscriber.rows(f"""
                 SELECT state, applied_lsn >= '{position}', error_time, error_code,
                     concat_ws(' | ', error_message, error_detail, error_context),
-                    coalesce(error_hint, '') FROM baton_subscriptions""")
+                    coalesce(error_hint, ''), error_lsn::text FROM baton_subscriptions""")
             state, has_passed, failed_at, *error = status
             if state == "stopped":
-                is_new = tried_at is not None and failed_at > tried_at
+                is_new = tried_at and failed_at and failed_at > tried_at
                 if is_new and not PASSING_ERRORS.match(error[0]):
                     return [Stop(*error)]
                 if is_new or tried_at is None:

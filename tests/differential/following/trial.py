@@ -13,7 +13,7 @@ from . import verdict
 from .ends import BatonEnd, End, Link
 from .shapes import GATE, Published, read_published
 from .steps import OF_PUBLICATION, WRITE, Step, definitions_in
-from .subscription import Failure, Subscription
+from .subscription import CHANGE_OF_LIST, Failure, Subscription
 
 # A statement here may rightly wait for the stream, which is then let go. Any time will do.
 HOLD_SECONDS = 0.5
@@ -96,7 +96,7 @@ class Trial:
 
     def do_there(self, sql: str) -> bool:
         before = {}
-        if definitions_in(sql):
+        if definitions_in(sql) or OF_PUBLICATION.search(sql) and WRITE.search(sql):
             self.steady, self.left = set(), {}
         elif OF_PUBLICATION.search(sql):
             before = read_published(self.publisher, self.subscription.names)
@@ -145,10 +145,8 @@ class Trial:
 
     def do_alter(self, action: str) -> None:
         self.repeat_definitions()
-        if self.is_disabled and "PUBLICATION" in action and "refresh = false" not in action:
-            self.enable()  # Only an enabled subscription can be refreshed.
         self.succeeds_here(lambda: self.subscription.alter(action))
-        if action.startswith(("SET PUBLICATION", "DROP PUBLICATION")):
+        if CHANGE_OF_LIST.match(action):
             self.left = {}
             self.steady &= read_published(self.publisher, self.subscription.names).keys()
 
@@ -170,14 +168,11 @@ class Trial:
         if self.link.allowance is not None:
             self.link.allow(int(length))
 
-    def enable(self) -> None:
-        if self.is_disabled:
-            self.is_disabled = not self.do_here("ALTER SUBSCRIPTION s ENABLE")
-
     def do_resume(self) -> None:
         self.pause.close()
         self.holds.close()
-        self.enable()
+        if self.is_disabled:
+            self.is_disabled = not self.do_here("ALTER SUBSCRIPTION s ENABLE")
 
     def do_wait(self) -> None:
         self.do_commit()

@@ -8,7 +8,7 @@ import psycopg
 from .shapes import GATE, read_outline, read_publications, read_published, read_tables
 from .subscription import Failure, Stop, Subscription
 
-MOST_CURES = 20
+MOST_CURES = 40
 Rows = list[tuple[str, ...]]
 
 
@@ -101,11 +101,9 @@ def refresh(subscription: Subscription, again: list[str]) -> None:
     except psycopg.Error as error:
         stop = Stop(error.sqlstate or "", str(error), error.diag.message_hint or "")
         more = [name for name in tables_to_copy(subscription, stop) if name not in again]
-        if more and names == subscription.names:
-            refresh(subscription, again + more)
-        else:
-            subscription.tally[f"cure afresh for a refusal with {stop.code}"] += 1
-            start_afresh(subscription)
+        if not more or names != subscription.names:
+            raise Failure("its cure is refused", stop) from None
+        refresh(subscription, again + more)
 
 
 def tables_to_copy(subscription: Subscription, stop: Stop) -> list[str]:
@@ -116,9 +114,12 @@ def tables_to_copy(subscription: Subscription, stop: Stop) -> list[str]:
     if hinted := re.search(r"copy_again = '([^']*)'", stop.hint):
         return hinted[1].split(", ")
     published = read_published(subscription.publisher, subscription.names)
+    followed = {name: table for name, table in subscription.followed().items() if name in published}
+    if stop.code == "42704":
+        return [GATE, *followed]
     return [GATE] * ("gate" in stop.tables()) + [
-        name for name, table in subscription.followed().items() if name in published
-        and any(each.bare_name in stop.tables() for each in table.family() + table.ancestors())]
+        name for name, table in followed.items()
+        if any(each.bare_name in stop.tables() for each in table.family() + table.ancestors())]
 
 
 def cure(subscription: Subscription, stop: Stop, tried: list[str]) -> None:
@@ -128,12 +129,14 @@ def cure(subscription: Subscription, stop: Stop, tried: list[str]) -> None:
     if usable_names(subscription) != subscription.names or not is_hinted and not tried:
         tried.append("refresh")
         refresh(subscription, [])
-    elif named and "copy" not in tried:
+    elif "copy" not in tried:
         tried.append("copy")
-        refresh(subscription, named)
-    elif "afresh" not in tried and not is_hinted:
-        tried.append("afresh")
-        start_afresh(subscription)
+        refresh(subscription, named or [GATE])
+    elif stop.code == "42704" and "wait" not in tried:  # One more try finds what it may leave out.
+        tried.append("wait")
+    elif not named and stop.position and "skip" not in tried:  # Its table is published no more.
+        tried.append("skip")
+        subscription.skip(stop.position)
     else:
         raise Failure("no cure ends its stop", f"{stop} after {tried}")
 
