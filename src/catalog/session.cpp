@@ -132,10 +132,10 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
 }
 
 // Its triggers, checks, defaults and indexes run the snapshot's functions and domains. A temporary
-// table's are no other session's concern.
+// table is checked each time, since a change to it gives the schema no new version.
 void Session::require_same_routines(const Catalog& catalog, const Table& table) {
   const CatalogPtr newest = newest_catalog();
-  if (table.is_temporary() || routines_checked_[table.oid] == newest_version_) {
+  if (!table.is_temporary() && routines_checked_[table.oid] == newest_version_) {
     return;
   }
   if (!runs_same_routines(table, catalog, *newest)) {

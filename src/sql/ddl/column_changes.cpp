@@ -7,6 +7,7 @@
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
 #include "catalog/postponed.h"
+#include "catalog/routine_reach.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/enums.h"
@@ -139,6 +140,16 @@ bool has_literal_of_the_clock(Edit& edit, const ast::Expr& value, const Table& t
         .sql;
   };
   return stored_after(0) != stored_after(kMicrosInTwoAndAHalfDays);
+}
+
+// A temporary table's new values are computed and checked by the snapshot's functions and domains.
+// Like any write, that fails unless they are the newest too.
+void require_newest_rules(const Edit& edit, Oid table) {
+  const CatalogPtr seen = edit.catalog();
+  const CatalogPtr newest = edit.context().session.newest_catalog();
+  if (seen != newest && !catalog::runs_same_routines(seen->table(table), *seen, *newest)) {
+    throw catalog::outdated_shape(seen->table(table).name);
+  }
 }
 
 }  // namespace
@@ -277,6 +288,7 @@ void ColumnChanges::keep_old_rows(Table& table) const {
 }
 
 void ColumnChanges::finish() {
+  require_newest_rules(edit_, original_.oid);
   change_rows();
   if (adds_unrepeatable_values_ && !original_.listings.empty() && has_rows(edit_, original_.oid)) {
     catalog::record_rewrite(edit_.transaction(), *edit_.catalog(),
