@@ -147,23 +147,6 @@ class RepeatedOperand {
   ExprList fields_;
 };
 
-// The type that the items of an IN list have in common with its value, if any.
-std::optional<TypeId> type_of_list(const ExprPtr& value, ExprList args) {
-  args.insert(args.begin(), value);
-  TypeId common = TypeId::kInvalid;
-  try {
-    common = common_type(args, "IN").id;
-  } catch (const SqlError&) {
-    return std::nullopt;  // Each item may still have an operator of its own.
-  }
-  if (common == TypeId::kRecord || std::ranges::any_of(args, [&](const ExprPtr& arg) {
-        return !types::can_cast(arg->type.id, common, CastContext::kImplicit);
-      })) {
-    return std::nullopt;
-  }
-  return common;
-}
-
 // One lookup, if the items are the same for every row.
 ExprPtr is_in_list(Binder& binder, const ExprPtr& value, ExprList items, TypeId common) {
   for (ExprPtr& item : items) {
@@ -203,27 +186,13 @@ ExprPtr is_distinct(Binder& binder, const ExprPtr& left, const ExprPtr& right) {
   return negate(operands.finish(same));
 }
 
-BoundQuery bind_nested_query(Scope& scope, const ast::Query& query) {
+BoundQuery bind_nested_query(Scope& scope, const ast::Query& query, const QueryPlace& place) {
   if (!scope.clause.subqueries) {
     throw SqlError(sqlstate::kFeatureNotSupported, "cannot use subquery in {}",
                    scope.clause.name.substr(0, scope.clause.name.size() - 1));
   }
   const Override<std::string_view> within(scope.barrier_to_recursion, "a subquery");
-  return settle_columns(scope.binder, bind_query(scope.binder, &scope, query));
-}
-
-// As in PostgreSQL, EXISTS makes none of the calls in the select list of a plain query.
-RelPtr without_select_list(const ast::Query& syntax, const RelPtr& rel) {
-  const auto* select = syntax.as<ast::Select>();
-  const auto* list = rel->as<bound::Compute>();
-  const auto is_column = [](const ast::Target& each) {
-    return each.expr->as<ast::ColumnRef>() != nullptr;
-  };
-  const bool is_plain = select != nullptr && list != nullptr && !select->having &&
-                        !std::ranges::all_of(select->targets, is_column) &&
-                        !list->input->as<bound::Aggregate>() && !list->input->as<bound::Window>() &&
-                        !list->input->as<bound::ExpandSets>();
-  return is_plain ? list->input : rel;
+  return settle_columns(scope.binder, bind_query(scope.binder, &scope, query, place));
 }
 
 // A query inside an expression, with what it takes to know it for a key of the enclosing query.
@@ -232,10 +201,10 @@ struct InnerQuery : BoundQuery {
   std::unique_ptr<SqlError> ungrouped_use;
 };
 
-InnerQuery bind_inner_query(Scope& scope, const ast::Query& syntax) {
+InnerQuery bind_inner_query(Scope& scope, const ast::Query& syntax, const QueryPlace& place = {}) {
   const Override own_labels(scope.binder.labels, std::uint64_t{0});
   std::unique_ptr<SqlError> earlier = scope.has_group_by ? std::move(scope.ungrouped_use) : nullptr;
-  InnerQuery query{bind_nested_query(scope, syntax)};
+  InnerQuery query{bind_nested_query(scope, syntax, place)};
   query.labels = scope.binder.labels;
   if (scope.has_group_by) {
     query.ungrouped_use = std::exchange(scope.ungrouped_use, std::move(earlier));
@@ -293,6 +262,22 @@ ExprPtr compare_with_row_subquery(Scope& scope, const ast::Operator& op, const a
 }
 
 }  // namespace
+
+std::optional<TypeId> type_of_list(const ExprPtr& value, ExprList args) {
+  args.insert(args.begin(), value);
+  TypeId common = TypeId::kInvalid;
+  try {
+    common = common_type(args, "IN").id;
+  } catch (const SqlError&) {
+    return std::nullopt;  // Each item may still have an operator of its own.
+  }
+  if (common == TypeId::kRecord || std::ranges::any_of(args, [&](const ExprPtr& arg) {
+        return !types::can_cast(arg->type.id, common, CastContext::kImplicit);
+      })) {
+    return std::nullopt;
+  }
+  return common;
+}
 
 ExprPtr bind_node(Scope& scope, const ast::Operator& op) {
   if (!op.left) {
@@ -406,9 +391,9 @@ ExprPtr bind_node(Scope& scope, const ast::Subquery& subquery) {
   if (subquery.left) {
     return bind_quantified(scope, subquery);
   }
-  InnerQuery query = bind_inner_query(scope, *subquery.query);
+  InnerQuery query =
+      bind_inner_query(scope, *subquery.query, {.in_exists = subquery.kind == Kind::kExists});
   if (subquery.kind == Kind::kExists) {
-    query.rel = without_select_list(*subquery.query, query.rel);
     return make_expr(subquery_node(scope, bound::SubqueryKind::kExists, std::move(query)),
                      TypeId::kBool);
   }

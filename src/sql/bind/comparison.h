@@ -17,4 +17,7 @@ ExprPtr null_if_equal(Binder& binder, const ExprPtr& left, const ExprPtr& right)
 // The one row of a subquery as a record, or NULL.
 ExprPtr bind_row_subquery(Scope& scope, const ast::Query& query);
 
+// The type that the items of an IN list have in common with its value, if any.
+std::optional<TypeId> type_of_list(const ExprPtr& value, ExprList args);
+
 }  // namespace baton::sql::binding

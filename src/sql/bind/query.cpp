@@ -252,7 +252,7 @@ BoundQuery bind_set_operation(Scope& scope, const ast::Query& query, CommonTable
 
 BoundQuery bind_body(Scope& scope, const ast::Query& query, const QueryPlace& place) {
   if (query.as<ast::Select>()) {
-    return bind_select(scope, query, place.lock);
+    return bind_select(scope, query, place);
   }
   if (query.is_write()) {
     return bind_modify(scope, query);

@@ -22,6 +22,7 @@ struct QueryPlace {
   bool outermost = false;
   std::optional<RowLock> lock;       // From a FOR UPDATE around it.
   CommonTable* recursive = nullptr;  // It defines this table, and may read it.
+  bool in_exists = false;            // Then the result may have no columns.
 };
 
 BoundQuery bind_query(Binder& binder, Scope* parent, const ast::Query& query,

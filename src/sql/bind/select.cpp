@@ -227,9 +227,32 @@ void check_lockable(const Scope& scope, const ast::Select& select,
   }
 }
 
+// As in PostgreSQL, EXISTS computes no select list, groups or order where they cannot change its
+// answer, and so makes none of their calls. `rows` are those that pass WHERE.
+BoundQuery for_exists(Binder& binder, const ast::Query& query, BoundQuery whole, RelPtr rows) {
+  const ExprPtr count = query.limit ? whole.rel->as<bound::Limit>()->count : nullptr;
+  if (count && (reads_columns(*count) || volatility_of(*count) != types::Volatility::kImmutable)) {
+    return whole;
+  }
+  settle_columns(binder, std::move(whole));  // A parameter still gets its type.
+  return {count ? make_rel(bound::Limit{std::move(rows), count}) : std::move(rows), {}};
+}
+
+// Whether it has a result if any row passes WHERE, and else none, apart from its LIMIT.
+bool has_result_of_any_row(const Scope& scope, const ast::Query& query) {
+  const ast::Select& select = *query.as<ast::Select>();
+  const auto may_be_empty_set = [](const ast::ExprPtr& key) {
+    return key->as<ast::GroupingSet>() != nullptr;
+  };
+  return !select.having && !query.offset && query.locking.empty() && scope.sets.empty() &&
+         scope.aggregate.calls.empty() && scope.window_calls == 0 &&
+         std::ranges::none_of(select.group_by, may_be_empty_set);
+}
+
 }  // namespace
 
-BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowLock> outer_lock) {
+BoundQuery bind_select(Scope& scope, const ast::Query& query, const QueryPlace& place) {
+  const std::optional<RowLock>& outer_lock = place.lock;
   const ast::Select& select = *query.as<ast::Select>();
   RelPtr rel = bind_from(scope, nullptr, select.from, {query.locking, outer_lock});
   rel = filtered(std::move(rel), bind_condition(scope, select.where, {.name = "WHERE"}, "WHERE"));
@@ -259,13 +282,15 @@ BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowL
                    outer_lock ? outer_lock->strength : query.locking.front().strength);
   }
 
+  const RelPtr rows = place.in_exists && has_result_of_any_row(scope, query) ? rel : nullptr;
   if (scope.has_group_by || having || !scope.aggregate.calls.empty()) {
     rel = apply_grouping(scope, std::move(rel), targets, having);
   }
   rel = apply_windows(scope, std::move(rel));
   const std::vector<PendingSet> sets(scope.sets.begin() + scope.sets_beneath_grouping,
                                      scope.sets.end());
-  return finish(scope, query, std::move(rel), targets, ordering, sets);
+  BoundQuery whole = finish(scope, query, std::move(rel), targets, ordering, sets);
+  return rows ? for_exists(scope.binder, query, std::move(whole), rows) : std::move(whole);
 }
 
 BoundQuery sort_and_limit(Scope& scope, const ast::Query& query, BoundQuery input) {

@@ -5,7 +5,7 @@
 
 namespace baton::sql::binding {
 
-BoundQuery bind_select(Scope& scope, const ast::Query& query, std::optional<RowLock> outer_lock);
+BoundQuery bind_select(Scope& scope, const ast::Query& query, const QueryPlace& place);
 
 // The ORDER BY, LIMIT and OFFSET of a VALUES or set operation.
 BoundQuery sort_and_limit(Scope& scope, const ast::Query& query, BoundQuery input);
