@@ -115,23 +115,31 @@ ScopeColumn* find_in_level(Scope& level, std::string_view name) {
   return found;
 }
 
+// A value of the owner's rows, as `user` reads it. A subquery reads the owner's groups instead, and
+// the value as a whole may be a key of those.
+ExprPtr seen_from(Scope& user, Scope& owner, ExprPtr value, int offset) {
+  if (&user != &owner) {
+    if (owner.above_grouping()) {
+      value = read_group_from_subquery(owner, value, offset);
+    }
+    user.note_outer_value(*value);
+  }
+  return value;
+}
+
 NamedValue use_column(Scope& user, Scope& owner, ScopeColumn& column, int offset) {
   ++owner.column_uses;
   record_use(owner, column);
   owner.need_to_read(column);
-  ExprPtr value = owner.value_of(column);
-  if (owner.above_grouping()) {
-    if (column.used_at < 0) {
-      column.used_at = offset;
-    }
-    if (&user != &owner) {
-      value = read_group_from_subquery(owner, value, offset);
-    }
+  if (owner.above_grouping() && column.used_at < 0) {
+    column.used_at = offset;
   }
-  if (&user != &owner) {
-    user.note_outer_value(*value);
-  }
-  return {column.name, std::move(value), column.origin};
+  return {column.name, seen_from(user, owner, owner.value_of(column), offset), column.origin};
+}
+
+// A column for a value that is computed from it, which seen_from() then takes.
+NamedValue use_as_part(const FoundEntry& found, ScopeColumn& column, int offset) {
+  return use_column(*found.owner, *found.owner, column, offset);
 }
 
 // How a stored view names the column, so that columns added later cannot make it ambiguous.
@@ -157,12 +165,12 @@ NamedValue use_named_column(Scope& user, Scope& owner, ScopeColumn& column, cons
 }
 
 // Makes a value that stands for a whole row NULL where an outer join found no row.
-ExprPtr null_if_unmatched(Scope& user, const FoundEntry& found, ExprPtr value, int offset) {
+ExprPtr null_if_unmatched(const FoundEntry& found, ExprPtr value, int offset) {
   if (!found.entry->nullable) {
     return value;
   }
   const Type type = value->type;
-  return if_else(is_null(use_column(user, *found.owner, *found.entry->witness(), offset).expr),
+  return if_else(is_null(use_as_part(found, *found.entry->witness(), offset).expr),
                  null_constant(type), std::move(value));
 }
 
@@ -185,7 +193,7 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
     if (named == nullptr) {
       refuse_renaming(*found.owner, column);
     }
-    fields.push_back(use_column(user, *found.owner, column, offset));
+    fields.push_back(use_as_part(found, column, offset));
     if (const catalog::Table* table = found.entry->table) {
       fields.back().name = table->columns[column.origin.number - 1].name;  // Not its alias.
     } else if (named != nullptr) {
@@ -193,6 +201,7 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
     }
   }
   if (found.entry->scalar) {
+    fields.front().expr = seen_from(user, *found.owner, fields.front().expr, offset);
     return fields.front();
   }
   ExprPtr row = make_record(user.binder, fields);
@@ -202,7 +211,8 @@ NamedValue whole_row(Scope& user, const FoundEntry& found, int offset) {
   } else if (found.entry->row_type != TypeId::kInvalid) {
     row = make_expr(row->node, found.entry->row_type, row->args);
   }
-  return {found.entry->name, null_if_unmatched(user, found, std::move(row), offset)};
+  return {found.entry->name,
+          seen_from(user, *found.owner, null_if_unmatched(found, std::move(row), offset), offset)};
 }
 
 // Release 0.4.0 split a function's composite columns, so its definitions name their fields.
@@ -234,6 +244,12 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
     std::ranges::for_each(found.entry->columns,
                           [&](const ScopeColumn& column) { found.owner->need_to_read(column); });
   };
+  const auto named = [&](ExprPtr value) {
+    return NamedValue{name, seen_from(user, *found.owner, std::move(value), offset)};
+  };
+  const auto of_row = [&](const types::Function& function, TypeId type) {
+    return named(make_expr(bound::Call{&function}, type, {use_as_part(found, *row, offset).expr}));
+  };
   if (name == "xmax" && row && row->name == name) {
     need_whole_row();
     return NamedValue{name, row->merged};
@@ -241,8 +257,7 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
   if (name == "ctid" && row && table->kind == catalog::TableKind::kTable &&
       found.owner->clause.name != "RETURNING") {
     need_whole_row();
-    return NamedValue{name, make_expr(bound::Call{&syntax_functions().version_of_row}, TypeId::kTid,
-                                      {use_column(user, *found.owner, *row, offset).expr})};
+    return of_row(syntax_functions().version_of_row, TypeId::kTid);
   }
   if (name != "tableoid" && catalog::is_system_column(name)) {
     throw unsupported(fmt::format("system column \"{}\"", name));
@@ -257,18 +272,16 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
     if (!found.entry->row || found.owner->clause.name == "RETURNING") {
       throw unsupported("tableoid of a partitioned table outside a query's rows");
     }
-    return NamedValue{name,
-                      make_expr(bound::Call{&syntax_functions().table_of_row}, TypeId::kOid,
-                                {use_column(user, *found.owner, *found.entry->row, offset).expr})};
+    return of_row(syntax_functions().table_of_row, TypeId::kOid);
   }
   const ExprPtr oid = int_constant(table->oid, TypeId::kOid);
   // It reads the row, so that it must be grouped as any column must.
   if (row && row->name == name && table->kind == catalog::TableKind::kTable &&
       found.owner->clause.name != "RETURNING" && !user.binder.binds_a_definition()) {
-    return NamedValue{name, if_else(is_null(use_column(user, *found.owner, *row, offset).expr),
-                                    null_constant(TypeId::kOid), oid)};
+    return named(
+        if_else(is_null(use_as_part(found, *row, offset).expr), null_constant(TypeId::kOid), oid));
   }
-  return NamedValue{name, null_if_unmatched(user, found, oid, offset)};
+  return named(null_if_unmatched(found, oid, offset));
 }
 
 void refuse_absent_column(const RangeEntry& entry, std::string_view name) {

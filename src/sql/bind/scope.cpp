@@ -69,6 +69,9 @@ void Scope::note_outer_value(const bound::Expr& value) {
   if (const auto* column = value.as<bound::ColumnRef>()) {
     outer_columns.push_back(column->id);
   }
+  for (const ExprPtr& part : value.args) {
+    note_outer_value(*part);
+  }
 }
 
 std::vector<ColumnId> new_table_columns(Binder& binder, const catalog::Table& table) {
