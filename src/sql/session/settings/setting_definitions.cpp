@@ -395,7 +395,9 @@ std::string_view isolation_name(Isolation isolation) { return kIsolationNames.at
 void refuse_serializable(Isolation isolation) {
   if (isolation == Isolation::kSerializable) {
     throw unsupported("the SERIALIZABLE isolation level")
-        .with_hint("Use REPEATABLE READ, and lock the rows that a decision rests on.");
+        .with_hint(
+            "Use READ COMMITTED. Have every writer lock one common row, such as the parent, with "
+            "FOR UPDATE, and then read in a later statement what its decision rests on.");
   }
 }
 
