@@ -8,6 +8,6 @@
 
 **Fix.** A row that is known to be another table's first gains that table's new columns, and is then filled up with NULLs.
 
-**Left.** A row whose table is not known, such as a text, still gets the default. It is most likely the table's own, and NULL would lose that value.
+**Left.** A row whose table is not known still got the default, until [a later fix](row-of-unknown-origin-gets-a-default.md).
 
 **Test.** `tests/sql/cases/values/default_of_a_kept_row.case`.

@@ -51,7 +51,8 @@ class EnumHost : public Host {
   // Whether a running function may hold records from before or after a change of a table's columns.
   virtual bool spans_a_schema_change() { return false; }
   // If so, this rearranges such a record's fields before they become those of `shape` by position.
-  virtual void realign(std::vector<Field>& /*fields*/, TypeId /*row_type*/,
+  // `origin` is the relation that they were read from, or 0 if that is not known.
+  virtual void realign(std::vector<Field>& /*fields*/, Oid /*origin*/, TypeId /*row_type*/,
                        const RowShape& /*shape*/, Context& /*context*/) {}
   // Gives a value of the base type the domain's modifier, and throws unless the domain allows it.
   virtual Value fit_domain(Value value, Type /*type*/, Context& /*context*/) { return value; }

@@ -54,7 +54,7 @@ EnumHost* realigning_host(TypeId type, const Context& context) {
 
 }  // namespace
 
-std::optional<Value> realigned(const RowShape& given, std::span<const Value> values,
+std::optional<Value> realigned(const RowShape& given, std::span<const Value> values, Oid origin,
                                TypeId row_type, const RowShape& shape, Context& context) {
   EnumHost* host =
       &given != &shape && !values.empty() ? realigning_host(row_type, context) : nullptr;
@@ -62,21 +62,22 @@ std::optional<Value> realigned(const RowShape& given, std::span<const Value> val
     return std::nullopt;
   }
   std::vector<Field> fields = record_fields(make_record(given, values, *context.arena));
-  host->realign(fields, row_type, shape, context);
+  host->realign(fields, origin, row_type, shape, context);
   return has_shape(fields, given) ? std::nullopt
                                   : std::optional(make_record(fields, *context.arena));
 }
 
-void realign(std::vector<Field>& fields, TypeId row_type, const RowShape& shape, Context& context) {
+void realign(std::vector<Field>& fields, Oid origin, TypeId row_type, const RowShape& shape,
+             Context& context) {
   if (EnumHost* host = realigning_host(row_type, context)) [[unlikely]] {
-    host->realign(fields, row_type, shape, context);
+    host->realign(fields, origin, row_type, shape, context);
   }
 }
 
 Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Context& context) {
   const RowShape shape = find_row_shape(to, context);
   std::vector<Field> fields = record_fields(record);
-  realign(fields, to, shape, context);
+  realign(fields, is_row_type(from) ? object_of(from) : 0, to, shape, context);
   if (fields.size() != shape.size()) {
     throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to a type of {} fields",
                    shape.size())

@@ -28,11 +28,13 @@ Value conform_record(Value record, TypeId from, TypeId to, CastContext how, Cont
 
 // Call before the values become the fields of a row type by position. If they are a row of its
 // table from the other side of a schema change, this gives a record with each in its new place.
-std::optional<Value> realigned(const RowShape& given, std::span<const Value> values,
+// `origin` is the relation that they were read from, or 0 if that is not known.
+std::optional<Value> realigned(const RowShape& given, std::span<const Value> values, Oid origin,
                                TypeId row_type, const RowShape& shape, Context& context);
 
 // The same in place. The fields of a row's text have no names.
-void realign(std::vector<Field>& fields, TypeId row_type, const RowShape& shape, Context& context);
+void realign(std::vector<Field>& fields, Oid origin, TypeId row_type, const RowShape& shape,
+             Context& context);
 
 // These throw 42804 unless two records can be compared.
 void require_as_many_fields(std::size_t left, std::size_t right);

@@ -137,7 +137,7 @@ class Environment final : public system::Host,
   }
   // routines/row_versions.cpp has these two.
   bool spans_a_schema_change() override;
-  void realign(std::vector<types::Field>& fields, types::TypeId row_type,
+  void realign(std::vector<types::Field>& fields, catalog::Oid origin, types::TypeId row_type,
                const types::RowShape& shape, types::Context& context) override;
   catalog::Session& catalog_session() override { return catalogs; }
   const catalog::SessionFacts& facts() override { return *this; }

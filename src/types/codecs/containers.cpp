@@ -319,7 +319,7 @@ Value read_record(std::string_view input, Type type, Context& context) {
         {"", TypeId::kUnknown, item ? Value::of_bytes(context.arena->copy(*item)) : Value()});
   }
   if (rest == ")") {
-    realign(items, type.id, shape, context);
+    realign(items, 0, type.id, shape, context);
   }
   std::vector<Value> values;
   for (const RowField& field : shape) {

@@ -227,7 +227,8 @@ void Activation::give_fields(const ShapePtr& shape, std::span<const Value> value
                              bool checks_domain) {
   const ShapePtr& wanted = result_shape();
   if (const std::optional<Value> record =
-          wanted ? types::realigned(*shape, values, result_type_.type.id, *wanted, context())
+          wanted ? types::realigned(*shape, values, catalog::kNoOid, result_type_.type.id, *wanted,
+                                    context())
                  : std::nullopt) [[unlikely]] {
     std::vector<Value> moved;
     const ShapePtr found = split_record(*record, wanted, moved, true);

@@ -151,6 +151,29 @@ std::optional<std::vector<types::Field>> follow_kept_row(std::span<const types::
   return std::nullopt;
 }
 
+// For a row that lacks the table's last columns. Only its own older rows have their defaults, and
+// any other has NULLs. Throws 40001 if that matters and the row's table is not known.
+bool takes_added_columns(std::span<const types::Field> fields, catalog::Oid origin, const Table& to,
+                         const Interpreter* body, types::Context& context) {
+  const std::vector<catalog::ColumnPosition> live = to.live_columns();
+  const std::vector<const Variable*> holders = holders_of(fields, body, *context.arena);
+  if (!holders.empty()) {
+    routines::require_none_cut(to, live[fields.size()], context);
+  }
+  if (origin != catalog::kNoOid) {
+    return origin == to.oid;
+  }
+  const auto is_own = [&](const Variable* holder) { return holder->origin() == to.oid; };
+  const auto has_default = [&](catalog::ColumnPosition at) {
+    return to.columns[at].missing_value.has_value();
+  };
+  if ((holders.empty() || !std::ranges::all_of(holders, is_own)) &&
+      std::ranges::any_of(std::span(live).subspan(fields.size()), has_default)) {
+    throw catalog::outdated_shape(to.name);
+  }
+  return true;
+}
+
 }  // namespace
 
 bool Environment::spans_a_schema_change() {
@@ -162,8 +185,9 @@ bool Environment::spans_a_schema_change() {
   return !block.carried_rows.loose_fields.empty() || frame().later_catalog() != nullptr;
 }
 
-void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_type,
-                          const types::RowShape& shape, types::Context& context) {
+void Environment::realign(std::vector<types::Field>& fields, catalog::Oid origin,
+                          types::TypeId row_type, const types::RowShape& shape,
+                          types::Context& context) {
   CarriedRows& carried = block.carried_rows;
   if (fields.size() == shape.size() && names_agree(fields, shape) && carried.loose_fields.empty()) {
     return;
@@ -216,10 +240,9 @@ void Environment::realign(std::vector<types::Field>& fields, types::TypeId row_t
   for (std::size_t i = 0; i < std::min(values.size(), shape.size()); ++i) {
     require_unmoved(values[i], shape[i].name, *to->table, carried);
   }
-  if (has_another_width) {
-    if (fields.size() < shape.size() && !holders_of(fields, running_body, *context.arena).empty()) {
-      routines::require_none_cut(*to->table, to->table->live_columns()[fields.size()], context);
-    }
+  if (has_another_width &&
+      (fields.size() >= shape.size() ||
+       takes_added_columns(fields, origin, *to->table, running_body, context))) {
     routines::fit_width(fields, *to->table, context);
   }
 }

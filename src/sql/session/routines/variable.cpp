@@ -167,7 +167,8 @@ void Variable::convert_and_set(Value value, Type from, types::Context& context) 
     std::vector<Value> values;
     const ShapePtr shape = split_record(
         value, likely, values, takes_type || (types::is_row_type(from.id) && from.id == type_.id));
-    set_fields(shape, values, from.domain != type_.domain, context);
+    set_fields(shape, values, from.domain != type_.domain, context,
+               types::is_row_type(from.id) ? types::object_of(from.id) : catalog::kNoOid);
     held_row_type_ = takes_type && shape == likely ? from.id : TypeId::kInvalid;
   }
 }
@@ -192,23 +193,18 @@ void Variable::set_field(std::size_t index, Value value, Type from, types::Conte
 
 void Variable::set_row(const ShapePtr& shape, std::span<const Value> values,
                        types::Context& context, catalog::Oid origin) {
-  set_fields(shape, values, true, context,
-             origin != catalog::kNoOid && types::row_type_of(origin) != type_.id);
+  set_fields(shape, values, true, context, origin);
   origin_ = origin;
 }
 
 void Variable::set_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain,
-                          types::Context& context, bool is_of_another_table) {
+                          types::Context& context, catalog::Oid origin) {
   if (const std::optional<Value> record =
-          shape && shape_ ? types::realigned(*shape, values, type_.id, *shape_, context)
+          shape && shape_ ? types::realigned(*shape, values, origin, type_.id, *shape_, context)
                           : std::nullopt) [[unlikely]] {
     std::vector<Value> moved;
     const ShapePtr found = split_record(*record, shape_, moved, true);
-    // Only a table's own older rows have a new column's default.
-    if (!is_of_another_table || moved.size() <= values.size() ||
-        !std::ranges::equal(values, std::span(moved).first(values.size()), &Value::identical)) {
-      return set_fields(found, moved, checks_domain, context);
-    }
+    return set_fields(found, moved, checks_domain, context, origin);
   }
   std::size_t growth = 0;
   const Cell fresh;

@@ -161,7 +161,7 @@ class Variable {
   void convert_and_set(Value value, Type from, types::Context& context);
   void take_shape(const ShapePtr& shape);
   void set_fields(const ShapePtr& shape, std::span<const Value> values, bool checks_domain,
-                  types::Context& context, bool is_of_another_table = false);
+                  types::Context& context, catalog::Oid origin = catalog::kNoOid);
   void carry_to(const catalog::CatalogPtr& catalog, types::Context context);
   void take_anew(const catalog::CatalogPtr& catalog, absl::FunctionRef<void(Variable&)> assign);
 
