@@ -95,7 +95,7 @@ def test_sqlalchemy_reflects_tables(described):
     [key] = inspector.get_foreign_keys("child")
     assert (key["referred_table"], key["options"]) == ("parent", {"ondelete": "CASCADE"})
     assert inspector.get_unique_constraints("parent")[0]["column_names"] == ["code"]
-    assert inspector.get_check_constraints("parent")[0]["sqltext"] == "amount > 0"
+    assert inspector.get_check_constraints("parent")[0]["sqltext"] == "amount > (0)::numeric"
     with pytest.warns(sqlalchemy.exc.SAWarning, match="expression-based"):
         [index] = inspector.get_indexes("child")
     assert index["column_names"] == ["note", "line"]

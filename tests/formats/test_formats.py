@@ -23,6 +23,9 @@ def unpack(file, folder):
 
 def assert_answers(node, sample, name, answers=None):
     expected = (sample / f"{answers or name}.out").read_text()
+    # Releases before 0.6.0 showed no implied casts, and named a policy's table.
+    expected = expected.replace("(events.id < 5)", "(id < 5)")
+    expected = expected.replace("(balance > -1000)", "(balance > ('-1000'::integer)::numeric)")
     assert node.psql((sample / f"{name}.sql").read_text()) == expected
     node.run(node.program, "check")
 

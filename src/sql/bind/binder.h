@@ -42,6 +42,10 @@ struct Recording {
   // Whether to write out the casts that the text only implies, and what each value was written as.
   bool shows_casts = false;
   std::map<ExprPtr, const ast::Expr*> sources;
+  // Whether to note what each part is bound to, and the first cast that is implied for it.
+  bool notes_types = false;
+  std::map<const ast::Expr*, ExprPtr> values;
+  std::map<const ast::Expr*, Type> implied_casts;
   Renaming renaming;
   bool follows_columns = false;     // A whole row has whichever columns its table comes to have.
   bool splits_stars = false;        // split_stars.h

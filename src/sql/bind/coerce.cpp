@@ -249,6 +249,12 @@ void show_cast(Recording& recording, const ExprPtr& expr, TypeId to) {
   recording.substitutions[source.mapped()] = std::move(text);
 }
 
+void note_cast(Recording& recording, const ExprPtr& expr, Type to) {
+  if (const auto source = recording.sources.find(expr); source != recording.sources.end()) {
+    recording.implied_casts.try_emplace(source->second, to);
+  }
+}
+
 }  // namespace
 
 ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
@@ -260,7 +266,8 @@ ExprPtr try_coerce(Binder& binder, const ExprPtr& expr, Type to, CastContext how
   ExprPtr result = reads_intervals ? read_literal(binder, expr, to.base())
                                    : convert(binder, expr, to.base(), how);
   if (result && binder.recording != nullptr && how != CastContext::kExplicit) {
-    show_cast(*binder.recording, expr, to.id);
+    binder.recording->notes_types ? note_cast(*binder.recording, expr, to)
+                                  : show_cast(*binder.recording, expr, to.id);
   }
   if (!result || result->type.domain == to.domain) {
     return result;

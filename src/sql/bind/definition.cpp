@@ -17,7 +17,6 @@ namespace {
 
 using binding::Binder;
 using binding::Recording;
-using binding::Scope;
 using bound::ExprPtr;
 
 std::string_view clause_name(ExpressionUse use) {
@@ -36,14 +35,6 @@ std::string_view clause_name(ExpressionUse use) {
       break;
   }
   return "transform expressions";
-}
-
-// The table's columns come first, so each one's id is its position.
-ExprPtr bind_over_row(Binder& binder, const ast::Expr& expr, const catalog::Table& table,
-                      std::string_view clause) {
-  Scope scope(binder, nullptr);
-  scope.add_table(table, {}, new_table_columns(binder, table));
-  return bind_in_clause(scope, expr, {.name = clause, .subqueries = false});
 }
 
 ExprPtr cast_for_use(Binder& binder, const ExprPtr& value, ExpressionUse use,

@@ -92,6 +92,22 @@ std::string type_display_name(types::Type type, const Catalog& catalog,
       types::quote_identifier(found->name), type.id == found->id() ? "" : "[]");
 }
 
+std::string cast_name(types::Type type) {
+  const TypeId element = types::is_array(type.id) ? types::element_of(type.id) : type.id;
+  if (type.typmod >= 0 || (element != TypeId::kBpchar && element != TypeId::kBit)) {
+    return types::format_type(type);
+  }
+  return fmt::format("{}{}", element == TypeId::kBit ? "\"bit\"" : "bpchar",
+                     element == type.id ? "" : "[]");
+}
+
+std::string type_name_in_cast(types::Type type, const Catalog& catalog,
+                              catalog::SearchPath search_path) {
+  return types::object_of(type.declared().id) == catalog::kNoOid
+             ? cast_name(type)
+             : type_display_name(type, catalog, search_path);
+}
+
 void name_enums(SqlError& error, const Catalog& catalog, catalog::SearchPath search_path) {
   for (std::string* text : {&error.message, &error.detail, &error.hint}) {
     for (const Oid oid : catalog::objects_in(*text)) {

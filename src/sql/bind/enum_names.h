@@ -40,4 +40,10 @@ std::optional<std::string> labels_of_stored_literal(const ast::Cast& cast,
 // Gives the printer users' names for what stored text has.
 EnumNames enum_names(const catalog::Catalog& catalog, catalog::SearchPath search_path);
 
+// As types::format_type(), but a type with no length is not named as if it had a length of one.
+std::string cast_name(types::Type type);
+// The same, with a user's type as type_display_name() gives it.
+std::string type_name_in_cast(types::Type type, const catalog::Catalog& catalog,
+                              catalog::SearchPath search_path);
+
 }  // namespace baton::sql

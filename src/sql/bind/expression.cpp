@@ -260,6 +260,9 @@ ExprPtr bind_expr(Scope& scope, const ast::Expr& expr) {
   ExprPtr value = located(expr.offset, [&] { return std::visit(dispatch, expr.node); });
   if (Recording* recording = scope.binder.recording; recording && recording->shows_casts) {
     note_source(*recording, value, expr);
+  } else if (recording != nullptr && recording->notes_types) {
+    recording->sources[value] = &expr;
+    recording->values[&expr] = value;
   }
   return value;
 }
@@ -276,6 +279,13 @@ ExprList bind_exprs(Scope& scope, const ast::ExprList& exprs) {
 ExprPtr bind_in_clause(Scope& scope, const ast::Expr& expr, const Clause& clause) {
   const Override in_clause(scope.clause, clause);
   return bind_expr(scope, expr);
+}
+
+ExprPtr bind_over_row(Binder& binder, const ast::Expr& expr, const catalog::Table& table,
+                      std::string_view clause) {
+  Scope scope(binder, nullptr);
+  scope.add_table(table, {}, new_table_columns(binder, table));
+  return bind_in_clause(scope, expr, {.name = clause, .subqueries = false});
 }
 
 ExprPtr bind_without_columns(Scope& scope, const ast::Expr& expr, const Clause& clause) {

@@ -21,4 +21,8 @@ ExprPtr bind_condition(Scope& scope, const ast::ExprPtr& condition, const Clause
 
 std::vector<bound::OrderedExpr> bind_order(Scope& scope, const std::vector<ast::SortKey>& keys);
 
+// For a stored expression. The table's columns come first, so each one's id is its position.
+ExprPtr bind_over_row(Binder& binder, const ast::Expr& expr, const catalog::Table& table,
+                      std::string_view clause);
+
 }  // namespace baton::sql::binding

@@ -11,6 +11,11 @@
 
 namespace baton::sql {
 
+// What a stored call's routine declares for an argument. Nothing for a built-in function, and for a
+// parameter that takes several types.
+std::optional<types::Type> parameter_type(const ast::FunctionCall& call, std::size_t argument,
+                                          const catalog::Catalog& catalog);
+
 // The type to cast an argument of a stored call to, if any. The argument may have it already.
 std::optional<std::string> deciding_type(const ast::FunctionCall& call, std::size_t argument,
                                          const catalog::Catalog& catalog,
@@ -20,10 +25,5 @@ std::optional<std::string> deciding_type(const ast::FunctionCall& call, std::siz
 // one.
 std::string deciding_key(const std::string& stored, const catalog::Catalog& catalog,
                          catalog::SearchPath search_path);
-
-// An index's expression with those calls as they are shown, and the rest as it is stored. It gets
-// no needless cast, since ON CONFLICT finds an index by its text.
-std::string name_overloaded_calls(std::string_view sql, const catalog::Table& table,
-                                  const catalog::Catalog& catalog, catalog::SearchPath search_path);
 
 }  // namespace baton::sql

@@ -5,6 +5,7 @@
 
 #include "catalog/partitions.h"
 #include "runtime/task.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/like.h"
@@ -18,18 +19,19 @@ namespace {
 
 using catalog::positions_in;
 
-bool is_copy_of(const Table& table, const Index& index, const Table& parent, const Index& model) {
+bool is_copy_of(const Table& table, const Index& index, const Table& parent, const Index& model,
+                const catalog::Catalog& catalog) {
   const auto is_same_part = [&](const catalog::IndexPart& a, const catalog::IndexPart& b) {
     return a.column.has_value() == b.column.has_value() &&
            (!a.column || table.columns[*a.column].name == parent.columns[*b.column].name) &&
-           a.expression_sql == b.expression_sql && a.descending == b.descending &&
-           a.nulls_first == b.nulls_first && a.tokens == b.tokens;
+           is_same_expression(a.expression_sql, b.expression_sql, table, catalog) &&
+           a.descending == b.descending && a.nulls_first == b.nulls_first && a.tokens == b.tokens;
   };
   return std::ranges::equal(index.parts, model.parts, is_same_part) &&
          index.included == positions_in(table, parent, model.included) &&
          index.unique == model.unique && index.is_exclusion() == model.is_exclusion() &&
          index.timing == model.timing && index.nulls_distinct == model.nulls_distinct &&
-         index.predicate_sql == model.predicate_sql &&
+         is_same_expression(index.predicate_sql, model.predicate_sql, table, catalog) &&
          (model.constraint == catalog::IndexConstraint::kNone ||
           index.constraint != catalog::IndexConstraint::kNone);
 }
@@ -41,7 +43,7 @@ void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& t
     return index.inherits == catalog::kNoOid &&
            (index.readable ||
             (edit.context().is_of_restore && index.fault != catalog::IndexFault::kNone)) &&
-           is_copy_of(table, index, parent, model);
+           is_copy_of(table, index, parent, model, *edit.catalog());
   };
   auto copy = std::ranges::min_element(table.indexes, {}, [&](const Index& index) {
     return std::pair(!is_free_copy(index), index.oid);
@@ -190,7 +192,8 @@ std::vector<ast::ColumnDefinition> partition_columns(
   return columns;
 }
 
-void require_like_parent(const Table& parent, const Table& partition) {
+void require_like_parent(const Table& parent, const Table& partition,
+                         const catalog::Catalog& catalog) {
   const auto refuse_if = [&](bool differs, std::string_view problem, std::string_view name) {
     if (differs) {
       throw SqlError(sqlstate::kDatatypeMismatch, R"(child table "{}" {} "{}")", partition.name,
@@ -208,20 +211,22 @@ void require_like_parent(const Table& parent, const Table& partition) {
     const Column& column = partition.columns[*found];
     refuse_if(column.type != model.type, "has different type for column", model.name);
     refuse_if(model.not_null && !column.not_null, "lacks NOT NULL on column", model.name);
-    refuse_if(column.generated_sql != model.generated_sql,
+    refuse_if(!is_same_expression(column.generated_sql, model.generated_sql, partition, catalog),
               "has another generation expression for column", model.name);
   }
   for (const catalog::Check& model : parent.checks) {
     const auto check = std::ranges::find(partition.checks, model.name, &catalog::Check::name);
     refuse_if(check == partition.checks.end(), "is missing constraint", model.name);
-    refuse_if(check->sql != model.sql, "has different definition for check constraint", model.name);
+    refuse_if(!is_same_expression(check->sql, model.sql, partition, catalog),
+              "has different definition for check constraint", model.name);
   }
 }
 
 void inherit_checks(Edit& edit, const Table& parent, Table& partition) {
   for (const catalog::Check& model : parent.checks) {
     auto check = std::ranges::find_if(partition.checks, [&](const catalog::Check& each) {
-      return each.name == model.name && each.sql == model.sql;
+      return each.name == model.name &&
+             is_same_expression(each.sql, model.sql, partition, *edit.catalog());
     });
     if (check == partition.checks.end()) {
       require_new_constraint_name(partition, model.name);
@@ -268,7 +273,7 @@ void attach_index(Edit& edit, const Locked& parent, const ast::QualifiedName& na
           sqlstate::kObjectNotInPrerequisiteState,
           "It must be on a partition that has no part of that index, and be part of no other.");
     }
-    if (!is_copy_of(part.table, index, parent.table, model)) {
+    if (!is_copy_of(part.table, index, parent.table, model, *edit.catalog())) {
       throw refusal(sqlstate::kInvalidObjectDefinition, "The index definitions do not match.");
     }
     index.inherits = model.oid;

@@ -13,7 +13,8 @@ std::vector<ast::ColumnDefinition> partition_columns(
     const catalog::Catalog& catalog, const Table& parent,
     const std::vector<ast::ColumnDefinition>& options);
 // Throws 42804 unless it has the same columns, and every NOT NULL and check.
-void require_like_parent(const Table& parent, const Table& partition);
+void require_like_parent(const Table& parent, const Table& partition,
+                         const catalog::Catalog& catalog);
 // Copies those checks that the partition lacks, into a shape that the caller saves.
 void inherit_checks(Edit& edit, const Table& parent, Table& partition);
 

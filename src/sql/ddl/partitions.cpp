@@ -328,7 +328,7 @@ void require_attachable(const catalog::Catalog& catalog, const Table& parent,
   if (std::ranges::count(catalog::lineage_of(catalog, parent), partition.oid, &Table::oid) != 0) {
     throw SqlError(sqlstate::kDuplicateTable, "circular inheritance not allowed");
   }
-  require_like_parent(parent, partition);
+  require_like_parent(parent, partition, catalog);
 }
 
 // The parent as it will be. Sets the partition's bound.

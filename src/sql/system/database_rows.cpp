@@ -1,6 +1,6 @@
 // The system tables that describe the database as a whole: schemas, types and comments.
 #include "catalog/extensions.h"
-#include "sql/bind/definition.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/comments.h"
 #include "sql/system/row_builder.h"
@@ -101,12 +101,11 @@ void pg_type_rows(const VirtualContext& context, RowSink& sink) {
                   {"typbasetype", base->type.declared().id},
                   {"typtypmod", base->type.declared().typmod}});
       }
-      const std::string shown =
-          base != nullptr && !base->default_sql.empty()
-              ? display_expression(base->default_sql, context.catalog, context.facts.search_path())
-              : "";
-      if (base != nullptr && !shown.empty()) {
-        rows.set({{"typdefaultbin", base->default_sql}, {"typdefault", shown}});
+      if (base != nullptr && !base->default_sql.empty()) {
+        const std::string sql = with_literals_type(base->default_sql, base->type);
+        rows.set({{"typdefaultbin", sql},
+                  {"typdefault",
+                   show_expression(sql, nullptr, context.catalog, context.facts.search_path())}});
       }
       rows.finish();
     }

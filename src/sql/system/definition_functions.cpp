@@ -2,6 +2,7 @@
 // not such an object.
 #include <array>
 
+#include "sql/bind/enum_names.h"
 #include "sql/system/comments.h"
 #include "sql/system/definitions.h"
 #include "sql/system/functions.h"
@@ -35,14 +36,7 @@ Text type_name(Row row) {
   if (row[1].is_null()) {
     return types::format_type(type);
   }
-  // Without a length, "character" would read back as character(1).
-  if (row[1].as_int() < 0 && (type == kBpchar || types::element_of(type) == kBpchar)) {
-    return type == kBpchar ? "bpchar" : "bpchar[]";
-  }
-  if (row[1].as_int() < 0 && (type == kBit || types::element_of(type) == kBit)) {
-    return type == kBit ? "\"bit\"" : "\"bit\"[]";
-  }
-  return types::format_type({type, static_cast<std::int32_t>(row[1].as_int())});
+  return cast_name({type, static_cast<std::int32_t>(row[1].as_int())});
 }
 
 // Part 0 is the whole statement.
@@ -110,7 +104,8 @@ void add_definition_functions(types::Registry& registry) {
   add_with_pretty(registry, "pg_get_expr", {kNodeTree, kOid}, [](Row row, bool pretty) {
     const Text bound =
         marked_bound(row[0].as_bytes(), host_of(row.call).statement_catalog(), row.call.context);
-    return bound ? bound : Text(definitions(row.call, pretty).expression(row[0].as_bytes()));
+    const catalog::Table* table = host_of(row.call).catalog_of_names().find_table(row[1].as_int());
+    return bound ? bound : Text(definitions(row.call, pretty).expression(row[0].as_bytes(), table));
   });
   registry
       .function("pg_get_partition_constraintdef", {kOid}, kText,

@@ -7,10 +7,9 @@
 
 #include "catalog/extensions.h"
 #include "sql/bind/definition.h"
-#include "sql/bind/overloaded_calls.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/ddl/indexes.h"
 #include "sql/parse/parse.h"
-#include "sql/parse/print.h"
 #include "types/io.h"
 
 namespace baton::sql::system {
@@ -63,21 +62,6 @@ std::string action_clause(std::string_view event, KeyAction action) {
   }
 }
 
-std::string unquoted_value(std::string text) {
-  constexpr std::string_view kQuoted = "\"VALUE\"";
-  char open_quote = 0;
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    if (open_quote != 0) {
-      open_quote = text[at] == open_quote ? '\0' : open_quote;
-    } else if (text.compare(at, kQuoted.size(), kQuoted) == 0) {
-      text.replace(at, kQuoted.size(), "VALUE");
-    } else if (text[at] == '\'' || text[at] == '"') {
-      open_quote = text[at];
-    }
-  }
-  return text;
-}
-
 // Whether it is printed inside parentheses that it needs only as part of another expression.
 bool is_wrapped(const ast::Expr& expr) {
   return expr.as<ast::Operator>() || expr.as<ast::ArrayComparison>() || expr.as<ast::Logical>() ||
@@ -107,7 +91,11 @@ std::string index_expressions(const catalog::Index& index) {
   return expressions.size() > 1 ? "ROW(" + list + ")" : list;
 }
 
-std::string Definitions::expression(std::string_view sql) const {
+std::string Definitions::expression(std::string_view sql, const catalog::Table* table) const {
+  return show_expression(sql, table, catalog_, path_, pretty_);
+}
+
+std::string Definitions::trigger_condition(std::string_view sql) const {
   const std::string text = display_expression(sql, catalog_, path_);
   return pretty_ && is_wrapped(*parse_expression(text)) ? text.substr(1, text.size() - 2) : text;
 }
@@ -121,8 +109,7 @@ std::string Definitions::index_part(const catalog::Table& table,
   if (part.column) {
     return quote_identifier(table.columns[*part.column].name);
   }
-  const std::string text =
-      expression(name_overloaded_calls(part.expression_sql, table, catalog_, path_));
+  const std::string text = expression(part.expression_sql, &table);
   const ast::ExprPtr parsed = parse_expression(text);
   return parsed->as<ast::FunctionCall>() || parsed->as<ast::SpecialCall>() ? text
                                                                            : "(" + text + ")";
@@ -155,18 +142,10 @@ std::string Definitions::index(catalog::Relation index) const {
                                 : "btree",
       fmt::join(parts, ", "), include_clause(*index.table, &shape), nulls_clause(&shape),
       with_clause(shape.options),
-      shape.is_partial() ? " WHERE " + expression(name_overloaded_calls(
-                                           shape.predicate_sql, *index.table, catalog_, path_))
-                         : "");
+      shape.is_partial() ? " WHERE " + expression(shape.predicate_sql, index.table) : "");
 }
 
 std::string Definitions::constraint(const Constraint& constraint) const {
-  if (constraint.table->is_type()) {
-    const std::string text = to_sql(*parse_expression(constraint.check->sql),
-                                    [](const std::string& /*value*/) { return "VALUE"; });
-    return fmt::format("CHECK ({}){}", unquoted_value(expression(text)),
-                       constraint.validated ? "" : " NOT VALID");
-  }
   if (const catalog::Index* index = constraint.index; index != nullptr && index->is_exclusion()) {
     std::vector<std::string> parts;
     parts.reserve(index->parts.size());
@@ -176,11 +155,12 @@ std::string Definitions::constraint(const Constraint& constraint) const {
     return fmt::format(
         "EXCLUDE USING {} ({} WITH {}){}", index->excludes_overlaps ? "gist" : "btree",
         fmt::join(parts, " WITH =, "), index->excludes_overlaps ? "&&" : "=",
-        index->is_partial() ? " WHERE (" + expression(index->predicate_sql) + ")" : "");
+        index->is_partial() ? " WHERE (" + expression(index->predicate_sql, constraint.table) + ")"
+                            : "");
   }
   return fmt::format(
       "{}{} {}{}{}{}{}{}", constraint_keyword(constraint), nulls_clause(constraint.index),
-      constraint.check != nullptr ? "(" + expression(constraint.check->sql) + ")"
+      constraint.check != nullptr ? "(" + expression(constraint.check->sql, constraint.table) + ")"
                                   : column_list(*constraint.table, constraint.columns),
       include_clause(*constraint.table, constraint.index),
       constraint.foreign_key != nullptr ? foreign_key(*constraint.foreign_key) : "",

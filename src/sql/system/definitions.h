@@ -29,12 +29,15 @@ std::optional<std::string> marked_bound(std::string_view mark, const catalog::Ca
 
 class Definitions {
  public:
-  // `pretty` leaves out an expression's outer parentheses. Without it, an index's table always has
-  // its schema.
+  // `pretty` leaves out most of an expression's parentheses. Without it, an index's table always
+  // has its schema.
   Definitions(const catalog::Catalog& catalog, catalog::SearchPath path, bool pretty = false)
       : catalog_(catalog), path_(path), pretty_(pretty) {}
 
-  std::string expression(std::string_view sql) const;
+  // `table` has the columns that it reads, if any.
+  std::string expression(std::string_view sql, const catalog::Table* table) const;
+  // As it was written, but for names.
+  std::string trigger_condition(std::string_view sql) const;
   std::string index(catalog::Relation index) const;
   std::string index_part(const catalog::Table& table, const catalog::IndexPart& part) const;
   std::string constraint(const Constraint& constraint) const;

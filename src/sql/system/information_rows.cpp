@@ -86,7 +86,8 @@ void check_constraints_rows(const VirtualContext& context, RowSink& sink) {
   const Definitions definitions(context.catalog, context.facts.search_path());
   for (const Constraint& constraint : all_constraints(context.catalog)) {
     if (constraint.check != nullptr && is_owned(context, *constraint.table)) {
-      rows.start({{"check_clause", "(" + definitions.expression(constraint.check->sql) + ")"}});
+      rows.start({{"check_clause",
+                   "(" + definitions.expression(constraint.check->sql, constraint.table) + ")"}});
       set_name(rows, context, "constraint", *constraint.table, constraint.name).finish();
     }
   }

@@ -1,5 +1,6 @@
 // The system tables that describe policies.
 #include "sql/bind/row_security.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
 #include "types/array.h"
@@ -25,10 +26,10 @@ void pg_policy_rows(const catalog::VirtualContext& context, catalog::RowSink& si
 
 void pg_policies_rows(const catalog::VirtualContext& context, catalog::RowSink& sink) {
   constexpr std::array kCommands{"SELECT", "INSERT", "UPDATE", "DELETE", "ALL"};
-  const auto shown = [&](const catalog::RowTest& test) {
+  const auto shown = [&](const catalog::Table& table, const catalog::RowTest& test) {
     return test.query.empty() ? ""
-                              : display_expression(expression_of(test), context.catalog,
-                                                   context.facts.search_path());
+                              : show_expression(expression_of(test), &table, context.catalog,
+                                                context.facts.search_path());
   };
   RowBuilder rows(context, sink);
   for (const catalog::TablePtr& table : context.catalog.tables()) {
@@ -44,8 +45,8 @@ void pg_policies_rows(const catalog::VirtualContext& context, catalog::RowSink& 
                 {"permissive", policy.permissive ? "PERMISSIVE" : "RESTRICTIVE"},
                 {"roles", types::make_array(types::TypeId::kName, roles, context.arena)},
                 {"cmd", kCommands.at(std::string_view("rawd*").find(policy.command))},
-                {"qual", RowBuilder::text_or_null(shown(policy.of_old_rows))},
-                {"with_check", RowBuilder::text_or_null(shown(policy.of_new_rows))}});
+                {"qual", RowBuilder::text_or_null(shown(*table, policy.of_old_rows))},
+                {"with_check", RowBuilder::text_or_null(shown(*table, policy.of_new_rows))}});
     }
   }
 }

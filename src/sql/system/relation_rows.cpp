@@ -7,6 +7,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/partitions.h"
 #include "sql/bind/definition.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/ddl/inheritance.h"
 #include "sql/system/acl_text.h"
 #include "sql/system/constraint_list.h"
@@ -265,7 +266,9 @@ void pg_attrdef_rows(const VirtualContext& context, RowSink& sink) {
         rows.add({{"oid", column.default_oid},
                   {"adrelid", table->oid},
                   {"adnum", number_of(position)},
-                  {"adbin", column.is_generated() ? column.generated_sql : column.default_sql}});
+                  {"adbin", with_literals_type(
+                                column.is_generated() ? column.generated_sql : column.default_sql,
+                                column.type)}});
       }
     }
   }

@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "sql/bind/definition.h"
+#include "sql/bind/bind.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/routine_names.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/system/definitions.h"
 #include "types/io.h"
 #include "types/search_path.h"
@@ -83,7 +84,9 @@ std::string routine_arguments(const catalog::Routine& routine, bool for_identity
                                                         : "") +
                    named_type(parameter, catalog, path));
     if (!for_identity && !parameter.default_sql.empty()) {
-      list.back() += " DEFAULT " + display_expression(parameter.default_sql, catalog, path);
+      list.back() +=
+          " DEFAULT " + show_expression(with_literals_type(parameter.default_sql, parameter.type),
+                                        nullptr, catalog, path);
     }
   }
   return fmt::to_string(fmt::join(list, ", "));
@@ -158,8 +161,8 @@ std::string trigger_definition(const catalog::Table& table, const catalog::Trigg
   text += (tables.empty() ? "" : "REFERENCING " + tables) +
           (trigger.for_each_row ? "FOR EACH ROW " : "FOR EACH STATEMENT ");
   if (!trigger.when_sql.empty()) {
-    text +=
-        fmt::format("WHEN ({}) ", Definitions(catalog, path, pretty).expression(trigger.when_sql));
+    text += fmt::format("WHEN ({}) ",
+                        Definitions(catalog, path, pretty).trigger_condition(trigger.when_sql));
   }
   std::vector<std::string> arguments = trigger.arguments;
   std::ranges::transform(arguments, arguments.begin(), types::quote_literal);

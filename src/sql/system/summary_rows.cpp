@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/domains.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/system/definitions.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/table_rows.h"
@@ -289,14 +290,17 @@ void columns_rows(const VirtualContext& context, RowSink& sink) {
                 {"is_identity", identity ? "YES" : "NO"}});
       rows.set({{"is_generated", column.is_generated() ? "ALWAYS" : "NEVER"}});
       if (column.is_generated()) {
-        rows.set(
-            {{"generation_expression", definitions(context).expression(column.generated_sql)}});
+        rows.set({{"generation_expression",
+                   definitions(context).expression(
+                       with_literals_type(column.generated_sql, column.type), table)}});
       } else if (identity) {
         set_identity(rows, context.catalog.table(column.identity_sequence).sequence);
         rows.set({{"identity_generation",
                    column.identity == catalog::Identity::kAlways ? "ALWAYS" : "BY DEFAULT"}});
       } else if (!column.default_sql.empty()) {
-        rows.set({{"column_default", definitions(context).expression(column.default_sql)}});
+        rows.set(
+            {{"column_default", definitions(context).expression(
+                                    with_literals_type(column.default_sql, column.type), table)}});
       }
       set_type(rows, context, column.type);
       if (const auto domains = catalog::domains_of(column.type, context.catalog);
