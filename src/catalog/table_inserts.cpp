@@ -78,7 +78,7 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
   } else {
     insert();
   }
-  if (is_in) [[likely]] {
+  if (is_in || insert_after_holder(context, table_, shape, entry)) [[likely]] {
     return;
   }
   if (shape.is_deferrable()) {
@@ -181,9 +181,13 @@ void TableWriter::Impl::write_entries(const WriteContext& context, std::size_t t
                                       std::span<const txn::Entry> entries, std::size_t& written) {
   const TreeId id = tree == 0 ? table_.tree : indexes_[tree - 1].index().tree;
   while (!entries.empty()) {
-    const std::size_t count = context.transaction().insert_run(context.view, id, entries);
+    std::size_t count = context.transaction().insert_run(context.view, id, entries);
     if (count == 0) {
-      throw duplicate(context, tree, entries.front());
+      if (tree == 0 ||
+          !insert_after_holder(context, table_, indexes_[tree - 1].index(), entries.front())) {
+        throw duplicate(context, tree, entries.front());
+      }
+      count = 1;
     }
     for (std::size_t i = 0; tree == 0 && recorder_ && i < count; ++i) {
       recorder_->insert(context, entries[i], {});

@@ -1,5 +1,6 @@
 #include "catalog/upserts.h"
 
+#include "runtime/task.h"
 #include "txn/transaction.h"
 
 namespace baton::catalog {
@@ -13,6 +14,27 @@ txn::LockMode lock_to_assign(const Table& table, Columns assigned) {
   return txn::LockMode::kNoKeyUpdate;
 }
 
+bool insert_after_holder(const WriteContext& context, const Table& table, const Index& index,
+                         const txn::Entry& entry) {
+  // A primary key's entry is the row itself, and a deferrable key is checked later.
+  if (!index.unique || index.is_primary() || index.is_deferrable() || !index.has_every_key()) {
+    return false;
+  }
+  txn::Transaction& transaction = context.transaction();
+  for (std::string awaited, holder;; awaited = holder) {
+    if (transaction.newest_view().read(index.tree, entry.key, holder)) {
+      if (holder == awaited) {
+        return false;
+      }
+      transaction.outwait_writers(table.tree, holder);
+    }
+    if (transaction.insert(context.view, index.tree, entry.key, entry.value)) {
+      return true;
+    }
+    runtime::yield_point();
+  }
+}
+
 bool insert_in_turn(const WriteContext& context, const Table& table, const Index& arbiter,
                     const txn::Entry& entry, Columns assigned) {
   txn::Transaction& transaction = context.transaction();
@@ -21,7 +43,7 @@ bool insert_in_turn(const WriteContext& context, const Table& table, const Index
   };
   // Under REPEATABLE READ, whoever waits behind a commit fails anyway.
   if (assigned.empty() || transaction.isolation() != txn::Isolation::kReadCommitted) {
-    return insert();
+    return insert() || insert_after_holder(context, table, arbiter, entry);
   }
   std::string indexed_row;
   if (const auto inserted =
