@@ -36,6 +36,18 @@ bool order_matters(const Table& child, const ForeignKey& key) {
          });
 }
 
+// Under REPEATABLE READ, throws 40001 if another transaction has changed or deleted a child that
+// the search found, since the snapshot.
+void require_as_in_snapshot(const WriteContext& context, const Table& child, std::string_view key,
+                            txn::LockMode mode) {
+  if (txn::Transaction& transaction = context.transaction();
+      transaction.isolation() == txn::Isolation::kRepeatableRead) {
+    std::string unused;
+    transaction.lock(context.view, child.tree, key, mode, txn::WaitPolicy::kWait, txn::Basis::kView,
+                     unused);
+  }
+}
+
 }  // namespace
 
 ChildAction::ChildAction(const Catalog& catalog, const Table& child, const ForeignKey& key,
@@ -204,9 +216,10 @@ void ChildAction::act_on(Round& round, std::string row_key) {
   const bool only_refuses = refuses(key_.on_delete) && refuses(key_.on_update);
   txn::Transaction& transaction = round.context.transaction();
   std::string newest;
-  if (transaction.follow(round.searched, child_.tree, row_key,
-                         only_refuses ? txn::LockMode::kKeyShare : txn::LockMode::kNoKeyUpdate,
-                         txn::WaitPolicy::kWait, newest) != txn::Outcome::kDone) {
+  const txn::LockMode mode = only_refuses ? txn::LockMode::kKeyShare : txn::LockMode::kNoKeyUpdate;
+  if (transaction.follow(round.searched, child_.tree, row_key, mode, txn::WaitPolicy::kWait,
+                         newest) != txn::Outcome::kDone) {
+    require_as_in_snapshot(round.context, child_, row_key, mode);
     // A child that a trigger has changed since the search may still have the key.
     return refuse_later_change(round.context.view, child_, row_key);
   }
@@ -219,6 +232,8 @@ void ChildAction::act_on(Round& round, std::string row_key) {
   }
   if (number) {
     apply(round, {row_key, newest}, round.changes[*number]);
+  } else {
+    require_as_in_snapshot(round.context, child_, row_key, mode);
   }
   round.context.arena.reset();
 }
@@ -251,12 +266,7 @@ void ChildAction::apply(const Round& round, const txn::Entry& child, const Chang
   const TriggerHost::Level level(context.session.has_triggers() ? &context.session.triggers()
                                                                 : nullptr);
   std::string unused;
-  txn::Transaction& transaction = context.transaction();
-  if (transaction.isolation() == txn::Isolation::kRepeatableRead) {
-    // Throws 40001 if the child is newer than the snapshot, which changing it would reveal.
-    transaction.lock(context.view, child_.tree, child.key, txn::LockMode::kNoKeyUpdate,
-                     txn::WaitPolicy::kWait, txn::Basis::kView, unused);
-  }
+  require_as_in_snapshot(context, child_, child.key, txn::LockMode::kNoKeyUpdate);
   txn::Outcome outcome{};
   if (erases) {
     outcome = writer().erase(context, child, txn::Basis::kNewest, unused);
