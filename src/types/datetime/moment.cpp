@@ -30,6 +30,36 @@ enum Part : unsigned {
   kDate = kYear | kMonth | kDay,
 };
 
+// PostgreSQL takes nearly any word with a number for a POSIX time zone, such as "p1m". If it would,
+// this says whether that zone has daylight saving time.
+std::optional<bool> read_as_loose_zone(std::string_view text) {
+  const auto take_name = [&] {
+    return !take_while(text, [](char c) { return !is_digit(c) && c != '+' && c != '-'; }).empty();
+  };
+  const auto take_offset = [&] {
+    take_sign(text);
+    for (const int most : {167, 59, 60}) {
+      if (int count = 0; !parse_whole(take_digits(text), &count) || count > most) {
+        return false;
+      }
+      if (most == 60 || !take(text, ':')) {
+        break;
+      }
+    }
+    return true;
+  };
+  if (!take_name() || !take_offset()) {
+    return std::nullopt;
+  }
+  const bool has_changes = take_name();
+  const bool is_whole = text.empty() || (has_changes && take_offset() && text.empty());
+  return is_whole ? std::optional(has_changes) : std::nullopt;
+}
+
+SqlError unknown_zone(std::string_view name) {
+  return {sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name};
+}
+
 class MomentReader {
  public:
   MomentReader(std::string_view text, TypeId type, const Context& context)
@@ -45,12 +75,12 @@ class MomentReader {
     }
     finish_date();
     finish_time();
-    if (special_) {
-      return *special_;
-    }
     const bool has_enough = has(kDate) || (only_time() && (seen_ & kDate) == 0 && !needs_date_);
-    require(has_enough && (has(kTime) || !only_time()));
-    return moment_;
+    require(special_ || (has_enough && (has(kTime) || !only_time())));
+    if (!loose_zone_.empty()) {
+      throw unknown_zone(loose_zone_);
+    }
+    return special_.value_or(moment_);
   }
 
  private:
@@ -126,7 +156,13 @@ class MomentReader {
     } else if (is_digit(text.front())) {
       read_packed_time_and_offset(text);
     } else if (!read_zone(text)) {
-      throw SqlError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", text);
+      const std::optional<bool> has_changes = read_as_loose_zone(text);
+      if (!has_changes) {
+        throw unknown_zone(text);
+      }
+      add(kZone);
+      needs_date_ = *has_changes;
+      loose_zone_ = text;
     }
   }
 
@@ -406,6 +442,7 @@ class MomentReader {
   unsigned seen_ = 0;
   Moment moment_;
   std::optional<Moment> special_;  // Stands for the whole text.
+  std::string_view loose_zone_;    // It is refused last, so that any other error is PostgreSQL's.
   CivilDate date_{};
   int day_of_year_ = 0;
   std::int64_t hour_ = 0;
