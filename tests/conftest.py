@@ -49,8 +49,8 @@ def build(request):
 @pytest.fixture(scope="session")
 def baton(build):
     """Runs the program to its end, and returns the CompletedProcess."""
-    def run(*arguments, **options):
-        return subprocess.run([build / "baton", *map(str, arguments)], capture_output=True,
+    def run(*arguments, program="baton", **options):
+        return subprocess.run([build / program, *map(str, arguments)], capture_output=True,
                               text=True, timeout=300, **options)
     return run
 

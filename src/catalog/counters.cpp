@@ -17,7 +17,6 @@ namespace {
 
 constexpr std::uint8_t kCounterFormat = 1;
 constexpr CounterId kOidCounter{0};
-constexpr ClusterVersion kVersionOfNewerObjects{5};
 
 // A reserve that lasts less than kBusyInterval doubles the next one. So a busy counter logs
 // rarely, and a restart skips few values of a quiet one.
@@ -198,8 +197,7 @@ Oid Counters::new_oid(txn::Transaction& transaction) {
   if (!oid) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "all object identifiers have been used");
   }
-  if (*oid < types::kNewerObjectBit &&
-      transaction.store().log().version() >= kVersionOfNewerObjects) {
+  if (*oid < types::kNewerObjectBit) {
     // By a sum, so that what a loss has made the counter skip is still skipped.
     find(kOidCounter).skip_through(transaction, *oid + types::kNewerObjectBit - 1);
     return new_oid(transaction);

@@ -32,7 +32,7 @@ std::span<const KnownExtension> known_extensions() {
        "armor crypt dearmor decrypt decrypt_iv encrypt encrypt_iv gen_salt pgp_*"},
       {"unaccent", "1.1", R"(
          CREATE FUNCTION unaccent(text) RETURNS text LANGUAGE sql STABLE
-           AS 'SELECT pg_catalog.baton_unaccent($1)')",
+           AS 'SELECT pg_catalog.baton_plain_letters($1)')",
        "unaccent"},
       {"uuid-ossp", "1.1", R"(
          CREATE FUNCTION uuid_generate_v4() RETURNS uuid LANGUAGE sql

@@ -20,8 +20,7 @@ inline constexpr std::string_view kBuiltInExtension = "plpgsql";  // Always in p
 
 std::span<const KnownExtension> known_extensions();
 
-// unaccent() has this body from cluster version 5. Until then it has the one in known_extensions(),
-// which knows fewer letters, so that all nodes derive the same keys and values.
+// That of unaccent(). Release 0.4.0 gave it one that knows fewer letters.
 inline constexpr std::string_view kUnaccentBody = "SELECT pg_catalog.baton_plain_letters($1)";
 // Null unless it is there and still has the other.
 const Routine* former_unaccent(const Catalog& catalog);

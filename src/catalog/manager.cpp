@@ -50,8 +50,8 @@ CatalogPtr Manager::load(const txn::View& view) {
   if (near && near->seen.schema_version <= view.schema_version()) {
     keys = keys_changed_since(near->seen, view);
   }
-  return known.with(keys ? read_changed_rows(view, known, mends_, *std::move(keys))
-                         : read_changed_rows(view, known, mends_));
+  return known.with(keys ? read_changed_rows(view, known, *std::move(keys))
+                         : read_changed_rows(view, known));
 }
 
 bool Manager::is_time_to_erase_notes() { return writes_++ % kKeptChangeNotes == 0; }

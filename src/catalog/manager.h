@@ -9,7 +9,6 @@
 #include "base/spin_lock.h"
 #include "catalog/catalog.h"
 #include "catalog/counters.h"
-#include "catalog/mends.h"
 #include "runtime/sync.h"
 #include "txn/view.h"
 
@@ -32,7 +31,6 @@ class Manager {
   bool is_time_to_erase_notes();
 
   Counters& counters() { return counters_; }
-  Mends& mends() { return mends_; }
 
  private:
   static constexpr std::size_t kCachedCatalogs = 16;
@@ -49,7 +47,6 @@ class Manager {
   const CatalogPtr built_in_;
   std::atomic<std::uint64_t> writes_ = 0;
   Counters counters_;
-  Mends mends_;
   runtime::Mutex loading_;  // So that a new version is read once, not by every session.
   SpinLock lock_;
   std::deque<VersionPtr> cache_ GUARDED_BY_LOCK(lock_);  // Newest use first.

@@ -8,7 +8,9 @@ namespace {
 SqlError awaits_upgrade(const Table& table, std::string_view kind, std::string_view name) {
   return SqlError(sqlstate::kObjectNotInPrerequisiteState,
                   R"({} "{}" of table "{}" awaits its upgrade)", kind, name, table.name)
-      .with_hint("The primary's log says why. The upgrade goes on by itself once there is room.");
+      .with_hint(
+          "The primary's log says why, and the runbook what to do. If room is short, the upgrade "
+          "goes on by itself once there is more.");
 }
 
 }  // namespace

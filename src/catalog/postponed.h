@@ -1,5 +1,5 @@
-// Parts of a table whose upgrade (sql/session/old_releases/table_upgrade.h) has been put off, as
-// for lack of room, and materialized views whose rows have been.
+// Parts of a table whose upgrade (sql/session/old_releases/table_upgrade.h) has been put off, for
+// lack of room or because their right contents are in doubt, and materialized views without rows.
 //
 // Invariant: they give no answer and enforce no key. What would need them fails with 55000, and the
 // rest of the table works.

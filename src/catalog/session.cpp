@@ -51,8 +51,8 @@ const CatalogPtr& Session::with_own_changes(const txn::View& view, Own& own) {
     own.version = view.schema_version();
   }
   if (!own.written_since.empty()) {
-    own.catalog = own.catalog->with(read_changed_rows(transaction_.newest_view(), *own.catalog,
-                                                      manager_.mends(), own.written_since));
+    own.catalog = own.catalog->with(
+        read_changed_rows(transaction_.newest_view(), *own.catalog, own.written_since));
     own.written_since.clear();
   }
   return own.catalog;
@@ -94,7 +94,6 @@ void Session::note_write() {
 }
 
 bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables, SearchPath path) {
-  await_mends(catalog, tables);
   for (const Oid table : tables) {
     transaction_.lock_table(table, txn::TableLock::kWrite);
     if (!is_temporary(table)) {

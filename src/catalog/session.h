@@ -98,12 +98,6 @@ class Session {
                                              : version_ == transaction_.newest_schema_version());
   }
 
-  // Call before taking the writers' locks in any other way than the next.
-  void await_mends(const Catalog& catalog, std::span<const Oid> tables) {
-    if (!manager_.mends().are_done()) [[unlikely]] {
-      manager_.mends().await(catalog, tables, transaction_);
-    }
-  }
   // Takes the writers' lock on tables: those that a statement writes or locks rows of, and those
   // that it can reach (key_reach.h). `catalog` is what catalog() last gave. Returns false if one of
   // them has a newer shape, and the statement must start again with a new view. Under REPEATABLE

@@ -43,10 +43,9 @@ constexpr bool names_temporary_schema(std::string_view name) {
 
 // Rises when a stored shape gains a field, and with each release that adds to
 // sql/bind/corrections.cpp.
-inline constexpr std::uint32_t kShapeFormat = 5;
-// The newest that every release which may be in the cluster writes. What it corrected, they all
-// have.
-inline constexpr std::uint32_t kCommonShapeFormat = 4;
+inline constexpr std::uint32_t kShapeFormat = 6;
+// The first with all the fields. A later one only says what a table has been upgraded for.
+inline constexpr std::uint32_t kLeastShapeFormat = 4;
 
 inline constexpr std::size_t kMaxColumns = 1600;
 inline constexpr std::size_t kMaxIndexParts = 32;
@@ -143,16 +142,12 @@ struct Index {
   Oid inherits = kNoOid;  // In a partition: the index of its parent that it is a part of.
 
   bool excludes_overlaps = false;  // In a kExclusion, the last part has && in place of =.
-  // The previous release may give other keys (sql/bind/corrections.h), and these are this one's.
+  // Release 0.5.0 has built it, whatever the table's format says. Only that release stores this.
   bool has_corrected_keys = false;
-  bool had_misfits = false;  // On the primary that mended it, if it is postponed here (mends.h).
 
   // It has an entry for each token of a row (keys.h), and gives no order.
   bool is_inverted() const { return !parts.empty() && parts[0].tokens != types::TokenKind::kNone; }
   bool is_exclusion() const { return constraint == IndexConstraint::kExclusion; }
-  bool is_known_to_have_misfits() const {
-    return fault == IndexFault::kMisfits || (fault == IndexFault::kPostponed && had_misfits);
-  }
   // Whether a unique key's entry is there whenever a row has that key.
   bool has_every_key() const { return readable || fault == IndexFault::kMisfits; }
   bool is_primary() const { return constraint == IndexConstraint::kPrimaryKey; }

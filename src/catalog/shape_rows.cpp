@@ -209,7 +209,7 @@ void get(ShapeReader& in, T& value) {
 }
 
 template <typename Shape>
-std::string encode(ShapeKind kind, Shape shape, std::uint32_t format = kCommonShapeFormat) {
+std::string encode(ShapeKind kind, Shape shape, std::uint32_t format = kLeastShapeFormat) {
   std::string bytes;
   ByteWriter out(bytes);
   out.varint(format).varint(kind);
@@ -217,51 +217,12 @@ std::string encode(ShapeKind kind, Shape shape, std::uint32_t format = kCommonSh
   return bytes;
 }
 
-// Of those with corrected keys.
-std::string index_states_of(const Table& table) {
-  std::string states;
-  for (const Index& index : table.indexes) {
-    if (index.has_corrected_keys) {
-      ByteWriter(states)
-          .varint(&index - table.indexes.data())
-          .varint(index.readable)
-          .varint(index.fault);
-    }
-  }
-  return states;
-}
-
-// A position past the last index, and then those of the mended ones that rows do not fit.
-std::string misfit_list_of(const Table& table) {
-  std::string list;
-  for (const Index& index : table.indexes) {
-    if (index.has_corrected_keys && index.fault == IndexFault::kMisfits) {
-      if (list.empty()) {
-        ByteWriter(list).varint(table.indexes.size());
-      }
-      ByteWriter(list).varint(&index - table.indexes.data());
-    }
-  }
-  return list;
-}
-
-// While the previous release may lead, an index with corrected keys is stored as postponed. So no
-// other node reads it, and the next primary builds its own (mends.h).
-std::string encode_table(Table table, bool may_be_newest) {
-  const std::string states = may_be_newest ? index_states_of(table) : misfit_list_of(table);
-  for (Index& index : table.indexes) {
-    if (index.has_corrected_keys && !may_be_newest && index.has_every_key()) {
-      index.readable = false;
-      index.fault = IndexFault::kPostponed;
-    }
-  }
+std::string encode_table(Table table, std::uint32_t newest_format) {
   std::string marks;
   for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
-  const bool is_marked = !states.empty() || marks.find_first_not_of('\0') != std::string::npos;
-  // Only the upgrade raises a table's format past the common one.
-  const std::uint32_t format =
-      may_be_newest ? std::max(table.format, kCommonShapeFormat) : kCommonShapeFormat;
-  return encode(ShapeKind::kTable, std::move(table), format) + (is_marked ? marks + states : "");
+  const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
+  const std::uint32_t format = std::clamp(table.format, kLeastShapeFormat, newest_format);
+  return encode(ShapeKind::kTable, std::move(table), format) + (is_marked ? marks : "");
 }
 
 // Columns: last_value, log_cnt, is_called.
@@ -282,36 +243,28 @@ std::shared_ptr<T> decode_as(ShapeReader& in) {
   return shape;
 }
 
-void read_index_states(ByteReader& states, Table& table) {
-  while (!states.done()) {
-    const std::uint64_t position = states.varint();
-    if (position == table.indexes.size()) {
-      break;
-    }
-    Index& index = table.indexes.at(position);
+// Release 0.5.0 lists them after the marks. Nothing after a position past the last index counts.
+void read_corrected_indexes(ByteReader& in, Table& table) {
+  for (std::uint64_t position = 0; !in.done() && (position = in.varint()) < table.indexes.size();) {
+    Index& index = table.indexes[position];
     index.has_corrected_keys = true;
-    index.readable = states.varint<bool>();
-    index.fault = states.varint<IndexFault>();
-  }
-  while (!states.done()) {
-    table.indexes.at(states.varint()).had_misfits = true;
+    index.readable = in.varint<bool>();
+    index.fault = in.varint<IndexFault>();
   }
 }
 
-TablePtr decode_table(ShapeReader& in, std::string_view unstored_states) {
+TablePtr decode_table(ShapeReader& in) {
   const auto table = decode_as<Table>(in);
   table->format = static_cast<std::uint32_t>(in.format);
   if (!in.done()) {
     for_each_mark(*table, [&](auto& mark) { get(in, mark); });
   }
-  ByteReader unstored(unstored_states);
-  read_index_states(in, *table);
-  read_index_states(unstored, *table);
+  read_corrected_indexes(in, *table);
   table->virtual_rows = table->kind == TableKind::kSequence ? sequence_row : nullptr;
   return table;
 }
 
-Shape decode_shape(std::string_view bytes, std::string_view unstored_states) {
+Shape decode_shape(std::string_view bytes) {
   ShapeReader in(bytes);
   if (in.format == 0 || in.format > kShapeFormat) {
     throw SqlError(sqlstate::kDataCorrupted,
@@ -322,7 +275,7 @@ Shape decode_shape(std::string_view bytes, std::string_view unstored_states) {
     case ShapeKind::kSchema:
       return decode_as<Schema>(in);
     case ShapeKind::kTable:
-      return decode_table(in, unstored_states);
+      return decode_table(in);
     case ShapeKind::kRole: {
       auto role = decode_as<Role>(in);
       if (!in.done()) {
@@ -357,13 +310,13 @@ Shape decode_shape(std::string_view bytes, std::string_view unstored_states) {
 }
 
 void add_if_changed(std::uint64_t key, std::string_view bytes, const Catalog& known,
-                    const Mends& mends, std::vector<ShapeRow>& changed) {
+                    std::vector<ShapeRow>& changed) {
   const ShapeRow* old = known.rows().find(key);
   if (bytes.empty() && old != nullptr) {
     changed.push_back({key});
   } else if (!bytes.empty() && (old == nullptr || old->fingerprint != fingerprint_of(bytes))) {
     const std::uint64_t fingerprint = fingerprint_of(bytes);
-    changed.push_back({key, decode_shape(bytes, mends.index_states(fingerprint)), fingerprint});
+    changed.push_back({key, decode_shape(bytes), fingerprint});
   }
 }
 
@@ -414,14 +367,13 @@ void replace_pieces(Session& session, std::uint64_t oid, std::string_view bytes)
 
 }  // namespace
 
-std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
-                                        const Mends& mends) {
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known) {
   std::vector<ShapeRow> changed;
   auto unseen = known.rows().begin();
   std::uint64_t key = kNoOid;
   std::string bytes;
   const auto turn_to = [&](std::uint64_t next) {
-    add_if_changed(key, bytes, known, mends, changed);
+    add_if_changed(key, bytes, known, changed);
     for (; unseen != known.rows().end() && unseen.key() < next; ++unseen) {
       if (unseen.key() != key) {
         changed.push_back({unseen.key()});
@@ -446,7 +398,7 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
 }
 
 std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
-                                        const Mends& mends, std::vector<std::uint64_t> keys) {
+                                        std::vector<std::uint64_t> keys) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   std::vector<ShapeRow> changed;
@@ -456,7 +408,7 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
     for (std::uint64_t i = 0; view.read(txn::kCatalogTree, piece_key(key, i), piece); ++i) {
       bytes += piece;
     }
-    add_if_changed(key, bytes, known, mends, changed);
+    add_if_changed(key, bytes, known, changed);
   }
   return changed;
 }
@@ -468,9 +420,9 @@ TxnId last_writer_of(txn::Store& store, Oid oid) {
   return stamp.writer;
 }
 
-bool writes_newest_shapes(Session& session) {
-  constexpr ClusterVersion kVersionOfFormat5{5};
-  return session.transaction().store().log().version() >= kVersionOfFormat5;
+std::uint32_t newest_shape_format(txn::Store& store) {
+  constexpr ClusterVersion kVersionOfFormat6{6};
+  return store.log().version() >= kVersionOfFormat6 ? kShapeFormat : 5;
 }
 
 void write_shape(Session& session, const Schema& schema) {
@@ -485,16 +437,8 @@ void write_shape(Session& session, const Table& table) {
   }
   require_none_temporary(dependencies_of(table), table.name);
   require_none_temporary(objects_used_by(table), table.name);
-  const bool may_be_newest = writes_newest_shapes(session);
-  const std::string bytes = encode_table(table, may_be_newest);
-  Mends& mends = session.manager().mends();
-  if (!may_be_newest) {
-    mends.keep_index_states(fingerprint_of(bytes), index_states_of(table));
-  }
-  if (table.revision == 1) {
-    mends.note_sound(table.oid);
-  }
-  replace_pieces(session, table.oid, bytes);
+  replace_pieces(session, table.oid,
+                 encode_table(table, newest_shape_format(session.transaction().store())));
 }
 
 void write_shape(Session& session, const Role& role) {

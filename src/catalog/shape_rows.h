@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "catalog/mends.h"
 #include "txn/transaction.h"
 
 namespace baton::catalog {
@@ -20,10 +19,9 @@ namespace baton::catalog {
 class Session;
 
 // The rows in which the view differs from `known`: of all, or of those with these keys.
+std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known);
 std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
-                                        const Mends& mends);
-std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& known,
-                                        const Mends& mends, std::vector<std::uint64_t> keys);
+                                        std::vector<std::uint64_t> keys);
 
 // It may not have committed yet.
 TxnId last_writer_of(txn::Store& store, Oid oid);
@@ -43,7 +41,7 @@ constexpr std::uint64_t access_key(Oid object) { return std::uint64_t{1} << 32 |
 void write_access(Session& session, const Access& access);
 void erase_access(Session& session, Oid object);
 
-// False while the previous release may have to read them.
-bool writes_newest_shapes(Session& session);
+// The newest that a table may be stored in at the cluster's version.
+std::uint32_t newest_shape_format(txn::Store& store);
 
 }  // namespace baton::catalog

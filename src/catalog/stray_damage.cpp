@@ -23,7 +23,7 @@ std::set<TreeId> all_trees(txn::Store& store) {
   std::set<TreeId> trees = txn::trees_with_graves(forest);
   txn::Transaction transaction(store);
   for (const ShapeRow& row :
-       read_changed_rows(transaction.newest_view(), Catalog({}, "", nullptr), Mends())) {
+       read_changed_rows(transaction.newest_view(), Catalog({}, "", nullptr))) {
     if (const auto* table = std::get_if<TablePtr>(&row.shape)) {
       trees.insert({(*table)->tree, (*table)->large_value_tree});
       for (const Index& index : (*table)->indexes) {

@@ -307,9 +307,7 @@ void Node::ask_voters_for_password(const RegistryRequest& request) {
     }
     use_password();
   }
-  constexpr ClusterVersion kFirstToAnswer{5};
-  if (request.revision == 0 || request.known.version < kFirstToAnswer ||
-      Clock::now() < next_password_call_) {
+  if (request.revision == 0 || Clock::now() < next_password_call_) {
     return;
   }
   next_password_call_ = after(1s);
@@ -404,12 +402,14 @@ void Node::take_operators_word(const Call& call, replication::Channel& channel) 
   std::uint64_t word = 0;
   tell([&]() REQUIRES_LOCK(mutex_) {
     protocol_.vouch(call.names);
+    role_runner_.set_vouched(!call.names.empty());
     word = ++words_heard_;
   });
   const absl::Cleanup ends_with_caller = [&] {
     tell([&]() REQUIRES_LOCK(mutex_) {
       if (call.stays && word == words_heard_) {
         protocol_.vouch({});
+        role_runner_.set_vouched(false);
       }
     });
   };

@@ -112,9 +112,8 @@ Control ControlFile::read(io::Disk& disk, const std::filesystem::path& dir) {
   return decode(kControlFormat.read(disk, dir / kControlFile));
 }
 
-bool ControlFile::predates_versions(io::Disk& disk, const std::filesystem::path& dir) try {
-  constexpr std::uint32_t kFirstWithVersion = 3;
-  return kControlFormat.read_with_version(disk, dir / kControlFile).first < kFirstWithVersion;
+bool ControlFile::is_of_earlier_release(io::Disk& disk, const std::filesystem::path& dir) try {
+  return read(disk, dir).version < kThisRelease.oldest;
 } catch (const SqlError&) {
   return false;
 }

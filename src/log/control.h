@@ -46,8 +46,8 @@ class ControlFile {
 
   // Changes nothing. Throws SqlError if the file is missing or damaged.
   static Control read(io::Disk& disk, const std::filesystem::path& dir);
-  // Whether it is sound, and is from a release that had no cluster versions.
-  static bool predates_versions(io::Disk& disk, const std::filesystem::path& dir);
+  // Whether it is sound, and has a cluster version that this release does not serve at.
+  static bool is_of_earlier_release(io::Disk& disk, const std::filesystem::path& dir);
 
   Control get() const;
   void change(const std::function<void(Control&)>& edit);

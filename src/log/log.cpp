@@ -23,7 +23,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPrimaryDelay = 5ms;
 constexpr Duration kFollowerDelay = 100ms;
 
-Control new_control(const LogOptions& options, const History& history, Checksum checksum) {
+Control new_control(const LogOptions& options, const History& history, Checksum checksum,
+                    ClusterVersion version) {
   CHECK(options.segment_bytes >= io::kBlockBytes && options.segment_bytes % io::kBlockBytes == 0,
         "a log segment must be a whole number of blocks");
   return {.segment_bytes = options.segment_bytes,
@@ -31,14 +32,16 @@ Control new_control(const LogOptions& options, const History& history, Checksum 
           .saved = history.end,
           .epochs = history.epochs,
           .losses = history.losses,
-          .checksum = checksum};
+          .checksum = checksum,
+          .version = version};
 }
 
 }  // namespace
 
 Log::Log(const LogOptions& options, Lsn known_saved)
     : on_damage_(options.on_damage),
-      control_(*options.disk, options.dir, new_control(options, {}, Checksum::kUnknown),
+      control_(*options.disk, options.dir,
+               new_control(options, {}, Checksum::kUnknown, kThisRelease.oldest),
                options.mirror_dir),
       segments_(*options.disk, options.dir, control_.get().segment_bytes,
                 [this](Lsn end) { note_file(end); }),
@@ -74,7 +77,7 @@ Log::Log(const LogOptions& options, Lsn known_saved)
     saved_.advance(raw(end));
   }
   control_.mend();
-  raise_version(kThisRelease.oldest);
+  version_ = control_.get().version;
   housekeeper_.start(
       oldest() + 1,
       [this] { return Housekeeper::Positions{durable(), saved(), kept_for_consumers()}; },
@@ -85,7 +88,8 @@ Log::~Log() { housekeeper_.stop(); }
 
 void Log::create_after(const LogOptions& options, const History& history, Checksum checksum) {
   CHECK(!ControlFile::is_in(*options.disk, options.dir), "a log is already there");
-  const ControlFile created(*options.disk, options.dir, new_control(options, history, checksum));
+  const ControlFile created(*options.disk, options.dir,
+                            new_control(options, history, checksum, kFirstClusterVersion));
 }
 
 Lsn Log::recover(Lsn known_saved) {
@@ -266,8 +270,10 @@ Lsn Log::lead(Epoch epoch, Replicas replicas, Past past, Lsn parted_at) {
       past == Past::kWhole ? start : std::min(start, std::max(parted_at, numbering_.last_loss()));
   const Nonce nonce{load<std::uint64_t>(random_bytes(sizeof(Nonce)).data()) | 1};
   std::string payload;
-  const ClusterVersion version =
-      replicas == Replicas::kNone ? kThisRelease.newest : version_.load();
+  // A cluster that is too old to roll has stopped every node, so it has no way back to keep open.
+  const ClusterVersion version = replicas == Replicas::kNone || version_ < kThisRelease.oldest
+                                     ? kThisRelease.newest
+                                     : version_.load();
   const std::uint8_t version_and_past =
       (raw(version) - raw(kFirstClusterVersion)) * 2 + (past == Past::kInDoubt ? 1 : 0);
   ByteWriter(payload).fixed(epoch).fixed(version_and_past).fixed(doubt).fixed(nonce);

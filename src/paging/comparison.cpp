@@ -84,7 +84,7 @@ std::vector<Comparison::Lent> Comparison::borrow(std::span<const PageId> pages, 
   tree::PageBuffer whole;
   for (std::size_t answered = 0; answered < pages.size();) {
     ByteReader in(lender_.receive(after(kComparisonPatience)));
-    for (Report::read(in, lender_.protocol()); !in.done(); ++answered) {
+    for (Report::read(in); !in.done(); ++answered) {
       const Answer answer = Answer::read(in);
       if (answer.kind == Answer::Kind::kDamaged) {
         continue;

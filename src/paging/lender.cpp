@@ -54,7 +54,7 @@ class Lender::Sender {
                   .with_holes = store.storage().holdings().with_holes()};
     lender_.complete_(report);
     ByteWriter out(channel_.draft());
-    report.write(out, channel_.protocol());
+    report.write(out);
     out.bytes(answers);
     channel_.send_draft(after(kPatience));
   }

@@ -52,7 +52,7 @@ void Line::converse(replication::Channel& channel) {
   for (std::vector<Answer> answers;; answers.clear()) {
     urgency.set(is_urgent_.load(std::memory_order_relaxed));
     ByteReader in(channel.receive(after(kSilenceLimit)));
-    const Report report = Report::read(in, channel.protocol());
+    const Report report = Report::read(in);
     while (!in.done()) {
       answers.push_back(Answer::read(in));
     }

@@ -3,8 +3,6 @@
 namespace baton::paging {
 namespace {
 
-constexpr unsigned kProtocolWithDevices = 5;
-
 void write_point(ByteWriter& out, pages::LogPoint point) {
   out.varint(point.epoch).varint(point.position).fixed(point.nonce);
 }
@@ -33,18 +31,16 @@ Question Question::read(ByteReader& in) {
   return question;
 }
 
-void Report::write(ByteWriter& out, unsigned protocol) const {
+void Report::write(ByteWriter& out) const {
   out.fixed(held).varint(caught_up).varint(replayed).varint(durable).varint(obeyed);
   out.varint(room.capacity).varint(room.available).varint(room.full).varint(room.log_limit);
   out.varint(with_holes);
-  if (protocol >= kProtocolWithDevices) {
-    for (const auto [capacity, available] : {room.data_device, room.log_device}) {
-      out.varint(capacity).varint(available);
-    }
+  for (const auto [capacity, available] : {room.data_device, room.log_device}) {
+    out.varint(capacity).varint(available);
   }
 }
 
-Report Report::read(ByteReader& in, unsigned protocol) {
+Report Report::read(ByteReader& in) {
   Report report{in.fixed<pages::ShardSet>(),
                 in.varint<bool>(),
                 in.varint<Lsn>(),
@@ -52,10 +48,8 @@ Report Report::read(ByteReader& in, unsigned protocol) {
                 in.varint(),
                 {in.varint(), in.varint(), in.varint<bool>(), in.varint<Lsn>()},
                 in.varint<pages::ShardSet>()};
-  if (protocol >= kProtocolWithDevices) {
-    report.room.data_device = {in.varint(), in.varint()};
-    report.room.log_device = {in.varint(), in.varint()};
-  }
+  report.room.data_device = {in.varint(), in.varint()};
+  report.room.log_device = {in.varint(), in.varint()};
   return report;
 }
 

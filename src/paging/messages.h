@@ -50,8 +50,8 @@ struct Report {
   pages::ShardSet with_holes{};  // As in pages/holdings.h.
 
   // `protocol` is the channel's.
-  void write(ByteWriter& out, unsigned protocol) const;
-  static Report read(ByteReader& in, unsigned protocol);
+  void write(ByteWriter& out) const;
+  static Report read(ByteReader& in);
 };
 
 struct Answer {

@@ -35,9 +35,6 @@ enum class BackupMessage : std::uint8_t {
   kRefusal,
 };
 
-// From this protocol on, the caller sends kAlive too.
-constexpr unsigned kProtocolWithPulse = 5;
-
 // Only the node sends enough to be held up, and until it has done so, all that can come is kAlive.
 bool has_felt_pulse(Channel& channel) {
   for (bool has_felt = false;; has_felt = true) {
@@ -86,9 +83,7 @@ std::pair<BackupMessage, ByteReader> receive_backup_message(Channel& channel) {
 class Pulse {
  public:
   explicit Pulse(Channel& channel) : channel_(channel) {
-    if (channel.protocol() >= kProtocolWithPulse) {
-      thread_ = std::jthread([this](const std::stop_token& stop) { beat(stop); });
-    }
+    thread_ = std::jthread([this](const std::stop_token& stop) { beat(stop); });
   }
 
   // `work` must not use the channel.

@@ -166,7 +166,10 @@ class Recovery {
   // Returns the primary. Voters that have been told anything may open the cluster without this
   // command, so a failure is one only if they have not, once they have been called off.
   std::string open(const Names& vouched) {
-    const Epoch epoch = contents_.state.record.epoch;
+    // One that has been elected, and waits to compare its pages, opens in the epoch that it has.
+    const cluster::NodeStatus elected = status_of_primary(config_, contents_);
+    const bool awaits_a_voter = elected.role == "primary" && !elected.cleared;
+    const Epoch epoch{raw(contents_.state.record.epoch) - (awaits_a_voter ? 1 : 0)};
     try {
       require_nothing_hidden(nodes_);
       gather_saved_log();

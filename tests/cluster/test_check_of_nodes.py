@@ -52,10 +52,16 @@ def test_a_disowned_node_sets_only_its_own_data_aside(cluster):
 
 
 def test_a_sound_cluster_passes_in_the_middle_of_its_upgrade(start_cluster, build, baton):
-    cluster = start_cluster(memory="64MB", program="baton-0.4.0")
+    cluster = start_cluster(memory="64MB", program="baton-0.5.0")
     cluster.psql("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES")
     cluster.wait_for_replicas()
-    for old, node in (3, 2), (2, 1), (1, 0):
-        done = baton("check", env=cluster.environment())
-        assert (done.returncode, done.stdout.count("when it is upgraded")) == (0, old), done.stdout
+    for node in 2, 1, 0:
         install(cluster, node, build / "baton")
+        done = baton("check", env=cluster.environment())
+        assert (done.returncode, done.stdout.count("when it is upgraded")) == (0, 0), done.stdout
+
+
+def test_nodes_that_give_no_digests_are_checked_but_not_compared(start_cluster, baton):
+    cluster = start_cluster(memory="64MB", program="baton-0.4.0")
+    done = baton("check", env=cluster.environment())
+    assert (done.returncode, done.stdout.count("when it is upgraded")) == (0, 3), done.stdout

@@ -1,9 +1,8 @@
-"""What the previous release's mistakes with domains and composites left in its catalog."""
+"""What release 0.4.0's mistakes with domains and composites left in its catalog."""
 
 import psycopg
 import pytest
-from harness import wait_until
-from test_rolling_upgrade import install
+from test_definitions_across_releases import change_program
 
 DAMAGE = """
     CREATE DOMAIN cents AS bigint CONSTRAINT positive CHECK (VALUE > 0);
@@ -20,11 +19,8 @@ HOLDERS = "SELECT attrelid::regclass::text FROM pg_attribute WHERE atttypid = 'c
 def test_partitions_get_the_domains_of_their_table(start_cluster, build):
     cluster = start_cluster(program="baton-0.4.0")
     cluster.psql(DAMAGE)
-    primary = cluster.primary()
-    for node in sorted(range(3), key=lambda node: node == primary):
-        install(cluster, node, build / "baton")
-    wait_until(lambda: sorted(cluster.rows(HOLDERS)) == [("entry",), ("leaf",), ("middle",)],
-               "the partitions have their tables' types")
+    change_program(cluster, build / "baton")
+    assert sorted(cluster.rows(HOLDERS)) == [("entry",), ("leaf",), ("middle",)]
     with cluster.connect() as session:
         for refused in ("INSERT INTO leaf VALUES (2, -1)", "INSERT INTO plain VALUES (2, -1)",
                         "ALTER DOMAIN cents VALIDATE CONSTRAINT positive"):

@@ -2,15 +2,18 @@
 
 import contextlib
 import shutil
+import time
 
 import psycopg
 import pytest
 from etcd_faults import Etcd, says
 from harness import wait_until
-from lost_disks import begin_recover, make_durable_everywhere, start, wipe
+from lost_disks import begin_recover, make_durable_everywhere, recover, start, wipe
 from payers import Payers
 from test_rolling_upgrade import install
 from test_skipped_log import skip
+
+REPLACE_AFTER_SECONDS = 10  # For so long a primary waits for a voter that is down.
 
 
 def leave_an_epoch_unopened(cluster):
@@ -25,8 +28,8 @@ def leave_an_epoch_unopened(cluster):
 
 
 @pytest.fixture
-def old(start_cluster):
-    cluster = start_cluster(memory="32MB", program="baton-0.4.0")
+def old(start_cluster, request):
+    cluster = start_cluster(getattr(request, "param", 2), memory="32MB", program="baton-0.4.0")
     cluster.psql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")
     leave_an_epoch_unopened(cluster)
     return cluster
@@ -40,16 +43,20 @@ def skip_without_proof(cluster, node):
 
 
 def upgrade(cluster, build, *nodes):
-    cluster.kill(*nodes)
-    for node in nodes:
-        cluster.start_node(node, build / "baton")
+    """Stops every node, and starts these with the new program."""
+    cluster.kill(*(node for node, status in enumerate(cluster.status()) if status["pid"]))
+    cluster.program = build / "baton"
+    start(cluster, *nodes)
 
 
 def upgrade_without_node2(cluster, build):
-    cluster.program = build / "baton"
-    upgrade(cluster, build, 1)
-    wait_until(lambda: cluster.status()[1]["trusted"], "node1 has caught up")
-    upgrade(cluster, build, 0)
+    upgrade(cluster, build, 0, 1)
+    says(cluster, 0, "detail", "recover")
+    assert recover(cluster, "node0,node1")[0]
+
+
+def elected(cluster):
+    return int(Etcd(cluster).get("record")["primary"].removeprefix("node"))
 
 
 def first_total(cluster, node):
@@ -100,7 +107,7 @@ def verdict(cluster, node):
 def test_a_node_that_skipped_log_gives_no_wrong_answer(old, build):
     skip(old, 2, "UPDATE t SET n = 1")
     assert first_total(old, 2) == 0
-    upgrade(old, build, 2)
+    upgrade(old, build, 0, 1, 2)
     assert first_total(old, 2) == 2
     assert set_aside(old) == ["node2"]
 
@@ -109,16 +116,13 @@ def test_one_that_is_elected_does_not_open_while_a_voter_differs(old, build):
     skip_without_proof(old, 2)
     wait_until(lambda: old.switch_over(2), "node2 leads, and so wins among equal logs")
     make_durable_everywhere(old)
-    old.kill(0, 1, 2)
-    for node in 1, 2:
-        old.start_node(node, build / "baton")
+    upgrade(old, build, 1, 2)
     says(old, 2, "detail", "recover")
     command = begin_recover(old, "node1,node2")
     says(old, 1, "detail", "its pages differ from those of node2")
     says(old, 2, "detail", "its pages differ from those of node1")
     command.kill()
     assert not any(node["serving"] for node in old.status()) and not set_aside(old)
-    old.program = build / "baton"
     old.start_node(0)
     says(old, 2, "detail", "its pages differ from those of node0 and node1")
     assert [verdict(old, node) for node in range(3)] == ["waits"] * 3
@@ -152,9 +156,7 @@ def test_one_that_the_log_no_longer_fits_stays_shut_until_its_folder_is_replaced
 def test_one_that_the_log_no_longer_fits_is_upgraded_at_once_with_the_others(old, build):
     """It has proof against itself only if it compares its pages before it meets that log."""
     leave_node2_behind_log_that_does_not_fit(old)
-    upgrade(old, build, 0, 1)
-    old.program = build / "baton"
-    old.start_node(2)
+    upgrade(old, build, 0, 1, 2)
     wait_until(lambda: refuses_a_copy(old, 2) or set_aside(old), "it has found the difference")
     had_proof = bool(set_aside(old))
     if not had_proof:
@@ -165,30 +167,33 @@ def test_one_that_the_log_no_longer_fits_is_upgraded_at_once_with_the_others(old
 
 
 @pytest.mark.parametrize("is_cleared", [False, True])
-def test_a_sound_node_keeps_its_data_if_one_that_skipped_leads_under_the_old_release(
-        old, build, is_cleared):
+def test_a_sound_node_keeps_its_data_if_one_that_skipped_has_led(old, build, is_cleared):
     if is_cleared:
-        install(old, 1, build / "baton")
+        install(old, 1, build / "baton-0.5.0")
     skip(old, 2, "INSERT INTO t VALUES (0, 0)")
-    if not is_cleared:
-        upgrade(old, build, 1)
-        assert verdict(old, 1) == "waits"
     wait_until(lambda: old.switch_over(2), "node2 leads")
-    old.kill(0)
+    make_durable_everywhere(old)
+    before = old.status()[2]["durable"]
     with contextlib.closing(old.connect(2)) as session:
+        old.kill(0, 1)  # They would end at this change, which is in the best log afterwards.
         session.pgconn.send_query(b"UPDATE t SET n = 1 WHERE id = 2")
-        wait_until(lambda: old.bug_reports() or "does not fit" in old.status()[1]["detail"],
-                   "node1 has met that change")
-    assert not old.bug_reports()
+        wait_until(lambda: old.status()[2]["durable"] != before, "node2 has the change")
+        upgrade(old, build, 0, 1, 2)
+    says(old, 1, "detail", "does not fit")
     wait_until(lambda: refuses_a_copy(old, 1), "it refuses a copy")
-    assert not set_aside(old)
+    assert not old.bug_reports() and not set_aside(old)
 
 
 def test_sound_nodes_are_cleared_while_their_pages_change(old, build):
     old.load_night(20_000)
+    upgrade(old, build, 0, 1)
+    says(old, 0, "detail", "recover")
+    assert recover(old, "node0,node1")[0]
     with Payers(old, 20_000, sessions=4) as payers:
-        for node in 2, 1, 0:
-            install(old, node, build / "baton")
+        payers.wait_for(50)
+        old.start_node(2)
+        old.wait_until_all_serve()
+        for node in range(3):
             assert "pages are sound" in (old.folder / f"node{node}.log").read_text()
     payers.check()
     assert not set_aside(old)
@@ -201,11 +206,12 @@ def test_a_copy_is_no_second_witness_for_its_source(old, build):
     make_durable_everywhere(old)
     old.kill(0)
     (old.folder / "node0/checkpoint").write_bytes(b"damaged!" * 1024)
-    old.program = build / "baton"
     old.start_node(0)
-    says(old, 0, "detail", "its pages differ from those of node1")
+    wait_until(lambda: "with a copy from node2" in (old.folder / "node0.log").read_text(),
+               "node0 takes a copy")
+    old.wait_until_all_serve()
+    upgrade(old, build, 0, 1, 2)
     for node in 0, 1, 2:
-        upgrade(old, build, node)
         says(old, node, "detail", "its pages differ")
     assert not any(node["cleared"] for node in old.status()) and not set_aside(old)
 
@@ -213,10 +219,10 @@ def test_a_copy_is_no_second_witness_for_its_source(old, build):
 def test_two_voters_with_the_same_damage_do_not_outvote_the_third(old, build):
     skip_without_proof(old, 2)
     copy_folder(old, 2, 1)
-    old.program = build / "baton"
-    for node in 2, 1, 0:
-        upgrade(old, build, node)
-        assert verdict(old, node) == "waits"
+    wait_until(lambda: old.switch_over(2), "node2 leads, and so wins among equal logs")
+    make_durable_everywhere(old)
+    upgrade(old, build, 0, 1, 2)
+    assert [verdict(old, node) for node in range(3)] == ["waits"] * 3
     old.kill(1, 2)
     wipe(old, 1, 2)
     start(old, 1, 2)
@@ -228,7 +234,7 @@ def test_two_voters_with_the_same_damage_do_not_outvote_the_third(old, build):
 def test_two_whose_pages_are_older_are_both_copied(old, build):
     skip(old, 2, "UPDATE t SET n = 1")
     copy_folder(old, 2, 1)
-    upgrade(old, build, 1, 2)
+    upgrade(old, build, 0, 1, 2)
     assert [first_total(old, node) for node in (1, 2)] == [2, 2]
 
 
@@ -250,22 +256,42 @@ def test_a_third_that_was_away_keeps_its_data_and_holds_up_no_failover(old, buil
     assert verdict(old, 2) == "waits"
 
 
-def test_a_switchover_prefers_a_voter_that_has_been_cleared(old, build):
-    old.program = build / "baton"
-    install(old, 2, old.program)
-    wait_until(lambda: old.switch_over(2), "node2 leads")
-    install(old, 1, old.program)
-    wait_until(lambda: old.switch_over(1), "node1 leads")
-    wait_until(lambda: old.switch_over(2), "node2 leads again")
-    old.wait_until_all_serve()
-    wait_until(lambda: not old.status()[2]["unprotected"], "it has heard from both")
-    assert old.run(old.program, "switchover", "--dir", old.folder) == "node1 is the primary\n"
-
-
-def test_the_old_release_hands_over_to_no_node_that_has_yet_to_pass(old, build):
+def test_no_switchover_goes_to_a_node_that_has_yet_to_pass(old, build):
     skip_without_proof(old, 2)
-    upgrade(old, build, 2)
+    make_durable_everywhere(old)
+    upgrade_without_node2(old, build)
+    old.start_node(2)
     says(old, 2, "detail", "its pages differ")
-    wait_until(lambda: not old.status()[0]["unprotected"], "the primary has heard from it")
+    primary = old.primary()
+    wait_until(lambda: not old.status()[primary]["unprotected"], "the primary has heard from it")
     assert not old.switch_over(2)
-    assert old.status()[2]["role"] == "sync"
+    assert old.run(old.program, "switchover", "--dir", old.folder) == (
+        f"node{1 - primary} is the primary\n")
+
+
+@pytest.mark.parametrize("old, ending", [(2, "recover"), (3, "third")], indirect=["old"])
+def test_two_voters_with_the_same_damage_wait_for_the_third_or_an_operator(old, build, ending):
+    """They forget what they have seen of the third by restarting in turn, so both stay trusted."""
+    skip_without_proof(old, 2)
+    copy_folder(old, 2, 1)
+    wait_until(lambda: old.switch_over(2), "node2 leads, and so wins among equal logs")
+    make_durable_everywhere(old)
+    upgrade(old, build, *range(old.replicas + 1))
+    assert [verdict(old, node) for node in range(3)] == ["waits"] * 3
+    old.kill(0)
+    for node in sorted((1, 2), key=lambda node: node == elected(old)):
+        wait_until(lambda: all(each["trusted"] for each in old.status()[1:3]), "both are trusted")
+        old.kill(node)
+        old.start_node(node)
+    for node in 1, 2:
+        says(old, node, "detail", "waiting for every voter")
+    wait_until(lambda: old.status()[elected(old)]["role"] == "primary", "one is elected")
+    time.sleep(REPLACE_AFTER_SECONDS + 2)  # That nothing happens is the point.
+    assert not any(node["serving"] for node in old.status())
+    assert Etcd(old).get("record")["voters"] == ["node0", "node1", "node2"]
+    if ending == "recover":
+        assert recover(old, "node1,node2")[0]
+        assert first_total(old, 2) == 1
+    else:
+        old.start_node(0)
+        says(old, elected(old), "detail", "its pages differ from those of node0")

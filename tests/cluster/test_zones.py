@@ -90,14 +90,14 @@ def test_init_gives_each_zone_a_voter_and_a_member_of_etcd(baton, tmp_path):
 
 
 def test_raising_the_version_keeps_commits_in_two_zones(start_cluster, build, baton):
-    cluster = start_cluster(memory="64MB", program="baton-0.4.0")
+    cluster = start_cluster(memory="64MB", program="baton-0.5.0")
     cluster.load_night(ACCOUNTS)
     cluster.program = build / "baton"
     restart_with(cluster, "zone = 'alone'", "zone = 'shared'", "zone = 'shared'")
     wait_until(lambda: cluster.switch_over(0), "the lone voter leads")
     with Payers(cluster, ACCOUNTS, sessions=4) as payers:
         payers.wait_for(50)
-        raise_version(cluster, baton, 5)
+        raise_version(cluster, baton, 6)
         assert cluster.primary() == 0
         payers.wait_for(50)
     payers.check()

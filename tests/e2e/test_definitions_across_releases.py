@@ -1,14 +1,10 @@
-"""Indexes and definitions while release 0.4.0 may still be in the cluster, or come back."""
-
-import psycopg
-import pytest
-from harness import wait_until
+"""Indexes and definitions that release 0.4.0 made, after every node has stopped for the upgrade."""
 
 TABLE = """CREATE DOMAIN cash AS numeric(8, 2);
     CREATE FUNCTION third(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql AS 'SELECT $1 / 3';
     CREATE TABLE t (id int, x cash); CREATE INDEX ON t (third(x));
     INSERT INTO t SELECT i, i FROM generate_series(1, 3000) i"""
-LOOKUP = "SELECT id FROM {} WHERE third(x) = third(1::cash)"
+LOOKUP = "SELECT id FROM t WHERE third(x) = third(1::cash)"
 
 
 def change_program(cluster, program):
@@ -17,55 +13,30 @@ def change_program(cluster, program):
     cluster.start()
 
 
-def assert_right_until_indexed(cluster, lookup):
-    def is_indexed():
-        plan = str(cluster.rows(f"EXPLAIN {lookup}"))
-        assert cluster.rows(lookup) == [(1,)]
-        return "_idx" in plan
-    wait_until(is_indexed, "the index is in use")
-
-
-def test_each_release_reads_only_its_own_keys(start_cluster, build):
+def test_every_node_reads_this_releases_keys(start_cluster, build):
     cluster = start_cluster(program="baton-0.4.0")
     cluster.psql(TABLE)
     change_program(cluster, build / "baton")
-    assert_right_until_indexed(cluster, LOOKUP.format("t"))
-    cluster.psql("CREATE TABLE later AS TABLE t; CREATE UNIQUE INDEX ON later (third(x))")
-    for row, program in (2, "baton-0.4.0"), (4, "baton"):
-        change_program(cluster, build / program)
-        for table in "t", "later":
-            assert_right_until_indexed(cluster, LOOKUP.format(table))
-            cluster.psql(f"DELETE FROM {table} WHERE id = {row}")
-            assert cluster.rows(f"SELECT unnest(baton_check('{table}'))") == []
+    for node in range(3):
+        assert "_idx" in str(cluster.rows(f"EXPLAIN {LOOKUP}", node))
+        assert cluster.rows(LOOKUP, node) == [(1,)]
+    cluster.psql("DELETE FROM t WHERE id = 2")
+    assert cluster.rows("SELECT unnest(baton_check('t'))") == []
 
 
-def test_what_the_previous_release_would_misread_waits(start_cluster, build, baton):
-    waiting = ["CREATE VIEW whole AS SELECT p, n FROM priced()",
-               "CREATE VIEW by_place AS SELECT b FROM priced() x(a, b)",
-               "CREATE POLICY p ON t USING (EXISTS (SELECT FROM priced() WHERE p IS NULL))",
-               "CREATE FUNCTION f(cents) RETURNS int LANGUAGE sql AS 'SELECT 2'"]
+def test_an_old_star_keeps_its_fields_beside_new_definitions(start_cluster, build):
     cluster = start_cluster(program="baton-0.4.0")
-    change_program(cluster, build / "baton")
     cluster.psql("""CREATE TYPE price AS (amount int, currency text); CREATE TABLE t ();
         CREATE FUNCTION priced() RETURNS TABLE (p price, n int) LANGUAGE sql
           AS 'SELECT NULL::price, 2';
-        CREATE VIEW part AS SELECT n FROM priced(); CREATE VIEW star AS SELECT * FROM priced();
-        CREATE DOMAIN cents AS int;
+        CREATE VIEW star AS SELECT * FROM priced(); CREATE DOMAIN cents AS int;
         CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'""")
-    with cluster.connect() as session:
-        session.execute("CREATE TEMP VIEW own AS SELECT * FROM priced()")
-        for sql in waiting:
-            with pytest.raises(psycopg.errors.FeatureNotSupported, match="version"):
-                session.execute(sql)
-    assert cluster.rows("TABLE star") == [(None, None, 2)]
-    change_program(cluster, build / "baton-0.4.0")
-    assert cluster.rows("TABLE star") == [(None, None, 2)]
-    assert cluster.rows("SELECT n, f(1) FROM part") == [(2, 1)]
     change_program(cluster, build / "baton")
-    wait_until(lambda: baton("raise-version", "--dir", cluster.folder).stdout
-               == "the cluster version is 5\n", "the version is raised")
-    change_program(cluster, build / "baton")
-    cluster.psql(";".join(waiting))
+    cluster.psql("""CREATE VIEW whole AS SELECT p, n FROM priced();
+        CREATE VIEW by_place AS SELECT b FROM priced() x(a, b);
+        CREATE POLICY p ON t USING (EXISTS (SELECT FROM priced() WHERE p IS NULL));
+        CREATE FUNCTION f(cents) RETURNS int LANGUAGE sql AS 'SELECT 2'""")
+    assert cluster.rows("TABLE star") == [(None, None, 2)]
     assert cluster.rows("SELECT *, f(1), f(1::cents) FROM whole, by_place") == [(None, 2, 2, 1, 2)]
 
 
@@ -95,8 +66,6 @@ def test_a_type_keeps_its_oid(start_cluster, build):
     change_program(cluster, build / "baton")
     cluster.psql(make.format("b"))
     assert cluster.psql(kept).split() == ["_a", "_b", "a", "b"]
-    change_program(cluster, build / "baton-0.4.0")
-    assert cluster.psql(kept).split() == ["_a", "_b", "a", "b"]
 
 
 def test_only_a_new_type_gets_a_signed_oid(start_cluster, build):
@@ -108,7 +77,7 @@ def test_only_a_new_type_gets_a_signed_oid(start_cluster, build):
     assert node.rows("SELECT 'fee'::regtype::int > 0") == [(True,)]
 
 
-def test_a_policy_that_the_previous_release_took_is_taken(start_cluster, build):
+def test_a_policy_that_an_old_release_took_is_taken(start_cluster, build):
     policy = "CREATE POLICY p{0} ON t USING (EXISTS (SELECT * FROM f() WHERE n + {0} = id))"
     cluster = start_cluster(program="baton-0.4.0")
     cluster.psql("""CREATE TYPE price AS (amount int, currency text); CREATE ROLE ann;
@@ -118,8 +87,6 @@ def test_a_policy_that_the_previous_release_took_is_taken(start_cluster, build):
     change_program(cluster, build / "baton")
     assert cluster.psql("SET ROLE ann; TABLE t").split() == ["2"]
     assert cluster.psql(policy.format(1) + "; SET ROLE ann; TABLE t").split() == ["2", "3"]
-    change_program(cluster, build / "baton-0.4.0")
-    assert cluster.psql("SET ROLE ann; TABLE t").split() == ["2", "3"]
 
 
 def test_an_old_view_with_a_rows_star_follows_a_rename(start_cluster, build):
@@ -129,6 +96,4 @@ def test_an_old_view_with_a_rows_star_follows_a_rename(start_cluster, build):
         CREATE VIEW v AS SELECT (f()).*; CREATE VIEW w AS SELECT a FROM (SELECT (f()).*) s""")
     change_program(cluster, build / "baton")
     cluster.psql("ALTER TABLE t RENAME a TO old; ALTER TABLE t RENAME b TO a")
-    assert cluster.rows("SELECT v.a, b, w.a FROM v, w") == [(1, 2, 1)]
-    change_program(cluster, build / "baton-0.4.0")
     assert cluster.rows("SELECT v.a, b, w.a FROM v, w") == [(1, 2, 1)]

@@ -1,16 +1,92 @@
-"""The upgrade looks for what was corrected in the bodies that a definition calls, too."""
+"""The upgrade compares what is stored with what is computed, wherever a function may be called."""
 
+import psycopg
 import pytest
+from test_definitions_across_releases import change_program
+
+STRAIGHT = ["baton"]
+each_route = pytest.mark.parametrize("route", [STRAIGHT, ["baton-0.5.0", "baton"]],
+                                     ids=["straight", "through 0.5.0"])
+# No text shows the pattern, which matches an "s" only in 0.4.0.
+BY_ARGUMENT = """
+    CREATE FUNCTION f(v text, p text) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT v ~* p';
+    CREATE TABLE t (v text, p text, derived bool GENERATED ALWAYS AS (f(v, p)) STORED);
+    CREATE TABLE indexed AS SELECT NULL::text AS v, '' AS p FROM generate_series(1, 3000);
+    CREATE INDEX ON indexed (f(v, p));
+    CREATE TABLE checked (v text, p text CONSTRAINT matches CHECK (f(v, p)));
+    CREATE TABLE parted (v text, p text) PARTITION BY LIST (f(v, p));
+    CREATE TABLE yes PARTITION OF parted FOR VALUES IN (true);
+    CREATE TABLE no PARTITION OF parted FOR VALUES IN (false);""" + "".join(
+    rf"INSERT INTO {table} VALUES ('s', '\x17f');"
+    for table in ("t", "indexed", "checked", "parted"))
 
 
-def upgraded(start_cluster, build, sql):
+def upgraded(start_cluster, build, sql, route=STRAIGHT):
     node = start_cluster(replicas=0, program="baton-0.4.0")
     node.psql(sql)
     before = node.rows("SELECT derived FROM t WHERE v IS NOT NULL")
-    node.stop()
-    node.program = build / "baton"
-    node.start()
+    for program in route:
+        change_program(node, build / program)
     return node, before
+
+
+def assert_mended(cluster, node=None):
+    for table, key in ("t", "derived"), ("indexed", "f(v, p)"), ("parted", "f(v, p)"):
+        assert cluster.rows(f"SELECT v FROM {table} WHERE {key} = false", node) == [("s",)], table
+    assert "_idx" in str(cluster.rows("EXPLAIN SELECT FROM indexed WHERE f(v, p) = false", node))
+    assert cluster.rows("SELECT convalidated FROM pg_constraint WHERE conname = 'matches'",
+                        node) == [(False,)]
+
+
+def assert_waits(node, sql):
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="awaits its upgrade"):
+        node.rows(sql)
+
+
+@each_route
+def test_a_pattern_may_come_from_a_column(start_cluster, build, route):
+    node, before = upgraded(start_cluster, build, BY_ARGUMENT, route)
+    assert before == [(True,)]
+    assert_mended(node)
+
+
+@each_route
+def test_values_that_would_break_a_key_are_not_read(start_cluster, build, route):
+    node, _ = upgraded(start_cluster, build, r"""
+        CREATE TABLE t (v text, derived bool GENERATED ALWAYS AS (v ~* '\x17f') STORED UNIQUE);
+        INSERT INTO t VALUES ('s'), ('a')""", route)
+    assert_waits(node, "SELECT derived FROM t")
+    assert_waits(node, "INSERT INTO t VALUES ('b')")
+    node.psql("DELETE FROM t WHERE v = 'a'")
+    change_program(node, build / "baton")
+    assert node.rows("TABLE t") == [("s", False)]
+
+
+@pytest.mark.parametrize("body", ["SELECT max(n) FROM public.rate", "SELECT pg_backend_pid() + 9"],
+                         ids=["table", "session"])
+def test_values_that_cannot_be_had_again_are_not_overwritten(start_cluster, build, body):
+    node, before = upgraded(start_cluster, build, f"""CREATE TABLE rate AS SELECT 1 AS n;
+        CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS '{body}';
+        CREATE TABLE t (v int, derived int GENERATED ALWAYS AS (f(v)) STORED);
+        INSERT INTO t VALUES (1); UPDATE rate SET n = 2""")
+    assert_waits(node, "SELECT derived FROM t")
+    node.psql("ALTER TABLE t ALTER derived DROP EXPRESSION")
+    assert node.rows("SELECT derived FROM t") == before
+
+
+@each_route
+def test_an_index_that_no_known_path_explains_waits_for_reindex(start_cluster, build, route):
+    node, _ = upgraded(start_cluster, build, """CREATE SCHEMA app;
+        CREATE FUNCTION app.norm(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+        CREATE FUNCTION public.norm(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)';
+        CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT norm($1)';
+        CREATE TABLE t AS SELECT 'Ab' || n AS v, 0 AS derived FROM generate_series(1, 3000) n;
+        SET search_path = app, public; CREATE UNIQUE INDEX ON t (f(v))""", route)
+    assert node.rows("SELECT v FROM t WHERE f(v) = 'AB1'") == [("Ab1",)]
+    assert_waits(node, "INSERT INTO t VALUES ('aB1')")
+    with node.connect() as session, pytest.raises(psycopg.errors.UniqueViolation):
+        session.execute("SET search_path = app, public; REINDEX TABLE t")
+        session.execute("INSERT INTO t VALUES ('aB1')")
 
 
 @pytest.mark.parametrize("kind, body, value", [

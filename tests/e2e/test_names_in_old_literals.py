@@ -31,15 +31,11 @@ def test_they_are_restored(start_cluster, build, baton, tmp_path, dumper):
     assert_named(copy_of(source, start_cluster, baton, tmp_path / "dump"))
 
 
-def test_that_release_gets_no_oids_to_dump(start_cluster, build, baton, tmp_path):
+def test_those_made_after_the_upgrade_are_restored(start_cluster, build, baton, tmp_path):
     cluster = start_cluster(program="baton-0.4.0")
     change_program(cluster, build / "baton")
     cluster.psql(NAMED)
     assert_named(copy_of(cluster, start_cluster, baton, tmp_path / "dump"))
-    change_program(cluster, build / "baton-0.4.0")
-    assert_named(cluster)
-    assert cluster.rows("SELECT pg_get_expr(adbin, adrelid) ~ 'public.h' FROM pg_attrdef") == [
-        (True,)] * 3
 
 
 def test_a_policy_and_a_check_with_one_come_back(start_cluster, build, baton, tmp_path):

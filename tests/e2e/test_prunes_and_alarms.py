@@ -1,6 +1,7 @@
 """A folder of backups stays usable through a prune, and it shows when one is not."""
 
 import fcntl
+import functools
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -94,9 +95,10 @@ def test_a_lost_oldest_manifest_is_noticed(standalone, vault):
 
 
 @pytest.mark.parametrize("has_log", [False, True])
-def test_what_the_previous_release_has_pruned_is_not_lost(start_cluster, baton, tmp_path, has_log):
+def test_what_an_old_release_has_pruned_is_not_lost(start_cluster, baton, tmp_path, has_log):
+    """Release 0.5.0 writes the receipts, since it is the last that can talk to such a node."""
     node = start_cluster(replicas=0, program="baton-0.4.0")
-    folder = Vault(baton, tmp_path / "vault")
+    folder = Vault(functools.partial(baton, program="baton-0.5.0"), tmp_path / "vault")
     if has_log:
         folder.receive_from(node)
     for table in "abc":
@@ -107,7 +109,7 @@ def test_what_the_previous_release_has_pruned_is_not_lost(start_cluster, baton, 
         node.psql("CREATE TABLE d ()")
         node.run(node.program, "backup", "take", "--folder", folder.folder, "--dir", node.folder)
     node.run(node.program, "backup", "prune", "--folder", folder.folder, "--keep=1")
-    folder.run("verify")
+    Vault(baton, folder.folder).run("verify")
 
 
 @pytest.mark.parametrize("contents", ["", "spoilt"])

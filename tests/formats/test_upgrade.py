@@ -28,6 +28,12 @@ def assert_refused(node, sql, error):
         session.execute(sql)
 
 
+def keep_stale_values(node, table):
+    """Its column `code` cannot be computed again, since rows refer to it."""
+    assert_refused(node, f"SELECT code FROM {table}", psycopg.errors.ObjectNotInPrerequisiteState)
+    node.psql(f"ALTER TABLE {table} ALTER code DROP EXPRESSION")
+
+
 def test_indexes_on_corrected_functions_are_rebuilt(open_folder):
     node = open_folder("0.1.0")
     assert node.rows("SELECT DISTINCT score FROM payment "
@@ -116,6 +122,7 @@ def test_rows_that_now_clash_are_all_kept(open_folder):
         ("one_ending",)]
     assert_refused(node, "INSERT INTO tag VALUES (3, 'tea')", psycopg.errors.UniqueViolation)
     node.psql("DELETE FROM tag")
+    keep_stale_values(node, "town")
     assert node.rows("SELECT name FROM street JOIN town ON code = street.town") == [("Köln",)]
 
 
@@ -143,6 +150,8 @@ def test_a_dump_carries_what_the_upgrade_left(open_folder, start_cluster, tmp_pa
     node.run(node.program, "dump", "-f", tmp_path / "dump")
     target = start_cluster(replicas=0)
     target.run(node.program, "restore", "-f", tmp_path / "dump")
+    keep_stale_values(node, "town")
+    target.psql("ALTER TABLE town ALTER code DROP EXPRESSION")
     assert_same(node, target)
     assert_refused(target, "INSERT INTO tag VALUES (3, 'tea')", psycopg.errors.UniqueViolation)
 
@@ -164,6 +173,7 @@ def test_a_key_of_large_log_positions_is_still_published_and_restored(open_folde
 
 def test_a_foreign_key_that_is_not_valid_gains_no_orphan(open_folder):
     node = open_folder("0.2.0-rare")
+    keep_stale_values(node, "payee")
     assert node.rows("SELECT name FROM payment JOIN payee USING (code)") == [("Zoë",)]
 
 

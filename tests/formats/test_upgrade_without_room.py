@@ -79,6 +79,8 @@ def test_generated_columns_and_indexes_wait(standalone, open_on_full_disk, start
     node.run(node.program, "dump", "-f", tmp_path / "dump")
     target = start_cluster(replicas=0)
     target.run(node.program, "restore", "-f", tmp_path / "dump")
+    for each in (node, target):  # No room helps, since a row refers to the stale value.
+        each.psql("ALTER TABLE town ALTER code DROP EXPRESSION")
     make_room()
     for each in (node, target):
         assert each.rows("SELECT id FROM person WHERE letters = 'Müller'") == [(1,)]

@@ -45,7 +45,7 @@ class FakeLender {
     while (true) {
       ByteReader in(channel.receive(kNever));
       ByteWriter out(channel.draft());
-      Report{.held = held_}.write(out, channel.protocol());
+      Report{.held = held_}.write(out);
       for (; !in.done(); ++questions_) {
         if (const Question question = Question::read(in); kind_) {
           Answer{.ticket = question.ticket, .kind = *kind_, .packed = name_}.write(out);

@@ -1,5 +1,5 @@
-// Opening a folder of an earlier release converts it for good. That is of no use while a peer runs
-// a release that this one cannot talk to, and it would leave the cluster a voter short.
+// This release does not serve at a cluster version below its oldest, and converts such a cluster
+// for good. That must not begin while an earlier release still runs it.
 #pragma once
 
 #include <filesystem>

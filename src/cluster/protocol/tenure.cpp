@@ -111,7 +111,8 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
     proposal_.reset();
   }
   if (facts.duty.lead) {
-    watch_voters(facts, etcd_answers, awake);
+    // The voter that is away may be the only one whose pages have all the log.
+    watch_voters(facts, etcd_answers && !facts.on_probation, awake);
   }
   if (facts.open && etcd_answers && !change_) {
     spread_voters(facts, awake);

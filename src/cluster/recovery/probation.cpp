@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <condition_variable>
 
-#include "cluster/protocol/tenure.h"
+#include "cluster/protocol/protocol.h"
 #include "log/frame.h"
 #include "runtime/thread.h"
 
@@ -66,6 +66,10 @@ void Probation::begin_again() {
   show({});
 }
 
+void Probation::set_vouched(bool vouched) {
+  vouched_until_ = vouched ? after(kVouchLifetime) : Deadline{};
+}
+
 void Probation::clear() {
   memory_.keep_cleared(true);
   show({});
@@ -84,8 +88,7 @@ void Probation::show(std::string progress) {
 
 void Probation::examine(txn::Store& store, const std::string& source, const std::stop_token& stop) {
   runtime::describe_thread("probation");
-  // While 0.4.0 may run, a part of the copy may be from such a node.
-  if (store.log().version() > kFirstClusterVersion && status_of_peer(peers_, source).cleared) {
+  if (status_of_peer(peers_, source).cleared) {
     return clear();
   }
   spdlog::info("this node compares its pages with the voters' before it answers or leads");
@@ -114,11 +117,7 @@ bool Probation::agrees_with_voters(txn::Store& store, const std::stop_token& sto
   std::map<std::string, NodeStatus> said;
   for (const Member& voter : others) {
     said[voter.name] = status_of_peer(peers_, voter.name);
-    if (!said.at(voter.name).name.empty() || !heard_at_.contains(voter.name)) {
-      heard_at_[voter.name] = Clock::now();
-    }
   }
-  const Deadline asked_at = Clock::now();
   std::ranges::stable_partition(others,
                                 [&](const Member& voter) { return said.at(voter.name).cleared; });
   std::size_t agreeing = contains(voters.all, peers_.self().name) ? 1 : 0;
@@ -149,16 +148,17 @@ bool Probation::agrees_with_voters(txn::Store& store, const std::stop_token& sto
       callbacks_.disown();
     }
   }
-  show(differing.empty() ? "it is waiting for every voter to compare its pages with"
-                         : fmt::format("its pages differ from those of {}; see the runbook",
-                                       fmt::join(differing, " and ")));
-  const auto is_gone = [&](const std::string& voter) {
-    return asked_at - heard_at_.at(voter) > kReplaceAfter && !likenesses_[voter].unlike;
+  show(differing.empty()
+           ? "it is waiting for every voter to compare its pages with, or for baton recover"
+           : fmt::format("its pages differ from those of {}; see the runbook",
+                         fmt::join(differing, " and ")));
+  const auto is_down = [&](const std::string& voter) {
+    return said.at(voter).name.empty() && !likenesses_[voter].unlike;
   };
-  const bool cluster_would_stay_shut =
-      voters.leads && differing.empty() && std::ranges::all_of(awaited, is_gone);
-  return cluster_would_stay_shut ? 2 * agreeing > voters.all.size()
-                                 : agreeing > 0 && agreeing == voters.all.size();
+  const bool is_vouched = voters.leads && Clock::now() < vouched_until_.load() &&
+                          differing.empty() && std::ranges::all_of(awaited, is_down);
+  return is_vouched ? 2 * agreeing > voters.all.size()
+                    : agreeing > 0 && agreeing == voters.all.size();
 }
 
 // What it found earlier counts only once the voter has confirmed it, so a failure gives nothing.

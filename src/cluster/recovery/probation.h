@@ -43,6 +43,10 @@ class Probation {
   void detach() { thread_ = {}; }
   void begin_again();  // Before a copy changes the folder.
 
+  // While an operator vouches, a primary passes without the voters that do not run, if a majority
+  // has the same pages. The word lapses as it does for an election.
+  void set_vouched(bool vouched);
+
   void clear();
   bool is_over() const { return is_over_; }
   // In an operator's words.
@@ -60,10 +64,10 @@ class Probation {
   PageService& pages_;
   const Callbacks callbacks_;
   std::atomic<bool> is_over_;
+  std::atomic<Deadline> vouched_until_{};
   // The thread's own, by voter.
   std::map<std::string, paging::Likeness> likenesses_;
   std::set<std::string> seen_cleared_;
-  std::map<std::string, Deadline> heard_at_;  // Or first asked.
 
   mutable ThreadMutex mutex_;
   std::string progress_ GUARDED_BY_LOCK(mutex_);

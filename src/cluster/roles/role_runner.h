@@ -53,6 +53,8 @@ class RoleRunner {
   void donate(replication::Channel& channel);
   // Returns at once. Throws SqlError if this node leads, or hears from a primary.
   void fetch_from(const std::string& donor, bool may_copy);
+  // Whether an operator vouches for the voters that run (probation.h). It does not wait.
+  void set_vouched(bool vouched) { keeper_.set_vouched(vouched); }
   void send_backup(replication::Channel& channel) { keeper_.send_backup(channel); }
   void answer_about_slot(replication::Channel& channel) { keeper_.answer_about_slot(channel); }
   void answer_about_log(replication::Channel& channel) { keeper_.answer_about_log(channel); }

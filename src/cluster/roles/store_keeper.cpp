@@ -26,6 +26,7 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folde
       peers_(peers),
       pages_(pages),
       on_damage_(std::move(on_damage)),
+      may_replay_old_release_(memory.at_start().record.version < kThisRelease.oldest),
       probation_(memory, peers, pages,
                  {.list_voters =
                       [this] {
@@ -41,7 +42,6 @@ StoreKeeper::StoreKeeper(txn::StoreOptions options, RoleState& role_state, Folde
     options_.disown_data = std::bind_front(&StoreKeeper::disown_data, this);
     tree::on_misfit = std::bind_front(&StoreKeeper::shut_for_misfit, this);
   }
-  may_follow_old_release_ = memory.at_start().record.version == kFirstClusterVersion;
   pages::empty_if_given_up(options_.storage);
 }
 
@@ -181,7 +181,6 @@ void StoreKeeper::add_facts(Facts& facts) {
     facts.room = store_->storage().room().report();
     facts.quickest_sync = store_->log().take_quickest_sync();
     facts.version = log.version();
-    may_follow_old_release_ = facts.version == kFirstClusterVersion && !writable_;
     facts.on_probation = !probation_.is_over();
     facts.saved = log.saved();
     facts.tip = {log.last_epoch(), log.appended()};
@@ -195,7 +194,8 @@ void StoreKeeper::add_facts(Facts& facts) {
     // A new cluster has no catalog until its first primary has planted one.
     readable_ = readable_ || writable_ ||
                 (readable_at_ && facts.replayed >= *readable_at_ && follower_->may_take_clients() &&
-                 !facts.on_probation && !log.history().before(facts.replayed).has_only_epochs());
+                 !facts.on_probation && facts.version >= kThisRelease.oldest &&
+                 !log.history().before(facts.replayed).has_only_epochs());
     facts.readable = readable_;
   }
   if (feed_) {
@@ -401,7 +401,7 @@ void StoreKeeper::disown_data() {
 
 // Otherwise it would stop at the same record in every start.
 void StoreKeeper::shut_for_misfit() try {
-  if (may_follow_old_release_ || !probation_.is_over()) {
+  if (may_replay_old_release_ || !probation_.is_over()) {
     const std::scoped_lock alone(shutting_);
     folder_.set_misfit();
     spdlog::error("this node's log does not fit its pages, so it restarts and keeps them shut");

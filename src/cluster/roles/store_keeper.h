@@ -97,6 +97,7 @@ class StoreKeeper {
 
   // These are for any thread. `add_notes` is called with the role lock.
   void describe(NodeStatus& status, const std::function<void()>& add_notes);
+  void set_vouched(bool vouched) { probation_.set_vouched(vouched); }
   Door::Replicas replicas();
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
   void send_backup(replication::Channel& channel);
@@ -126,8 +127,8 @@ class StoreKeeper {
   std::atomic<bool> has_new_damage_ = false;
   const bool was_restored_ = folder_.is_restored();  // It has no peer to be compared with.
   std::string copied_from_;                          // Until the copy has opened.
-  std::atomic<bool> may_follow_old_release_ = false;
-  std::mutex shutting_;  // Several threads may meet one at once.
+  const bool may_replay_old_release_;  // Its log may be from a primary that had skipped some.
+  std::mutex shutting_;                // Several threads may meet one at once.
 
   // Held by calls that may wait for the store, and so must not hold the role lock. The store
   // outlives that.

@@ -18,12 +18,6 @@ namespace baton::sql {
 
 class Variables;
 
-// How a definition keeps the names in literals of regproc and its kin.
-struct NamesInLiterals {
-  bool all_by_oid = false;     // No node of release 0.4.0 will have to show them.
-  bool keeps_unknown = false;  // One that names nothing stays as it is, for a restore.
-};
-
 struct BindContext {
   const catalog::Catalog& catalog;
   catalog::SearchPath search_path;
@@ -32,7 +26,8 @@ struct BindContext {
   // For text that no plan is authorized for, such as a definition: who must be able to use the
   // schemas that it names.
   const catalog::Authority* author = nullptr;
-  NamesInLiterals names_in_literals;
+  // For a restore: a literal of regproc or its kin that names nothing stays as it is.
+  bool keeps_unknown_names = false;
 };
 
 // For a statement that cannot have parameters, as in the simple protocol.

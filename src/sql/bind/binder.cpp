@@ -29,7 +29,7 @@ Binder::Binder(const BindContext& bind_context)
       search_path(bind_context.search_path),
       session(bind_context.session),
       variables(bind_context.variables),
-      names_in_literals(bind_context.names_in_literals),
+      keeps_unknown_names(bind_context.keeps_unknown_names),
       author_(bind_context.author) {
   session.arena = &statement.arena;
 }

@@ -47,9 +47,7 @@ struct Recording {
   std::map<const ast::Expr*, ExprPtr> values;
   std::map<const ast::Expr*, Type> implied_casts;
   Renaming renaming;
-  bool follows_columns = false;     // A whole row has whichever columns its table comes to have.
-  bool splits_stars = false;        // split_stars.h
-  bool needs_this_release = false;  // The previous one would read the text in another way.
+  bool follows_columns = false;  // A whole row has whichever columns its table comes to have.
 };
 
 struct RecordField {
@@ -135,7 +133,7 @@ class Binder {
   bound::Statement statement;
   types::Context session;  // Allocates in the statement's arena.
   Variables* variables;
-  const NamesInLiterals names_in_literals;
+  const bool keeps_unknown_names;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   std::uint64_t labels = 0;                    // Subquery::labels of the innermost one, so far.

@@ -1,7 +1,5 @@
 #include "sql/bind/corrections.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <initializer_list>
 
@@ -11,8 +9,8 @@
 #include "catalog/routine_reach.h"
 #include "sql/bind/definition.h"
 #include "sql/bound/routine_call.h"
-#include "types/regex/stepper.h"
 #include "types/scan.h"
+#include "types/type_oids.h"
 
 namespace baton::sql {
 namespace {
@@ -202,93 +200,75 @@ bool is_corrected_since(std::uint32_t format, std::uint32_t up_to, const catalog
          });
 }
 
-// A body is only text, and its pattern may come from the caller's.
-bool may_reach_a_correction(const catalog::Table& table, std::string_view sql,
-                            const catalog::Catalog& catalog, std::uint32_t up_to) {
-  constexpr std::uint32_t kFormatOfMendedBodies = 5;
-  if (table.format >= kFormatOfMendedBodies || up_to < kFormatOfMendedBodies ||
-      !catalog::names_routine(sql)) {
-    return false;
-  }
-  const bool has_sized_domain = std::ranges::any_of(table.columns, [](const auto& column) {
-    return column.type.has_domain() && column.type.typmod >= 0;
-  });
-  const auto is_row = [](const auto& parameter) { return types::is_record(parameter.type.id); };
-  std::string text(sql);
-  for (const catalog::Routine* each :
-       catalog::routines_reached(catalog, catalog::objects_in(sql))) {
-    if (std::ranges::any_of(each->parameters, is_row) || catalog::mentions(*each, "row") ||
-        (has_sized_domain && types::is_polymorphic(each->result.id))) {
-      return true;
-    }
-    text += each->body;
-  }
-  const auto has = [lower = absl::AsciiStrToLower(text)](const char* part) {
-    return lower.find(part) != std::string::npos;
-  };
-  return std::ranges::any_of(std::array{"~*", "(?", "regexp_"}, has) &&
-         (has("\\u") || has("\\x") || types::regex::names_odd_case(text));
+// Release 0.5.0 raised the format to 5 though it passed over some functions' values, and kept some
+// that it knew to be stale. The tables that it made itself have the bit.
+bool may_be_from_before_version_5(const catalog::Table& table) {
+  return table.format < 5 || (table.format == 5 && table.oid < types::kNewerObjectBit);
+}
+
+bool has_corrections(const catalog::Table& table, const catalog::Index& index,
+                     const catalog::Catalog& catalog, std::uint32_t up_to) {
+  return !index.has_corrected_keys &&
+         is_corrected_since(table.format, up_to, table, index, catalog);
+}
+
+bool has_corrections(const catalog::Table& table, const catalog::Check& check,
+                     const catalog::Catalog& catalog, std::uint32_t up_to) {
+  return check.validated &&
+         is_corrected_since(table.format, up_to, table, check.sql, TypeId::kBool, catalog);
+}
+
+bool has_own_rows(const catalog::Table& table) {
+  return table.kind == catalog::TableKind::kTable && !table.partitioning;
 }
 
 }  // namespace
 
-bool may_call_a_corrected_body(const catalog::Table& table, const catalog::Index& index,
-                               const catalog::Catalog& catalog) {
-  const auto reaches = [&](const std::string& sql) {
-    return may_reach_a_correction(table, sql, catalog, catalog::kShapeFormat);
-  };
-  return reaches(index.predicate_sql) ||
-         std::ranges::any_of(index.parts, reaches, &catalog::IndexPart::expression_sql);
-}
-
-bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
-                 const catalog::Catalog& catalog, std::uint32_t up_to) {
-  return is_corrected_since(table.format, up_to, table, sql, type, catalog) ||
-         may_reach_a_correction(table, sql, catalog, up_to);
-}
-
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
-                 const catalog::Catalog& catalog, std::uint32_t up_to) {
-  return is_corrected_since(table.format, up_to, table, index, catalog);
+                 const catalog::Catalog& catalog) {
+  return has_corrections(table, index, catalog, catalog::kShapeFormat) ||
+         (may_be_from_before_version_5(table) && index.has_every_key() &&
+          catalog::calls_routines(index));
 }
 
-bool differs_in_previous_release(const catalog::Table& table, const catalog::Index& index,
-                                 const catalog::Catalog& catalog) {
-  return is_corrected_since(catalog::kCommonShapeFormat, catalog::kShapeFormat, table, index,
-                            catalog);
+// Any expression, since earlier upgrades left no mark on the values that they could not change.
+bool is_outdated(const catalog::Table& table, const catalog::Column& column) {
+  return !column.dropped && column.is_generated() && may_be_from_before_version_5(table);
 }
 
-bool answers_queries(const catalog::Table& table, const catalog::Index& index,
-                     const catalog::Catalog& catalog) {
-  return index.readable &&
-         (table.format == catalog::kShapeFormat || index.has_corrected_keys || table.partitioning ||
-          !differs_in_previous_release(table, index, catalog));
+bool is_outdated(const catalog::Table& table, const catalog::Check& check,
+                 const catalog::Catalog& catalog) {
+  return has_corrections(table, check, catalog, catalog::kShapeFormat) ||
+         (may_be_from_before_version_5(table) && check.validated &&
+          catalog::names_routine(check.sql));
 }
 
-bool needs_mend_before_writes(const catalog::Table& table, const catalog::Catalog& catalog) {
-  // Even a postponed one, whose entries must stay whole to tell the mend its settings.
-  const auto is_relied_on = [&](const catalog::Index& index) {
-    return !index.has_corrected_keys && differs_in_previous_release(table, index, catalog);
-  };
-  const auto may_differ = [&](const catalog::Column& column) {
-    return !column.dropped && is_outdated(table, column.generated_sql, column.type, catalog);
-  };
-  return table.format < catalog::kShapeFormat && !table.partitioning &&
-         (std::ranges::any_of(table.indexes, is_relied_on) ||
-          std::ranges::any_of(table.columns, may_differ));
+bool is_outdated(const catalog::Table& table, const catalog::Catalog& catalog) {
+  if (table.format == catalog::kShapeFormat || !has_own_rows(table)) {
+    return !has_rows_in_place(table, catalog);
+  }
+  const auto is_such = [&](const auto& part) { return is_outdated(table, part, catalog); };
+  return std::ranges::any_of(table.columns,
+                             [&](const auto& each) { return is_outdated(table, each); }) ||
+         std::ranges::any_of(table.indexes, is_such) || std::ranges::any_of(table.checks, is_such);
 }
 
+// That release adds columns and checks to a table of format 4, and leaves its format as it is.
+bool is_outdated_for_previous_release(const catalog::Table& table,
+                                      const catalog::Catalog& catalog) {
+  return has_own_rows(table) && table.format < 5 &&
+         std::ranges::any_of(
+             table.indexes,
+             [&](const catalog::Index& index) {
+               return has_corrections(table, index, catalog, 5);
+             });
+}
+
+// A restore by 0.5.0 could leave rows outside their partitions too, so no table is too new.
 bool has_rows_in_place(const catalog::Table& table, const catalog::Catalog& catalog) {
-  return !table.partitioning ||
-         (!is_outdated(table, table.partitioning->key, catalog) &&
-          !may_call_a_corrected_body(table, table.partitioning->key, catalog));
-}
-
-bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
-                                std::uint32_t up_to) {
-  constexpr std::uint32_t kFormatOfFixedSettings = 5;
-  return table.format < kFormatOfFixedSettings && up_to >= kFormatOfFixedSettings &&
-         catalog::calls_routines(index);
+  return !table.partitioning || table.format == catalog::kShapeFormat ||
+         !(catalog::calls_routines(table.partitioning->key) ||
+           is_outdated(table, table.partitioning->key, catalog));
 }
 
 }  // namespace baton::sql

@@ -1,34 +1,28 @@
-// The immutable functions and the orders of keys that a release has corrected.
+// Which stored keys and values an earlier release may have worked out differently.
 //
-// What an earlier release worked out with them and stored is no longer what this one would.
+// A built-in function or an order of keys is outdated if a later release has corrected it. A user's
+// function is only text, so whatever can reach one is taken for outdated, and its rows decide.
 #pragma once
-
-#include <string_view>
 
 #include "catalog/catalog.h"
 
 namespace baton::sql {
 
-// Each counts the corrections after the table's own format, up to and including `up_to`.
-bool is_outdated(const catalog::Table& table, std::string_view sql, types::Type type,
-                 const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
+// Each counts the corrections after the table's own format.
+
+// Whether its keys may differ from this release's. It may be a partition key.
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
-                 const catalog::Catalog& catalog, std::uint32_t up_to = catalog::kShapeFormat);
-// is_outdated() leaves this guess out for an index, whose entries can tell.
-bool may_call_a_corrected_body(const catalog::Table& table, const catalog::Index& index,
-                               const catalog::Catalog& catalog);
-// Whether the previous release may give other keys, whatever the table's format.
-bool differs_in_previous_release(const catalog::Table& table, const catalog::Index& index,
-                                 const catalog::Catalog& catalog);
-// Whether a query may read it. One that still has that release's keys waits for the upgrade.
-bool answers_queries(const catalog::Table& table, const catalog::Index& index,
-                     const catalog::Catalog& catalog);
-// Whether a writer would rely on keys or generated values that may be that release's.
-bool needs_mend_before_writes(const catalog::Table& table, const catalog::Catalog& catalog);
-// Whether a partitioned table's rows are known to lie where this release's key would put them.
+                 const catalog::Catalog& catalog);
+// Whether it is generated, and its values may differ from this release's.
+bool is_outdated(const catalog::Table& table, const catalog::Column& column);
+// Whether it is validated, and a row may fail it now.
+bool is_outdated(const catalog::Table& table, const catalog::Check& check,
+                 const catalog::Catalog& catalog);
+// Whether any of those is, or a partition key leaves in doubt where the rows lie.
+bool is_outdated(const catalog::Table& table, const catalog::Catalog& catalog);
+// Whether it has such parts that release 0.5.0 would upgrade too.
+bool is_outdated_for_previous_release(const catalog::Table& table, const catalog::Catalog& catalog);
+// False if the key of a partitioned table has yet to be tried on its rows.
 bool has_rows_in_place(const catalog::Table& table, const catalog::Catalog& catalog);
-// Users' functions once computed keys under each writer's settings.
-bool may_have_keys_of_a_session(const catalog::Table& table, const catalog::Index& index,
-                                std::uint32_t up_to = catalog::kShapeFormat);
 
 }  // namespace baton::sql

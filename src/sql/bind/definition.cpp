@@ -8,7 +8,6 @@
 #include "sql/bind/object_literals.h"
 #include "sql/bind/query.h"
 #include "sql/bind/routine_call.h"
-#include "sql/bind/split_stars.h"
 #include "sql/bind/trigger_condition.h"
 #include "sql/parse/parse.h"
 
@@ -96,7 +95,7 @@ Recording record_stored_view(const catalog::Table& view, const catalog::Catalog&
 BindContext for_stored_text(const BindContext& context) {
   return {.catalog = context.catalog,
           .session = context.session,
-          .names_in_literals = context.names_in_literals};
+          .keeps_unknown_names = context.keeps_unknown_names};
 }
 
 struct RecordedText {
@@ -244,7 +243,6 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
   Recording recording;
   ViewDefinition view{.columns = record_view(query, context, recording)};
   view.sql = to_sql(query, recording.substitutions);
-  view.needs_this_release = recording.needs_this_release;
   for (const auto& [relation, columns] : recording.uses) {
     if (context.catalog.find_table(relation) != nullptr) {
       view.uses.push_back({relation, {columns.begin(), columns.end()}});
@@ -258,19 +256,6 @@ ViewDefinition define_view(const ast::Query& query, const BindContext& context) 
     throw unsupported("a view whose query cannot be written without *").with_detail(error.message);
   }
   return view;
-}
-
-std::optional<ViewDefinition> define_view_with_split_stars(const ast::Query& query,
-                                                           const BindContext& context) try {
-  Recording recording{.splits_stars = true};
-  record_view(query, context, recording);
-  ViewDefinition view = define_view(*parse_query(to_sql(query, recording.substitutions)), context);
-  return view.needs_this_release ? std::nullopt : std::optional(std::move(view));
-} catch (const SqlError& error) {
-  if (!catalog::is_about_data(error)) {
-    throw;
-  }
-  return std::nullopt;
 }
 
 bound::Statement bind_materialized_view(const catalog::Table& view, const BindContext& context) {

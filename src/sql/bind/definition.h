@@ -50,7 +50,6 @@ struct ViewDefinition {
   std::string sql;
   std::vector<bound::OutputColumn> columns;
   std::vector<catalog::Dependency> uses;  // Only what the text itself names.
-  bool needs_this_release = false;        // The previous one would read it in another way.
 };
 
 ViewDefinition define_view(const ast::Query& query, const BindContext& context);

@@ -392,12 +392,8 @@ class FromBinder {
       record_field_uses(binder_, row_type, 0, is_alone ? item.alias.columns.size() : SIZE_MAX);
     }
     ColumnMaker maker(binder_);
-    std::vector<std::size_t> composites;  // That a call gives as columns of its own.
     for (std::size_t i = 0; i < columns.size(); ++i) {
       ExprPtr& value = columns[i].expr;
-      if (value->as<bound::ColumnRef>() != nullptr && types::is_row_type(value->type.id)) {
-        composites.push_back(i);
-      }
       value = maker.reference_for(i < listed.size() ? as_listed(value, listed[i]) : value,
                                   columns[i].name);
     }
@@ -415,10 +411,6 @@ class FromBinder {
     }
     if (binder_.recording != nullptr) {
       record_names(functions, item.alias, entry);
-      for (const std::size_t i : composites) {
-        entry.columns[i].was_split = true;
-        binder_.recording->needs_this_release |= calls.size() > 1 || i < item.alias.columns.size();
-      }
     }
     return rel;
   }

@@ -72,7 +72,7 @@ std::optional<Value> unless_unknown(const Binder& binder, const bound::Constant&
 } catch (const SqlError& error) {
   const bool is_about_a_name = std::string_view(error.state.code).starts_with("42") ||
                                error.state == sqlstate::kInvalidSchemaName;
-  if ((!binder.names_in_literals.keeps_unknown && !literal.is_stored) || !is_about_a_name) {
+  if ((!binder.keeps_unknown_names && !literal.is_stored) || !is_about_a_name) {
     throw;
   }
   return std::nullopt;
@@ -101,9 +101,7 @@ bool record_objects(Binder& binder, const ExprPtr& literal, Value value, Type ty
     }
     return true;
   }
-  const std::string text =
-      stored_object_literal(value, type.id, binder.catalog,
-                            binder.names_in_literals.all_by_oid || binder.session.host == nullptr);
+  const std::string text = stored_object_literal(value, type.id, binder.catalog);
   record_literal(binder, literal, text, type);
   if ((kind == TypeId::kRegRole || kind == TypeId::kRegNamespace) && text != written) {
     recording.by_name.push_back(recording.literals[literal]);
@@ -172,8 +170,7 @@ ExprPtr fix_row_literal(Binder& binder, const ExprPtr& literal, Type type) {
                                              return read_row_literal(binder, written, type);
                                            });
   if (value && binder.recording != nullptr && has_part(type.id, binder.catalog, is_object_name)) {
-    const std::string text =
-        stored_object_literal(*value, type.id, binder.catalog, binder.names_in_literals.all_by_oid);
+    const std::string text = stored_object_literal(*value, type.id, binder.catalog);
     record_literal(binder, literal, text, type);
     return binder.text_constant(text);
   }

@@ -225,7 +225,6 @@ std::optional<NamedValue> split_field(Scope& user, const FoundEntry& found, std:
   for (ScopeColumn& column : found.entry->columns) {
     const std::vector<RecordField>* fields = binder.fields_of(binder.statement.type_of(column.id));
     if (fields != nullptr && std::ranges::count(*fields, name, &RecordField::name) != 0) {
-      const Override as_before(column.was_split, false);
       return {
           {name, select_field(binder, use_column(user, *found.owner, column, offset).expr, name)}};
     }
@@ -343,13 +342,7 @@ std::vector<NamedValue> expand_entries(Scope& scope, const ast::Expr& star,
   const auto expand = [&](Scope& owner, RangeEntry& entry) {
     for (ScopeColumn& column : entry.columns) {
       values.push_back(use_column(scope, owner, column, star.offset));
-      if (records_view(scope) && column.was_split && scope.binder.recording->splits_stars) {
-        for (const RecordField& field : *scope.binder.fields_of(values.back().expr->type)) {
-          stored_names.push_back(fmt::format("{}.{}",
-                                             quote_identifier(owner.entries[column.source].name),
-                                             quote_identifier(field.name)));
-        }
-      } else if (records_view(scope)) {
+      if (records_view(scope)) {
         stored_names.push_back(stored_name(scope, owner, column));
       }
     }
@@ -481,7 +474,6 @@ void record_use(Scope& scope, const ScopeColumn& column) {
   if (recording == nullptr || column.source >= scope.entries.size()) {
     return;
   }
-  recording->needs_this_release |= column.was_split;
   const RangeEntry& source = scope.entries[column.source];
   if (source.table == nullptr) {
     const auto field = std::ranges::find(source.columns, column.id, &ScopeColumn::id);

@@ -20,9 +20,8 @@ bool names_routine(TypeId kind) {
   return kind == TypeId::kRegProc || kind == TypeId::kRegProcedure;
 }
 
-// With their schemas where the path needs them. A regproc has its parameters if it is overloaded,
-// and under kExactly also if it may come to be.
-enum class Naming { kByOid, kByName, kExactly };
+// With their schemas where the path needs them. A regproc has its parameters if it is overloaded.
+enum class Naming { kByOid, kByName };
 
 class CatalogNames final : public types::EnumHost {
  public:
@@ -45,7 +44,7 @@ class CatalogNames final : public types::EnumHost {
     if (const catalog::Routine* routine =
             names_routine(kind) ? catalog_.find_routine(oid) : nullptr) {
       const bool is_exact =
-          naming_ == Naming::kExactly || kind == TypeId::kRegProcedure ||
+          kind == TypeId::kRegProcedure ||
           find_routines({catalog_.schema_name(routine->schema), routine->name}, catalog_, {})
                   .size() > 1;
       return (is_exact ? routine_signature : routine_name)(*routine, catalog_, path_);
@@ -128,12 +127,9 @@ std::optional<types::Value> read_object_literal(std::string_view text, types::Ty
   return std::nullopt;
 }
 
-std::string stored_object_literal(types::Value value, TypeId type, const catalog::Catalog& catalog,
-                                  bool all_by_oid) {
-  const TypeId kind = scalar_of(type);
-  const bool by_oid = all_by_oid || kind == TypeId::kRegClass || kind == TypeId::kRegRole ||
-                      kind == TypeId::kRegNamespace;
-  return print_objects(value, type, {catalog, {}, by_oid ? Naming::kByOid : Naming::kExactly});
+std::string stored_object_literal(types::Value value, TypeId type,
+                                  const catalog::Catalog& catalog) {
+  return print_objects(value, type, {catalog, {}, Naming::kByOid});
 }
 
 std::optional<std::string> show_object_literal(const ast::Cast& cast,
@@ -155,8 +151,8 @@ std::optional<std::string> show_object_literal(const ast::Cast& cast,
   Arena arena;
   const auto value = read_object_literal(literal->text, type, catalog, arena);
   // A row that an earlier release stored as it was written may have a time that each session reads.
-  if (value && (!types::holds_rows(type) ||
-                stored_object_literal(*value, type, catalog, true) == literal->text)) {
+  if (value &&
+      (!types::holds_rows(type) || stored_object_literal(*value, type, catalog) == literal->text)) {
     return print_objects(*value, type, names);
   }
   if (type == TypeId::kRegProc) {  // PostgreSQL takes no parameters in one.

@@ -18,10 +18,9 @@ bool is_object_literal(types::TypeId type);
 std::optional<types::Value> read_object_literal(std::string_view text, types::Type type,
                                                 const catalog::Catalog& catalog, Arena& arena);
 
-// With OIDs, which follow renames. Release 0.4.0 would dump those of routines and types, and any in
-// a row, as numbers. So unless `all_by_oid`, these have their full names.
+// With OIDs, which follow renames.
 std::string stored_object_literal(types::Value value, types::TypeId type,
-                                  const catalog::Catalog& catalog, bool all_by_oid);
+                                  const catalog::Catalog& catalog);
 
 // Whether values of the type have such a part, however deep in their elements, bounds and fields.
 bool has_part(types::TypeId type, const catalog::Catalog& catalog, bool (*is_such)(types::TypeId));

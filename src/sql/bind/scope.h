@@ -28,7 +28,6 @@ struct ScopeColumn {
   std::uint32_t source = 0;  // The entry that first had it. A join repeats its inputs' columns.
   std::optional<std::uint32_t> need;  // For a relation's column: the SELECT that reading it takes.
   int used_at = -1;                   // The offset of its first use outside an aggregate.
-  bool was_split = false;             // The previous release has its fields in its place.
 };
 
 // One table, view, subquery, function or join of a FROM clause.

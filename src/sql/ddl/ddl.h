@@ -46,7 +46,7 @@ struct Context {
   // The session says that it restores a dump, whose definitions a node has held before. Any may.
   bool is_of_restore = false;
   bool is_restoring = false;         // It does, and is a superuser's.
-  bool keeps_unknown_names = false;  // As in NamesInLiterals.
+  bool keeps_unknown_names = false;  // As in BindContext.
   // If set, it is called for each entry of a new tree, and may throw.
   std::function<void()> watch_room;
   // If set, it gets each relation, routine and schema that is saved.

@@ -38,8 +38,7 @@ BindContext Edit::binding(const catalog::Catalog& catalog) const {
           context_.functions,
           nullptr,
           context_.is_restoring ? nullptr : &authority(newest),
-          {is_temporary() || catalog::writes_newest_shapes(context_.session),
-           context_.keeps_unknown_names}};
+          context_.keeps_unknown_names};
 }
 
 const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {
@@ -165,13 +164,6 @@ void Edit::skip_or_throw(bool allowed, SqlError error) const {
   }
   error.message += ", skipping";
   context_.notice(error);
-}
-
-void Edit::require_raised_version(std::string_view feature) const {
-  if (!is_temporary() && !catalog::writes_newest_shapes(context_.session)) {
-    throw unsupported(fmt::format("{} at this cluster version", feature))
-        .with_hint("Raise the cluster's version first.");
-  }
 }
 
 bool Edit::has_fixed_snapshot() const {

@@ -161,10 +161,6 @@ class Edit {
   // notice.
   void skip_or_throw(bool allowed, SqlError error) const;
 
-  // For a lasting definition that the previous release would misread. Throws 0A000 while that may
-  // still be in the cluster.
-  void require_raised_version(std::string_view feature) const;
-
   // Whether the transaction reads from a snapshot that was taken before this statement.
   bool has_fixed_snapshot() const;
   // Throws 40001 unless that snapshot has the schema, under its newest name.

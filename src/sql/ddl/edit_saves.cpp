@@ -15,15 +15,12 @@
 namespace baton::sql::ddl {
 namespace {
 
-// An index with a new tree has been built by this release.
-void mark_corrected_keys(Table& table, const catalog::Catalog& before) {
+// A table that has nothing to upgrade takes the newest format with its next change. So what this
+// release adds to it is never taken for an earlier one's.
+void raise_format(Table& table, const catalog::Catalog& before, std::uint32_t newest) {
   const Table* old = before.find_table(table.oid);
-  for (Index& index : table.indexes) {
-    if (!table.is_temporary() && !table.partitioning &&
-        (old == nullptr || std::ranges::count(old->indexes, index.tree, &Index::tree) == 0)) {
-      index.has_corrected_keys = differs_in_previous_release(table, index, before);
-    }
-  }
+  const bool waits = old != nullptr && old->format < newest && is_outdated(*old, before);
+  table.format = std::max(table.format, waits ? old->format : newest);
 }
 
 }  // namespace
@@ -54,7 +51,7 @@ void Edit::save(Table& table) {
       }
     }
   }
-  mark_corrected_keys(table, *catalog());
+  raise_format(table, *catalog(), catalog::newest_shape_format(transaction().store()));
   ++table.revision;
   note_saved(table.oid);
   if (context_.will_save) {

@@ -29,9 +29,6 @@ void create_extension(Edit& edit, const std::string& name, const std::string& sc
   for (const ast::Statement& statement : parse(std::string(known->functions))) {
     auto function = std::get<ast::CreateRoutine>(*statement.as<ast::Ddl>());
     function.name = {schema.name, function.name.name};
-    if (name == "unaccent" && catalog::writes_newest_shapes(edit.context().session)) {
-      function.body = catalog::kUnaccentBody;
-    }
     create_routine(edit, function, schema.extensions.back().oid);
   }
 }

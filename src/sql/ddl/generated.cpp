@@ -1,6 +1,7 @@
 #include "sql/ddl/generated.h"
 
 #include "catalog/column_set.h"
+#include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
 #include "catalog/postponed.h"
 
@@ -33,6 +34,11 @@ void drop_generation(Edit& edit, Table& table, const ast::alter::DropExpression&
                         R"(column "{}" of relation "{}" is not a stored generated column)",
                         column.name, table.name});
     return;
+  }
+  // This is the way to keep values that cannot be computed again, or that other rows refer to.
+  if (catalog::names_routine(column.generated_sql) || !table.referenced_by.empty() ||
+      !table.foreign_keys.empty()) {
+    column.postponed = false;
   }
   catalog::require_upgraded(table, position);
   // Only under a generated key does a dump carry such rows.

@@ -202,17 +202,14 @@ bool KeyTrials::changes_with(const KeyTrial& trial, const KeySettings& other) {
   return !second || second->digest != trial.digest;
 }
 
-// The two zones never have the same day.
-bool KeyTrials::depends_on_dates(const KeyTrial& trial) {
-  const std::string& path = trial.settings.search_path;
-  return changes_with(trial, {path, "UTC-14", "ISO, DMY"}) ||
-         changes_with(trial, {path, "UTC+12:15", "ISO, YMD"});
+std::array<KeySettings, 2> under_other_dates(const KeySettings& settings) {
+  const std::string& path = settings.search_path;
+  return {{{path, "UTC-14", "ISO, DMY"}, {path, "UTC+12:15", "ISO, YMD"}}};
 }
 
-bool KeyTrials::writes_floats_or_dates(const KeyTrial& trial) {
-  KeySettings other = trial.settings;
-  other.has_odd_output = true;
-  return changes_with(trial, other);
+bool KeyTrials::depends_on_dates(const KeyTrial& trial) {
+  return std::ranges::any_of(under_other_dates(trial.settings),
+                             [&](const KeySettings& other) { return changes_with(trial, other); });
 }
 
 }  // namespace baton::sql::ddl

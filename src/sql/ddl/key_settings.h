@@ -3,6 +3,8 @@
 // which ones its writers have. Its entries are the evidence: the right settings give them again.
 #pragma once
 
+#include <array>
+
 #include "sql/ddl/edit.h"
 #include "sql/exec/row_expression.h"
 
@@ -34,7 +36,6 @@ class KeyTrials {
   std::vector<KeyTrial> best();
 
   bool depends_on_dates(const KeyTrial& trial);  // On the time zone, or the order of fields.
-  bool writes_floats_or_dates(const KeyTrial& trial);
 
  private:
   std::vector<std::string> likely_paths() const;
@@ -45,6 +46,9 @@ class KeyTrials {
   const Index& index_;
   std::optional<std::uint64_t> stored_digest_;
 };
+
+// The same path with two other time zones and orders of dates. The zones never have the same day.
+std::array<KeySettings, 2> under_other_dates(const KeySettings& settings);
 
 void run_under(Edit& edit, const KeySettings& settings, absl::FunctionRef<void()> work);
 // The same, but it undoes the work. False if a function or the data made that fail.

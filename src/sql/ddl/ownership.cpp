@@ -58,18 +58,6 @@ void erase_unreachable_accesses(Edit& edit) {
   }
 }
 
-// Snapshots from before its policies must stay shut out. An older cluster cannot record those, and
-// shuts out all but the owner.
-void keep_row_security(const Edit& edit, const Table& dropped, Access& access) {
-  constexpr ClusterVersion kVersionOfLastRowSecurity{5};
-  if (edit.transaction().store().log().version() >= kVersionOfLastRowSecurity) {
-    access.last_row_security = dropped.row_security;
-  } else {
-    access.acl.reset();
-    access.columns.clear();
-  }
-}
-
 void require_may_give(const Edit& edit, Oid schema, Oid owner) {
   const CatalogPtr newest = edit.catalog();
   if (!edit.authority(*newest).is_superuser()) {
@@ -172,7 +160,8 @@ void retire_access(Edit& edit, Oid object, const catalog::Catalog& before) {
   }
   Access access = lock_access(edit, object);
   if (const Table* table = before.find_table(object); table && table->row_security.enabled) {
-    keep_row_security(edit, *table, access);
+    // Snapshots from before its policies must stay shut out.
+    access.last_row_security = table->row_security;
   }
   if (access.owner != catalog::kBootstrapRole || access.acl || !access.columns.empty() ||
       access.last_row_security) {

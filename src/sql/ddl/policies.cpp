@@ -31,8 +31,7 @@ void set_policy(Edit& edit, const Table& table, catalog::Policy& policy,
   for (const auto& [expr, test] : {std::pair(statement.of_old_rows, &policy.of_old_rows),
                                    {statement.of_new_rows, &policy.of_new_rows}}) {
     if (expr) {
-      ViewDefinition view =
-          define_for_cluster(edit, query_of_test(expr, table, *newest), *newest, policy.name);
+      ViewDefinition view = define_view(query_of_test(expr, table, *newest), edit.binding(*newest));
       *test = {std::move(view.sql), std::move(view.uses)};
       std::ranges::for_each(
           test->uses, [&](const catalog::Dependency& use) { edit.rely_on(use.relation, *newest); });

@@ -151,17 +151,6 @@ void set_routine_options(Edit& edit, Routine& routine, const ast::RoutineOptions
   }
 }
 
-// The previous release tells routines apart only by these.
-std::vector<types::TypeId> base_inputs(const Routine& routine) {
-  std::vector<types::TypeId> types;
-  for (const RoutineParameter& parameter : routine.parameters) {
-    if (parameter.is_input()) {
-      types.push_back(parameter.type.id);
-    }
-  }
-  return types;
-}
-
 // The routine that already has its schema, name and input types, if any.
 const Routine* claim_signature(Edit& edit, const Routine& routine, CatalogPtr& newest) {
   if (routine.name.starts_with(catalog::kRoutineNamePrefix)) {
@@ -172,11 +161,6 @@ const Routine* claim_signature(Edit& edit, const Routine& routine, CatalogPtr& n
   for (const Routine* other : newest->routines_named(routine.name)) {
     if (other->schema == routine.schema && other->input_types() == routine.input_types()) {
       return other;
-    }
-  }
-  for (const Routine* other : newest->routines_named(routine.name)) {
-    if (other->schema == routine.schema && base_inputs(*other) == base_inputs(routine)) {
-      edit.require_raised_version("overloading a function on a domain");
     }
   }
   return nullptr;

@@ -6,7 +6,6 @@
 
 #include "catalog/column_set.h"
 #include "catalog/shape_rows.h"
-#include "sql/bind/split_stars.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/field_users.h"
 
@@ -96,27 +95,9 @@ bool view_uses(const Table& view, Oid relation, std::optional<ColumnPosition> co
   });
 }
 
-ViewDefinition define_for_cluster(const Edit& edit, const ast::Query& query,
-                                  const catalog::Catalog& catalog, std::string_view name) {
-  ViewDefinition definition = define_view(query, edit.binding(catalog));
-  if (definition.needs_this_release && !edit.is_temporary() &&
-      !catalog::writes_newest_shapes(edit.context().session)) {
-    if (auto split = define_view_with_split_stars(query, edit.binding(catalog))) {
-      edit.context().warning(
-          SqlError(sqlstate::kWarning,
-                   "in \"{}\", * gives the fields of a function's composite column", name)
-              .with_hint("For the column itself, make it again once the cluster's version is "
-                         "raised."));
-      return *std::move(split);
-    }
-    edit.require_raised_version("storing a query that reads a function's composite column");
-  }
-  return definition;
-}
-
 void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns) {
   const CatalogPtr newest = edit.catalog();
-  ViewDefinition definition = define_for_cluster(edit, query, *newest, view.name);
+  ViewDefinition definition = define_view(query, edit.binding(*newest));
   for (const catalog::Dependency& use : definition.uses) {
     if (catalog::is_temporary(use.relation) && view.kind == TableKind::kView &&
         !view.is_temporary()) {

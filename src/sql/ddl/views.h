@@ -7,11 +7,6 @@
 
 namespace baton::sql::ddl {
 
-// As define_view, in a form that every release of the cluster's version reads alike. `name` is that
-// of the view or policy. Throws 0A000 if there is no such form.
-ViewDefinition define_for_cluster(const Edit& edit, const ast::Query& query,
-                                  const catalog::Catalog& catalog, std::string_view name);
-
 // Gives the shape its columns and its query, and relies on what that reads.
 void define_query(Edit& edit, Table& view, const ast::Query& query, const ast::Names& columns);
 

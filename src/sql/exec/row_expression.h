@@ -25,8 +25,7 @@ struct KeySettings {
 
   std::string search_path;
   std::string time_zone;
-  std::string date_style;       // Only its order of fields counts.
-  bool has_odd_output = false;  // For a trial: floats and dates are written as no key has them.
+  std::string date_style;  // Only its order of fields counts.
 };
 
 // The session, as upkeep needs it: an index build, a validation, a rewrite, a refresh or a restore.

@@ -62,7 +62,7 @@ bool follows_bounds(const bound::Scan& scan, std::span<const SortKey> order) {
   const catalog::Partitioning& partitioning = *scan.table->partitioning;
   const std::vector<catalog::IndexPart>& parts = partitioning.key.parts;
   return partitioning.strategy == catalog::PartitionStrategy::kRange &&
-         !catalog::has_stray_rows(*scan.table) && order.size() >= parts.size() &&
+         order.size() >= parts.size() &&
          std::ranges::equal(parts, order.first(parts.size()),
                             [&](const auto& part, const SortKey& key) {
                               return part.column && scan.columns[*part.column] == key.column &&
@@ -94,9 +94,9 @@ Node append_partitions(const TableScan& keys, std::span<const PartitionPlan> pla
 // The partitions are each in the order. Those that do not follow one another are merged.
 NodePtr combine_in_order(const TableScan& keys, std::vector<PartitionPlan> plans,
                          const std::vector<ColumnId>& columns, const std::vector<SortKey>& order,
-                         double share) {
+                         double share, bool is_order_of_bounds) {
   std::size_t chained = selects_one(keys) ? plans.size() : 1;
-  if (!selects_one(keys) && follows_bounds(*keys.table, order)) {
+  if (!selects_one(keys) && is_order_of_bounds) {
     chained = plans.size() -
               (plans.back().oid == keys.table->table->partitioning->default_partition ? 1 : 0);
     if (order.front().descending) {
@@ -134,9 +134,8 @@ const bound::Scan& Planner::scan_of_partition(const bound::Scan& parent, Oid par
 NodePtr Planner::plan_partitions(const bound::Scan& scan, Request request) {
   stack_.check();
   const catalog::Table& table = *scan.table;
-  Conditions unused = has_rows_in_place(table, catalog()) && !catalog::has_stray_rows(table)
-                          ? request.filters
-                          : Conditions();
+  const bool trusts_bounds = has_rows_in_place(table, catalog()) && !catalog::has_stray_rows(table);
+  Conditions unused = trusts_bounds ? request.filters : Conditions();
   TableScan keys = *KeyMatcher(*this, scan, table.partitioning->key).match(unused, false);
   std::vector<Oid> partitions = catalog::partitions_of(table);
   if (const std::optional<std::vector<Oid>> selected = select_by_constants(keys)) {
@@ -201,13 +200,16 @@ NodePtr Planner::plan_partitions(const bound::Scan& scan, Request request) {
   }
 
   const double share = selects_one(keys) ? 1.0 / static_cast<double>(plans.size()) : 1;
-  if (!any_streams && (request.order.empty() || !follows_bounds(scan, request.order))) {
+  const bool is_order_of_bounds =
+      trusts_bounds && !request.order.empty() && follows_bounds(scan, request.order);
+  if (!any_streams && !is_order_of_bounds) {
     return make_node(append_partitions(keys, plans, columns, share));
   }
   for (PartitionPlan& each : plans) {
     each.node = sort(each.node, request.order, ColumnSet(columns), request.goal);
   }
-  return combine_in_order(keys, std::move(plans), columns, request.order, share);
+  return combine_in_order(keys, std::move(plans), columns, request.order, share,
+                          is_order_of_bounds);
 }
 
 }  // namespace baton::sql::plan

@@ -5,7 +5,6 @@
 
 #include "catalog/keys.h"
 #include "catalog/postponed.h"
-#include "sql/bind/corrections.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/key_conditions.h"
@@ -54,14 +53,12 @@ class ScanPlanner {
       return make_node(std::move(paths_.front()));
     }
     for (const catalog::Index& index : table_.indexes) {
-      if (&index != primary && answers_queries(table_, index, planner_.catalog()) &&
-          may_serve(index)) {
+      if (&index != primary && index.readable && may_serve(index)) {
         consider(index);
       }
     }
     for (const catalog::Index& index : table_.indexes) {
-      if (!request_.filters.empty() && answers_queries(table_, index, planner_.catalog()) &&
-          can_skip_through(index)) {
+      if (!request_.filters.empty() && index.readable && can_skip_through(index)) {
         consider(index, true);
       }
     }

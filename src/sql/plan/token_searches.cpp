@@ -1,6 +1,5 @@
 #include "sql/plan/token_searches.h"
 
-#include "sql/bind/corrections.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/key_conditions.h"
@@ -48,8 +47,7 @@ std::optional<Node> with_token_searches(Planner& planner, const Node& whole,
   }
   TableScan scan = *whole.as<TableScan>();
   for (const catalog::Index& index : table.table->indexes) {
-    if (index.is_inverted() && answers_queries(*table.table, index, planner.catalog()) &&
-        implies_predicate(planner, table, index, known)) {
+    if (index.is_inverted() && index.readable && implies_predicate(planner, table, index, known)) {
       add_searches(planner, index, known, scan);
     }
   }

@@ -1,6 +1,5 @@
 #include "sql/session/engine.h"
 
-#include "sql/bind/corrections.h"
 #include "sql/session/functions/all_functions.h"
 #include "sql/session/routines/compiled.h"
 #include "sql/session/subscriptions/subscribers.h"
@@ -33,9 +32,7 @@ Engine::Engine(txn::Store& attached, EngineOptions chosen)
       started(types::current_timestamp()),
       catalogs(all_system_tables(), options.user, &all_functions()),
       workspace(options.workspace),
-      subscribers(std::make_shared<subscriptions::Subscribers>(*this)) {
-  catalogs.mends().is_needed = needs_mend_before_writes;
-}
+      subscribers(std::make_shared<subscriptions::Subscribers>(*this)) {}
 
 std::optional<std::string> Engine::find_verifier(std::string_view user) {
   txn::Transaction transaction(store);

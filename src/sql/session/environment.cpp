@@ -157,18 +157,15 @@ void Environment::run_under(const exec::KeySettings& chosen, absl::FunctionRef<v
     return base.with("search_path", path)
         ->with("TimeZone", chosen.time_zone)
         ->with("DateStyle", chosen.date_style)
-        ->with("DateStyle", chosen.has_odd_output ? "SQL" : "ISO")
-        ->with("extra_float_digits", chosen.has_odd_output ? "-15" : "1")
+        ->with("DateStyle", "ISO")
+        ->with("extra_float_digits", "1")
         ->with("client_min_messages", "error");
   };
   const absl::Cleanup end =
-      [this,
-       for_others =
-           std::exchange(settings_for_others_,
-                         on_top_of(*common_settings(engine, identity.rights()), "pg_catalog")),
-       was_odd = std::exchange(has_odd_output_, chosen.has_odd_output)] {
+      [this, for_others = std::exchange(
+                 settings_for_others_,
+                 on_top_of(*common_settings(engine, identity.rights()), "pg_catalog"))] {
         settings_for_others_ = for_others;
-        has_odd_output_ = was_odd;
       };
   run_as(catalogs.acting_for(), on_top_of(*settings.current(), chosen.search_path), work);
 }
@@ -187,9 +184,8 @@ bool Environment::has_set(std::string_view name) const {
 
 // The order of a date's fields stays the session's, since it says what the stored texts mean.
 void Environment::run_for_key(absl::FunctionRef<void()> work) {
-  if ((functions.extra_float_digits > 0 &&
-       functions.date_style.form == types::DateStyle::Form::kIso) ||
-      has_odd_output_) [[likely]] {
+  if (functions.extra_float_digits > 0 && functions.date_style.form == types::DateStyle::Form::kIso)
+      [[likely]] {
     return work();
   }
   require_stack_for_call();

@@ -202,7 +202,6 @@ class Environment final : public system::Host,
   bool is_in_upkeep_ = false;
   // In run_under(): the settings for upkeep of another role's table, and whether it is a trial.
   SettingsPtr settings_for_others_;
-  bool has_odd_output_ = false;
   routines::CompiledCache* compiled_routines_ = nullptr;
 };
 

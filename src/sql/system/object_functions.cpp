@@ -181,7 +181,7 @@ std::optional<std::string> upgrade_state(const Call& call, Oid oid) {
     return std::nullopt;
   }
   const catalog::Index* index = relation.index;
-  if (index != nullptr && index->is_known_to_have_misfits()) {
+  if (index != nullptr && index->fault == catalog::IndexFault::kMisfits) {
     return "misfit rows";
   }
   if (index != nullptr

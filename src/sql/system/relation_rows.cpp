@@ -294,7 +294,7 @@ void pg_index_rows(const VirtualContext& context, RowSink& sink) {
            {"indimmediate", !index.is_deferrable()},
            // Or else pg_dump would leave out an index that only waits for its upgrade.
            {"indisvalid", index.readable || (index.fault == catalog::IndexFault::kPostponed &&
-                                             !index.is_known_to_have_misfits())},
+                                             index.fault != catalog::IndexFault::kMisfits)},
            {"indisreplident", index.oid == table->identity_index},
            {"indisready", true},
            {"indislive", true},

@@ -8,6 +8,7 @@
 #include "runtime/task.h"
 #include "types/context.h"
 #include "types/datetime/interval.h"
+#include "types/datetime/zone_names.h"
 
 namespace baton::types {
 namespace {
@@ -588,6 +589,17 @@ std::optional<TimeZone> find_zone(std::string_view name) {
   }
   const auto named = find_named(lower_name);
   return named ? std::optional(named->zone) : parse_posix(name);
+}
+
+std::vector<std::string> all_zone_names() {
+  std::vector<std::string> names;
+  runtime::run_blocking([&] {
+    for (const auto& [lower, name] : list_zone_names()) {
+      names.push_back(name);
+    }
+  });
+  std::ranges::sort(names);
+  return names;
 }
 
 }  // namespace baton::types

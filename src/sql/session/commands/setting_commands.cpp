@@ -95,7 +95,7 @@ void start(Environment& env, Portal& portal, const ast::SetSnapshot& set) {
   env.block.warn_unless_block("SET TRANSACTION");
   env.block.import_snapshot(set.token);
   const txn::View view = env.open_view(txn::Transaction::Intent::kRead);
-  if (!ddl::outdated_tables(*env.catalogs.catalog(view), catalog::kCommonShapeFormat).empty()) {
+  if (!ddl::awaited_tables(*env.catalogs.catalog(view), env.engine.store).empty()) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "the snapshot is from before an upgrade that rebuilt its indexes");
   }

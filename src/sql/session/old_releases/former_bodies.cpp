@@ -45,7 +45,7 @@ std::vector<Oid> replace_former_bodies(const Context& context) {
   Edit edit(context);
   const CatalogPtr before = edit.catalog();
   const catalog::Routine* former = catalog::former_unaccent(*before);
-  if (former == nullptr || !catalog::writes_newest_shapes(context.session)) {
+  if (former == nullptr) {
     return {};
   }
   const std::vector<Oid> callers = lock_callers(edit, *former);
@@ -67,8 +67,9 @@ std::vector<Oid> replace_former_bodies(const Context& context) {
   catalog::write_shape(context.session, *routine);
   for (const Oid oid : tables) {
     Table table = edit.lock(oid).value();
-    table.format = catalog::kCommonShapeFormat;
-    edit.save(table);
+    table.format = catalog::kLeastShapeFormat;  // Which Edit::save would raise again.
+    ++table.revision;
+    catalog::write_shape(context.session, table);
   }
   return tables;
 }

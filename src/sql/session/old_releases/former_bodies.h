@@ -1,5 +1,4 @@
-// Gives an extension's functions this release's bodies, once the previous release can no longer be
-// in the cluster (catalog/extensions.h).
+// Gives an extension's functions this release's bodies (catalog/extensions.h).
 //
 // Invariant: a snapshot has either the former body and all that was derived with it, or neither.
 #pragma once

@@ -8,7 +8,9 @@
 #include "catalog/misfit_index.h"
 #include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
+#include "catalog/partitions.h"
 #include "catalog/postponed.h"
+#include "catalog/shape_rows.h"
 #include "sql/bind/corrections.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/key_settings.h"
@@ -18,29 +20,15 @@
 #include "sql/exec/row_expression.h"
 #include "sql/session/old_releases/lost_domains.h"
 #include "sql/session/old_releases/lost_uses.h"
+#include "sql/session/old_releases/value_trials.h"
 
 namespace baton::sql::ddl {
 namespace {
 
 using catalog::IndexFault;
 
-bool is_outdated(const Table& table, const Column& column, const catalog::Catalog& catalog,
-                 std::uint32_t up_to = catalog::kShapeFormat) {
-  return !column.dropped &&
-         ((column.postponed && column.is_generated()) ||
-          sql::is_outdated(table, column.generated_sql, column.type, catalog, up_to));
-}
-
-bool is_outdated(const Table& table, const catalog::Check& check, const catalog::Catalog& catalog,
-                 std::uint32_t up_to = catalog::kShapeFormat) {
-  return check.postponed ||
-         (check.validated &&
-          sql::is_outdated(table, check.sql, types::TypeId::kBool, catalog, up_to));
-}
-
-using sql::is_outdated;
-
-// Too little room, a parent whose own upgrade waits, or a page that is damaged or out of reach.
+// Too little room, contents that are in doubt, a parent whose own upgrade waits, or a page that is
+// damaged or out of reach.
 bool may_pass(const SqlError& error) {
   const std::string_view state = error.state.code;
   return !error.ends_session && !error.is_raised &&
@@ -57,7 +45,7 @@ class TableUpgrade {
     const bool regenerated = regenerate();
     const bool rewritten = regenerated || reorder_rows();
     for (std::size_t i = 0; i < table_.columns.size(); ++i) {
-      table_.columns[i].postponed = !regenerated && catalog::contains(postponed_, i);
+      table_.columns[i].postponed = catalog::contains(postponed_, i);
     }
     for (std::size_t i = 0; i < table_.indexes.size(); ++i) {
       Index& index = table_.indexes[i];
@@ -68,16 +56,13 @@ class TableUpgrade {
       if (index.fault == IndexFault::kPostponed ||
           (follows_copy ? is_computed(index) : is_outdated(old_, old_.indexes[i], *catalog_))) {
         rebuild(index);
-      } else if (index.readable && may_have_keys_of_a_session(old_, index)) {
-        mend_keys_of_a_session(index);
       }
-      index.has_corrected_keys = differs_in_previous_release(table_, index, *catalog_);
     }
     for (catalog::Check& check : table_.checks) {
-      if ((check.validated && regenerated) || is_outdated(old_, check, *catalog_)) {
-        const Outcome outcome =
-            attempt(fmt::format("check constraint \"{}\"", check.name), "is now NOT VALID",
-                    [&] { validate_check(edit_, table_, check); });
+      if (check.postponed || (check.validated && regenerated) ||
+          is_outdated(old_, check, *catalog_)) {
+        const Outcome outcome = attempt(fmt::format("check constraint \"{}\"", check.name),
+                                        "is now NOT VALID", [&] { validate(check); });
         check.validated = outcome == Outcome::kDone;
         check.postponed = outcome == Outcome::kPostponed;
       }
@@ -99,6 +84,7 @@ class TableUpgrade {
 
  private:
   enum class Outcome { kDone, kRefused, kPostponed };
+  static constexpr std::string_view kMustWait = "must wait for a later try";
 
   static bool is_computed(const Index& index) {
     return index.is_partial() ||
@@ -122,10 +108,9 @@ class TableUpgrade {
     }
     edit_.transaction().rollback_to(before);
     edit_.context().session.rolled_back_to_savepoint();
-    edit_.context().warning(SqlError(sqlstate::kWarning, "in table \"{}\".\"{}\", {} {}: {}",
-                                     catalog_->schema_name(old_.schema), old_.name, subject,
-                                     may_pass(*failure) ? "must wait for a later try" : if_refused,
-                                     failure->message));
+    edit_.context().warning(SqlError(
+        sqlstate::kWarning, "in table \"{}\".\"{}\", {} {}: {}", catalog_->schema_name(old_.schema),
+        old_.name, subject, may_pass(*failure) ? kMustWait : if_refused, failure->message));
     return may_pass(*failure) ? Outcome::kPostponed : Outcome::kRefused;
   }
 
@@ -144,58 +129,74 @@ class TableUpgrade {
     return after;
   }
 
-  bool changes_a_value(const RowSource& source) {
-    const txn::View view = edit_.transaction().newest_view();
-    const std::vector<ColumnPosition> live = old_.live_columns();
-    for (RowCursor rows(view, old_, live); rows.next();) {
-      const std::span<const types::Value> row = rows.decode();
-      if (std::ranges::any_of(source.changes, [&](const ColumnChange& change) {
-            return !change.value->evaluate(row, rows.arena()).identical(row[change.column]);
-          })) {
-        return true;
+  // Under the first of its writers' likely settings that the rows pass with.
+  void validate(const catalog::Check& check) {
+    const Index as_key{.predicate_sql = check.sql};
+    const auto work = [&] { validate_check(edit_, table_, check); };
+    const std::vector<KeySettings> all = KeyTrials(edit_, table_, as_key).candidates();
+    if (std::ranges::none_of(all,
+                             [&](const auto& each) { return works_under(edit_, each, work); })) {
+      run_under(edit_, all.front(), work);  // For its error.
+    }
+  }
+
+  // Whether the table was copied, which takes room and so is done only if a value changes. A stale
+  // column that is not computed again is postponed, whatever the reason.
+  bool regenerate() {
+    std::vector<ColumnPosition> stale;
+    KeySettings settings;
+    for (const ColumnPosition at : old_.live_columns()) {
+      const Column& column = old_.columns[at];
+      if (!(column.postponed && column.is_generated()) && !is_outdated(old_, column)) {
+        continue;
+      }
+      std::optional<KeySettings> needed;
+      const Outcome outcome =
+          attempt(fmt::format("generated column \"{}\"", column.name), kMustWait,
+                  [&] { needed = settings_to_regenerate(edit_, old_, at); });
+      const bool reads_settings = catalog::names_routine(column.generated_sql);
+      if (outcome != Outcome::kDone ||
+          (needed && reads_settings && settings != KeySettings{} && *needed != settings)) {
+        postponed_.push_back(at);  // One copy has one set of settings.
+      } else if (needed) {
+        stale.push_back(at);
+        settings = reads_settings ? *needed : settings;
       }
     }
+    if (stale.empty()) {
+      return false;
+    }
+    if (settings == KeySettings{}) {
+      settings = KeyTrials(edit_, old_, Index{}).candidates().front();
+    }
+    if (attempt("generated columns", kMustWait, [&] {
+          run_under(edit_, settings, [&] { compute_again(stale); });
+        }) == Outcome::kDone) {
+      return true;
+    }
+    catalog::merge_columns(postponed_, stale);
     return false;
   }
 
-  // Whether the table was copied, which takes room and so is done only if a value changes.
-  bool regenerate() {
-    std::vector<ColumnPosition> columns = old_.live_columns();
-    std::erase_if(columns, [&](ColumnPosition at) {
-      return !is_outdated(old_, old_.columns[at], *catalog_);
-    });
-    if (columns.empty()) {
-      return false;
+  void compute_again(const std::vector<ColumnPosition>& columns) {
+    if (!old_.listings.empty() && catalog::overlap(catalog::published_columns(old_), columns)) {
+      throw unsupported("changing the keys by which subscribers know the rows");
     }
-    bool copied = false;
-    const Outcome outcome = attempt("generated columns", "keep their stored values", [&] {
-      exec::ShapeCompiler compiler(*catalog_, edit_.context().functions);
-      RowSource source{old_};
-      for (const ColumnPosition at : columns) {
-        source.changes.push_back(
-            {at, compiler.compile(old_, old_.columns[at].generated_sql, old_.columns[at].type)});
-      }
-      if (!changes_a_value(source)) {
-        return;
-      }
-      if (!old_.listings.empty() && catalog::overlap(catalog::published_columns(old_), columns)) {
-        throw unsupported("changing the keys by which subscribers know the rows");
-      }
-      Table table = rewritten(old_, source);
-      for (Column& column : table.columns) {
-        column.postponed = false;
-      }
-      edit_.save(table);
-      Table without_checks = table;  // Those are seen to one by one.
-      without_checks.checks.clear();
-      revalidate_constraints(edit_, without_checks, columns, /*all_keys=*/true);
-      table_ = std::move(table);
-      copied = true;
-    });
-    if (outcome == Outcome::kPostponed) {
-      postponed_ = columns;
+    exec::ShapeCompiler compiler(*catalog_, edit_.context().functions);
+    RowSource source{old_};
+    for (const ColumnPosition at : columns) {
+      source.changes.push_back(
+          {at, compiler.compile(old_, old_.columns[at].generated_sql, old_.columns[at].type)});
     }
-    return copied;
+    Table table = rewritten(old_, source);
+    for (Column& column : table.columns) {
+      column.postponed = false;
+    }
+    edit_.save(table);
+    Table without_checks = table;  // Those are seen to one by one.
+    without_checks.checks.clear();
+    revalidate_constraints(edit_, without_checks, columns, /*all_keys=*/true);
+    table_ = std::move(table);
   }
 
   bool changes_a_key(const Index& key) {
@@ -246,27 +247,16 @@ class TableUpgrade {
            std::ranges::none_of(index.uses, is_generated);
   }
 
-  // Keys that differ for any other reason may be right under settings that are not known here.
-  void mend_keys_of_a_session(Index& index) {
-    bool is_stale = false;
-    attempt(fmt::format("index \"{}\"", index.name), "may need REINDEX", [&] {
-      KeyTrials trials(edit_, table_, index);
-      const std::vector<KeyTrial> best = trials.best();
-      if (!best.empty() && best.front().is_exact) {
-        return;
-      }
-      is_stale = !best.empty() &&
-                 (may_call_a_corrected_body(old_, index, *catalog_) ||
-                  trials.writes_floats_or_dates(best.front())) &&
-                 !trials.depends_on_dates(best.front());
-      if (!is_stale) {
-        throw SqlError(sqlstate::kDataException,
-                       "its functions give other keys under all the settings that are known");
-      }
-    });
-    if (is_stale) {
-      rebuild(index);
+  // A function that names something unknown may work under its writers' search path.
+  void build_under(const KeySettings& settings, Index& index) try {
+    run_under(edit_, settings, [&] { build_index(edit_, table_, index); });
+  } catch (const SqlError& error) {
+    if (const std::string_view state = error.state.code;
+        catalog::calls_routines(index) && !error.is_raised && state.starts_with("42")) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     "it needs REINDEX under the search_path of its writers: {}", error.message);
     }
+    throw;
   }
 
   // A correction seldom changes what an index holds, and finding that out takes no room.
@@ -285,12 +275,19 @@ class TableUpgrade {
           return;
         }
         if (!best.front().is_exact && trials.depends_on_dates(best.front())) {
+          if (is_whole && is_right_in_some_zone(edit_, table_, index, best.front())) {
+            return;
+          }
           throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                          "it needs REINDEX under the TimeZone and DateStyle of its writers");
         }
+        if (!best.front().is_exact && may_depend_on_the_path(table_, index, *catalog_)) {
+          throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                         "it needs REINDEX under the search_path of its writers");
+        }
         settings = best.front().settings;
       }
-      run_under(edit_, settings, [&] { build_index(edit_, table_, built); });
+      build_under(settings, built);
     });
     if (outcome == Outcome::kRefused) {
       outcome = attempt(subject, "is left empty", [&] {
@@ -335,24 +332,12 @@ bool confirm_partitions(Edit& edit, const Table& table) {
 
 }  // namespace
 
-std::vector<Oid> outdated_tables(const catalog::Catalog& catalog, std::uint32_t up_to) {
-  std::vector<Oid> tables;
-  for (const catalog::TablePtr& table : catalog.tables()) {
-    const auto outdated = [&](const auto& part) {
-      return is_outdated(*table, part, catalog, up_to);
-    };
-    const auto doubtful = [&](const Index& index) {
-      return may_have_keys_of_a_session(*table, index, up_to);
-    };
-    if (table->kind == TableKind::kTable && !table->partitioning && table->format < up_to &&
-        (std::ranges::any_of(table->indexes, doubtful) ||
-         std::ranges::any_of(table->indexes, outdated) ||
-         std::ranges::any_of(table->columns, outdated) ||
-         std::ranges::any_of(table->checks, outdated))) {
-      tables.push_back(table->oid);
-    }
-  }
-  return tables;
+std::vector<Oid> awaited_tables(const catalog::Catalog& catalog, txn::Store& store) {
+  const bool is_raised = catalog::newest_shape_format(store) == catalog::kShapeFormat;
+  return relations_where(catalog, [&](const Table& table) {
+    return is_raised ? is_outdated(table, catalog)
+                     : is_outdated_for_previous_release(table, catalog);
+  });
 }
 
 void upgrade_table(Oid table, const Context& context) {
@@ -365,7 +350,15 @@ void upgrade_table(Oid table, const Context& context) {
       take_domains_of_table(edit, *locked);
     }
     if (locked->kind != TableKind::kTable || locked->partitioning) {  // It has no rows of its own.
-      if (has_rows_in_place(*locked, *edit.catalog()) || confirm_partitions(edit, *locked)) {
+      const bool fits =
+          (has_rows_in_place(*locked, *edit.catalog()) && !catalog::has_stray_rows(*locked)) ||
+          confirm_partitions(edit, *locked);
+      const bool can_mark =
+          catalog::newest_shape_format(edit.transaction().store()) == catalog::kShapeFormat;
+      if (locked->partitioning && can_mark) {
+        locked->partitioning->key.readable = fits;
+      }
+      if (fits || can_mark) {  // Without the mark, only the format keeps queries from pruning.
         locked->format = catalog::kShapeFormat;
       }
       return edit.save(*locked);

@@ -2,8 +2,7 @@
 // corrected (corrections.h): indexes, generated columns, and the validity of checks.
 //
 // Invariant: a shape in this release's format has nothing outdated but what it marks as postponed
-// (catalog/postponed.h). Saving a shape gives it at least kCommonShapeFormat, so no other statement
-// may run until no table is outdated by that.
+// (catalog/postponed.h), and no rows outside their partitions unless it says so.
 #pragma once
 
 #include <vector>
@@ -12,8 +11,9 @@
 
 namespace baton::sql::ddl {
 
-// By the corrections up to that format.
-std::vector<catalog::Oid> outdated_tables(const catalog::Catalog& catalog, std::uint32_t up_to);
+// The tables that a node waits for before it takes a client. They are the outdated ones, as far as
+// the primary is sure to upgrade them and can store that it has.
+std::vector<catalog::Oid> awaited_tables(const catalog::Catalog& catalog, txn::Store& store);
 
 // No row is lost, and none makes this fail. An index or check that the rows no longer fit is marked
 // as not valid, with a warning. A part that cannot be done now, as for lack of room, is postponed

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/partitions.h"
 #include "catalog/postponed.h"
 #include "io/waiting_disk.h"
 #include "sql/bind/corrections.h"
@@ -73,7 +74,6 @@ void upgrade(Engine& engine, const catalog::Catalog& catalog,
              std::span<const catalog::Oid> tables) {
   for (const catalog::Oid table : tables) {
     in_one_transaction(engine, [&](Environment& env) { upgrade_in(env, catalog.table(table)); });
-    engine.catalogs.mends().note_sound(table);
   }
 }
 
@@ -85,50 +85,39 @@ void upgrade_extensions(Environment& env) {
   }
 }
 
-// No replica waits for this, since its primary may still run the release that made these mistakes.
-void mend_previous_release(Engine& engine) {
-  if (engine.catalogs.mends().are_done()) {
+// Once for each node that comes to lead. At cluster version 6 the next one finds nothing to do.
+void upgrade_outdated(Engine& engine) {
+  if (engine.has_upgraded_tables) {
     return;
   }
-  const catalog::CatalogPtr catalog = published_catalog(engine);
-  const std::vector<catalog::Oid> outdated = ddl::outdated_tables(*catalog, catalog::kShapeFormat);
-  const auto differs = [&](const catalog::Table& table) {
-    return std::ranges::binary_search(outdated, table.oid) || !has_rows_in_place(table, *catalog) ||
-           ddl::differs_in_domains(table, *catalog) ||
-           ddl::with_all_uses(table, *catalog).has_value();
-  };
-  if (auto tables = ddl::relations_where(*catalog, differs); !tables.empty()) {
-    // A writer that waits for one of these may hold the lock of any other.
-    std::ranges::stable_partition(tables, [&](catalog::Oid each) {
-      return needs_mend_before_writes(catalog->table(each), *catalog);
-    });
-    upgrade(engine, *catalog, tables);
+  in_one_transaction(engine, upgrade_extensions);
+  // No replica waits for the first kind, so it must not come last.
+  for (const bool has_rows_to_read : {false, true}) {
+    const catalog::CatalogPtr catalog = published_catalog(engine);
+    upgrade(engine, *catalog, ddl::relations_where(*catalog, [&](const catalog::Table& table) {
+              return has_rows_to_read
+                         ? is_outdated(table, *catalog) || catalog::has_stray_rows(table)
+                         : ddl::differs_in_domains(table, *catalog) ||
+                               ddl::with_all_uses(table, *catalog).has_value();
+            }));
   }
-  engine.catalogs.mends().note_all_sound();
+  engine.has_upgraded_tables = true;
 }
 
 }  // namespace
 
 void finish_upgrade(Engine& engine) {
-  for (bool is_first = true;; is_first = false) {
-    const catalog::CatalogPtr catalog = published_catalog(engine);
-    const std::vector<catalog::Oid> tables =
-        ddl::outdated_tables(*catalog, catalog::kCommonShapeFormat);
-    if (tables.empty()) {
-      if (engine.store.is_primary()) {
-        mend_previous_release(engine);
-        in_one_transaction(engine, upgrade_extensions);
-      }
+  for (bool is_first = true; !engine.store.is_primary(); is_first = false) {
+    const std::size_t tables = ddl::awaited_tables(*published_catalog(engine), engine.store).size();
+    if (tables == 0) {
       return;
     }
     if (is_first) {
-      spdlog::info("logins wait until the primary has upgraded {} tables", tables.size());
-    }
-    if (engine.store.is_primary()) {
-      upgrade(engine, *catalog, tables);
+      spdlog::info("logins wait until the primary has upgraded {} tables", tables);
     }
     runtime::sleep_for(kPause, runtime::Interruptible::kYes);
   }
+  upgrade_outdated(engine);
 }
 
 void resume_upgrade(Engine& engine) {
@@ -139,8 +128,7 @@ void resume_upgrade(Engine& engine) {
     if (!engine.store.is_primary()) {
       continue;
     }
-    mend_previous_release(engine);
-    in_one_transaction(engine, upgrade_extensions);
+    upgrade_outdated(engine);
     const catalog::CatalogPtr catalog = published_catalog(engine);
     const std::vector<catalog::Oid> tables =
         ddl::relations_where(*catalog, catalog::has_postponed_parts);

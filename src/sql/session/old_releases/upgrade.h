@@ -5,14 +5,14 @@
 
 namespace baton::sql {
 
-// Returns once new snapshots have no outdated table. No session may start before that. A primary
-// does the work, a table to a transaction, and a replica waits for it. Call it from a task.
-// Only what the previous release got wrong is mended once by each node that comes to lead, with no
-// replica waiting.
+// Returns once new snapshots have no table that is awaited (table_upgrade.h). No session may start
+// before that. A primary upgrades all that are outdated, a table to a transaction, and a replica
+// waits for it. Call it from a task.
 void finish_upgrade(Engine& engine);
 
-// After that, beside sessions: returns once this node leads and no table has a postponed part. It
-// tries those again when it has more room, and otherwise ever more seldom.
+// After that, beside sessions: waits until this node leads, and upgrades what is still outdated.
+// Returns once no table has a postponed part. It tries those again when it has more room, and
+// otherwise ever more seldom.
 void resume_upgrade(Engine& engine);
 
 }  // namespace baton::sql

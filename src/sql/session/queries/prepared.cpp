@@ -116,7 +116,6 @@ void Prepared::plan_under_locks(Environment& env) {
     if (plan.written_tables == locked || !may_write(env, plan)) {
       return;
     }
-    env.catalogs.await_mends(*plan.catalog, plan.written_tables);
     for (const catalog::Oid table : plan.written_tables) {
       env.transaction.lock_table(table, txn::TableLock::kWrite);
     }

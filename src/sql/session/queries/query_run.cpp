@@ -63,7 +63,6 @@ txn::View open_statement(Environment& env, const plan::Plan* last_plan,
       if (env.frame().outer_change() == StatementFrame::SchemaChange::kOverRows) [[unlikely]] {
         refuse_tables_being_altered(env, *plan);
       }
-      env.catalogs.await_mends(*plan->catalog, plan->written_tables);
       for (const catalog::Oid table : plan->written_tables) {
         env.transaction.lock_table(table, txn::TableLock::kWrite);
       }

@@ -1,0 +1,44 @@
+# Leaving cluster version 4
+
+## The problem
+
+Release 0.5.0 served beside 0.4.0, whose functions give other keys. Six known bugs came of that: an old node missed rows in partitions, an old primary took duplicates
+or refused inserts, and a damaged voter could lead. No code in a new node can bind an old one. Two more did not need an old node. The mend chose its tables by the text of functions,
+and two voters with the same skipped log opened after 10 s.
+
+## Where such a cluster lands
+
+| Option | Outcome |
+|---|---|
+| Go on serving at 4, with suspect tables shut until the version is raised | Rejected on paper. Old nodes still answer from those tables, and the gates stay for another release |
+| Stop every node, and land on 5, by raising the log as it opens | The first plan, since the code did that already. It failed on paper: a replica at version 5 cannot tell whether its primary runs 0.5.0, which will never make the stronger mend. So it cannot wait for it. Nor could the mend store that it was done |
+| Land on 6 as the folder opens | Rejected on paper. A stale folder, started in a cluster at version 5, would raise that cluster when it came to lead |
+| **Land on 6 when a log of version 4 first leads** | Chosen. It is one condition in `Log::lead`. The best log wins, so a stale folder never decides, and the epoch's first record carries the version as in any raise |
+
+The price is that such a cluster cannot go to 0.5.0 afterwards. It could not have gone back to 0.4.0 in any case.
+
+## Storing that a table has been compared
+
+Shape format 6 adds no field, and says only that. A node takes no client while a table of an older format has something to compare.
+
+That wait has a trap, which 0.5.0's formats show: it adds columns and indexes to a table of format 4 and leaves the format alone. A replica that waited for those would wait for ever. So a table with
+nothing to compare takes the newest format with its next change, and at version 5 a replica waits only for the indexes that 0.5.0 is sure to mend.
+
+| For folders that 0.5.0 has upgraded | Outcome |
+|---|---|
+| Compare only once the version is raised | Rejected. Stale values would stay for as long as the operator waits |
+| A mark at version 5 in bytes that 0.5.0 skips | It would work, but no new form may be stored before version 6 |
+| **Each new primary compares, until version 6 stores it** | Chosen. Tables that 0.5.0 made itself are told by their OIDs, and left alone |
+
+## When a value differs
+
+Computing it again is right if a correction caused the difference. But a falsely `IMMUTABLE` function may have read a table or the clock, and then the stored value is the only copy. So a column is computed again
+only if its functions name neither, and otherwise waits with 55000. `DROP EXPRESSION` keeps the values.
+
+The first version made a column wait whenever it depended on a time zone that no role had stored. An existing test showed how common that is: `v::date`, written from Tokyo. Now every zone and order of dates is
+tried, each only as far as its first wrong row, and values that one of them explains are kept. Search paths are not guessed, since what they find would run with the owner's rights.
+
+## The third voter
+
+A primary on probation no longer stops waiting for a voter, nor replaces it. `baton recover` ends the wait if a majority has the same pages.
+A third voter that comes back empty copies the others and agrees with them. Its folder was the only evidence, so nothing is left to wait for.

@@ -1,0 +1,197 @@
+#include "sql/session/old_releases/value_trials.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "catalog/index_entries.h"
+#include "catalog/named_objects.h"
+#include "catalog/routine_reach.h"
+#include "sql/ddl/row_cursor.h"
+#include "types/datetime/zone_names.h"
+#include "types/registry.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+// What a table's rows give for a generated column under some settings.
+struct ValueTrial {
+  KeySettings settings;
+  std::uint64_t digest = 0;
+  std::uint64_t differing = 0;  // From the stored values.
+};
+
+enum class Extent : bool { kAllRows, kToFirstDifference };
+
+// Nothing if the expression fails.
+std::optional<ValueTrial> try_values(Edit& edit, const Table& table, ColumnPosition position,
+                                     const KeySettings& settings,
+                                     Extent extent = Extent::kAllRows) {
+  const CatalogPtr newest = edit.catalog();
+  const Column& column = table.columns[position];
+  std::vector<ColumnPosition> read = column.generated_uses;
+  read.push_back(position);
+  std::ranges::sort(read);
+  ValueTrial trial{settings};
+  const bool has_worked = works_under(edit, settings, [&] {
+    const txn::View view = edit.transaction().newest_view();
+    exec::ShapeCompiler compiler(*newest, edit.context().functions);
+    const auto expression = compiler.compile(table, column.generated_sql, column.type);
+    std::string packed;
+    for (RowCursor rows(view, table, read); rows.next(); packed.clear()) {
+      const std::span<const types::Value> row = rows.decode();
+      const types::Value value = expression->evaluate(row, rows.arena());
+      trial.differing += value.identical(row[position]) ? 0 : 1;
+      if (trial.differing != 0 && extent == Extent::kToFirstDifference) {
+        return;
+      }
+      types::pack_value(value, packed);
+      trial.digest = XXH3_64bits_withSeed(packed.data(), packed.size(), trial.digest);
+    }
+  });
+  return has_worked ? std::optional(std::move(trial)) : std::nullopt;
+}
+
+// Reads only as far as the first entry that the index lacks.
+bool has_all_entries(Edit& edit, const Table& table, const Index& index,
+                     const KeySettings& settings) {
+  const CatalogPtr newest = edit.catalog();
+  bool has_all = true;
+  const bool has_worked = works_under(edit, settings, [&] {
+    const txn::View view = edit.transaction().newest_view();
+    exec::ShapeCompiler compiler(*newest, edit.context().functions);
+    catalog::IndexEntries entries(table, index, compiler);
+    std::string buffer;
+    std::string stored;
+    for (RowCursor rows(view, table, index.uses); has_all && rows.next();) {
+      entries.for_each_entry(
+          rows.decode(), rows.entry().key, rows.arena(), buffer,
+          [&](const txn::Entry& entry) { has_all &= view.read(index.tree, entry.key, stored); });
+    }
+  });
+  return has_worked && has_all;
+}
+
+// Applications set these for their sessions, and nothing records that. A wrong one soon shows.
+bool fits_in_some_zone(const KeySettings& known, absl::FunctionRef<bool(const KeySettings&)> fits) {
+  std::vector<std::string> zones = types::all_zone_names();
+  zones.insert(zones.begin(), known.time_zone);
+  return std::ranges::any_of(zones, [&](const std::string& zone) {
+    return std::ranges::any_of(
+        std::array{"ISO, MDY", "ISO, DMY", "ISO, YMD"},
+        [&](const char* order) { return fits({known.search_path, zone, order}); });
+  });
+}
+
+std::vector<const catalog::Routine*> routines_of(const Index& index,
+                                                 const catalog::Catalog& catalog) {
+  return catalog::routines_reached(catalog, catalog::objects_used_by(index));
+}
+
+// The relations with rows that its body may read.
+std::vector<const Table*> sources_of(const catalog::Routine& routine,
+                                     const catalog::Catalog& catalog) {
+  std::vector<const Table*> sources;
+  if (catalog::mentions(routine, "from") || catalog::mentions(routine, "table")) {
+    for (const Oid oid : catalog::relations_reached(catalog, routine)) {
+      if (oid >= catalog::kFirstUserOid && !catalog.table(oid).is_type()) {
+        sources.push_back(&catalog.table(oid));
+      }
+    }
+  }
+  return sources;
+}
+
+// As a falsely IMMUTABLE function does that reads a table, the clock or the session.
+bool may_read_more_than_its_arguments(const catalog::Routine& routine,
+                                      const catalog::Catalog& catalog) {
+  const auto mentions = [&](std::string_view word) { return catalog::mentions(routine, word); };
+  const auto is_such = [&](const types::Function& function) {
+    return (function.volatility == types::Volatility::kVolatile ||
+            (function.volatility != types::Volatility::kImmutable && function.params.empty())) &&
+           mentions(function.name);
+  };
+  return !sources_of(routine, catalog).empty() ||
+         std::ranges::any_of(catalog.functions().all(), is_such) ||
+         std::ranges::any_of(
+             std::array{"execute", "current_setting", "current_date", "current_time",
+                        "current_timestamp", "localtime", "localtimestamp", "current_user",
+                        "current_role", "session_user"},
+             mentions);
+}
+
+}  // namespace
+
+bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,
+                           const KeyTrial& closest) {
+  KeyTrials trials(edit, table, index);
+  return fits_in_some_zone(closest.settings, [&](const KeySettings& settings) {
+    const std::optional<KeyTrial> trial =
+        has_all_entries(edit, table, index, settings) ? trials.run(settings) : std::nullopt;
+    return trial && trial->is_exact;
+  });
+}
+
+bool may_depend_on_the_path(const Table& table, const Index& index,
+                            const catalog::Catalog& catalog) {
+  std::map<std::string, std::set<Oid>> schemas;
+  for (const catalog::Routine* routine : routines_of(index, catalog)) {
+    schemas[routine->name + "()"].insert(routine->schema);
+    for (const Table* source : sources_of(*routine, catalog)) {
+      schemas[source->name].insert(source->schema);
+    }
+  }
+  return std::ranges::any_of(schemas, [&](const auto& named) {
+    return named.second.size() > 1 &&
+           (table.schema == catalog::kPublicSchema || !named.second.contains(table.schema));
+  });
+}
+
+std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table,
+                                                  ColumnPosition column) {
+  const CatalogPtr newest = edit.catalog();
+  const Index as_key{.parts = {{.expression_sql = table.columns[column].generated_sql}}};
+  std::optional<ValueTrial> closest;
+  for (const KeySettings& settings : KeyTrials(edit, table, as_key).candidates()) {
+    const std::optional<ValueTrial> trial = try_values(edit, table, column, settings);
+    if (trial && trial->differing == 0) {
+      return std::nullopt;
+    }
+    if (trial && (!closest || trial->differing < closest->differing)) {
+      closest = trial;
+    }
+  }
+  const auto in_doubt = [](std::string_view why) {
+    return SqlError(sqlstate::kObjectNotInPrerequisiteState, "{}", why);
+  };
+  if (!closest) {
+    throw in_doubt("its expression fails under all the settings that are known");
+  }
+  const auto changes_with = [&](const KeySettings& other) {
+    const std::optional<ValueTrial> second = try_values(edit, table, column, other);
+    return !second || second->digest != closest->digest;
+  };
+  const auto reads_more = [&](const catalog::Routine* routine) {
+    return may_read_more_than_its_arguments(*routine, *newest);
+  };
+  const auto fits = [&](const KeySettings& other) {
+    const auto trial = try_values(edit, table, column, other, Extent::kToFirstDifference);
+    return trial && trial->differing == 0;
+  };
+  const bool depends_on_dates =
+      catalog::calls_routines(as_key) &&
+      std::ranges::any_of(under_other_dates(closest->settings), changes_with);
+  if (depends_on_dates && fits_in_some_zone(closest->settings, fits)) {
+    return std::nullopt;
+  }
+  if (depends_on_dates || may_depend_on_the_path(table, as_key, *newest) ||
+      std::ranges::any_of(routines_of(as_key, *newest), reads_more)) {
+    throw in_doubt("its function gives other values now, and depends on more than its arguments");
+  }
+  return closest->settings;
+}
+
+}  // namespace baton::sql::ddl

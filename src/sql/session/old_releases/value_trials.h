@@ -1,0 +1,29 @@
+// Compares stored values and keys with those that this release computes.
+//
+// A user's function can give other values for reasons that no correction explains: its writers'
+// settings, the rows that it reads, or the time. Those values cannot be had again, so they are
+// never overwritten.
+#pragma once
+
+#include <optional>
+
+#include "sql/ddl/key_settings.h"
+
+namespace baton::sql::ddl {
+
+// Nothing if the stored values are right, under some settings that their writers may have.
+// Otherwise the settings to compute them again with. Throws 55000 if the right values are in doubt.
+// The caller holds the table's exclusive lock.
+std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table,
+                                                  ColumnPosition column);
+
+// Whether some time zone and order of dates, with the trial's path, give just the index's entries.
+bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,
+                           const KeyTrial& closest);
+
+// Whether a function that the index can reach has a name in its body that several schemas have.
+// A table outside the public schema is taken to mean its own schema's, if that has one.
+bool may_depend_on_the_path(const Table& table, const Index& index,
+                            const catalog::Catalog& catalog);
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,162 @@
+"""A cluster at version 4 stops every node for its upgrade, and is mended before it serves."""
+
+import re
+
+import psycopg
+import pytest
+from etcd_faults import Etcd
+from harness import PATIENCE_SECONDS, wait_until
+from lost_disks import start, wipe
+from test_definitions_across_releases import change_program
+from test_generated_through_a_function import BY_ARGUMENT, assert_mended
+from test_rolling_upgrade import await_versions, install, raise_version
+
+each_old_program = pytest.mark.parametrize("program", ["baton-0.4.0", "baton-0.5.0"])
+UNACCENTED = """CREATE EXTENSION unaccent;
+    CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql
+      AS 'SELECT public.unaccent($1)';
+    CREATE TABLE people (name text) PARTITION BY RANGE (plain(name));
+    CREATE TABLE latin PARTITION OF people FOR VALUES FROM ('A') TO ('a');
+    CREATE TABLE others PARTITION OF people DEFAULT;
+    CREATE TABLE logins (name text); CREATE UNIQUE INDEX ON logins (plain(name));
+    CREATE TABLE slugs (name text, slug text GENERATED ALWAYS AS (plain(name)) STORED UNIQUE);
+    INSERT INTO people VALUES ('Ștefan'); INSERT INTO logins TABLE people;
+    INSERT INTO slugs TABLE people;"""
+MISFITS = r"""CREATE TABLE tags (name text UNIQUE); INSERT INTO tags VALUES ('s'), ('a');
+    CREATE UNIQUE INDEX ON tags ((name ~* '\x17f'));"""
+VALID = "SELECT indisvalid FROM pg_index WHERE indrelid = 'tags'::regclass ORDER BY indexrelid"
+MENDING = "working out again what an earlier release derived"
+
+
+def start_at_version_4(start_cluster, build, program, sql, options=()):
+    cluster = start_cluster(memory="64MB", program="baton-0.4.0", options=options)
+    cluster.psql(sql)
+    if program != "baton-0.4.0":
+        change_program(cluster, build / program)
+    await_versions(cluster, "cluster_version", 4)
+    return cluster
+
+
+def in_logs(cluster, text):
+    return sum(log.read_text().count(text) for log in cluster.folder.glob("node*.log"))
+
+
+def assert_all_mended(cluster):
+    for node in range(3):
+        assert_mended(cluster, node)
+        assert cluster.rows(VALID, node) == [(True,), (False,)]
+        for table, key in ("people", "plain(name)"), ("logins", "plain(name)"), ("slugs", "slug"):
+            assert cluster.rows(f"SELECT name FROM {table} WHERE {key} = 'Stefan'",
+                                node) == [("Ștefan",)]
+    for table in "logins", "slugs":
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            cluster.rows(f"INSERT INTO {table} VALUES ('Stefan') RETURNING name")
+
+
+@each_old_program
+def test_a_new_node_beside_an_older_one_ends_and_changes_nothing(start_cluster, build, program):
+    def files():
+        return {file: file.stat().st_mtime_ns for file in (cluster.folder / "node2").rglob("*")}
+
+    def assert_ends():
+        before = files()
+        assert cluster.start_node(2, build / "baton").wait(PATIENCE_SECONDS) == 1
+        assert "Stop every node" in (cluster.folder / "node2.log").read_text().splitlines()[-1]
+        assert files() == before
+
+    cluster = start_at_version_4(start_cluster, build, program, "CREATE TABLE t AS SELECT 7")
+    cluster.kill(2)
+    assert_ends()
+    cluster.start_node(2)
+    cluster.wait_until_all_serve()
+    cluster.kill(2)
+    wipe(cluster, 2)
+    (cluster.folder / "node2").mkdir(0o700)
+    assert_ends()
+    assert cluster.rows("TABLE t") == [(7,)]
+    assert Etcd(cluster).get("record")["version"] == 4
+
+
+@pytest.mark.parametrize("program, options", [
+    ("baton-0.4.0", []), ("baton-0.5.0", []),
+    ("baton-0.4.0", ["--page-servers=2", "--page-copies=2"])])
+def test_it_lands_on_version_6_and_is_mended_once(start_cluster, build, program, options):
+    cluster = start_at_version_4(start_cluster, build, program, BY_ARGUMENT + UNACCENTED + MISFITS,
+                                 options)
+    change_program(cluster, build / "baton")
+    assert_all_mended(cluster)
+    await_versions(cluster, "cluster_version", 6)
+    cluster.psql("UPDATE parted SET v = v; UPDATE people SET name = name")  # The rows move.
+    change_program(cluster, build / "baton")
+    mends = in_logs(cluster, MENDING)
+    change_program(cluster, build / "baton")
+    assert in_logs(cluster, MENDING) == mends
+    assert_all_mended(cluster)
+
+    cluster.kill(2)
+    assert cluster.start_node(2, build / program).wait(PATIENCE_SECONDS) == 1
+
+
+def test_kills_in_the_middle_of_the_mend_let_no_client_in(start_cluster, build):
+    """Tables are mended in the order of their creation, and `slow` waits for other settings."""
+    cluster = start_at_version_4(start_cluster, build, "baton-0.4.0", UNACCENTED + MISFITS + """
+        CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql AS $$BEGIN
+          WHILE current_setting('max_connections') = '77' LOOP PERFORM pg_sleep(0.01); END LOOP;
+          END$$;
+        CREATE FUNCTION slowly(int) RETURNS int IMMUTABLE LANGUAGE sql
+          AS 'SELECT public.pause(); SELECT $1';
+        CREATE TABLE slow AS SELECT 1 AS id; CREATE INDEX ON slow (slowly(id));""" + BY_ARGUMENT)
+    cluster.kill(0, 1, 2)
+    cluster.program = build / "baton"
+    settings = {file: file.read_text() for file in cluster.folder.glob("node?.toml")}
+    for file, text in settings.items():
+        file.write_text(re.sub(r"max_connections = \d+", "max_connections = 77", text))
+    start(cluster, 0, 1, 2)
+    for tries in 1, 2:
+        wait_until(lambda: in_logs(cluster, 'rows of "slow"') >= tries, "a primary is there")
+        primary = int(Etcd(cluster).get("record")["primary"].removeprefix("node"))
+        for node in range(3):
+            with pytest.raises(psycopg.OperationalError):
+                psycopg.connect(**login(cluster, node), connect_timeout=2)
+        cluster.kill(primary)
+        cluster.start_node(primary)
+    wait_until(lambda: all(node["pid"] for node in cluster.status()), "all run")
+    cluster.kill(0, 1, 2)
+    for file, text in settings.items():
+        file.write_text(text)
+    start(cluster, 0, 1, 2)
+    cluster.wait_until_all_serve()
+    assert_all_mended(cluster)
+
+
+def login(cluster, node):
+    found = cluster.environment(node)
+    return {"host": found["PGHOST"], "port": found["PGPORT"], "user": found["PGUSER"],
+            "password": found["PGPASSWORD"], "dbname": found["PGDATABASE"]}
+
+
+def test_what_the_previous_release_missed_is_mended_in_the_roll(start_cluster, build, baton):
+    cluster = start_at_version_4(start_cluster, build, "baton-0.5.0",
+                                 BY_ARGUMENT + "CREATE TABLE plain (v text)")
+    wait_until(lambda: cluster.run(cluster.program, "raise-version", "--dir", cluster.folder),
+               "the version is raised")
+    await_versions(cluster, "cluster_version", 5)
+    # No replica may wait for a mend that this primary will never make.
+    cluster.psql(r"""ALTER TABLE plain ADD odd bool GENERATED ALWAYS AS (v ~* '\x17f') STORED;
+                     CREATE INDEX ON plain ((v ~* '\x17f'))""")
+    assert cluster.rows("SELECT derived FROM t") == [(True,)]
+    for node in sorted(range(3), key=lambda node: node == cluster.primary()):
+        install(cluster, node, build / "baton")
+        assert cluster.rows("SELECT v FROM parted WHERE f(v, p) = false", node) == [("s",)]
+    wait_until(lambda: not cluster.rows("SELECT convalidated FROM pg_constraint "
+                                        "WHERE conname = 'matches'")[0][0], "the mend has ended")
+    assert_mended(cluster)
+    change_program(cluster, build / "baton-0.5.0")
+    assert cluster.rows("SELECT derived FROM t") == [(False,)]
+
+    change_program(cluster, build / "baton")
+    raise_version(cluster, baton, 6)
+    cluster.psql("CREATE TABLE later (v text); CREATE INDEX ON plain (f(v, v))")
+    for node in range(3):
+        install(cluster, node, build / "baton")
+        assert_mended(cluster, node)
