@@ -234,6 +234,20 @@ TEST_P(Failover, WithoutEtcdADamagedPrimaryDoesNotKeepTryingToHandOver) {
   EXPECT_TRUE(resumes_within(3s));
 }
 
+TEST(Handover, UnderARemadeRecordItTellsTheHeirUntilAPrimaryHasOpened) {
+  const Record remade{
+      .epoch = Epoch{2001}, .primary = "n0", .voters = {"n0", "n1", "n2"}, .spent = Epoch{2000}};
+  for (const bool is_open : {false, true}) {
+    const Facts facts{.open = is_open, .followers = {{"n1", Lsn{}}}};
+    Tenure tenure(remade, 0s);
+    tenure.step(facts, true, 0s);
+    ASSERT_TRUE(tenure.begin_switchover("n1", Incarnation{1}, 0s));
+    tenure.step(facts, true, 1s);
+    tenure.step(facts, true, 2s);
+    EXPECT_EQ(tenure.proposal().value().spent, is_open ? Epoch{} : remade.spent);
+  }
+}
+
 TEST_P(Failover, ADamagedPrimaryHandsOverOnceAndToTheSoundVoter) {
   n1.log_is_damaged = true;
   world.run_for(1s);

@@ -300,12 +300,10 @@ void Protocol::replace_lost_heir() {
   any_heir_will_do_ &= tenure_->switching_over();
 }
 
-// A comparison that does not end at once may take hours, or wait for an operator. The first to open
-// under a new record must skip transaction IDs, which an heir would not know.
+// A comparison that does not end at once may take hours, or wait for an operator.
 void Protocol::hand_over_from_probation() {
   const Beacon* heir = find_heir({});
-  if (heir != nullptr && heir->cleared && awake_ - primary_heard_ > kSilenceLimit &&
-      !is_remade(record_, note_)) {
+  if (heir != nullptr && heir->cleared && awake_ - primary_heard_ > kSilenceLimit) {
     tenure_->begin_switchover(heir->from, heir->incarnation, awake_);
   }
 }

@@ -55,7 +55,8 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
 }
 
 // The other voter leaves for the moment too, so that it cannot end with a longer log than the
-// target and win the election in its place.
+// target and win the election in its place. The first to open under a record that was made again
+// must skip transaction IDs, so until one has, the next record still shows that.
 bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation, Duration awake,
                               ClusterVersion version, bool keeps_lead) {
   if (change_) {
@@ -70,6 +71,7 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
                         .incarnation = keeps_lead ? record_.incarnation : incarnation,
                         .voters = record_.voters,
                         .generation = record_.generation,
+                        .spent = has_opened_ ? Epoch{} : record_.spent,
                         .id_lead = record_.id_lead,
                         .version = std::max(record_.version, version)},
              .began = awake};
@@ -92,6 +94,7 @@ void Tenure::change_heir(const Beacon* other, Duration awake) {
 }
 
 void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
+  has_opened_ |= facts.open;
   const bool waits_to_be_cleared = facts.on_probation && facts.replayed >= facts.tip.end;
   const bool idle = (facts.open || waits_to_be_cleared) && facts.saved >= facts.tip.end;
   if (idle || facts.saved != saved_ || facts.replayed != replayed_) {

@@ -112,6 +112,7 @@ class Tenure {
   Lsn replayed_{};
   Duration last_progress_;
   Lsn stalled_at_{};
+  bool has_opened_ = false;
   bool at_fault_ = true;  // For the stall, if there is one.
   std::map<std::string, Progress> progress_;
   std::set<std::string> hung_;  // Their data devices, when they were last voters.
