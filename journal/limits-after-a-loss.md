@@ -13,7 +13,6 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | The cluster opens on an old log while all that know better are down | A member that is down has later commits, or is gone for good. Waiting for it would let any dead replica keep a restarted cluster shut. It keeps its commits when it returns |
 | Two voters lose their disks; every copy of a page is lost; a standalone node loses its disk | The bytes are gone. Only more copies help |
 | Two voters with the same skipped log open while the third is down | They are sound, and the third is gone for good, or they are not. It keeps its data when it returns |
-| `WAIT FOR LSN` takes a position of a history that no surviving node has met | The voters opened without the node that `recover` copies, or never did. Refusing every earlier position would break all slots at each recovery |
 | Damage to the very last write before a crash | It was damaged, or never finished |
 | A killed `baton recover` still opens the cluster | etcd gets the same proposal whether or not the command has died since it was sent. The voters [send no more](bugs/killed-recover-left-its-word.md) |
 | A sequence repeats a value after a loss | The lost history drew one value, or all of them. Only refusing `nextval` for good is right for both |

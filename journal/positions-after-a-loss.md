@@ -17,6 +17,23 @@ has no room for one. The options for those, none of which needed measuring:
 It fails only if over a terabyte of log was lost. A cluster that was never recovered pays one load for each
 position that it shows.
 
+## A history that nobody met
+
+The voters opened on old disks while a replica with later log was down, and then lost their disks. `recover` from that replica took
+[both histories' positions](bugs/position-of-an-unmet-history.md). This had been filed as unfixable, since no surviving log shows that opening.
+That overlooked etcd, which every election passes through.
+
+| Option | Outcome |
+|---|---|
+| Refuse all earlier positions whenever an epoch is unknown | Breaks every slot in an ordinary recovery. It is what cluster version 5 does, for want of better |
+| Jump by the epoch at every election on restarted disks | The strongest, since the unaware primary would refuse the lost log's positions too. Worked through against the code, and not built. Positions would leap a terabyte after every power cut, under each lag alarm. And the archive names its pieces by these numbers, and takes a jump for a history that nothing joins, so pieces, restores and the comparison of backups would all need a second kind of jump |
+| **Have such an election put its starting point in the record** | Chosen. It costs nothing until a recovery |
+
+Only epochs after the surviving log's last count. Counting every unknown one would let a failed election of a month ago put that month in doubt.
+If the record is made again and no voter's folder remembers one, every position since the last loss is refused.
+
+A primary that has opened on old disks unawares still takes positions of the commits that it lacks. That is part of [their loss](limits-after-a-loss.md).
+
 ## Slots
 
 At first every slot was invalidated, even by a recovery that lost nothing. `recover` runs exactly when that cannot be

@@ -9,6 +9,7 @@
 
 #include "cluster/folder.h"
 #include "cluster/protocol/quorum.h"
+#include "cluster/protocol/unproven_starts.h"
 #include "cluster/recovery/known_past.h"
 #include "server/admin.h"
 #include "server/admin_calls.h"
@@ -45,16 +46,27 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
                              const Names& voters) {
   Epoch last = last_used(in_etcd);
   std::uint64_t lead = in_etcd.id_lead;
+  ClusterVersion version = in_etcd.version;
+  cluster::Record next{.primary = voters.front(), .voters = voters, .unproven = in_etcd.unproven};
+  bool a_voter_remembers = false;
   for (const KnownPast& node : nodes) {
     last = std::max({last, last_used(node.record), node.tip().epoch});
     lead = std::max(lead, node.record.id_lead);
+    version = std::max(version, node.record.version);
+    a_voter_remembers |= contains(voters, node.name) && node.record.revision != 0;
+    for (const cluster::UnprovenStart& start : node.record.unproven) {
+      add_unproven_start(next.unproven, start);
+    }
   }
   const TxnId by_calendar = txn::calendar_id(std::chrono::system_clock::now());
   std::random_device random;
-  return {.primary = voters.front(),
-          .voters = voters,
-          .spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)},
-          .id_lead = std::max(lead, txn::lead_to_pass(by_calendar, last))};
+  next.spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)};
+  next.id_lead = std::max(lead, txn::lead_to_pass(by_calendar, last));
+  // Then they may have opened on any log since the other nodes last heard from them.
+  if (!a_voter_remembers && version >= cluster::kVersionOfUnprovenStarts) {
+    add_unproven_start(next.unproven, {.epoch = next.spent});
+  }
+  return next;
 }
 
 // The least note says that the cluster has opened before, so that an empty disk counts as one. Log

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 import test_going_back
-from etcd_faults import says
+from etcd_faults import Etcd, says
 from harness import wait_until
 from lost_disks import recover, start, wipe
 from test_going_back import leave_a_commit_on_node_3_alone
@@ -58,6 +58,39 @@ def test_positions_are_refused_from_where_they_parted(four_nodes):
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
         wait_for(four_nodes, reused)
     assert wait_for(four_nodes, four_nodes.rows(POSITION)[0][0]) == [("success",)]
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_so_are_those_of_a_history_that_no_node_has_met(four_nodes, restarts):
+    (shared,), = four_nodes.rows(POSITION)
+    reused = open_without_node3(four_nodes)
+    for _ in range(restarts):
+        four_nodes.kill(0, 1, 2)
+        start(four_nodes, 0, 1, 2)
+        four_nodes.psql("INSERT INTO marks VALUES (0)")
+    four_nodes.kill(0, 1, 2)
+    go_back(four_nodes)
+    assert four_nodes.rows("TABLE marks") == [(1,)]
+    assert wait_for(four_nodes, shared) == [("success",)]
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        wait_for(four_nodes, reused)
+
+
+def test_so_are_they_if_etcd_has_forgotten_it_too(four_nodes, baton):
+    etcd = Etcd(four_nodes)
+    reused = open_without_node3(four_nodes)
+    four_nodes.kill(0, 1, 2)
+    wipe(four_nodes, 0, 1, 2)
+    etcd.process, = (each for each in four_nodes.restarted if each.args == etcd.command)
+    etcd.lose_data()
+    start(four_nodes, 3, 0, 1, 2)
+    recover = ("recover", "--config", four_nodes.folder / "node3.toml",
+               "--trust", "node0,node1,node2")
+    wait_until(lambda: baton(*recover).returncode == 0, "the cluster is recovered")
+    four_nodes.wait_until_all_serve()
+    assert four_nodes.rows("TABLE marks") == [(1,)]
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        wait_for(four_nodes, reused)
 
 
 def test_so_is_a_whole_epoch_that_both_have_written_in(start_cluster):

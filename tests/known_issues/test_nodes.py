@@ -1,6 +1,5 @@
 """Limits of a cluster, as journal/limits-after-a-loss.md explains them."""
 
-import contextlib
 import json
 
 import psycopg
@@ -11,22 +10,9 @@ from expected import bug, known_issue
 from harness import paused, wait_until
 from lost_disks import begin_recover, start
 from test_access import restart_through
-from test_positions_of_two_histories import go_back, open_without_node3, wait_for
 
 four_nodes = test_going_back.four_nodes
 shut_behind_detour = test_recover.shut_behind_detour
-
-
-@known_issue("After `recover` from a node that never met the last primary, `WAIT FOR LSN` takes "
-             "that primary's positions, if it had opened on old disks unawares")
-def test_a_position_of_a_history_that_no_node_has_met_is_refused(four_nodes):
-    reused = open_without_node3(four_nodes)
-    four_nodes.kill(0, 1, 2)
-    go_back(four_nodes)
-    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
-        answer = wait_for(four_nodes, reused)
-        with bug():
-            assert answer != [("success",)]
 
 
 @known_issue("If etcd fails just as a voter is replaced, commits rest on the other synchronous "

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/protocol/rules.h"
+#include "cluster/protocol/unproven_starts.h"
 #include "cluster/protocol/zones.h"
 
 namespace baton::cluster {
@@ -393,7 +394,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       orders.ailing = stance_ == Stance::kAiling;
       orders.replace_damaged = may_replace_damaged(facts);
     } else if (stance_ == Stance::kLeaderless) {
-      proposal = nominate(own);
+      proposal = nominate(own, facts.version);
     }
     if (is_voter() && !facts.duty.lead && !facts.full) {
       orders.keep_log_from = primarys_oldest_log_;
@@ -482,7 +483,7 @@ void Protocol::count_votes(const Beacon& own) {
 }
 
 // These votes are only a forecast, which keeps an election that would fail from deposing anyone.
-std::optional<Record> Protocol::nominate(const Beacon& own) {
+std::optional<Record> Protocol::nominate(const Beacon& own, ClusterVersion version) {
   std::vector<Vote> votes;
   const auto count = [&](const Beacon& beacon) {
     if (beacon.record.revision == record_.revision && beacon.fenced &&
@@ -527,15 +528,17 @@ std::optional<Record> Protocol::nominate(const Beacon& own) {
   if (vouched.empty() && is_remade(record_, note_) && !has_whole_majority(votes, record_)) {
     vouched = record_.voters;
   }
-  return Record{.epoch = successor(std::max({last_used(record_), best.tip.epoch, note_.epoch})),
-                .primary = best.name,
-                .incarnation = best.incarnation,
-                .voters = record_.voters,
-                .vouched = std::move(vouched),
-                .generation = record_.generation,
-                .spent = record_.spent,
-                .id_lead = record_.id_lead,
-                .version = record_.version};
+  Record next = record_;
+  next.revision = 0;
+  next.epoch = successor(std::max({last_used(record_), best.tip.epoch, note_.epoch}));
+  next.primary = best.name;
+  next.incarnation = best.incarnation;
+  next.vouched = std::move(vouched);
+  if (note_.epoch != Epoch{} && rests_on_restarted_disks(votes, record_, next.vouched) &&
+      std::max(record_.version, version) >= kVersionOfUnprovenStarts) {
+    add_unproven_start(next.unproven, {next.epoch, best.tip});
+  }
+  return next;
 }
 
 Beacon Protocol::describe(const Facts& facts, Deadline now) const {

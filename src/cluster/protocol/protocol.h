@@ -93,7 +93,7 @@ class Protocol {
   bool hangs_alone() const;
   void decide_stance(const Facts& facts, Deadline now);
   void count_votes(const Beacon& own);
-  std::optional<Record> nominate(const Beacon& own);
+  std::optional<Record> nominate(const Beacon& own, ClusterVersion version);
   Beacon describe(const Facts& facts, Deadline now) const;
   Duration beacon_interval(const Facts& facts, Deadline now) const;
   std::optional<Beacon> beacon_if_due(Beacon beacon, Duration interval, Deadline now);

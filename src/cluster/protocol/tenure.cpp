@@ -73,7 +73,8 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
                         .generation = record_.generation,
                         .spent = has_opened_ ? Epoch{} : record_.spent,
                         .id_lead = record_.id_lead,
-                        .version = std::max(record_.version, version)},
+                        .version = std::max(record_.version, version),
+                        .unproven = record_.unproven},
              .began = awake};
   return true;
 }

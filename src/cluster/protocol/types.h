@@ -51,6 +51,14 @@ struct Tip {
   auto operator<=>(const Tip&) const = default;
 };
 
+// An epoch whose election rested on restarted disks, and the log that it was to continue.
+struct UnprovenStart {
+  Epoch epoch{};
+  Tip from;
+
+  bool operator==(const UnprovenStart&) const = default;
+};
+
 // The cluster record in etcd. It changes only by compare-and-swap, so of two copies the one with
 // the higher revision is newer, whoever passed it on.
 struct Record {
@@ -66,6 +74,7 @@ struct Record {
   Epoch spent{};  // Since the record was made again: epochs up to this may have been used.
   std::uint64_t id_lead = 0;  // Of transaction IDs over epochs (txn/id_jumps.h). It only rises.
   ClusterVersion version = kFirstClusterVersion;  // So does this.
+  std::vector<UnprovenStart> unproven{};          // Oldest first (unproven_starts.h).
 
   bool operator==(const Record&) const = default;
 };

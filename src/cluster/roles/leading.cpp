@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cluster/peers/confirmer.h"
+#include "cluster/protocol/unproven_starts.h"
 #include "txn/core.h"
 #include "txn/id_jumps.h"
 
@@ -13,11 +14,9 @@ using namespace std::chrono_literals;
 
 void Leading::note_record(const Record& record) {
   vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
-  id_lead_ = record.id_lead;
-  is_remade_ = record.spent != Epoch{};
-  version_ = record.version;
+  record_ = record;
   if (txn::Store* store = keeper_.store()) {
-    store->core().order.set_noted_lead(id_lead_);
+    store->core().order.set_noted_lead(record.id_lead);
   }
 }
 
@@ -36,16 +35,15 @@ void Leading::lead(const Duty& duty) {
   log::Log& log = keeper_.store()->log();
   log.flush();
   auto past = log::Log::Past::kWhole;
-  ClusterVersion version{};
-  TxnId least_id{};
+  Record record;
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
-    version = version_;
-    least_id = TxnId{is_remade_ ? id_lead_ << txn::kEraBits : 0};
+    record = record_;
     past = vouched_epoch_ == duty.epoch || keeper_.is_rescued() ? log::Log::Past::kInDoubt : past;
   });
-  log.raise_version(version);
-  const Lsn first =
-      log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past, keeper_.parted_at());
+  const Lsn parted_at =
+      std::min(keeper_.parted_at(), unmet_parting(record, log.history(), log.version()));
+  log.raise_version(record.version);
+  const Lsn first = log.lead(duty.epoch, log::Log::Replicas::kSynchronous, past, parted_at);
   Names expected = peers_.other_members();
   role_state_.update([&]() REQUIRES_ROLE_LOCK {
     lapsed_ = role_state_.orders->lapsed;
@@ -57,7 +55,7 @@ void Leading::lead(const Duty& duty) {
     feed->set_replacing_damaged(role_state_.orders->replace_damaged);
     feed->set_voters(role_state_.orders->counted, role_state_.orders->fed, role_state_.voters);
     keeper_.set_feed(feed);
-    keeper_.store()->core().order.set_noted_lead(id_lead_);
+    keeper_.store()->core().order.set_noted_lead(record_.id_lead);
     role_state_.duty = duty;
     role_state_.trusted = true;
   });
@@ -79,6 +77,7 @@ void Leading::lead(const Duty& duty) {
   }
   keeper_.store()->promote();
   // A loss has taken them further by now.
+  const TxnId least_id{record.spent != Epoch{} ? record.id_lead << txn::kEraBits : 0};
   if (txn::CommitOrder& order = keeper_.store()->core().order; order.last_id() < least_id) {
     order.skip_ids_through(least_id);
   }

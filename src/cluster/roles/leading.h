@@ -25,9 +25,7 @@ class Leading {
   Peers& peers_;
 
   Epoch vouched_epoch_ GUARDED_BY_ROLE_LOCK{};  // Its election rests on an operator's word.
-  std::uint64_t id_lead_ GUARDED_BY_ROLE_LOCK = 0;
-  bool is_remade_ GUARDED_BY_ROLE_LOCK = false;  // The record is, and has seen no switchover.
-  ClusterVersion version_ GUARDED_BY_ROLE_LOCK{};
+  Record record_ GUARDED_BY_ROLE_LOCK;
   Names lapsed_;  // The role runner's thread alone writes it, under the role lock.
 };
 
