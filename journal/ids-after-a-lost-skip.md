@@ -28,9 +28,7 @@ to a millisecond, which lasts until 2091. Notes in the backups' folder keep two 
 Skips used to be rounded up by as much as 2^53, so that two histories which made the same skip would differ. That is gone: the
 second skip now finds IDs past it already.
 
-**What is left.** IDs can be ahead of the calendar: by nine minutes for each restore in quick succession, and by up to 18 days after
-etcd's record is made again, whose random step is kept for disks that all went back. A loss within that time that has neither etcd
-nor a note does not pass them. Refusing to skip ahead of the clock would close that, but would refuse the dump of a second trial
-restore in the middle of an incident. With no witness and no clock, two restores of one backup cannot be told apart at all.
+That left IDs ahead of the calendar after quick restores and after a new record, which [was a bug of its own](ids-behind-the-calendar.md).
+With no witness and no clock, two restores of one backup cannot be told apart at all.
 
 **Cost.** After a restore an ID takes 9 bytes in a log record, where it took 8, and never fits a `double`.

@@ -28,7 +28,6 @@ If only one is left, its log may have the only copy of a commit, so it must be a
 
 | Limit | What it would take |
 |---|---|
-| Restores in quick succession take IDs ahead of the calendar, so one with no note can be below them | Passing a noted restore by seconds, not by an era. But the era also covers that restore's own skips, which leave no note. So IDs would go back though the notes are there |
 | A replica that is too far behind to compare logs is copied over, though it may have another history | Setting aside the data of every replica that was long away, which needs twice its room |
 | An old primary had a million unsaved transactions | A longer skip, which [broke the stream's 32-bit IDs](bugs/lost-payment-called-committed.md) |
 | A deployment from before the second authority lets any of its certificates write to etcd; a member cannot be expelled | New keys on every machine, which only the operator can install |
@@ -40,9 +39,7 @@ any earlier restore can have given.
 
 - **Sequences.** The earlier one may have drawn every value. Even a margin fails: to rise with the clock alone for 30 years, an `int` allows about two values a second.
 - **Transaction IDs, with a wrong clock.** The function has nothing else to go by.
-- **With a right clock,** it holds only if no restore ever runs ahead of the calendar. But two restores that do know of each other must share no IDs, and so are 2^40 apart. To give that much each second,
-  the calendar would need 71 bits. Otherwise each restore must wait nine minutes after the last, in the middle of an incident, for the sake of a later one that may lose the notes.
-  That alone would close this case, and it was judged worse.
+- **With a right clock** there is a fix, which [keeps IDs behind the calendar](ids-behind-the-calendar.md). This page used to deny that, by taking for granted that two restores must be 2^40 apart.
 
 ## Tried on the program
 

@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, in, out)
 // etcd may hold these two as an earlier release wrote them, with fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, revision, epoch, primary, incarnation,
                                                 voters, vouched, generation, spent, id_lead,
-                                                version, unproven)
+                                                version, unproven, id_mark)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Member, name, incarnation, host, port, peer_port,
                                                 page_server, serial, folder, machine, zone,
                                                 never_votes, newest_version)

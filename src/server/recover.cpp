@@ -41,17 +41,19 @@ const KnownPast* find(const std::vector<KnownPast>& nodes, const std::string& na
 
 // A node that is down may have known later epochs. The step is random, since it may also have known
 // the result of an earlier try. It may have known of a skip of transaction IDs too, so those go
-// past the calendar's.
+// on from the calendar's.
 cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<KnownPast>& nodes,
                              const Names& voters) {
   Epoch last = last_used(in_etcd);
   std::uint64_t lead = in_etcd.id_lead;
+  TxnId mark = in_etcd.id_mark;
   ClusterVersion version = in_etcd.version;
   cluster::Record next{.primary = voters.front(), .voters = voters, .unproven = in_etcd.unproven};
   bool a_voter_remembers = false;
   for (const KnownPast& node : nodes) {
     last = std::max({last, last_used(node.record), node.tip().epoch});
     lead = std::max(lead, node.record.id_lead);
+    mark = std::max(mark, node.record.id_mark);
     version = std::max(version, node.record.version);
     a_voter_remembers |= contains(voters, node.name) && node.record.revision != 0;
     for (const cluster::UnprovenStart& start : node.record.unproven) {
@@ -62,6 +64,7 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
   std::random_device random;
   next.spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)};
   next.id_lead = std::max(lead, txn::lead_to_pass(by_calendar, last));
+  next.id_mark = version >= txn::kVersionOfIdMark ? std::max(mark, by_calendar) : mark;
   // Then they may have opened on any log since the other nodes last heard from them.
   if (!a_voter_remembers && version >= cluster::kVersionOfUnprovenStarts) {
     add_unproven_start(next.unproven, {.epoch = next.spent});

@@ -90,9 +90,10 @@ void CommitOrder::lead(const ReplayState& replayed, std::chrono::milliseconds le
   last_loss_ = history.losses.empty() ? Epoch{} : history.losses.back().epoch;
   if (!history.losses.empty() && last.position <= history.losses.back().start) {
     const Epoch previous_loss = loss_up_to(history.epoch_at(last.position), history);
-    skip_ids(restored_from_
-                 ? end_of_restore_jump(replayed.next_id, *restored_from_)
-                 : end_of_recovery_jump(replayed.next_id, previous_loss, last_loss_, noted_lead_),
+    const TxnId next = replayed.next_id;
+    const TxnId by_eras = end_of_recovery_jump(next, previous_loss, last_loss_, noted_lead_);
+    skip_ids(restored_from_ ? end_of_restore_jump(next, *restored_from_)
+                            : held_to_calendar(by_eras, next, noted_mark_, WallTime::clock::now()),
              std::max(least_lost, time_since(last.commit_time)));
   } else if (log_.leads_replicas() && replayed.next_id > TxnId{1}) {
     // Their numbers may jump. A primary that gave any ID had first saved its epoch's record.
@@ -107,15 +108,25 @@ std::uint64_t CommitOrder::wanted_lead() const {
   return leading_ ? std::max(asked_lead_.load(), lead_to_pass(last_id(), last_loss_)) : 0;
 }
 
+TxnId CommitOrder::mark_for(TxnId id) const {
+  return log_.version() >= kVersionOfIdMark ? mark_to_pass(id) : TxnId{};
+}
+
+TxnId CommitOrder::wanted_mark() const {
+  return leading_ ? std::max(asked_mark_.load(), mark_for(last_id())) : TxnId{};
+}
+
 Lsn CommitOrder::skip_ids_through(TxnId last) {
   using namespace std::chrono_literals;
   for (const Deadline end = after(10s); Clock::now() < end;) {
     const TxnId skipped = end_of_skip(last_id(), last);
     const std::uint64_t lead = lead_to_pass(skipped, last_loss_);
-    if (!log_.leads_replicas() || lead <= noted_lead_) {
+    const TxnId mark = mark_for(skipped);
+    if (!log_.leads_replicas() || (lead <= noted_lead_ && mark <= noted_mark_)) {
       return skip_ids(skipped, std::nullopt);
     }
     asked_lead_ = std::max(asked_lead_.load(), lead);  // If two race, the loser asks again.
+    asked_mark_ = std::max(asked_mark_.load(), mark);
     runtime::sleep_for(10ms, runtime::Interruptible::kYes);
   }
   throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -146,7 +157,16 @@ TxnId CommitOrder::assign_id_after_skip() {
   return TxnId{next_id_++};
 }
 
+void CommitOrder::await_calendar() const {
+  if (const Deadline from = shown_from_; from != Deadline{} && Clock::now() < from) [[unlikely]] {
+    runtime::sleep_for(from - Clock::now(), runtime::Interruptible::kYes);
+  }
+}
+
 void CommitOrder::note_skipped(SkippedIds ids) {
+  if (const Duration wait = time_until(ids.last, WallTime::clock::now()); wait != Duration{}) {
+    shown_from_ = after(wait);
+  }
   const std::scoped_lock lock(published_lock_);
   skipped_.push_back(ids);
 }

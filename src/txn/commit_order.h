@@ -34,6 +34,8 @@ class CommitOrder {
 
   // Oldest first.
   std::vector<SkippedIds> skipped();
+  // Call before showing an ID. Waits, interruptibly, if a jump has just passed the calendar.
+  void await_calendar() const;
 
   // ---- On a follower ----
 
@@ -45,11 +47,15 @@ class CommitOrder {
   // ---- On a primary ----
 
   // What is known outside the log of how far IDs have jumped (id_jumps.h). A restore says where
-  // they are to go on, before lead(). A cluster passes on etcd's lead, before that and whenever it
-  // changes, and raises it to the one that is wanted.
+  // they are to go on, before lead(). A cluster passes on etcd's lead and mark, before that and
+  // whenever they change, and raises them to those that are wanted.
   void restore_ids_from(TxnId least) { restored_from_ = least; }
-  void set_noted_lead(std::uint64_t lead) { noted_lead_ = lead; }
+  void set_noted(std::uint64_t lead, TxnId mark) {
+    noted_lead_ = lead;
+    noted_mark_ = mark;
+  }
   std::uint64_t wanted_lead() const;
+  TxnId wanted_mark() const;
 
   // If nothing has ended since a loss, this skips every ID that the lost log can have given.
   void lead(const ReplayState& replayed, std::chrono::milliseconds least_lost);
@@ -98,6 +104,7 @@ class CommitOrder {
   static constexpr std::uint64_t kSkipping = std::uint64_t{1} << 63;
 
   TxnId assign_id_after_skip();
+  TxnId mark_for(TxnId id) const;
   Lsn skip_ids(TxnId last, Loss after_loss);
   void skip_unsaved_ids(std::uint64_t epochs);
   Lsn append_ending(log::RecordType type, Ending ending);
@@ -113,6 +120,9 @@ class CommitOrder {
   Epoch last_loss_{};  // Fixed before leading_ is set.
   std::atomic<std::uint64_t> noted_lead_ = 0;
   std::atomic<std::uint64_t> asked_lead_ = 0;
+  std::atomic<TxnId> noted_mark_{};
+  std::atomic<TxnId> asked_mark_{};
+  std::atomic<Deadline> shown_from_{};
 
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> next_id_ = 0;
 

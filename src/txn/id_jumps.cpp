@@ -13,6 +13,8 @@ constexpr std::uint64_t kCalendarEnd = (std::uint64_t{1} << 63) - (std::uint64_t
 constexpr std::chrono::sys_days kCalendarFirstDay{std::chrono::year(2026) / 1 / 1};
 constexpr unsigned kIdBitsInMillisecond = 21;
 constexpr std::uint64_t kMostAheadOfCalendar = std::uint64_t{1} << 56;  // About a year.
+constexpr std::uint64_t kStreamedIds = std::uint64_t{1} << 32;  // Two seconds of the calendar.
+constexpr std::chrono::seconds kClockTolerance{10};
 
 std::uint64_t end_of_block(TxnId id) { return raw(id) | (kIdsInBlock - 1); }
 
@@ -23,6 +25,11 @@ TxnId in_whole_turns(std::uint64_t from, std::uint64_t least, std::uint64_t turn
 
 std::uint64_t eras_ahead(std::uint64_t id, Epoch loss) {
   return std::max(id >> kEraBits, raw(loss)) - raw(loss);
+}
+
+// Whether `known`, which has been reached, gives no reason to doubt the clock.
+bool is_believable(WallTime now, TxnId known) {
+  return now > kCalendarFirstDay && known <= calendar_id(now + kClockTolerance);
 }
 
 }  // namespace
@@ -36,8 +43,24 @@ TxnId calendar_id(WallTime time) {
 
 TxnId highest_skip(WallTime now) { return TxnId{raw(calendar_id(now)) + kMostAheadOfCalendar}; }
 
-// Its own jump was rounded up to a turn of the ring.
-TxnId an_era_past(TxnId id) { return TxnId{raw(id) + kIdsInEra + 2 * kIdsInRing}; }
+Duration time_until(TxnId id, WallTime now) {
+  const TxnId reached = calendar_id(now);
+  if (id < reached || id < TxnId{kCalendarStart} || id > calendar_id(now + 2 * kClockTolerance)) {
+    return {};
+  }
+  return std::chrono::milliseconds(((raw(id) - raw(reached)) >> kIdBitsInMillisecond) + 2);
+}
+
+// That history may live on, so it is left some room. Its own jump was rounded up to a turn of the
+// ring.
+TxnId past_history(TxnId id, WallTime now) {
+  const std::uint64_t room = is_believable(now, id) ? kStreamedIds : kIdsInEra;
+  return std::max(calendar_id(now), TxnId{raw(id) + room + 2 * kIdsInRing});
+}
+
+TxnId mark_to_pass(TxnId id) {
+  return TxnId{raw(id) < kCalendarStart ? 0 : raw(id) | (kStreamedIds - 1)};
+}
 
 std::uint64_t lead_to_pass(TxnId id, Epoch last_loss) {
   return eras_ahead(raw(id) + kIdsInEra / 2, last_loss);
@@ -47,7 +70,6 @@ std::uint64_t lead_to_pass(TxnId id, Epoch last_loss) {
 // that a change stream has, so that neither comes to its recent IDs again.
 TxnId end_of_skip(TxnId next, TxnId least) {
   constexpr std::uint64_t kShortSkip = 1 << 20;
-  constexpr std::uint64_t kStreamedIds = std::uint64_t{1} << 32;
   const std::uint64_t from = end_of_block(next);
   if (raw(least) <= from + kShortSkip) {
     return least;
@@ -64,7 +86,17 @@ TxnId end_of_recovery_jump(TxnId next, Epoch previous_loss, Epoch loss, std::uin
 // A restored cluster has no slots, so only the ring's bits need to run on.
 TxnId end_of_restore_jump(TxnId next, TxnId least) {
   const std::uint64_t from = end_of_block(next);
-  return in_whole_turns(from, std::max(raw(least), from + kIdsInEra), kIdsInRing);
+  return in_whole_turns(from, std::max(raw(least), from + 1), kIdsInRing);
+}
+
+TxnId held_to_calendar(TxnId by_eras, TxnId next, TxnId mark, WallTime now) {
+  const std::uint64_t from = end_of_block(next);
+  const TxnId known = std::max(TxnId{from + 1}, mark);
+  if (mark == TxnId{} || !is_believable(now, known)) {
+    return by_eras;
+  }
+  return std::min(by_eras,
+                  in_whole_turns(from, raw(std::max(known, calendar_id(now))), kStreamedIds));
 }
 
 }  // namespace baton::txn

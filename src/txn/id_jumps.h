@@ -11,34 +11,51 @@
 // - A restore, or a recovery that finds etcd empty, may have no witness at all. It goes by the
 //   calendar, which gives each millisecond an ID above all that earlier releases or PostgreSQL
 //   have. A dump's IDs were on the calendar before it was made, so they are behind it by now.
+//
+// That works only if no ID that has been shown is ahead of the calendar. Counting never catches up
+// with it, so a jump that would pass it stops there. Only if some ID is known to be well ahead
+// already is the clock not believed, and then the jump is by eras again. For that, etcd also keeps
+// a mark just above the IDs, once they are on the calendar.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
 
+#include "base/clock.h"
 #include "base/ids.h"
+#include "base/release.h"
 
 namespace baton::txn {
 
 inline constexpr unsigned kEraBits = 40;
 inline constexpr std::uint64_t kIdsInEra = std::uint64_t{1} << kEraBits;
+inline constexpr ClusterVersion kVersionOfIdMark{6};
 
 using WallTime = std::chrono::system_clock::time_point;
 
 // It moves on by an era in nine minutes, from 2026 until 2091.
 TxnId calendar_id(WallTime time);
-// Losses in quick succession each take an era, so a dump's IDs can be somewhat ahead of the clock.
+// A wrong clock or an earlier release can have taken a dump's IDs somewhat ahead of it.
 TxnId highest_skip(WallTime now);
 
-// Past all that a history can have given, if it was to go on from `id`.
-TxnId an_era_past(TxnId id);
+// How long `id` must wait to be shown. A jump is rounded up, so it can end seconds ahead of the
+// calendar. Zero for an ID that is further ahead, since then the clock says nothing.
+Duration time_until(TxnId id, WallTime now);
+
+// Past all that a history can have given by now, if it was to go on from `id`.
+TxnId past_history(TxnId id, WallTime now);
 
 // The lead that a recovery needs to pass `id`, and whatever is counted on from there.
 std::uint64_t lead_to_pass(TxnId id, Epoch last_loss);
+
+// The mark that etcd should have when IDs have got to `id`. Zero below the calendar.
+TxnId mark_to_pass(TxnId id);
 
 // Each gives the last ID to leave out, where `next` would have been given next.
 TxnId end_of_skip(TxnId next, TxnId least);
 TxnId end_of_recovery_jump(TxnId next, Epoch previous_loss, Epoch loss, std::uint64_t noted_lead);
 TxnId end_of_restore_jump(TxnId next, TxnId least);
+// A recovery's, in place of `by_eras` if that is ahead of a clock that etcd's `mark` bears out.
+TxnId held_to_calendar(TxnId by_eras, TxnId next, TxnId mark, WallTime now);
 
 }  // namespace baton::txn

@@ -249,6 +249,7 @@ TxnId Transaction::show_id() {
   if (!id_is_shown_) {
     require_primary();
     secure_id();
+    core_.order.await_calendar();
     vouch_for_marks(core_, id());
     depend_on(core_.log.appended());
     id_is_shown_ = true;
@@ -257,6 +258,7 @@ TxnId Transaction::show_id() {
 }
 
 const Snapshot& Transaction::show_snapshot(const View& view) {
+  core_.order.await_calendar();
   depend_on(view.position());
   return view.snapshot();
 }

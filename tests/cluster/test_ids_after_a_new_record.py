@@ -20,7 +20,7 @@ def test_ids_do_not_follow_the_epochs_jump(cluster, baton):
     wait_until(lambda: baton(*recover).returncode == 0, "the record is made again")
     cluster.wait_until_all_serve()
     (after,), = cluster.rows(DRAW)
-    assert after > before and (after - before) % (1 << 40) < 100_000_000
+    assert after > before and (after - before) % (1 << 32) < 100_000_000
 
 
 def test_ids_go_by_the_calendar_though_nothing_was_lost(cluster):

@@ -32,8 +32,8 @@ def test_two_losses_give_different_ids_though_a_skip_has_passed_their_epochs(sta
                                                                              restore):
     standalone.psql(f"SELECT baton_skip_transaction_ids('{10_000 << 40}')")
     vault.run("take", "--dir", standalone.folder)
-    first, second = (restore().rows("SELECT txid_current()")[0][0] >> 40 for _ in range(2))
-    assert 10_000 < first != second > 10_000
+    first, second = (restore().rows("SELECT txid_current()")[0][0] for _ in range(2))
+    assert first >> 40 > 10_000 and second > first + (1 << 32)
 
 
 def test_a_skip_that_was_lost_and_is_made_again_gives_other_ids(standalone, vault, restore):
@@ -69,6 +69,21 @@ def test_each_restore_goes_on_past_the_ids_of_the_last(standalone, vault, restor
         if notes == "lost":
             shutil.rmtree(vault.folder / "forks")
     assert given == sorted(set(given))
+
+
+@pytest.mark.parametrize("drawn_from", ["each", "the last"])
+def test_a_restore_passes_the_ids_of_quick_ones_that_left_no_note(standalone, vault, restore,
+                                                                  drawn_from):
+    vault.run("take", "--dir", standalone.folder)
+    if drawn_from == "each":
+        restore().rows("SELECT txid_current()")
+    else:
+        for trial in range(7):
+            vault.run("restore", "--data-dir", standalone.folder / f"{trial}", "--memory=64MB")
+            shutil.rmtree(standalone.folder / f"{trial}")
+    last = restore().rows("SELECT txid_current()")
+    shutil.rmtree(vault.folder / "forks")
+    assert restore().rows("SELECT txid_current()") > last
 
 
 def test_a_skip_far_ahead_of_the_calendar_is_refused(standalone):

@@ -43,6 +43,60 @@ TEST(IdJumps, ARecoveryPassesEveryIdWhicheverHistoryItKeeps) {
   }
 }
 
+// Losses of every kind, seconds or hours apart. Each goes back to any earlier state.
+TEST(IdJumps, WithARightClockNoIdIsShownAheadOfItAndEveryLossPassesThemAll) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    WallTime time = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1);
+    std::vector<IdHistory> states(1);
+    Epoch epoch{1};
+    std::uint64_t lead = 0;
+    TxnId mark{};
+    TxnId note{};
+    for (int step = 0; step < 50; ++step) {
+      time += std::chrono::milliseconds(1 + (random() >> (40 + random() % 24)));
+      const TxnId highest = states.back().next;
+      IdHistory now = states[random() % states.size()];
+      const std::uint64_t kind = random() % 4;
+      if (kind == 0) {  // etcd's record is made again.
+        lead = std::max(lead, lead_to_pass(calendar_id(time), epoch));
+        mark = std::max(mark, calendar_id(time));
+        epoch = Epoch{raw(epoch) + 1000 + random() % 2000};
+      }
+      epoch = Epoch{raw(epoch) + 1 + random() % 3};
+      TxnId last{};
+      if (kind < 2) {
+        last = held_to_calendar(end_of_recovery_jump(now.next, now.last_loss, epoch, lead),
+                                now.next, mark, time);
+      } else {  // A restore, with the notes or without.
+        note =
+            std::max(past_history(now.next, time), past_history(kind == 2 ? note : TxnId{}, time));
+        last = end_of_restore_jump(now.next, note);
+      }
+      ASSERT_GE(last, highest) << seed;
+      time += time_until(last, time) + 1s;
+      now = {TxnId{raw(last) + 1 + random() % 1'000'000}, epoch};
+      ASSERT_LT(now.next, calendar_id(time - 1s)) << seed;
+      lead = std::max(lead, lead_to_pass(now.next, now.last_loss));
+      mark = std::max(mark, mark_to_pass(now.next));
+      states.push_back(now);
+    }
+  }
+}
+
+TEST(IdJumps, AClockThatIsBehindWhatIsKnownIsNotBelieved) {
+  const WallTime time = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1);
+  const TxnId known = calendar_id(time);
+  const TxnId by_eras{raw(known) + kIdsInEra};
+  for (const WallTime wrong : {time - 1min, WallTime{}}) {
+    EXPECT_GT(past_history(known, wrong), by_eras);
+    EXPECT_EQ(held_to_calendar(by_eras, TxnId{7}, known, wrong), by_eras);
+    EXPECT_EQ(time_until(known, wrong), Duration{});
+  }
+  EXPECT_GT(raw(past_history(calendar_id({}), {})), raw(calendar_id({})) + kIdsInEra);
+  EXPECT_EQ(held_to_calendar(by_eras, TxnId{7}, TxnId{}, time), by_eras) << "etcd has no mark";
+}
+
 TEST(IdJumps, TheCalendarPassesEarlierReleasesAndLeavesRoomWhateverTheClockSays) {
   EXPECT_GT(raw(calendar_id({})), raw(kHighestSkippedId) + (std::uint64_t{1} << 53));
   EXPECT_LT(raw(highest_skip(WallTime::max())), (std::uint64_t{1} << 63) - 100'000 * kIdsInEra);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <thread>
 
 #include "cli/backup/archive.h"
 #include "txn/core.h"
@@ -60,11 +61,11 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   fork.lost = fork.made - fork.parted;
   fork.run_began = fork.made;
   txn::CommitOrder& order = store.core().order;
-  fork.first_id = std::max(txn::calendar_id(fork.made), txn::an_era_past(order.published()->xmax));
+  fork.first_id = txn::past_history(order.published()->xmax, fork.made);
   try {
     const Fork::Time newest = time_of(archive.newest_time(cluster), fork.made);
     for (const Fork& other : vault.forks(cluster)) {
-      fork.first_id = std::max(fork.first_id, txn::an_era_past(other.first_id));
+      fork.first_id = std::max(fork.first_id, txn::past_history(other.first_id, fork.made));
       if (!is_outlived(other, fork, newest) &&
           std::ranges::count(history.losses, other.epoch, &log::EpochStart::epoch) == 0) {
         fork.lost = std::max(fork.lost, lost_to_pass(other, fork));
@@ -77,6 +78,8 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: a later restore will not know of this one: {}\n", error.what());
   }
+  // Otherwise quick restores would each get further ahead, until the clock seemed wrong.
+  std::this_thread::sleep_for(txn::time_until(fork.first_id, Fork::now()));
   order.restore_ids_from(fork.first_id);
   return fork;
 }

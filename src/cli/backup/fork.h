@@ -1,7 +1,7 @@
 // Keeping a restored cluster apart from the others that have come from its vault.
 //
-// Each leaves a note there. The next takes an epoch that none has, since positions and transaction
-// IDs go by that, and has its sequences skip past where theirs began.
+// Each leaves a note there. The next takes an epoch that none has, since positions go by that, and
+// has its transaction IDs and sequences skip past where theirs began.
 #pragma once
 
 #include <cstdint>

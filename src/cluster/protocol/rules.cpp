@@ -42,6 +42,7 @@ void check_orders(const std::string& name, const Record& record, const Facts& fa
           "rule 4: a commit may be saved on a node that etcd does not name");
   }
   CHECK(next.id_lead >= record.id_lead, "a record lowers the lead of transaction IDs");
+  CHECK(next.id_mark >= record.id_mark, "a record lowers the mark of transaction IDs");
   CHECK(next.version >= record.version, "a record lowers the cluster version");
   CHECK(record.version <= facts.newest_version || (orders.duty == Duty{} && !orders.beacon),
         "a node acts in a cluster version that it does not know");

@@ -74,7 +74,8 @@ bool Tenure::begin_switchover(const std::string& target, Incarnation incarnation
                         .spent = has_opened_ ? Epoch{} : record_.spent,
                         .id_lead = record_.id_lead,
                         .version = std::max(record_.version, version),
-                        .unproven = record_.unproven},
+                        .unproven = record_.unproven,
+                        .id_mark = record_.id_mark},
              .began = awake};
   return true;
 }
@@ -125,9 +126,11 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
   }
   if (change_) {
     advance_change(facts, awake);
-  } else if (facts.id_lead > record_.id_lead || facts.version > record_.version) {
+  } else if (facts.id_lead > record_.id_lead || facts.id_mark > record_.id_mark ||
+             facts.version > record_.version) {
     proposal_ = record_;
     proposal_->id_lead = std::max(record_.id_lead, facts.id_lead);
+    proposal_->id_mark = std::max(record_.id_mark, facts.id_mark);
     // A record that an operator has made again starts at the first version.
     proposal_->version = std::max(record_.version, facts.version);
   }

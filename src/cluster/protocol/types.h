@@ -75,6 +75,7 @@ struct Record {
   std::uint64_t id_lead = 0;  // Of transaction IDs over epochs (txn/id_jumps.h). It only rises.
   ClusterVersion version = kFirstClusterVersion;  // So does this.
   std::vector<UnprovenStart> unproven{};          // Oldest first (unproven_starts.h).
+  TxnId id_mark{};  // Just above the transaction IDs, once they are on the calendar. It only rises.
 
   bool operator==(const Record&) const = default;
 };
@@ -195,6 +196,7 @@ struct Facts {
   std::map<std::string, Lsn> followers;  // On a primary: who is connected, and how far durable.
   Names lapsed;                          // On a primary: replicas whose leases have run out.
   std::uint64_t id_lead = 0;             // On a primary: what it wants the record to have.
+  TxnId id_mark{};                       // The same.
   Zones zones;                           // On a primary: of the voters and those followers.
   pages::RoomReport room;
   ClusterVersion version = kFirstClusterVersion;         // Of its log.

@@ -16,7 +16,7 @@ void Leading::note_record(const Record& record) {
   vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
   record_ = record;
   if (txn::Store* store = keeper_.store()) {
-    store->core().order.set_noted_lead(record.id_lead);
+    store->core().order.set_noted(record.id_lead, record.id_mark);
   }
 }
 
@@ -24,6 +24,7 @@ void Leading::add_facts(Facts& facts) const {
   facts.lapsed = lapsed_;
   if (txn::Store* store = keeper_.store()) {
     facts.id_lead = store->core().order.wanted_lead();
+    facts.id_mark = store->core().order.wanted_mark();
   }
 }
 
@@ -55,7 +56,7 @@ void Leading::lead(const Duty& duty) {
     feed->set_replacing_damaged(role_state_.orders->replace_damaged);
     feed->set_voters(role_state_.orders->counted, role_state_.orders->fed, role_state_.voters);
     keeper_.set_feed(feed);
-    keeper_.store()->core().order.set_noted_lead(record_.id_lead);
+    keeper_.store()->core().order.set_noted(record_.id_lead, record_.id_mark);
     role_state_.duty = duty;
     role_state_.trusted = true;
   });
@@ -77,7 +78,9 @@ void Leading::lead(const Duty& duty) {
   }
   keeper_.store()->promote();
   // A loss has taken them further by now.
-  const TxnId least_id{record.spent != Epoch{} ? record.id_lead << txn::kEraBits : 0};
+  const TxnId least_id =
+      std::min(TxnId{record.spent != Epoch{} ? record.id_lead << txn::kEraBits : 0},
+               txn::calendar_id(txn::WallTime::clock::now()));
   if (txn::CommitOrder& order = keeper_.store()->core().order; order.last_id() < least_id) {
     order.skip_ids_through(least_id);
   }
