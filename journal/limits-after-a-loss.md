@@ -14,7 +14,6 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | Two voters lose their disks; every copy of a page is lost; a standalone node loses its disk | The bytes are gone. Only more copies help |
 | Two voters with the same skipped log open while the third is down | They are sound, and the third is gone for good, or they are not. It keeps its data when it returns |
 | Damage to the very last write before a crash | It was damaged, or never finished |
-| A killed `baton recover` still opens the cluster | etcd gets the same proposal whether or not the command has died since it was sent. The voters [send no more](bugs/killed-recover-left-its-word.md) |
 | A sequence repeats a value after a loss | The lost history drew one value, or all of them. Only refusing `nextval` for good is right for both |
 | A restore that finds no note meets another's sequence values, epoch or transaction IDs | The other restore took place, or did not. A clock can order them only if it is right, and only in a range as wide as an ID's |
 | A pooler answers a saved commit with an error | The pooler writes that error, after the node has died |
@@ -48,7 +47,7 @@ A model ran these on four shared cores, once each unless it says otherwise.
 | Limit | What happened |
 |---|---|
 | The cluster opens on an old log | It does, and has an expected failure |
-| A killed `baton recover` opens the cluster | It does, if a proposal was on its way. It has an expected failure |
+| A killed `baton recover` opens the cluster | It did, if a proposal was on its way. That was called unfixable, and [was not](bugs/late-proposal-opened-the-cluster.md) |
 | A stopped primary gives the count of a change | It said `UPDATE 1` of a row that its successor had deleted. That needs time left on a 400 ms lease, and [has since been fixed](confirming-every-reply.md). Its `COMMIT` then hung, though with a true clock such a one ends after 3 s. By the code, the faked clock makes the kernel's timers fire early |
 | A million unsaved transactions | Not reached. With both voters' logs stalled, four loops of rollbacks left 657 bytes unsaved. Thousands of sessions were not tried |
 | Replies ignore timeouts while voters stall | With a timeout of 0.5 s, `setval` and a commit waited 20 s, until the primary ended their sessions. A logical message and a new slot gave up within 1.5 s. Reads, an unlock and a cancel did not wait |

@@ -8,7 +8,7 @@
 
 **Fix.** It keeps its connection to each voter, and the word ends with that. A voter or command of 0.4.0 behaves as before.
 
-**Left.** A proposal that has been sent [cannot be recalled](../limits-after-a-loss.md) by a dead process.
+**Left.** A proposal that had been sent [still opened the cluster](late-proposal-opened-the-cluster.md).
 
 **Test.** `test_the_word_of_a_killed_recover_ends_with_it`.
 

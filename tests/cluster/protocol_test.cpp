@@ -377,7 +377,9 @@ TEST_P(Failover, TwoEmptyDisksNeedAnOperator) {
   EXPECT_THAT(obstacle(n2), HasSubstr("baton recover"));
   world.saved.resize(std::min(world.saved.size(), n2.log.size()));  // The loss that is accepted.
   world.kill(spare);
-  n0.process->protocol.vouch({"n2"});
+  for (Machine* voter : {&n0, &n1, &n2}) {
+    voter->process->protocol.vouch({"n2"});
+  }
   EXPECT_TRUE(resumes_within(2s));
   EXPECT_EQ(world.primary(), &n2);
 }
@@ -391,7 +393,9 @@ TEST_P(Failover, AnOperatorsWordDoesNotOutlastALongPause) {
   world.kill(spare);
   n0.process->protocol.vouch({"n2"});
   n0.paused_until = world.now + 60s;
+  const Epoch before = world.etcd.record.epoch;
   EXPECT_FALSE(resumes_within(80s));
+  EXPECT_EQ(world.etcd.record.epoch, before);
 }
 
 TEST_P(Failover, ThreeOldDisksAreRefused) {

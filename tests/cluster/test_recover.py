@@ -270,6 +270,22 @@ def test_the_word_of_a_killed_recover_ends_with_it(cluster, baton, shut_behind_d
     assert cluster.rows("TABLE t") == [(1,)]
 
 
+def test_a_killed_recovers_late_proposal_opens_nothing(cluster, shut_behind_detour):
+    command = begin_recover(cluster, "node2")
+    wait_until(lambda: shut_behind_detour.held, "a voter has asked for an election")
+    command.kill()
+    command.wait()
+    wait_until(lambda: all("recover" in node["detail"] for node in cluster.status()), "none asks")
+    epoch = cluster.status()[2]["epoch"]
+    assert shut_behind_detour.release()
+    wait_until(lambda: all(node["epoch"] > epoch for node in cluster.status()), "all have seen it")
+    wait_until(lambda: cluster.with_role("primary") or
+               all("recover" in node["detail"] for node in cluster.status()), "it is decided")
+    assert not cluster.with_role("primary")
+    assert begin_recover(cluster, "node2").wait() == 0
+    assert cluster.rows("TABLE t") == [(1,)]
+
+
 def test_recover_admits_that_it_could_not_stop_a_late_proposal(cluster, baton, shut_behind_detour):
     failed = baton("recover", "--config", cluster.folder / "node2.toml", "--trust", "node2")
     assert failed.returncode == 1 and "may yet open" in failed.stderr

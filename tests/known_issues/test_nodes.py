@@ -1,18 +1,15 @@
 """Limits of a cluster, as journal/limits-after-a-loss.md explains them."""
 
-import json
 
 import psycopg
 import test_going_back
-import test_recover
 from etcd_faults import Detour
 from expected import bug, known_issue
 from harness import paused, wait_until
-from lost_disks import begin_recover, start
+from lost_disks import start
 from test_access import restart_through
 
 four_nodes = test_going_back.four_nodes
-shut_behind_detour = test_recover.shut_behind_detour
 
 
 @known_issue("If etcd fails just as a voter is replaced, commits rest on the other synchronous "
@@ -28,18 +25,6 @@ def test_an_unanswered_change_of_voter_stops_no_commit(start_cluster):
         cluster.kill(0)
         with bug(psycopg.OperationalError), cluster.connect(1) as session:
             session.execute("CREATE TABLE t ()")
-
-
-@known_issue("A `baton recover` that is killed still opens the cluster, if the voters' request for "
-             "an election is already on its way to etcd")
-def test_a_killed_recover_leaves_no_request_behind(cluster, shut_behind_detour):
-    command = begin_recover(cluster, "node2")
-    wait_until(lambda: shut_behind_detour.held, "a voter has asked for an election")
-    command.kill()
-    command.wait()
-    _, answer = shut_behind_detour.deliver(*shut_behind_detour.held[0])
-    with bug():
-        assert not json.loads(answer).get("succeeded")
 
 
 @known_issue("Two voters whose disks went back together open without the later commits, while etcd "

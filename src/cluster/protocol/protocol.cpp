@@ -471,9 +471,11 @@ void Protocol::count_votes(const Beacon& own) {
   for (const auto& [voter, heard] : voters_) {
     count(heard.beacon);
   }
-  const bool someone_can_win = own.fenced && !why_no_quorum(votes, record_, note_, record_.vouched);
+  // The swap may have reached etcd long after the operator's command had ended.
+  const Names vouched = vouched_.empty() ? Names{} : record_.vouched;
+  const bool someone_can_win = own.fenced && !why_no_quorum(votes, record_, note_, vouched);
   std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });
-  if (own.fenced && !why_no_quorum(votes, record_, note_, record_.vouched)) {
+  if (own.fenced && !why_no_quorum(votes, record_, note_, vouched)) {
     check_victory(own, votes);
     tenure_.emplace(record_, awake_);
     led_ = record_.epoch;

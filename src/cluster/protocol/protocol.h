@@ -42,7 +42,8 @@ class Protocol {
   // returns its name. Throws SqlError if it cannot. The next epoch has at least that version.
   // To raise it, a primary succeeds itself if any heir would save commits in one zone.
   std::string begin_switchover(const std::string& target, ClusterVersion version = {});
-  // For a short while, an election needs no proof once these voters take part.
+  // For a short while, an election needs no proof once these voters take part. The winner must
+  // still have been told so when it counts its votes. No disks take the word back.
   void vouch(Names disks);
 
   // Call after every event, and after Orders::longest_pause.
