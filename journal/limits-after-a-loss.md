@@ -21,7 +21,7 @@ Most have one cause. Two pasts leave the same bytes on every machine that can be
 | Wrong passwords from an address hold up that user's right ones from there | A login is a guess or is not, and only the verdict tells. Behind a proxy, all clients have one address |
 
 A node that has skipped log and still runs 0.4.0 can lead for another reason: two voters on 0.4.0 make a primary with none of this release's code.
-If only one is left, its log may have the only copy of a commit, so it must be able to win. `tests/known_issues/test_nodes.py` shows this, and several rows above.
+If only one is left, its log may have the only copy of a commit, so it must be able to win.
 
 ## A fix is possible, and was not made
 
@@ -40,13 +40,39 @@ any earlier restore can have given.
 - **Transaction IDs, with a wrong clock.** The function has nothing else to go by.
 - **With a right clock** there is a fix, which [keeps IDs behind the calendar](ids-behind-the-calendar.md). This page used to deny that, by taking for granted that two restores must be 2^40 apart.
 
+## A second look
+
+Each claim above was attacked again. Three fell: [the killed `recover`](bugs/late-proposal-opened-the-cluster.md), [positions of an unmet history](bugs/position-of-an-unmet-history.md) and
+[IDs under a right clock](ids-behind-the-calendar.md). Each had overlooked a witness, or taken a cost for a law. These stood:
+
+| Limit | The attempt | Why it fails |
+|---|---|---|
+| Two old disks | Find a trace of the commit | The test stops etcd and the third voter before the commit is made, and the other two disks become copies of the third. So nothing that the election reads was written after it |
+| | Wait for every member | It saves the commit only if a replica got it, and a replica that is gone for good then keeps every restarted cluster shut |
+| | Note each commit in etcd | It would work, until etcd goes back too. But then no commit is made without etcd, and each pays a second consensus |
+| IDs under a wrong clock | Judge the clock by what is known | Done, where anything is known. A restore by a clock that is a day fast leaves only its note, so the same backup and clock must serve with and without it. `test_two_restores.py` runs both |
+| A pooler's error | Answer before the commit is saved, or never close | The first is a lie, and a dead node's kernel closes for it |
+| An old password on a node that is cut off | Refuse the superuser there | It would lock the operator out of just the node that needs one. Every other answer of that node is as old |
+
+For sequences, three rules were simulated on 100,000 pairs of restores that know nothing of each other. The sequence was a `bigint`, a year old, and drawn 1 to 100,000 times a second.
+The backups were from any time in its last week, and the restores 10 s to a day apart.
+
+| The restore starts at | The second is not past the first | With a `setval` in that week | Median skip, with no `setval` |
+|---|---:|---:|---:|
+| The backup's value, plus a million for each second since the backup (as built) | 48% | 49% | 3 × 10^11 |
+| The backup's value, plus a million for each second since a fixed day | 13% | 30% | 3 × 10^13 |
+| The sequence's start or last `setval`, plus a million for each second since then | 0% | 25% | 3 × 10^13 |
+
+So the last rule would close the case for a `bigint` that nobody sets. It was not built. It cannot help an `int`, it is wrong after a `setval`, and every restore would pay for the sequence's whole
+age, which grows by 3 × 10^13 a year. No rule can be promised, so the manual says to use `setval`.
+
 ## Tried on the program
 
 A model ran these on four shared cores, once each unless it says otherwise.
 
 | Limit | What happened |
 |---|---|
-| The cluster opens on an old log | It does, and has an expected failure |
+| The cluster opens on an old log | It does. `tests/cluster/test_two_old_disks.py` checks what is promised |
 | A killed `baton recover` opens the cluster | It did, if a proposal was on its way. That was called unfixable, and [was not](bugs/late-proposal-opened-the-cluster.md) |
 | A stopped primary gives the count of a change | It said `UPDATE 1` of a row that its successor had deleted. That needs time left on a 400 ms lease, and [has since been fixed](confirming-every-reply.md). Its `COMMIT` then hung, though with a true clock such a one ends after 3 s. By the code, the faked clock makes the kernel's timers fire early |
 | A million unsaved transactions | Not reached. With both voters' logs stalled, four loops of rollbacks left 657 bytes unsaved. Thousands of sessions were not tried |

@@ -20,7 +20,7 @@ It stays a margin, and no exact fix exists. Nothing tells a restore how many val
 left: a restore that finds no note, a second recovery that keeps more than a first which is itself wholly lost, and a restore from
 before a recovery, which begins one whole skip below a restore from after it.
 
-**Test.** `tests/e2e/test_two_restores.py`. `tests/known_issues/test_restore_without_a_note.py` is expected to fail.
+**Test.** `tests/e2e/test_two_restores.py`. A restore that finds no note [has no fix](../limits-after-a-loss.md#a-second-look).
 
 **Cost.** A restore writes one small file to the folder, and warns if it cannot. Larger gaps after an earlier restore, still at most an
 eighth of what a sequence has left. No existing format changes.

@@ -61,6 +61,23 @@ def test_each_restore_starts_past_the_earlier_ones_whatever_its_point(standalone
     assert_past(restore("--position", points[1]), second.rows(DRAW)[0])
 
 
+@pytest.mark.parametrize("notes", ["kept", "lost"])
+def test_a_restore_passes_the_old_cluster_and_whichever_restores_it_has_notes_of(standalone, vault,
+                                                                                 restore, notes):
+    restart_with_clock(standalone, -24 * HOUR)
+    standalone.psql(SEQUENCES)
+    vault.run("take", "--dir", standalone.folder)
+    first, = restore().rows(DRAW)
+    if notes == "lost":
+        shutil.rmtree(vault.folder / "forks")
+    back_up(standalone, vault, 0)
+    lost = standalone.rows(f"{DRAW} FROM generate_series(1, 20000)")[-1]
+    second = restore()
+    assert_past(second, lost)
+    if notes == "kept":
+        assert_past(second, first)
+
+
 def test_a_restore_starts_past_a_recovery_that_kept_less(cluster, vault, restore, baton):
     vault.receive_from(cluster)
     cluster.psql(SEQUENCES)
