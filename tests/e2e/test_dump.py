@@ -207,6 +207,32 @@ def test_a_dump_outlives_its_exporter_and_a_failover(start_cluster, folder, bato
     target.check_night()
 
 
+def test_a_worker_returns_to_a_replica_that_serves_again(cluster, folder):
+    cluster.load_night(ACCOUNTS)
+    visits = []
+
+    def cut_the_first_three():
+        visits.append(None)
+        return len(visits) <= 3
+
+    with (Relay(cluster.address(1), 20_000, cut_the_first_three) as replica,
+          Relay(cluster.address(), None, None, bytes_a_second=50_000) as slow_primary):
+        hosts = (f"host=127.0.0.1,127.0.0.1 port={replica.port},{slow_primary.port} "
+                 "target_session_attrs=read-write")
+        run(cluster, "dump", folder, "-d", hosts, "-j", "1", "--part-rows", "200", "--no-discover")
+    assert len(visits) == 4
+
+
+def test_a_primary_among_the_named_hosts_gives_no_rows(cluster, folder):
+    cluster.load_night(ACCOUNTS)
+    rows_came = threading.Event()
+    with Relay(cluster.address(), INTO_THE_FIRST_PART, rows_came.set) as primary:
+        hosts = (f"host=127.0.0.1,127.0.0.1 port={cluster.address(1).port},{primary.port} "
+                 "target_session_attrs=any")
+        run(cluster, "dump", folder, "-d", hosts, "-j", "2", "--part-rows", "2000")
+    assert not rows_came.is_set()
+
+
 def test_workers_find_the_replicas_by_themselves(cluster, folder):
     cluster.load_night(ACCOUNTS)
     rows_came_from_the_primary = threading.Event()

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <stdexcept>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -41,9 +42,12 @@ class PartSupply {
   virtual void give_back(std::size_t number) = 0;
 };
 
-// Returns once the supply ends, or no worker can reach the snapshot any more. Each worker starts on
-// its own source, and moves to the next when that fails or hangs.
+// Returns once the supply ends, or no worker can reach the snapshot any more. Each worker chooses
+// its nodes as source_choice.h says.
 void copy_parts(const DumpOptions& options, const Reading& reading, PartSupply& supply,
                 Progress& progress);
+
+// For a session that PostgreSQL has refused the part's lock with 55P03.
+std::runtime_error gives_way(const Part& part);
 
 }  // namespace baton::cli
