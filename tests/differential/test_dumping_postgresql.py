@@ -236,3 +236,24 @@ def test_an_encoding_a_limit_and_hidden_views_are_listed(
     assert baton("dump", "-d", other, "-f", tmp_path / "dump").stderr.splitlines()[1:-1] == [
         "  connection limit of the database", "  encoding of the database",
         "  privileges on information_schema.tables"]
+
+
+@pytest.mark.parametrize("table, fitting, too_long", [
+    ("(" + ", ".join(f"c{n} text" for n in range(670)) + ")",
+     ", ".join(["'short'"] * 670), ", ".join(["'eleven byte'"] * 670)),
+    ("(k text PRIMARY KEY)", "repeat('a', 2600)", "repeat('a', 3000)"),
+    ("(a text, b text); CREATE INDEX ON t (a); CREATE INDEX ON t (lower(b))",
+     "repeat('a', 2600), repeat('b', 2600)", "'a', repeat('b', 3000)"),
+    ("(k int[] UNIQUE) PARTITION BY LIST (k); CREATE TABLE part PARTITION OF t DEFAULT",
+     "array_fill(1, '{100}')", "array_fill(1, '{1000}')")],
+    ids=["row", "key", "expression", "array"])
+def test_a_dump_passes_only_rows_that_fit(postgres: Session, standalone: Any, baton: Any,
+                                          tmp_path: Path, table: str, fitting: str,
+                                          too_long: str) -> None:
+    postgres.execute(f"CREATE TABLE t {table}; INSERT INTO t VALUES ({fitting})")
+    standalone.run(standalone.program, "dump", "-d", conninfo(postgres), "-f", tmp_path / "fits")
+    standalone.run(standalone.program, "restore", "-f", tmp_path / "fits")
+    postgres.execute(f"INSERT INTO t VALUES ({too_long})")
+    refused = baton("dump", "-d", conninfo(postgres), "-f", tmp_path / "dump")
+    assert refused.returncode == 1 and "too long for Baton:\n  public." in refused.stderr
+    assert not (tmp_path / "dump").exists()

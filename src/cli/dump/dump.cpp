@@ -30,8 +30,6 @@ namespace {
 // several for each worker, so that a slow node does not leave the rest idle.
 constexpr std::uint64_t kMostRanges = 4096;
 constexpr std::uint64_t kRangesPerJob = 8;
-// PostgreSQL may make the session that plans the dump wait for its locks.
-constexpr int kPlanningPatienceFactor = 10;
 
 // The primary's snapshot is the newest, but a dump can do without if only replicas are named.
 Connection connect_coordinator(const std::string& conninfo) {
@@ -200,8 +198,7 @@ void dump(const DumpOptions& options) {
     return join_dump(options);
   }
   Connection coordinator = connect_coordinator(options.conninfo);
-  coordinator.set_patience(kPlanningPatienceFactor *
-                           std::chrono::seconds(options.patience_seconds));
+  coordinator.set_patience(options.planning_patience());
   use_dump_settings(coordinator);
   require_known_release(coordinator);
   Reading reading{.exporter = coordinator.address(), .server = server_of(coordinator)};
@@ -209,6 +206,9 @@ void dump(const DumpOptions& options) {
   reading.snapshot = coordinator.begin_and_export_snapshot(options.snapshot);
   std::optional<PostgresGuard> guard;
   Manifest manifest = plan_dump(coordinator, reading.server, options, guard);
+  if (reading.server == Server::kPostgres) {
+    require_rows_to_fit(manifest, find_long_rows(coordinator, options, reading, manifest.parts));
+  }
   const FolderClaim claim(options.folder);
   copy_all(options, reading, manifest);
   if (guard) {

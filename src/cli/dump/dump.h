@@ -1,6 +1,7 @@
 // `baton dump`: copies one snapshot of a database into a folder, with many sessions at once.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -31,6 +32,11 @@ struct DumpOptions {
   std::string listen;
   std::size_t machines = 1;  // With `listen`: how many to wait for, counting this one.
   std::string join;
+
+  // For a query that may wait for PostgreSQL's locks, or read long before it answers.
+  std::chrono::seconds planning_patience() const {
+    return 10 * std::chrono::seconds(patience_seconds);
+  }
 };
 
 // Throws unless the dump is whole and durable.

@@ -51,6 +51,11 @@ class Feed {
 
 }  // namespace
 
+std::string load_statement(const Part& part) {
+  return fmt::format("COPY {} FROM STDIN{}", part.copy_target(),
+                     part.generated.empty() ? "" : " (KEEP_GENERATED)");
+}
+
 void load_part(Connection& connection, Server server, const DumpFolder& folder, const Part& part,
                Progress& progress) {
   Part sent = part;
@@ -62,9 +67,7 @@ void load_part(Connection& connection, Server server, const DumpFolder& folder, 
   PartReader reader(folder, part, progress);
   Feed feed(reader, fields);
   const std::uint64_t loaded =
-      connection.copy_in(fmt::format("COPY {} FROM STDIN{}", sent.copy_target(),
-                                     sent.generated.empty() ? "" : " (KEEP_GENERATED)"),
-                         [&] { return feed.next(); });
+      connection.copy_in(load_statement(sent), [&] { return feed.next(); });
   if (loaded != part.digest.rows) {
     throw std::runtime_error(fmt::format("{} holds {} rows of {}, but the server took {}",
                                          part.file, part.digest.rows, part.table, loaded));

@@ -9,6 +9,7 @@
 
 #include "cli/dump/definer.h"
 #include "cli/dump/login_settings.h"
+#include "cli/dump/part_loader.h"
 #include "cli/dump/scratch_node.h"
 #include "cli/dump/selection.h"
 #include "cli/dump/session.h"
@@ -64,6 +65,19 @@ std::string without_column(const std::string& list, const std::string& column) {
     }
   }
   return fmt::to_string(fmt::join(kept, ", "));
+}
+
+std::string_view reason_in(const ClientError& error) {
+  std::string_view reason = error.what();
+  reason = reason.substr(0, reason.find('\n'));
+  return reason.substr(reason.find_first_not_of(' ', reason.find(':') + 1));
+}
+
+Connection connect_to(const ScratchNode& node) {
+  Connection connection(node.conninfo());
+  use_restore_settings(connection);
+  connection.query("SET client_min_messages = error");
+  return connection;
 }
 
 class Rehearsal {
@@ -160,9 +174,7 @@ class Rehearsal {
   }
 
   void refuse(const std::string& name, const ClientError& error) {
-    std::string_view reason = error.what();
-    reason = reason.substr(0, reason.find('\n'));
-    refused_[name] = reason.substr(reason.find_first_not_of(' ', reason.find(':') + 1));
+    refused_[name] = reason_in(error);
   }
 
   void try_roles() {
@@ -345,10 +357,45 @@ class Rehearsal {
 
 std::map<std::string, std::string> take_out_refused(Manifest& manifest, std::set<Object> unchosen) {
   const ScratchNode node;
-  Connection connection(node.conninfo());
-  use_restore_settings(connection);
-  connection.query("SET client_min_messages = error");
+  Connection connection = connect_to(node);
   return Rehearsal(connection, manifest, std::move(unchosen)).run();
+}
+
+// Any other refusal may come of the rows that are not here, or of objects that the target has.
+void require_rows_to_fit(const Manifest& manifest, const std::vector<LongRow>& rows) {
+  if (rows.empty()) {
+    return;
+  }
+  const ScratchNode node;
+  Connection connection = connect_to(node);
+  const RestorePlan plan(manifest.definitions);
+  Definer definer(connection, plan);
+  Steps steps = plan.objects;
+  for (const Steps& indexes : plan.indexes) {
+    steps.insert(steps.end(), indexes.begin(), indexes.end());
+  }
+  steps.insert(steps.end(), plan.computed_indexes.begin(), plan.computed_indexes.end());
+  connection.query("BEGIN");
+  run_in_rounds(steps, [&](const Step& step) { return definer.attempt_step(step); });
+  std::set<std::string> refusals;
+  for (const auto& [table, text] : rows) {
+    connection.query("SAVEPOINT long_row");
+    try {
+      std::string_view left = text;
+      connection.copy_in(load_statement(table), [&] { return std::exchange(left, {}); });
+    } catch (const ClientError& error) {
+      if (error.sqlstate.starts_with("54")) {
+        refusals.insert(fmt::format("{}: {}", plain_name(table.object), reason_in(error)));
+      }
+    }
+    connection.query("ROLLBACK TO long_row");
+  }
+  if (!refusals.empty()) {
+    throw std::runtime_error(fmt::format(
+        "these tables have a row or key that is too long for Baton:\n  {}\n"
+        "Nothing was dumped. Shorten the rows, drop the index, or exclude the table with -T.",
+        fmt::join(refusals, "\n  ")));
+  }
 }
 
 }  // namespace baton::cli
