@@ -47,3 +47,13 @@ def test_a_policy_and_a_check_with_one_come_back(start_cluster, build, baton, tm
     node.psql("INSERT INTO t VALUES ('h')")
     target = copy_of(node, start_cluster, baton, tmp_path / "dump")
     assert target.psql("SET ROLE ann; TABLE t").split() == ["h"]
+
+
+def test_pg_dumps_script_keeps_them(start_cluster, build):
+    node, target = start_cluster(replicas=0, program="baton-0.4.0"), start_cluster(replicas=0)
+    node.psql(NAMED + DANGLING)
+    change_program(node, build / "baton")
+    script = node.run("pg_dump", "--exclude-table-data=kept")
+    target.psql(script)
+    target.psql("REFRESH MATERIALIZED VIEW kept")
+    assert_named(target)

@@ -154,6 +154,11 @@ void check_vacuum_option(const ast::Option& option, std::string_view command) {
   }
 }
 
+// Each starts with these settings. It may hold a name that release 0.4.0 stored without its schema.
+bool runs_script_of_pg_dump(const Settings& settings) {
+  return settings.find("check_function_bodies") == "off" && settings.find("search_path") == "";
+}
+
 }  // namespace
 
 ddl::Context ddl_context(Environment& env) {
@@ -194,7 +199,9 @@ ddl::Context ddl_context(Environment& env) {
   // This also checks that the session is still entitled to its role.
   context.is_restoring = env.is_restoring();
   context.is_of_restore = env.settings.current()->find("baton.restoring") == "on";
-  context.keeps_unknown_names = env.settings.current()->find("baton_restore.unknown_names") == "on";
+  context.keeps_unknown_names =
+      context.is_of_restore ? env.settings.current()->find("baton_restore.unknown_names") == "on"
+                            : runs_script_of_pg_dump(*env.settings.current());
   return context;
 }
 
