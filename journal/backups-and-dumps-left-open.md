@@ -4,7 +4,7 @@
 
 | What goes wrong | Why |
 |---|---|
-| A dump by 0.4.0 is refused if a view reads a function that returns that view's rows | The view's types come from the function's, and those from the view's, so the dump has them nowhere. A view of `int` and one of `numeric` give the same definitions, as `test_an_old_dump_of_a_view_in_a_circle` checks. A guess would change answers. With `-T` for the view, the rest restores |
+| A dump by 0.4.0 needs `--view` if a view reads a function that returns that view's rows | The view's types come from the function's, and those from the view's, so the dump has them nowhere. A view of `int` and one of `numeric` give the same definitions, as `test_an_old_dump_of_a_view_in_a_circle_opens_with_its_columns` checks. A guess would change answers |
 | Points inside a gap cannot be restored, nor later ones until the next backup ends | If the folder takes no writes, no commit waits for it and disks are finite, some log must go. The alarm is on throughout, and that backup starts by itself |
 | `--time` picks the later of two moments, if the clock was stepped back by ten minutes or more after a quiet spell of just that length | A clock that jumped ahead and was put right gives the very same commit times. The tests make their quiet spells that way. Refusing both would let one commit under a wrong clock spoil hours of times. The restore says that it chose. A time that 0.2.0 overwrote is gone |
 | Whoever can write to an encrypted folder can put back an earlier state | That state was sound once, and a restore has nothing but the folder and the key. A time or position that is given does show it |
@@ -20,9 +20,6 @@
 
 | What goes wrong | |
 |---|---|
-| A restore stops if a generated column names an index that its rows no longer fit | The index must exist before the rows. A load that sets entries aside, or an index that is replaced under its OID, would put more at risk than this. If the column is another table's, restore with `-T` for that table and then with `-t`. `tests/known_issues/test_restores.py` shows it |
-| A dump of PostgreSQL passes a row of over 8,000 bytes, which takes over 560 columns, and a key of over 2,704, which PostgreSQL compresses | The restore fails aloud. Only a rehearsal of the rows could tell earlier. Three tables that 0.2.0 had widened to 900 columns or more did restore |
-| `pg_dump`'s script fails on a name that 0.4.0 stored in a literal without its schema | [`baton restore` keeps it](bugs/view-names-a-routine.md). Define it again |
 | A chain in which views and functions take turns restores in quadratic time | Each round makes one link. 200 took 9 s |
 | Definitions that take over four fifths of the heap are refused | The same dump restores into a node with more `memory` |
 | A backup also holds the log that slots keep, and several workers can each read one page server at `backup_rate` | Both cost only room and speed |

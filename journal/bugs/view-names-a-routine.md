@@ -17,4 +17,4 @@ stopped the dump's `COPY`, and one in a check stopped the restore. The policy's 
 
 **Test.** `tests/sql/cases/schema/routines_in_literals.case`, `tests/e2e/test_names_in_old_literals.py`, and `test_literals_name_the_same_objects` in `tests/e2e/test_what_is_dumped_restores.py`.
 
-**Left.** A literal from before version 5 follows no rename until it is defined again. If it has no schema, `pg_dump`'s script fails on it.
+**Left.** A literal from before version 5 follows no rename until it is defined again. [`pg_dump`'s script keeps it](last-obstacles-to-restores.md) as it is written.

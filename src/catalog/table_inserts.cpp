@@ -21,7 +21,9 @@ SqlError stale_entry(const Index& index) {
 
 TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& context, Row row) {
   for (const Index* key : postponed_keys_) {
-    require_upgraded(table_, *key);
+    if (!context.as_stored || key->fault != IndexFault::kPostponed) {  // A restore builds it later.
+      require_upgraded(table_, *key);
+    }
   }
   if (!generated_.empty() && !context.keeps_generated) {
     completed_.assign(row.begin(), row.end());

@@ -236,6 +236,7 @@ void add_restore(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("restore", "Check a dump, then load it");
   auto where = std::make_shared<PlaceOptions>();
   add_dump_options(command, *options, *where);
+  command.add_option("--view", options->views, "A view's columns, if a dump by 0.4.0 needs them");
   CLI::Option* check_only =
       command.add_flag("--check", options->check_only, "Only check it, with no database");
   command

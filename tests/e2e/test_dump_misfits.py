@@ -1,5 +1,6 @@
 """A restore keeps rows that no longer fit their rules or limits, and names what they break."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -218,3 +219,43 @@ def test_a_functions_own_error_leaves_only_its_view_empty(standalone, start_clus
           LANGUAGE plpgsql AS 'BEGIN RAISE internal_error; END'""")
     target = copy_of(standalone, start_cluster, baton, tmp_path / "dump")
     assert refusal(target, "TABLE m") is psycopg.errors.ObjectNotInPrerequisiteState
+
+
+def test_an_old_dump_of_a_view_in_a_circle_opens_with_its_columns(start_cluster, baton, tmp_path):
+    """The dump has their types nowhere, so they must be given."""
+    def dump(kind, folder):
+        source = start_cluster(replicas=0, program="baton-0.4.0")
+        source.psql(f"""CREATE VIEW report AS SELECT 1::{kind} n, '' AS "A b";
+            CREATE FUNCTION f() RETURNS SETOF report LANGUAGE sql AS $$SELECT 3, 'x'$$;
+            CREATE OR REPLACE VIEW report AS SELECT n, "A b" FROM f()""")
+        source.run(source.program, "dump", "-f", folder)
+        return json.loads((folder / "manifest.json").read_text())["contents"]["definitions"]
+
+    assert dump("int", tmp_path / "other") == dump("numeric(5, 1)", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    for options, advice in [([], '--view "public.report (column type, ...)"'),
+                            (["--view", "report"], "--view needs one of the dump's views")]:
+        refused = baton("restore", "-f", tmp_path / "dump", *options, env=target.environment())
+        assert refused.returncode == 1 and advice in refused.stderr
+    target.run(target.program, "restore", "-f", tmp_path / "dump",
+               "--view", 'public.report (n numeric(5, 1), "A b" text)')
+    assert target.rows('SELECT (n / 2)::float8, "A b" FROM report') == [(1.5, "x")]
+
+
+def test_an_index_that_a_generated_column_names_may_have_misfits(standalone, start_cluster, baton,
+                                                                 tmp_path):
+    standalone.psql("""
+        CREATE TABLE t AS SELECT id, id % 3000 AS n FROM generate_series(1, 9000) id;
+        BEGIN; SET LOCAL baton.as_stored = on; CREATE UNIQUE INDEX i ON t (n); COMMIT;
+        CREATE UNIQUE INDEX sound ON t (id);
+        CREATE TABLE u (r regclass,
+            g bool GENERATED ALWAYS AS (r IN ('i'::regclass, 'sound'::regclass)) STORED)""")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump", "--part-rows", "1000")
+    target = start_cluster(replicas=0)
+    assert "an index is left not valid" in restore(baton, target, tmp_path / "dump")
+    assert_same(standalone, target)
+    assert target.rows(INVALID) == [("i",)]
+    assert target.rows("INSERT INTO u VALUES ('i') RETURNING g") == [(True,)]
+    assert refusal(target, "INSERT INTO t VALUES (0, 1)") is errors.UniqueViolation
+    assert target.rows("SELECT unnest(baton_check('t'))") == standalone.rows(
+        "SELECT unnest(baton_check('t'))")

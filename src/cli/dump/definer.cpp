@@ -221,6 +221,12 @@ void Definer::report(const std::vector<RefusedStep>& refused) {
   for (const auto& [step, is_bare, error] : refused) {
     if (!is_needless(step)) {
       failures_.push_back(with_statement(error, step.sql));
+      if (step.sql.starts_with("CREATE OR REPLACE VIEW ") && step.columns.empty()) {
+        failures_.back() += fmt::format(
+            "\nThe dump lacks this view's columns. Give them with --view \"{} (column type, "
+            "...)\".",
+            qualified_names(step.sql).at(0).text());
+      }
       if ((makes_table(step) || makes_view(step)) && !step.needs.empty()) {
         missing_.insert(step.needs.front());
       }

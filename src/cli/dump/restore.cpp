@@ -20,6 +20,7 @@
 #include "cli/dump/step_names.h"
 #include "cli/dump/transaction_ids.h"
 #include "cli/old_releases/misfits.h"
+#include "cli/old_releases/old_dumps.h"
 #include "cli/old_releases/old_meanings.h"
 #include "cli/old_releases/old_restores.h"
 #include "cli/old_releases/wide_rows.h"
@@ -329,6 +330,9 @@ void restore(const RestoreOptions& options) {
   }
   options.selection.apply(manifest);
   const std::string identity = manifest.checksum();  // Before any step is rewritten.
+  for (const std::string& view : options.views) {
+    give_view_its_columns(view, manifest.definitions);
+  }
   if (manifest.may_have_misfits() && !options.check_only) {
     keep_old_meanings(manifest.definitions);
     postpone_rules(manifest.definitions);

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <string>
+#include <vector>
 
 #include "cli/dump/dump_folder.h"
 #include "cli/dump/selection.h"
@@ -14,6 +15,7 @@ struct RestoreOptions {
   DumpFolder folder;
   std::size_t jobs = 4;
   Selection selection;
+  std::vector<std::string> views;  // As give_view_its_columns() takes them.
   bool check_only = false;
   bool share_only = false;  // Checks only the parts that were written to this folder.
 };

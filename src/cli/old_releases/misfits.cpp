@@ -12,6 +12,7 @@ namespace baton::cli {
 namespace {
 
 constexpr const char* kAsStored = "SET LOCAL baton.as_stored = on";
+constexpr const char* kStrictly = "SET LOCAL baton.as_stored = off";
 
 bool has(const SqlText& sql, SqlText::Span span, std::string_view keyword) {
   return sql.find(span, keyword) != span.to;
@@ -108,6 +109,16 @@ std::optional<ClientError> try_on_rows(Connection& connection,
   }
 }
 
+// An index is there before the rows if a generated column names it. It must keep its OID, so it is
+// emptied and built again.
+void load_past_indexes(Connection& connection, const Part& part, absl::FunctionRef<void()> copy) {
+  const std::string reindex = "REINDEX TABLE " + part.table;
+  connection.query("SET LOCAL baton_restore.empty_indexes = on; " + reindex);
+  connection.query("SET LOCAL baton_restore.empty_indexes = off");
+  copy();
+  connection.query(reindex);
+}
+
 }  // namespace
 
 void postpone_rules(Definitions& definitions) {
@@ -129,11 +140,16 @@ void MisfitKeeper::load(Connection& connection, const Part& part, Progress& prog
   }
   if (const std::optional<ClientError> error = try_on_rows(connection, is_about_values, copy)) {
     connection.query(kAsStored);
-    copy();
+    const bool breaks_an_index = try_on_rows(connection, is_about_values, copy).has_value();
+    if (breaks_an_index) {
+      load_past_indexes(connection, part, copy);
+    }
+    connection.query(kStrictly);
     progress.note(fmt::format(
-        "warning: {} has rows that could not be made today. They are kept, with NULL for any "
-        "generated value that cannot be computed: {}",
-        part.table, error->what()));
+        "warning: {} has rows that could not be made today. They are kept, {}: {}", part.table,
+        breaks_an_index ? "and an index is left not valid"
+                        : "with NULL for any generated value that cannot be computed",
+        error->what()));
   }
 }
 
@@ -172,7 +188,7 @@ std::optional<std::string> MisfitKeeper::add_rule(Connection& connection, const 
   } else if (target_ == Server::kBaton) {
     connection.query(kAsStored);
     run();
-    connection.query("SET LOCAL baton.as_stored = off");
+    connection.query(kStrictly);
     outcome = attaches ? "a partition may keep rows that do not fit its bounds or rules, and then "
                          "queries read all partitions until REINDEX TABLE"
               : error->sqlstate == "23502" ? "a primary key is left with NULLs"

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "cli/client/connection.h"
 #include "cli/dump/sql_text.h"
+#include "cli/dump/step_names.h"
 
 namespace baton::cli {
 namespace {
@@ -65,6 +67,25 @@ void close_public_schema(Steps& privileges) {
 }
 
 }  // namespace
+
+void give_view_its_columns(const std::string& view, Definitions& definitions) {
+  const SqlText sql("CREATE TABLE " + view);
+  const auto step = std::ranges::find_if(definitions.views, [&](const Step& each) {
+    return each.sql.starts_with("CREATE VIEW ") &&
+           name_made_by(each) == Object{sql[2].text, sql[4].text};
+  });
+  if (step == definitions.views.end() || !sql[5].is_symbol('(') || !view.ends_with(')')) {
+    throw std::runtime_error(fmt::format(
+        "--view needs one of the dump's views as \"schema.name (column type, ...)\", not: {}",
+        view));
+  }
+  std::vector<std::string> columns;
+  for (const auto& [from, to] : TableText(sql).elements) {
+    columns.push_back(
+        fmt::format("NULL::{} AS {}", sql.text({from + 1, to}), sql.text({from, from + 1})));
+  }
+  step->columns = fmt::to_string(fmt::join(columns, ", "));
+}
 
 void mend_old_definitions(Definitions& definitions) {
   for (RoleDefinition& role : definitions.roles) {

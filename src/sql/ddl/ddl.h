@@ -43,6 +43,7 @@ struct Context {
   std::vector<types::TypeId> parameter_types;
   // A new index takes the rows as they are, and is not valid if some do not fit it.
   bool as_stored = false;
+  bool empties_indexes = false;  // With that, it takes no rows at all until the next REINDEX.
   // The session says that it restores a dump, whose definitions a node has held before. Any may.
   bool is_of_restore = false;
   bool is_restoring = false;         // It does, and is a superuser's.

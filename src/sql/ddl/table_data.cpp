@@ -437,8 +437,9 @@ void build_index(Edit& edit, const Table& table, Index& index) {
   if (!has_storage(table)) {
     return;
   }
-  // These cannot set a row aside, so they are left empty, as an upgrade leaves them.
-  if (edit.context().as_stored && (index.is_inverted() || index.is_exclusion())) {
+  // These two kinds cannot set a row aside, so they are left empty, as an upgrade leaves them.
+  if (edit.context().as_stored &&
+      (index.is_inverted() || index.is_exclusion() || edit.context().empties_indexes)) {
     index.tree = edit.transaction().create_tree(tree_kind_of(table));
     index.readable = false;
     index.fault = catalog::IndexFault::kPostponed;

@@ -242,6 +242,7 @@ void start(Environment& env, Portal& portal, const ast::Ddl& ddl) {
   env.use_newest_catalog();
   ddl::Context context = ddl_context(env);
   context.as_stored = !stands_alone && env.takes_data_as_stored();
+  context.empties_indexes = env.settings.current()->find("baton_restore.empty_indexes") == "on";
   context.parameters = portal.parameters;
   for (const types::Type type : portal.statement()->parameter_types()) {
     context.parameter_types.push_back(type.id);
