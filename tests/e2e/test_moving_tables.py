@@ -206,3 +206,19 @@ def test_a_publication_is_as_new_as_the_commit_that_grew_it(standalone):
         mover.execute("COMMIT")
     assert standalone.rows("SELECT baton_publication_is_older('q', 's')") == [(False,)]
     assert is_older_once_consumed()
+
+
+def test_a_missing_publication_costs_a_table_that_has_left_nothing(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    start_following(standalone, source)
+    standalone.psql("ALTER TABLE u ADD CONSTRAINT obstacle CHECK (id > 1)")
+    source.psql("INSERT INTO u VALUES (1); ALTER PUBLICATION p DROP TABLE u")
+    standalone.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION WITH (copy_again = 't')")
+    wait_until(lambda: standalone.rows("SELECT FROM pg_subscription_rel WHERE srsubstate = 's'"),
+               "it is copied")
+    source.psql("ALTER PUBLICATION p RENAME TO away")
+    await_error(standalone, "42704")
+    standalone.psql("ALTER TABLE u DROP CONSTRAINT obstacle")
+    source.psql("ALTER PUBLICATION away RENAME TO p")
+    catch_up(standalone, source)
+    assert standalone.rows("TABLE u") == [(1,)]

@@ -160,11 +160,9 @@ class FollowingAttempt {
   // A publisher refuses changes that are older than their publication. Once every table has been
   // copied since, none of them is needed. Zero if it has refused nothing.
   Lsn end_of_refused_backlog() const {
-    const std::optional<SqlError> error =
-        env_.engine.subscribers->status_of(subscription_.oid).error;
-    return error && error->state == sqlstate::kUndefinedObject && !starts_.empty()
-               ? std::ranges::min(starts_ | std::views::values)
-               : Lsn{};
+    const bool is_refused =
+        env_.engine.subscribers->status_of(subscription_.oid).is_backlog_refused;
+    return is_refused && !starts_.empty() ? std::ranges::min(starts_ | std::views::values) : Lsn{};
   }
 
   // This may read a long backlog, so it is done once for each start of the publisher.
@@ -218,6 +216,7 @@ class FollowingAttempt {
       is_repeated = status.error && status.error->message == error.message &&
                     status.failed_commit == failed_commit_;
       status.error = error;
+      status.is_backlog_refused = is_streaming_ && error.state == sqlstate::kUndefinedObject;
       status.failed_commit = failed_commit_;
       status.failed_at = types::current_timestamp();
       earlier_failures = status.failures_in_a_row;
