@@ -12,9 +12,6 @@ Each was tried or read by a model. Those that were fixed are in [bugs](bugs/READ
 | Backups show subscriptions' passwords | Not reproduced: the folder and its files are for their owner alone | |
 | `REPLICATION` reads every published change, foreign keys are not checked, and `password_required` is ignored | Only read | PostgreSQL does the same, the last for a superuser's subscription, which all are here |
 
-A subscriber can still differ from its publisher with no error where the publisher was told to send nothing: for a table that is taken out
-of its publication and put back between two refreshes, and for a partition that is attached, detached or dropped under a published root.
-
 ## Draining a publication that is given up
 
 This was built for three losses of moved tables, which were later [fixed another way](changing-publications.md), and passed 139 end-to-end tests. But the net for followers, with a new step that moves tables,

@@ -72,6 +72,12 @@ catalog::ChangeKinds FollowedPublications::Followed::disowned_kinds(const Logged
   return is_another ? logged.kinds & ~publication.kinds : 0;
 }
 
+bool FollowedPublications::follows(catalog::Oid publication, std::string_view name) const {
+  return std::ranges::any_of(all_, [&](const Followed& followed) {
+    return followed.publication.oid == publication || followed.publication.name == name;
+  });
+}
+
 void FollowedPublications::require_not_missed(const catalog::StreamShape& shape,
                                               catalog::ChangeKind kind,
                                               const Commit& commit) const {

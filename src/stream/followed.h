@@ -30,6 +30,8 @@ class FollowedPublications {
   // Those of the shape's that are followed.
   std::vector<catalog::StreamShape::Publication> among(const catalog::StreamShape& shape,
                                                        const Commit& commit) const;
+  // Whether it is one of them, or has the name of one.
+  bool follows(catalog::Oid publication, std::string_view name) const;
   // For a change that none of them sends.
   void require_not_missed(const catalog::StreamShape& shape, catalog::ChangeKind kind,
                           const Commit& commit) const;

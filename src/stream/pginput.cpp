@@ -99,6 +99,22 @@ Truncation decode_truncation(Fields& in) {
   return truncation;
 }
 
+SourceMarker decode_marker(Fields& in) {
+  SourceMarker marker{in.number<catalog::ChangeKinds>(), in.number<catalog::ChangeKinds>(),
+                      in.number<Lsn>()};
+  try {
+    ByteReader rest(in.rest());
+    marker.change = catalog::SourceChange::decode(rest);
+  } catch (const SqlError&) {
+    throw violation("a marker that is cut short");
+  }
+  for (const catalog::SourceChange& change = marker.change;
+       const std::string* text : {&change.object, &change.old_label, &change.new_label}) {
+    types::check_utf8(*text);
+  }
+  return marker;
+}
+
 }  // namespace
 
 SqlError violation(std::string_view what) {
@@ -124,8 +140,7 @@ Message decode_message(std::string_view bytes) {
   Message message;
   switch (in.letter()) {
     case 'B':
-      message = Begin{in.number<Lsn>(), in.number<std::int64_t>()};
-      in.bytes(sizeof(std::uint32_t));  // Its ID.
+      message = Begin{in.number<Lsn>(), in.number<std::int64_t>(), in.number<std::uint32_t>()};
       break;
     case 'C':
       in.letter();  // Unused flags.
@@ -153,6 +168,10 @@ Message decode_message(std::string_view bytes) {
       message = ColumnName{in.number<catalog::Oid>(), in.name(), in.name()};
       break;
     case 'M':
+      if (in.letter() == SourceMarker::kFlags) {
+        message = decode_marker(in);
+      }
+      [[fallthrough]];
     case 'O':
     case 'Y':
       in.rest();

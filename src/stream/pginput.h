@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "catalog/shape.h"
+#include "catalog/source_change.h"
 
 namespace baton::stream::input {
 
@@ -25,6 +25,7 @@ struct Frame {
 struct Begin {
   Lsn commit{};  // Where its commit record starts. Errors and SKIP name a transaction by this.
   std::int64_t time = 0;  // Of that commit.
+  std::uint32_t id = 0;
 };
 
 struct End {
@@ -82,9 +83,20 @@ struct ColumnName {
   std::string old_name;  // Empty for a new column.
 };
 
+// Baton's own. It comes as a logical message with flags of its own, which release 0.5.0 ignores.
+struct SourceMarker {
+  static constexpr char kFlags = 3;
+
+  // Those of the followed publications together, in place of the change's shares.
+  catalog::ChangeKinds kinds_before = 0;
+  catalog::ChangeKinds kinds = 0;
+  Lsn awaits_successor_since{};  // The commit that has dropped one of them. Or zero.
+  catalog::SourceChange change;
+};
+
 // The first stands for what a subscriber has no use for: a type, an origin or a logical message.
-using Message =
-    std::variant<std::monostate, Begin, End, Relation, RowChange, Truncation, Rewrite, ColumnName>;
+using Message = std::variant<std::monostate, Begin, End, Relation, RowChange, Truncation, Rewrite,
+                             ColumnName, SourceMarker>;
 
 Frame decode_frame(std::string_view bytes);
 Message decode_message(std::string_view bytes);

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "catalog/virtual_table.h"
 #include "stream/logical_message.h"
+#include "stream/pginput.h"
 #include "stream/publisher.h"
 #include "types/type_oids.h"
 
@@ -150,6 +151,9 @@ void Pgoutput::change(const Commit& commit, Lsn position, std::string_view chang
   if (kind == catalog::kColumnChange) [[unlikely]] {
     return send_column_name(commit, in);
   }
+  if (kind == catalog::kSourceChange) [[unlikely]] {
+    return send_marker(commit, in);
+  }
   if (kind == catalog::kTruncateChange) [[unlikely]] {
     return send_truncate(commit, in);
   }
@@ -172,7 +176,7 @@ void Pgoutput::change(const Commit& commit, Lsn position, std::string_view chang
 }
 
 bool Pgoutput::end(const Commit& commit) {
-  publications_.end(commit.position, begun_);
+  publications_.end(commit.position, std::exchange(has_more_than_markers_, false));
   if (!std::exchange(begun_, false)) {
     return last_sent_ != commit.position || sink_.wants_more();
   }
@@ -204,9 +208,7 @@ const Pgoutput::Relation* Pgoutput::announce(const Commit& commit, std::uint64_t
     publications_.require_not_missed(shape, kind, commit);
     return nullptr;
   }
-  if (!std::exchange(begun_, true)) {
-    send_begin(commit);
-  }
+  begin_changes(commit);
   if (relation.root ? std::exchange(root_descriptions_[relation.oid], relation.root_description) !=
                           relation.root_description
                     : !std::exchange(relation.described, true)) [[unlikely]] {
@@ -270,7 +272,15 @@ std::string& Pgoutput::start(const Commit& commit, char type) {
   return out;
 }
 
+void Pgoutput::begin_changes(const Commit& commit) {
+  has_more_than_markers_ = true;
+  send_begin(commit);
+}
+
 void Pgoutput::send_begin(const Commit& commit) {
+  if (std::exchange(begun_, true)) {
+    return;
+  }
   std::string& out = start(commit, 'B');
   put_integer(raw(before_end(commit)), out);
   put_integer(commit.time - kMicrosecondsFrom1970To2000, out);
@@ -311,8 +321,8 @@ void Pgoutput::send_message(const Commit& commit, ByteReader& in) {
   const auto [transactional, position, prefix, content] = LogicalMessage::decode(in);
   if (!transactional) {
     last_sent_ = commit.position;
-  } else if (!std::exchange(begun_, true)) {
-    send_begin(commit);
+  } else {
+    begin_changes(commit);
   }
   std::string& out = transactional ? sink_.begin_message(change_position_, commit.id)
                                    : sink_.begin_message(commit.position, TxnId{});
@@ -372,6 +382,31 @@ void Pgoutput::send_column_name(const Commit& commit, ByteReader& in) {
     std::string& out = start(commit, 'N');
     put_integer(table, out);
     put_string(in.rest(), out);
+    sink_.end_message();
+  }
+}
+
+void Pgoutput::send_marker(const Commit& commit, ByteReader& in) {
+  if (!options_.rewrites) {
+    return;
+  }
+  catalog::SourceChange change = catalog::SourceChange::decode(in);
+  catalog::ChangeKinds before = 0;
+  catalog::ChangeKinds after = 0;
+  for (const catalog::SourceChange::Share& share : std::exchange(change.shares, {})) {
+    if (publications_.follows(share.publication, share.name)) {
+      before |= share.before;
+      after |= share.after;
+    }
+  }
+  if (before != after) {
+    send_begin(commit);
+    std::string& out = start(commit, 'M');
+    out.push_back(input::SourceMarker::kFlags);
+    put_integer(before, out);
+    put_integer(after, out);
+    put_integer(raw(publications_.dropped_at()), out);
+    out += change.encode();
     sink_.end_message();
   }
 }

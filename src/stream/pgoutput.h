@@ -35,7 +35,8 @@ struct OutputOptions {
   bool binary = false;
   bool messages = false;
   bool only_local = false;  // Leaves out what subscriptions have applied.
-  bool rewrites = false;    // The consumer knows input::Rewrite and input::ColumnName.
+  bool rewrites =
+      false;  // The consumer knows input::Rewrite and the other messages of Baton's own.
   std::optional<Lsn>
       passed;  // The consumer lacks all later commits, so the slot may be no further.
 };
@@ -95,6 +96,7 @@ class Pgoutput final : public ChangeSink {
   const Relation* announce(const Commit& commit, std::uint64_t shape_id, catalog::ChangeKind kind);
   Relation plan(const Commit& commit, std::uint64_t shape_id, const catalog::StreamShape& shape);
   static void go_via_root(const catalog::StreamShape& shape, Relation& relation);
+  void begin_changes(const Commit& commit);
   void send_begin(const Commit& commit);
   void send_relation(const Commit& commit, const Relation& relation,
                      const catalog::StreamShape& shape);
@@ -102,6 +104,7 @@ class Pgoutput final : public ChangeSink {
   void send_truncate(const Commit& commit, ByteReader& in);
   void send_rewrite(const Commit& commit, ByteReader& in);
   void send_column_name(const Commit& commit, ByteReader& in);
+  void send_marker(const Commit& commit, ByteReader& in);
   types::Host* read_inner_labels(types::TypeId type, types::Value value, ByteReader& in);
   void write_row(const Relation& relation, Row row, ByteReader& in, std::string& out);
   std::string& start(const Commit& commit, char type);
@@ -119,6 +122,7 @@ class Pgoutput final : public ChangeSink {
   absl::flat_hash_map<catalog::Oid, Relation> relations_;
   absl::flat_hash_map<catalog::Oid, std::size_t> root_descriptions_;  // The last that were sent.
   bool begun_ = false;
+  bool has_more_than_markers_ = false;
   Lsn change_position_{};
   Lsn last_sent_{};
   Lsn left_out_{};  // A commit that is not local.

@@ -100,9 +100,17 @@ void TableSource::feed(const catalog::Table& table, std::string_view column) {
 bool TableSource::rename(const catalog::Table& table, std::string_view from, std::string_view to) {
   const auto position = table.find_column(to);
   const std::uint32_t fed_by = position && *position < names.size() ? names[*position] : 0;
+  std::ranges::replace(names, hash_of_column(to), 0U);
   std::ranges::replace(names, hash_of_column(from), hash_of_column(to));
   feed(table, to);
   return fed_by == 0 || fed_by == hash_of_column(from);
+}
+
+bool TableSource::feeds_another(const catalog::Table& table, std::string_view column) const {
+  const std::uint32_t hash = hash_of_column(column);
+  const auto position = table.find_column(column);
+  return std::ranges::count(names, hash) != 0 &&
+         (!position || *position >= names.size() || names[*position] != hash);
 }
 
 bool TableSource::identify(const catalog::Table& table, std::string_view column,

@@ -87,6 +87,16 @@ struct TableSource {
   bool rename(const catalog::Table& table, std::string_view from, std::string_view to);
   // Notes the number of a column that has been fed. Returns false if it had another.
   bool identify(const catalog::Table& table, std::string_view column, std::uint16_t number);
+  // Zero if it is not known.
+  std::uint16_t number_at(catalog::ColumnPosition position) const {
+    return position < numbers.size() ? numbers[position] : 0;
+  }
+  bool is_fed(catalog::ColumnPosition position) const {
+    return position < names.size() && names[position] != 0;
+  }
+  bool has_number(std::uint16_t number) const { return std::ranges::count(numbers, number) != 0; }
+  // Whether the publisher's column of that name has fed another than the table's of that name.
+  bool feeds_another(const catalog::Table& table, std::string_view column) const;
   // Whether no name has passed to another table, or to a column of another number.
   bool is_same_as(const TableSource& later) const;
 

@@ -115,39 +115,6 @@ TableSource RemoteTable::as_source_of(const catalog::Table& table, Lsn since,
   return source;
 }
 
-// PostgreSQL counts replication connections apart from its clients', and has few of them.
-void ColumnLookup::connect() try {
-  publisher_.emplace(streaming_.route_for_copies());
-} catch (const SqlError& error) {
-  if (error.state != sqlstate::kConnectionFailure) {
-    throw;
-  }
-  publisher_.emplace(streaming_.route_to_same_server());
-}
-
-ColumnNumbers ColumnLookup::numbers_in(catalog::Oid table) {
-  hang_up_if_idle();
-  if (!publisher_) {
-    connect();
-  }
-  ColumnNumbers numbers;
-  for (const Publisher::Row& row : publisher_->query(
-           fmt::format(
-               "SELECT attname, attnum FROM pg_attribute WHERE attrelid = {} AND attnum > 0",
-               table),
-           2)) {
-    numbers.emplace(row[0], parse_count(row[1]));
-  }
-  idle_from_ = after(std::chrono::seconds(1));
-  return numbers;
-}
-
-void ColumnLookup::hang_up_if_idle() {
-  if (publisher_ && Clock::now() > idle_from_) {
-    publisher_.reset();
-  }
-}
-
 std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
                                             std::span<const std::string> publications) {
   const std::vector<Publisher::Row> known = publisher.query("SELECT pubname FROM pg_publication");

@@ -14,23 +14,6 @@ namespace baton::stream {
 // PostgreSQL's, by name. Its stream does not tell a column from one that has taken its name.
 using ColumnNumbers = std::map<std::string, std::uint16_t>;
 
-// Asks for them beside a stream, over a connection that it keeps only while questions come.
-class ColumnLookup {
- public:
-  explicit ColumnLookup(const Publisher& streaming) : streaming_(streaming) {}
-
-  // As they are now, which the stream may not have reached.
-  ColumnNumbers numbers_in(catalog::Oid table);
-  void hang_up_if_idle();
-
- private:
-  void connect();
-
-  const Publisher& streaming_;
-  std::optional<Publisher> publisher_;
-  Deadline idle_from_{};
-};
-
 struct RemoteTable {
   // As it was at `since`.
   TableSource as_source_of(const catalog::Table& table, Lsn since, TableSource::Basis basis) const;

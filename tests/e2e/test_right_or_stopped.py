@@ -254,6 +254,12 @@ class Trial:
             assert is_equal, f"it is following, but {table} differs"
         self.settled = list(self.published)
 
+    def compare_and_settle(self):
+        """PostgreSQL keeps no trace of what a dropped publication had, so that takes a proof."""
+        assert not self.subscriber.rows(
+            "SELECT relation::text FROM baton_compare_subscription('s') WHERE NOT is_equal")
+        return self.settle()
+
     def play_round(self):
         steps = self.chance.choices([
             self.fall_behind, self.crash_publisher, self.crash_subscriber, self.cut_the_stream,
@@ -271,6 +277,9 @@ class Trial:
                     assert "another table has taken the name" in str(error)
                 self.write_some()
         error = self.settle()
+        if (not hazard and self.swap_the_publication in steps and "made anew" in str(error)
+                and isinstance(self.publisher, PostgresEnd)):
+            error = self.compare_and_settle()
         print("->", error or "following")
         if error:
             has_differed = "could not find the row" in str(error) or "duplicate key" in str(error)

@@ -131,7 +131,8 @@ TEST_P(ApplierFuzz, EachTransactionIsAppliedWholeOrRefused) {
   constexpr std::uint64_t kRounds = 300;
   for (std::uint64_t round = 1; round <= kRounds; ++round) {
     SubscriberSession session(engine, *catalog->subscriptions().begin());
-    Applier applier(session, {}, starts);
+    SourceWatch sources(session);
+    Applier applier(session, {}, starts, sources);
     for (const std::string& message : transaction_at(round * 8 - 4)) {
       applier.take(message);
     }

@@ -15,6 +15,7 @@
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/sequences.h"
+#include "sql/ddl/source_changes.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/views.h"
 
@@ -322,6 +323,9 @@ void Dropper::drop_relation(Oid oid) {
 }
 
 void Dropper::leave_partition_tree(const Table& table, const std::string& subject) {
+  if (!dropping_.contains(table.partition_of)) {
+    log_detached(edit_, table.oid);
+  }
   for (const Oid partition : catalog::partitions_of(table)) {
     drop_relation(partition);
   }

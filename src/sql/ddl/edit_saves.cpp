@@ -11,6 +11,7 @@
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/policies.h"
 #include "sql/ddl/publications.h"
+#include "sql/ddl/source_changes.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -57,7 +58,9 @@ void Edit::save(Table& table) {
   if (context_.will_save) {
     context_.will_save(catalog()->find_table(table.oid), table);
   }
+  const CatalogPtr unsaved = catalog();
   catalog::write_shape(context_.session, table);
+  log_listing(*this, *unsaved, table);
   // The catalog now answers for these names, and a later step may give one up.
   claimed_.erase({table.schema, table.name});
   for (const Index& index : table.indexes) {

@@ -12,6 +12,7 @@
 #include "sql/ddl/dropper.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/routines.h"
+#include "sql/ddl/source_changes.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_data.h"
 
@@ -320,6 +321,14 @@ void alter_enum(Edit& edit, const ast::AlterEnum& statement) {
   if (statement.kind == EnumChange::kRenameLabel || statement.kind == EnumChange::kRename ||
       statement.kind == EnumChange::kSetSchema) {
     revise_published_users(edit, type->oid);
+  }
+  if (statement.kind == EnumChange::kRenameLabel) {
+    for (const CatalogPtr newest = edit.catalog();
+         const catalog::TablePtr& table : newest->tables()) {
+      if (!table->listings.empty() && has_in_a_composite(*newest, *table, type->oid)) {
+        log_renamed_label(edit, *table, *type, *statement.label, statement.text);
+      }
+    }
   }
   save(edit, *type);
 }

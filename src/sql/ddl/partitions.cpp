@@ -13,6 +13,7 @@
 #include "sql/ddl/publications.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/row_cursor.h"
+#include "sql/ddl/source_changes.h"
 #include "sql/ddl/stray_rows.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/triggers.h"
@@ -365,6 +366,7 @@ void link_partition(Edit& edit, Table locked, Table partition, const ast::Partit
     note_stray_rows(edit, partition.oid);
   }
   inherit(edit, partition.oid);
+  log_attached(edit, partition.oid);
 }
 
 // Once it is detached, a partition's upkeep has its own owner's rights. Whoever can change a
@@ -516,6 +518,7 @@ void detach_partition(Edit& edit, const Table& parent, const ast::QualifiedName&
     refuse_to_leave_code_with_another(edit, *member);
   }
   require_no_children(edit, partition);
+  log_detached(edit, partition.oid);
   unlist_partition(edit, partition);
   partition.partition_of = catalog::kNoOid;
   partition.bound = {};

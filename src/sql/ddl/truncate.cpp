@@ -1,12 +1,14 @@
 #include "sql/ddl/truncate.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "catalog/change_recorder.h"
 #include "catalog/partitions.h"
 #include "catalog/triggers.h"
 #include "sql/ddl/sequences.h"
+#include "sql/ddl/source_changes.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/unfinished_restore.h"
@@ -14,6 +16,13 @@
 namespace baton::sql::ddl {
 
 void empty_tables(Edit& edit, std::vector<Table> tables, const ast::Truncate& statement) {
+  std::set<Oid> emptied;
+  std::ranges::transform(tables, std::inserter(emptied, emptied.end()), &Table::oid);
+  for (const Table& table : tables) {
+    if (!emptied.contains(table.partition_of)) {
+      log_truncated(edit, table.oid);
+    }
+  }
   for (Table& table : tables) {
     edit.require_no_deferred_checks(table, "TRUNCATE");
     edit.context().session.refuse_tables_being_filled(*edit.catalog(), {&table.oid, 1});

@@ -1,6 +1,7 @@
 // pg_replication_slots, and the functions that make, read, advance and drop slots.
 #include <deque>
 
+#include "catalog/source_change.h"
 #include "sql/session/commands/replication.h"
 #include "sql/system/row_builder.h"
 #include "stream/publication_age.h"
@@ -218,6 +219,11 @@ void add_slot_functions(types::Registry& registry) {
                   env_of(call).require_replication("use replication slots");
                   return stream::is_older_than_slot(env_of(call).catalogs, publication, slot);
                 })
+      .varying();
+  registry
+      .function(
+          "baton_marks_sources", {}, kBool,
+          [](const Call& call) { return catalog::logs_source_changes(env_of(call).transaction); })
       .varying();
   add_reader(registry, "pg_logical_slot_get_binary_changes", ChangeRows<true>::open);
   add_reader(registry, "pg_logical_slot_peek_binary_changes", ChangeRows<false>::open);

@@ -7,6 +7,7 @@
 #include "sql/bind/definition.h"
 #include "sql/parse/parse.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/doubts.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -14,6 +15,14 @@ namespace {
 namespace input = stream::input;
 
 bool is_interrupt(const SqlError& error) { return error.ends_session || error.is_cancel(); }
+
+bool has_identity_of(const input::Relation& partition, const input::Relation& root) {
+  return std::ranges::all_of(root.columns, [&](const input::Relation::Column& column) {
+    const auto own =
+        std::ranges::find(partition.columns, column.name, &input::Relation::Column::name);
+    return !column.identifies || own == partition.columns.end() || own->identifies;
+  });
+}
 
 // Whether a change runs anything that may depend on where its transaction begins and ends, such as
 // a notification or now().
@@ -56,6 +65,8 @@ void Applier::take(const input::Begin& begin) {
   }
   confirmable_ = confirmable();
   session_.begin();
+  described_ = {};
+  sources_.begin_transaction(begin);
   open_.emplace(env_.block);
   commit_ = begin.commit;
   commit_time_ = begin.time;
@@ -84,18 +95,26 @@ void Applier::take(const input::End& end) {
       progress_.passed = end.position;
     }
   }
-  pass(end.position);
+  note_reached(end.position);
 }
 
 void Applier::pass(Lsn position) {
-  sources_.rest();
   if (!open_) {
-    reached_ = std::max(reached_, position);
-    progress_.passed = std::max(progress_.passed, position);
+    confirmable_ = confirmable();
+    sources_.reach(position);
+    note_reached(position);
   }
 }
 
-void Applier::take(const input::Relation& remote) { relations_[remote.oid] = {remote}; }
+void Applier::note_reached(Lsn position) {
+  reached_ = std::max(reached_, position);
+  progress_.passed = std::max(progress_.passed, position);
+}
+
+void Applier::take(const input::Relation& remote) {
+  relations_[remote.oid] = {remote};
+  described_ = {described_.second, remote.oid};
+}
 
 Applier::Relation& Applier::relation_of(Oid remote) {
   const auto found = relations_.find(remote);
@@ -134,12 +153,13 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
     catalog_ = catalog;
     for (auto& [oid, each] : relations_) {
       each.target.reset();
+      each.guard.reset();
       each.table.clear();
     }
   }
   if (relation.table.empty()) [[unlikely]] {
     const catalog::Table* table = commit_ < progress_.listed
-                                      ? sources_.trace(*catalog, relation.remote, commit_)
+                                      ? sources_.trace(*catalog, relation.remote)
                                       : &SubscriberSession::find_target(
                                             *catalog, relation.remote.schema, relation.remote.name);
     if (table == nullptr) {
@@ -147,7 +167,7 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
     }
     relation.table = {table->oid};
     relation.is_listed = starts_.contains(table->oid);
-    relation.is_admitted = false;
+    relation.admitted_at.reset();
     relation.start = start_of(*table);
   }
   if (!relation.is_listed && commit_ >= progress_.listed) [[unlikely]] {
@@ -166,12 +186,38 @@ bool Applier::wants_changes(Relation& relation, const catalog::CatalogPtr& catal
             "out, name the slot anew with ALTER SUBSCRIPTION ... SET (slot_name = ...).");
   }
   const bool is_wanted = relation.start && commit_ >= *relation.start;
-  if (is_wanted && !relation.is_admitted) [[unlikely]] {
-    relation.is_admitted =
-        !relation.is_listed ||
-        sources_.admit(*catalog, catalog->table(relation.table.front()), relation.remote, commit_);
+  if (is_wanted && relation.is_listed && relation.admitted_at != sources_.version()) [[unlikely]] {
+    admit(relation);
   }
   return is_wanted;
+}
+
+void Applier::admit(Relation& relation) {
+  const Oid table = relation.table.front();
+  if (sources_.admit(catalog_, catalog_->table(table), relation.remote)) {
+    relation.admitted_at = sources_.version();
+  }
+  relation.guard = sources_.guard_for(catalog_, table, relation.remote,
+                                      [&](Oid part) { return relations_.contains(part); });
+  for (const Oid part : sources_.parts_of(table)) {
+    if (const auto found = relations_.find(part);
+        found != relations_.end() && !has_identity_of(found->second.remote, relation.remote)) {
+      relation.odd_partition = found->second.remote.name;
+    }
+  }
+}
+
+// PostgreSQL describes the root's replica identity, and sends the partition's.
+void Applier::check_partition(const Relation& relation, catalog::ChangeKind kind) {
+  if (described_.first == relation.remote.oid && described_.second != relation.remote.oid) {
+    sources_.admit_partition(relation.table.front(), relations_.at(described_.second).remote);
+  }
+  if (!relation.odd_partition.empty() && kind != catalog::kInsertChange) [[unlikely]] {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   R"(on the publisher, partition "{}" lacks the replica identity of "{}.{}")",
+                   relation.odd_partition, relation.remote.schema, relation.remote.name)
+        .with_hint("Give both the same one there, and then copy the table here again.");
+  }
 }
 
 void Applier::take(const input::RowChange& change) {
@@ -180,6 +226,7 @@ void Applier::take(const input::RowChange& change) {
     if (!is_skipping_) {
       apply(relation, change);
     }
+    described_ = {};
   } catch (SqlError& error) {
     explain(error, relation, change.kind);
     throw;
@@ -192,6 +239,7 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
     if (!wants_changes(relation, env_.catalogs.catalog(view))) {
       return;
     }
+    check_partition(relation, change.kind);
     if (!env_.catalogs.lock_for_write(*catalog_, relation.table)) {
       continue;
     }
@@ -207,7 +255,17 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
             sees_its_transaction(env_, catalog_, relation.table.front(), relation.remote);
       }
       must_end_batch_ |= relation.ends_batch;
-      is_done = relation.target->apply(view, change);
+      if (!relation.guard) [[likely]] {
+        is_done = relation.target->apply(view, change);
+        return;
+      }
+      sources_.judge(relation.table.front(), [&] {
+        relation.guard->check_cells(change, sources_.transaction());
+        is_done = relation.target->apply(view, change);
+        if (is_done && change.kind != catalog::kDeleteChange) {
+          relation.guard->check_bounds(relation.target->last_row(), env_.functions);
+        }
+      });
     });
     if (is_done) {
       return;
@@ -223,6 +281,9 @@ void Applier::explain(SqlError& error, const Relation& relation, catalog::Change
                                : updates ? "UPDATE"
                                          : "DELETE",
                                relation.remote.schema, relation.remote.name);
+  if (relation.start && !relation.table.empty() && !may_pass_by_itself(error) && !error.is_raised) {
+    offer_copy(error, *catalog_, session_.subscription(), relation.table.front());
+  }
   session_.update_status([&](Status& status) {
     if (error.state == sqlstate::kUniqueViolation) {
       ++status.counts[inserts ? "confl_insert_exists" : "confl_update_exists"];
@@ -239,8 +300,10 @@ void Applier::take(const input::Truncation& truncation) {
     if (Relation& relation = relation_of(remote);
         !is_skipping_ && wants_changes(relation, newest)) {
       tables.push_back(relation.table.front());
+      sources_.note_truncation(tables.back());
     }
   }
+  described_ = {};
   if (!tables.empty()) {
     run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
     session_.mark_origin(*newest);
@@ -254,11 +317,14 @@ void Applier::take(const input::Truncation& truncation) {
 
 void Applier::take(const input::Rewrite& rewrite) {
   if (Relation& relation = relation_of(rewrite.relation);
-      !is_skipping_ && wants_changes(relation, env_.catalogs.newest_catalog())) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                   "ALTER TABLE has changed values in \"{}.{}\" on the publisher",
-                   relation.remote.schema, relation.remote.name)
-        .with_hint("Make the changes of that transaction here, and then SKIP it.");
+      !is_skipping_ && wants_changes(relation, env_.catalogs.newest_catalog()) &&
+      sources_.is_judged(relation.table.front())) {
+    SqlError error = SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                              "ALTER TABLE has changed values in \"{}.{}\" on the publisher",
+                              relation.remote.schema, relation.remote.name)
+                         .with_hint("Make the changes of that transaction here, and then SKIP it.");
+    offer_copy(error, *catalog_, session_.subscription(), relation.table.front());
+    throw SqlError(error);
   }
 }
 
@@ -267,7 +333,17 @@ void Applier::take(const input::ColumnName& column) {
   const catalog::CatalogPtr newest = env_.catalogs.newest_catalog();
   if (const catalog::Table* table = newest->find_relation(remote.schema, remote.name, {}).table;
       table != nullptr && !is_skipping_) {
-    sources_.follow_name(*table, remote, column, commit_);
+    sources_.take(*table, remote, column);
+  }
+}
+
+// It tells of what has happened there, so a SKIP does not leave it out.
+void Applier::take(const input::SourceMarker& marker) {
+  if (!open_) {
+    throw input::violation("a marker outside a transaction");
+  }
+  if (commit_ >= progress_.applied) {
+    sources_.take(marker);
   }
 }
 
@@ -290,7 +366,7 @@ void Applier::save() {
   }
   session_.commit([&] {
     stream::write_progress(env_.transaction, session_.subscription(), progress_);
-    sources_.save(env_.transaction, session_.subscription());
+    sources_.save();
   });
   saved_ = progress_;
   has_own_trees_ = must_end_batch_ = false;

@@ -15,14 +15,14 @@ namespace baton::sql::subscriptions {
 class Applier {
  public:
   Applier(SubscriberSession& session, const stream::Progress& saved, stream::TableStarts starts,
-          stream::TableHistory history = {}, stream::TableSources sources = {}, Lsn held_at = {},
-          stream::TimelineWatch* timeline = nullptr, stream::ColumnLookup* columns = nullptr)
+          SourceWatch& sources, stream::TableHistory history = {}, Lsn held_at = {},
+          stream::TimelineWatch* timeline = nullptr)
       : session_(session),
         saved_(saved),
         progress_(saved),
         starts_(std::move(starts)),
         history_(std::move(history)),
-        sources_(std::move(sources), columns),
+        sources_(sources),
         held_at_(held_at),
         timeline_(timeline) {}
 
@@ -31,6 +31,8 @@ class Applier {
   void take(const stream::input::Relation& remote);
   // Notes that the publisher has nothing more before this position.
   void pass(Lsn position);
+  // Call now and then, for what the sources' watch has to do while nothing comes.
+  void rest() { pass(reached_); }
   // Notes the leaves that a message to come will need. It only guesses, and throws only interrupts.
   void foresee(std::string_view message);
   ForeseenKeys take_foreseen() { return {schema_version_, std::exchange(foreseen_, {})}; }
@@ -39,7 +41,10 @@ class Applier {
   // Of the transaction that began last.
   std::int64_t commit_time() const { return commit_time_; }
   bool has_unsaved_changes() const { return env_.block.is_active(); }
-  bool has_unsaved_position() const { return progress_.passed != saved_.passed; }
+  bool has_unsaved_position() const {
+    return progress_.passed != saved_.passed || sources_.has_unsaved_changes();
+  }
+  bool is_owing() const { return sources_.is_owing(); }
   bool must_end_batch() const { return must_end_batch_; }
   // Between transactions.
   void save();
@@ -57,7 +62,9 @@ class Applier {
 
     std::vector<Oid> table;  // Has one, once it has been looked up in catalog_.
     bool is_listed = false;
-    bool is_admitted = false;
+    std::optional<std::uint64_t> admitted_at;  // The watch's version.
+    std::unique_ptr<RowGuard> guard;
+    std::string odd_partition;  // One whose replica identity lacks a part of this one's.
     bool ends_batch = false;
     std::optional<Lsn> start;
     std::unique_ptr<TargetTable> target;
@@ -70,7 +77,11 @@ class Applier {
   void take(const stream::input::Truncation& truncation);
   void take(const stream::input::Rewrite& rewrite);
   void take(const stream::input::ColumnName& column);
+  void take(const stream::input::SourceMarker& marker);
 
+  void note_reached(Lsn position);
+  void admit(Relation& relation);
+  void check_partition(const Relation& relation, catalog::ChangeKind kind);
   Relation& relation_of(Oid remote);
   std::optional<Lsn> start_of(const catalog::Table& table) const;
   bool wants_changes(Relation& relation, const catalog::CatalogPtr& catalog);
@@ -83,13 +94,15 @@ class Applier {
   stream::Progress progress_;
   const stream::TableStarts starts_;
   const stream::TableHistory history_;
-  SourceWatch sources_;
+  SourceWatch& sources_;
   const Lsn held_at_;
   stream::TimelineWatch* const timeline_;
   Lsn reached_{};      // By this stream, between transactions.
   Lsn confirmable_{};  // When the unsaved changes began.
   bool must_end_batch_ = false;
   absl::node_hash_map<Oid, Relation> relations_;
+  // The last two since any change. PostgreSQL describes a partition right after its root.
+  std::pair<Oid, Oid> described_;
   catalog::CatalogPtr catalog_;
   Lsn schema_version_{};        // Of the last view that a target was used in.
   bool has_own_trees_ = false;  // A rollback would free them at once.

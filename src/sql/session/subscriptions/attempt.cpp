@@ -70,6 +70,8 @@ class FollowingAttempt {
     counter_ = "apply_error_count";
     stream::StreamFrom from = check_slot(publisher);
     require_no_doubts();
+    SourceWatch sources = watch_sources(publisher);
+    sources.start(publisher);
     stream::Progress start = progress_;
     if (const Lsn copied = end_of_refused_backlog(); copied > progress_.passed) {
       start.applied = copied;
@@ -80,20 +82,25 @@ class FollowingAttempt {
     if (from == stream::StreamFrom::kBeforeLastApplied) {
       relations_ = stream::pass_resent(publisher, subscription_, progress_);
     }
-    apply(publisher, timeline);
+    apply(publisher, timeline, sources);
+  } catch (const Doubted& doubted) {
+    env_.block.fail();
+    session_.commit([&] {
+      for (const auto& [table, reason] : doubted.doubts) {
+        doubt_table(env_, subscription_, table, reason);
+      }
+    });
+    is_streaming_ = true;  // No other host would do better.
+    throw stop_for(doubted.doubts, *env_.catalogs.newest_catalog(), subscription_);
   } catch (const stream::LostCommits&) {
     session_.change_progress(
         [](stream::Progress& progress) { progress.timeline = stream::Progress::kPartedTimeline; });
     throw;
   }
 
-  void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline) {
+  void apply(stream::Publisher& publisher, stream::TimelineWatch& timeline, SourceWatch& sources) {
     session_.describe("applying changes");
-    stream::ColumnLookup columns(publisher);
-    const bool looks_up_columns =
-        !publisher.is_baton() && stream::can_store_history(env_.transaction);
-    Applier applier(session_, progress_, starts_, history_, sources_, held_at_, &timeline,
-                    looks_up_columns ? &columns : nullptr);
+    Applier applier(session_, progress_, starts_, sources, history_, held_at_, &timeline);
     for (const auto& [oid, relation] : relations_) {
       applier.take(relation);
     }
@@ -108,17 +115,28 @@ class FollowingAttempt {
     }
   }
 
+  SourceWatch watch_sources(stream::Publisher& publisher) {
+    session_.begin();
+    take_missing_fingerprints(env_, subscription_, publisher);
+    Fingerprints fingerprints;
+    session_.commit([&] {
+      const txn::View view = env_.transaction.newest_view();
+      sources_ = stream::read_sources(view, subscription_);
+      fingerprints = find_fingerprints(env_.engine, view, subscription_);
+    });
+    return SourceWatch(session_, sources_, std::move(fingerprints), doubts_);
+  }
+
   void require_no_doubts() {
-    stream::Doubts doubts;
     catalog::CatalogPtr newest;
     session_.commit([&] {
       newest = env_.catalogs.newest_catalog();
-      doubts = find_doubts(env_.transaction.newest_view(), *newest, subscription_);
+      doubts_ = find_doubts(env_.transaction.newest_view(), *newest, subscription_);
     });
     held_at_ = env_.engine.subscribers->status_of(subscription_.oid).held_at;
-    if (!doubts.empty() && held_at_ == Lsn{}) {
+    if (!doubts_.empty() && held_at_ == Lsn{}) {
       is_streaming_ = true;  // No other host would do better.
-      throw stop_for(doubts, *newest, subscription_);
+      throw stop_for(doubts_, *newest, subscription_);
     }
   }
 
@@ -252,6 +270,7 @@ class FollowingAttempt {
   stream::TableStarts starts_;
   stream::TableHistory history_;
   stream::TableSources sources_;
+  stream::Doubts doubts_;
   Lsn held_at_{};
   bool tries_later_host_ = false;
   bool is_streaming_ = false;

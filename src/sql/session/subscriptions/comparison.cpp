@@ -29,7 +29,7 @@ struct ComparedTable {
     return theirs.rows == ours.rows && theirs.sum == ours.sum && !has_misfits;
   }
 
-  stream::TableSource source;
+  Origin origin;
   const catalog::Table* table = nullptr;
   stream::RemoteTable remote;
   std::vector<catalog::ColumnPosition> positions;
@@ -125,7 +125,7 @@ class SubscriptionComparison {
       }
       for (const auto& [oid, each] : tables_) {
         if (doubts.contains(oid) && !each.was_rewritten && each.is_equal()) {
-          adopt_source(session.env(), subscription_, oid, each.source);
+          adopt_source(session.env(), subscription_, oid, each.origin);
         }
       }
       engine_.subscribers->restart(subscription_.oid);
@@ -184,12 +184,15 @@ class SubscriptionComparison {
       SubscriberSession::find_target(*catalog_, remote.schema, remote.name);
     }
     std::vector<ReadingJob> jobs;
-    for (auto& [oid, remote] : match_tables(publisher, subscription_, *catalog_,
-                                            [&](Oid table) { return !done.contains(table); })) {
+    auto matched = match_tables(publisher, subscription_, *catalog_,
+                                [&](Oid table) { return !done.contains(table); });
+    const stream::SourceLook look = look_at_matched(publisher, subscription_, matched, slot_);
+    for (auto& [oid, remote] : matched) {
       ComparedTable& each = tables_[oid];
       each.table = &catalog_->table(oid);
-      each.source =
-          remote.as_source_of(*each.table, slot_.position, stream::TableSource::Basis::kKnown);
+      each.origin = origin_at(
+          look, *catalog_, *each.table,
+          remote.as_source_of(*each.table, slot_.position, stream::TableSource::Basis::kKnown));
       each.their_types = stream::complete_columns(publisher, remote, [&](const std::string& name) {
         return each.table->find_column(name).has_value();
       });

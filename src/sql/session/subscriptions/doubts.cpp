@@ -1,11 +1,13 @@
 #include "sql/session/subscriptions/doubts.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
 #include "catalog/partitions.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/subscriptions/subscriber_session.h"
+#include "sql/session/subscriptions/table_history.h"
 #include "stream/pgoutput.h"
 #include "types/io.h"
 
@@ -14,6 +16,17 @@ namespace {
 
 constexpr std::string_view kCureOfDoubts =
     "A clean baton_compare_subscription() lifts this stop. Otherwise copy again with ";
+
+std::string copying_command(const stream::Doubts& doubts, const catalog::Catalog& catalog,
+                            const catalog::Subscription& subscription) {
+  const std::string names = absl::StrJoin(doubts, ", ", [&](std::string* out, const auto& doubt) {
+    const catalog::Table& table = catalog.table(doubt.first);
+    *out += fmt::format("{}.{}", types::quote_identifier(catalog.schema_name(table.schema)),
+                        types::quote_identifier(table.name));
+  });
+  return fmt::format("ALTER SUBSCRIPTION {} REFRESH PUBLICATION WITH (copy_again = {}).",
+                     types::quote_identifier(subscription.name), types::quote_literal(names));
+}
 
 // Emptying it would take that one's rows too.
 void require_no_other_feed(Environment& env, const catalog::Subscription& subscription,
@@ -54,8 +67,9 @@ void doubt_table(Environment& env, const catalog::Subscription& subscription, Oi
 }
 
 void adopt_source(Environment& env, const catalog::Subscription& subscription, Oid table,
-                  const stream::TableSource& source) {
-  stream::write_source(env.transaction, subscription, table, source);
+                  const Origin& origin) {
+  stream::write_source(env.transaction, subscription, table, origin.source);
+  keep_fingerprint(env, subscription, table, origin.fingerprint);
   stream::write_doubt(env.transaction, subscription, table, "");
 }
 
@@ -75,18 +89,19 @@ stream::Doubts find_doubts(const txn::View& view, const catalog::Catalog& catalo
 
 SqlError stop_for(const stream::Doubts& doubts, const catalog::Catalog& catalog,
                   const catalog::Subscription& subscription) {
-  const std::string names = absl::StrJoin(doubts, ", ", [&](std::string* out, const auto& doubt) {
-    const catalog::Table& table = catalog.table(doubt.first);
-    *out += fmt::format("{}.{}", types::quote_identifier(catalog.schema_name(table.schema)),
-                        types::quote_identifier(table.name));
-  });
   const catalog::Table& first = catalog.table(doubts.begin()->first);
   return SqlError(sqlstate::kObjectNotInPrerequisiteState,
                   R"(table "{}.{}" may differ from the publisher's: {})",
                   catalog.schema_name(first.schema), first.name, doubts.begin()->second)
-      .with_hint(fmt::format("{}ALTER SUBSCRIPTION {} REFRESH PUBLICATION WITH (copy_again = {}).",
-                             kCureOfDoubts, types::quote_identifier(subscription.name),
-                             types::quote_literal(names)));
+      .with_hint(std::string(kCureOfDoubts) + copying_command(doubts, catalog, subscription));
+}
+
+void offer_copy(SqlError& error, const catalog::Catalog& catalog,
+                const catalog::Subscription& subscription, Oid table) {
+  if (catalog.find_table(table) != nullptr && !absl::StrContains(error.hint, "copy_again")) {
+    error.hint += error.hint.empty() ? "Mend the table here, or" : " Or";
+    error.hint += " copy again with " + copying_command({{table, ""}}, catalog, subscription);
+  }
 }
 
 bool is_stop_for_doubts(const SqlError& error) {
@@ -99,30 +114,43 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
   ddl::Edit edit(context);
   const catalog::CatalogPtr newest = edit.catalog();
   const auto starts = stream::read_table_starts(env.transaction.newest_view(), subscription);
-  const auto adopt = [&](const ast::QualifiedName& name) {
-    const Oid table = edit.resolve_table(*newest, name).oid;
-    if (!starts.contains(table) || !listed.contains(table)) {
-      throw SqlError(sqlstate::kUndefinedObject, R"(table "{}" is not part of subscription "{}")",
-                     name.name, subscription.name);
-    }
-    stream::TableSource source = listed.at(table);
-    source.basis = stream::TableSource::Basis::kKnown;
-    adopt_source(env, subscription, table, source);
-    return table;
+  stream::TableHistory history = find_history(env, subscription);
+  const auto give_up = [&](Oid table) {
+    stream::write_table_start(env.transaction, subscription, table, {});
+    stream::write_doubt(env.transaction, subscription, table, "");
+    history.departures.erase(table);
   };
-  std::ranges::for_each(wishes.keep_rows, adopt);
-  std::vector<Oid> copied(wishes.copy_again.size());
-  std::ranges::transform(wishes.copy_again, copied.begin(), adopt);
+  // Returns those that are still published.
+  const auto adopt = [&](const std::vector<ast::QualifiedName>& names) {
+    std::vector<Oid> tables;
+    for (const ast::QualifiedName& name : names) {
+      const Oid table = edit.resolve_table(*newest, name).oid;
+      if (listed.contains(table)) {
+        stream::TableSource source = listed.at(table);
+        source.basis = stream::TableSource::Basis::kKnown;
+        adopt_source(env, subscription, tables.emplace_back(table), {source});
+      } else if (starts.contains(table) || history.departures.contains(table)) {
+        give_up(table);
+        edit.notice(R"(table "{}" is no longer published, and stays as it is)", name.name);
+      } else {
+        throw SqlError(sqlstate::kUndefinedObject, R"(table "{}" is not part of subscription "{}")",
+                       name.name, subscription.name);
+      }
+    }
+    return tables;
+  };
+  adopt(wishes.keep_rows);
+  const std::vector<Oid> copied = adopt(wishes.copy_again);
   if (!copied.empty()) {
     copy_again(env, subscription, copied);
   }
   for (const auto& [table, reason] :
        stream::read_doubts(env.transaction.newest_view(), subscription)) {
     if (!listed.contains(table)) {
-      stream::write_table_start(env.transaction, subscription, table, {});
-      stream::write_doubt(env.transaction, subscription, table, "");
+      give_up(table);
     }
   }
+  keep_history(env, subscription, history);
 }
 
 }  // namespace baton::sql::subscriptions

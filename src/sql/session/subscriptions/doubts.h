@@ -8,6 +8,7 @@
 #pragma once
 
 #include "sql/session/environment.h"
+#include "sql/session/subscriptions/fingerprint.h"
 #include "sql/session/subscriptions/options.h"
 #include "stream/progress.h"
 
@@ -17,9 +18,10 @@ namespace baton::sql::subscriptions {
 void doubt_table(Environment& env, const catalog::Subscription& subscription, catalog::Oid table,
                  std::string_view reason);
 
-// Takes the table's rows to be those of that source.
+// Takes the table's rows to be those of that origin. Without a fingerprint, it is given the next
+// that take_missing_fingerprints() finds.
 void adopt_source(Environment& env, const catalog::Subscription& subscription, catalog::Oid table,
-                  const stream::TableSource& source);
+                  const Origin& origin);
 
 // Leaves out tables that are gone, or that await a copy.
 stream::Doubts find_doubts(const txn::View& view, const catalog::Catalog& catalog,
@@ -31,8 +33,12 @@ SqlError stop_for(const stream::Doubts& doubts, const catalog::Catalog& catalog,
 // Whether it came from there.
 bool is_stop_for_doubts(const SqlError& error);
 
-// Carries out a refresh's copy_again and keep_rows, and gives up the doubted tables that are not
-// `listed` any more, with their waiting changes.
+// Adds that command to the hint of any other stop at a table.
+void offer_copy(SqlError& error, const catalog::Catalog& catalog,
+                const catalog::Subscription& subscription, catalog::Oid table);
+
+// Carries out a refresh's copy_again and keep_rows, and gives up the named and the doubted tables
+// that are not `listed` any more, with their waiting changes.
 void settle_doubts(Environment& env, const catalog::Subscription& subscription,
                    const Wishes& wishes, const stream::TableSources& listed);
 

@@ -54,7 +54,7 @@ bool start_filling(SubscriberSession& session, Oid oid) {
 struct TableCopy {
   Oid oid = catalog::kNoOid;
   stream::RemoteTable remote;
-  stream::TableSource source;
+  Origin origin;
   bool is_filling = false;
   std::atomic<std::size_t> ranges_left = 0;
   std::atomic<bool> was_rewritten = false;
@@ -123,7 +123,7 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
     session.commit([&] {
       stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
                                 slot.position);
-      adopt_source(session.env(), session.subscription(), table.oid, table.source);
+      adopt_source(session.env(), session.subscription(), table.oid, table.origin);
       if (table.is_filling) {
         change_filling(session, [&](std::vector<Oid>& filling) { std::erase(filling, table.oid); });
       }
@@ -154,8 +154,10 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
   keep_witness(session, publisher, slot.position);
   const catalog::CatalogPtr catalog = session.env().catalogs.newest_catalog();
   std::vector<ReadingJob> jobs;
-  for (auto& [oid, remote] : match_tables(publisher, session.subscription(), *catalog,
-                                          [&](Oid table) { return tables.contains(table); })) {
+  auto matched = match_tables(publisher, session.subscription(), *catalog,
+                              [&](Oid table) { return tables.contains(table); });
+  const stream::SourceLook look = look_at_matched(publisher, session.subscription(), matched, slot);
+  for (auto& [oid, remote] : matched) {
     TableCopy& table = tables.at(oid);
     table.oid = oid;
     table.remote = std::move(remote);
@@ -168,8 +170,9 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
       }
       return is_generated;
     });
-    table.source =
-        table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown);
+    table.origin = origin_at(
+        look, *catalog, own,
+        table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown));
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
     table.is_filling = ranges.size() > 1 && start_filling(session, oid);

@@ -53,6 +53,9 @@ class Receiver {
         stretches_.pop_front();
         heard_at_ = Clock::now();
       }
+      if (is_drained_ && stretches_.empty() && !refusal_) {
+        heartbeat_.beat_during([&] { applier_.rest(); });
+      }
       const Deadline now = Clock::now();
       if (applier_.has_unsaved_changes()
               ? is_drained_ && stretches_.empty()
@@ -179,13 +182,14 @@ class Receiver {
     heartbeat_.report(std::max(received_, saved), saved, wants_reply);
     reported_at_ = Clock::now();
     owes_report_ = false;
+    const bool is_owing = applier_.is_owing();
     session_.update_status([&](Status& status) {
       status.received = std::max(received_, saved);
       status.confirmed = saved;
       status.sent_at = sent_at_;
       status.received_at = received_at_;
       status.confirmed_at = types::current_timestamp();
-      if (saved > std::max(status.failed_commit, status.refused_after)) {
+      if (saved > std::max(status.failed_commit, status.refused_after) && !is_owing) {
         status.error.reset();
         status.failed_commit = status.refused_after = {};
         status.failures_in_a_row = 0;

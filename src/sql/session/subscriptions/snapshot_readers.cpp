@@ -5,6 +5,7 @@
 #include "runtime/heap.h"
 #include "runtime/idle_workers.h"
 #include "sql/session/subscriptions/target_table.h"
+#include "stream/lookout.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -32,6 +33,18 @@ std::map<Oid, stream::RemoteTable> match_tables(stream::Publisher& publisher,
     }
   }
   return matched;
+}
+
+stream::SourceLook look_at_matched(stream::Publisher& publisher,
+                                   const catalog::Subscription& subscription,
+                                   const std::map<Oid, stream::RemoteTable>& matched,
+                                   const stream::SnapshotSlot& slot) {
+  std::set<Oid> tables;
+  for (const auto& [own, remote] : matched) {
+    tables.insert(static_cast<Oid>(remote.oid));
+  }
+  return stream::look_in_snapshot(publisher, subscription.publications, tables, slot.snapshot,
+                                  slot.position);
 }
 
 std::vector<catalog::ColumnPosition> positions_of(const catalog::Catalog& catalog,

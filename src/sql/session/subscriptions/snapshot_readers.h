@@ -5,7 +5,9 @@
 
 #include "sql/copy/loader.h"
 #include "sql/session/subscriptions/subscriber_session.h"
+#include "stream/remote_slot.h"
 #include "stream/remote_tables.h"
+#include "stream/source_look.h"
 
 namespace baton::sql::subscriptions {
 
@@ -14,6 +16,12 @@ std::map<Oid, stream::RemoteTable> match_tables(stream::Publisher& publisher,
                                                 const catalog::Subscription& subscription,
                                                 const catalog::Catalog& catalog,
                                                 absl::FunctionRef<bool(Oid)> wanted);
+
+// At those tables, in the slot's snapshot.
+stream::SourceLook look_at_matched(stream::Publisher& publisher,
+                                   const catalog::Subscription& subscription,
+                                   const std::map<Oid, stream::RemoteTable>& matched,
+                                   const stream::SnapshotSlot& slot);
 
 // Where the table has the publisher's columns.
 std::vector<catalog::ColumnPosition> positions_of(const catalog::Catalog& catalog,

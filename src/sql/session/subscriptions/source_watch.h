@@ -1,48 +1,112 @@
-// Stops a subscription where a name on the publisher has passed to another table or column, while
-// the subscriber still has the rows or values of the one that had it. Not thread-safe.
+// Proves that the stream has all that happened to each table's source, or stops the subscription.
+// Not thread-safe.
+//
+// Invariant: no position is saved, and no transaction applied, unless markers or a look at the
+// publisher's catalog cover it. Where a look has shown changes that the stream has yet to pass, the
+// fingerprint is saved as pending, and the subscription does not call itself following.
+//
+// A method that throws Doubted or 55000 leaves the stream's transaction to be rolled back.
 #pragma once
 
-#include "catalog/catalog.h"
-#include "stream/pginput.h"
-#include "stream/remote_tables.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "sql/session/subscriptions/column_sources.h"
+#include "sql/session/subscriptions/row_guard.h"
+#include "stream/lookout.h"
 
 namespace baton::sql::subscriptions {
 
+// Whoever catches this stores them.
+struct Doubted : SqlError {
+  explicit Doubted(stream::Doubts found)
+      : SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                 "a table may differ from the publisher's"),
+        doubts(std::move(found)) {}
+
+  stream::Doubts doubts;
+};
+
 class SourceWatch {
  public:
-  // `lookup` is for a publisher that does not tell of its columns' names.
-  SourceWatch(stream::TableSources saved, stream::ColumnLookup* lookup)
-      : saved_(std::move(saved)), lookup_(lookup) {}
+  // The tables that are `doubted` already are not judged.
+  explicit SourceWatch(SubscriberSession& session, stream::TableSources sources = {},
+                       Fingerprints fingerprints = {}, stream::Doubts doubted = {});
+
+  // Call before the publisher starts its stream.
+  void start(stream::Publisher& publisher);
+
+  // The stream has given every commit that ends here or before. Call between its transactions.
+  void reach(Lsn position);
+  // Call before anything of it is applied.
+  void begin_transaction(const stream::input::Begin& begin);
+  // One that does not end leaves nothing to save.
+  void end_transaction();
 
   // For a change from before the tables were last listed, whose name may have moved since. Gives
   // the table that its rows have gone to, or null if none follows them.
   const catalog::Table* trace(const catalog::Catalog& catalog,
-                              const stream::input::Relation& remote, Lsn commit) const;
-  // Call before a change is applied. Throws 55000 if it is of another table or column than the last
-  // were. Returns whether that settles it for later changes under the same two descriptions.
-  bool admit(const catalog::Catalog& catalog, const catalog::Table& table,
-             const stream::input::Relation& remote, Lsn commit);
-  // Throws 55000 if the table has another column's values under that name.
-  void follow_name(const catalog::Table& table, const stream::input::Relation& remote,
-                   const stream::input::ColumnName& column, Lsn commit);
+                              const stream::input::Relation& remote) const;
+  // Call before a change is applied. Throws if it is of another table or column than the last were.
+  // Returns whether that settles it for later changes under the same two descriptions, for as long
+  // as version() stays.
+  bool admit(const catalog::CatalogPtr& catalog, const catalog::Table& table,
+             const stream::input::Relation& remote);
+  // After admit(), and for as long. It may be null.
+  std::unique_ptr<RowGuard> guard_for(const catalog::CatalogPtr& catalog, Oid table,
+                                      const stream::input::Relation& remote,
+                                      absl::FunctionRef<bool(Oid)> was_described) const;
+  // For a change that PostgreSQL sends under its root's name.
+  void admit_partition(Oid table, const stream::input::Relation& partition);
+  // The publisher's, with those below it.
+  std::vector<Oid> parts_of(Oid table) const;
+  // Runs a check of the table, and has a Doubt or a 55000 name the cure.
+  void judge(Oid table, absl::FunctionRef<void()> check);
+  // False if the transaction is from before a copy, a comparison or the operator's word.
+  bool is_judged(Oid table) const;
 
-  // Of the publisher's. One that does not end leaves nothing to save.
-  void end_transaction() { move_sources(open_, unsaved_); }
-  void rest() {
-    if (lookup_ != nullptr) {
-      lookup_->hang_up_if_idle();
-    }
-  }
-  void save(txn::Transaction& transaction, const catalog::Subscription& subscription);
+  void take(const catalog::Table& table, const stream::input::Relation& remote,
+            const stream::input::ColumnName& column);
+  void take(const stream::input::SourceMarker& marker);
+  void note_truncation(Oid table);
+
+  stream::Xid transaction() const { return transaction_.id; }
+  std::uint64_t version() const { return version_; }
+  // Whether a change there has yet to be made here.
+  bool is_owing() const;
+  bool has_unsaved_changes() const { return !unsaved_.empty(); }
+  // Under the subscription's lock.
+  void save();
 
  private:
-  static void move_sources(stream::TableSources& from, stream::TableSources& to);
-  const stream::TableSource* find(catalog::Oid table) const;
+  using Origins = std::map<Oid, Origin>;
 
-  stream::TableSources saved_;
-  stream::TableSources unsaved_;
-  stream::TableSources open_;
-  stream::ColumnLookup* const lookup_;
+  const Origin* find(Oid table) const;
+  // Gives `change` a copy, which is kept if it differs. Leaves out tables that have been dropped.
+  void update(Oid table, absl::FunctionRef<void(Origin&, const catalog::Table&)> change);
+  void update_each(absl::FunctionRef<bool(const Fingerprint&)> wanted,
+                   absl::FunctionRef<void(Origin&, const catalog::Table&)> change);
+  ColumnSources columns_of(Origin& origin, const catalog::Table& table);
+  void follow_catalog(const catalog::CatalogPtr& catalog);
+  void look(Lsn position);
+  void settle(Lsn position);
+  void close_window(Origin& origin, const catalog::Table& table);
+  void open_window(Fingerprint& fingerprint, Lsn end);
+
+  SubscriberSession& session_;
+  const stream::Doubts doubted_;
+  Origins saved_;
+  Origins unsaved_;
+  Origins open_;
+  absl::flat_hash_map<Oid, Oid> by_remote_;
+  std::optional<stream::Lookout> lookout_;  // None if markers tell of everything.
+  bool goes_by_number_ = false;
+  catalog::CatalogPtr catalog_;
+  Lsn started_at_{};
+  std::optional<Lsn> next_window_end_;
+  std::set<Lsn> starts_of_judging_;
+  stream::input::Begin transaction_;
+  stream::Xid awaited_ = 0;
+  std::uint64_t version_ = 0;
 };
 
 }  // namespace baton::sql::subscriptions

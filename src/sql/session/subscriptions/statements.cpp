@@ -167,7 +167,7 @@ class SubscriptionEditor {
       if (known == sources.end() && starts.contains(table)) {
         stream::write_source(env_.transaction, subscription_, table, source);
       } else {
-        adopt_source(env_, subscription_, table, source);
+        adopt_source(env_, subscription_, table, {source});
       }
     }
   }
@@ -198,6 +198,9 @@ class SubscriptionEditor {
     keep_history(env_, subscription_, history);
     progress.listed = listing.position;
     stream::write_progress(env_.transaction, subscription_, progress);
+    if (publisher_) {
+      take_missing_fingerprints(env_, subscription_, *publisher_);
+    }
   }
 
   stream::Progress progress() {
@@ -224,8 +227,6 @@ class SubscriptionEditor {
       start = stream::create_remote_slot(*publisher_, subscription_);
       has_made_slot_ = true;
       edit_.notice("created replication slot \"{}\" on publisher", subscription_.slot);
-    } else {
-      publisher_.reset();
     }
     if (!wishes.connect) {
       env_.warn(SqlError(sqlstate::kWarning, "subscription was created, but is not connected")
@@ -236,6 +237,9 @@ class SubscriptionEditor {
     subscription_.cluster = cluster_;
     subscription_.progress = env_.transaction.create_tree();
     record(std::move(listing), start, wishes.copy_data);
+    if (!wishes.create_slot) {
+      publisher_.reset();
+    }
   }
 
   void add_publications() {
@@ -305,6 +309,7 @@ class SubscriptionEditor {
       for (const auto& [table, source] :
            stream::read_sources(env_.transaction.newest_view(), subscription_)) {
         stream::write_source(env_.transaction, subscription_, table, {});
+        keep_fingerprint(env_, subscription_, table, std::nullopt);
       }
     }
     if (subscription_.publications != before.publications ||
@@ -315,6 +320,12 @@ class SubscriptionEditor {
     }
     const stream::TableStarts earlier =
         stream::read_table_starts(env_.transaction.newest_view(), subscription_);
+    if (subscription_.publications != before.publications && !earlier.empty() &&
+        !subscription_.slot.empty()) {
+      std::optional<stream::Publisher> newest;
+      stream::connect_to_newest(subscription_, progress(), newest);
+      follow_other_publications(env_, subscription_, before.publications, *newest);
+    }
     if (wishes.refresh) {
       env_.block.require_alone(kRefreshing);
       Listing listing = list_tables(progress());

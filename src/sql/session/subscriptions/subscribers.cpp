@@ -115,8 +115,23 @@ Status Subscribers::status_of(Oid subscription) {
   return found != statuses_.end() ? found->second : Status();
 }
 
+void Subscribers::keep_unstored_fingerprint(Oid subscription, Oid table, std::string bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (bytes.empty()) {
+    fingerprints_[subscription].erase(table);
+  } else {
+    fingerprints_[subscription][table] = std::move(bytes);
+  }
+}
+
+std::map<Oid, std::string> Subscribers::unstored_fingerprints(Oid subscription) {
+  const std::scoped_lock lock(mutex_);
+  return fingerprints_[subscription];
+}
+
 void Subscribers::forget(Oid subscription) {
   const std::scoped_lock lock(mutex_);
+  fingerprints_.erase(subscription);
   statuses_.erase(subscription);
 }
 

@@ -60,6 +60,9 @@ class Subscribers {
   std::int32_t new_pid();
   void update(Oid subscription, absl::FunctionRef<void(Status&)> change);
   Status status_of(Oid subscription);
+  // For fingerprint.h, before cluster version 6. By table, and none forgets it.
+  void keep_unstored_fingerprint(Oid subscription, Oid table, std::string bytes);
+  std::map<Oid, std::string> unstored_fingerprints(Oid subscription);
   void forget(Oid subscription);
   std::size_t count_failing();
 
@@ -81,6 +84,7 @@ class Subscribers {
   bool is_started_ GUARDED_BY_LOCK(mutex_) = false;
   std::map<Oid, Attempt> attempts_ GUARDED_BY_LOCK(mutex_);
   std::map<Oid, Status> statuses_ GUARDED_BY_LOCK(mutex_);
+  std::map<Oid, std::map<Oid, std::string>> fingerprints_ GUARDED_BY_LOCK(mutex_);
   std::uint32_t pids_given_ GUARDED_BY_LOCK(mutex_) = 0;
 };
 

@@ -133,15 +133,22 @@ void add_summary_row(const Shown& shown, RowBuilder& rows) {
   const bool is_ready = std::ranges::all_of(shown.starts(), [&](const auto& each) {
     return shown.state_of(each.first, each.second) == 'r';
   });
+  const bool is_checking = std::ranges::any_of(
+      find_fingerprints(shown.engine, shown.context.view, shown.subscription),
+      [&](const auto& each) {
+        return each.second.is_pending() && shown.context.catalog.find_table(each.first) != nullptr;
+      });
   rows.start({{"name", shown.subscription.name},
               {"state", !shown.is_enabled ? "disabled"
                         : error           ? "stopped"
-                        : is_ready        ? "following"
-                                          : "copying"},
+                        : !is_ready       ? "copying"
+                        : is_checking     ? "checking"
+                                          : "following"},
               {"applied_lsn", unless_zero(shown.progress.passed)},
               {"applied_commit_time", unless_zero(shown.progress.applied_time)}});
   if (error) {
-    rows.set({{"error_time", unless_zero(shown.status.failed_at)},
+    rows.set({{"error_time",
+               shown.status.failed_at != 0 ? shown.status.failed_at : types::current_timestamp()},
               {"error_lsn", unless_zero(shown.status.failed_commit)},
               {"error_code", std::string_view(error->state.code)},
               {"error_message", shown.secret(error->message)},

@@ -1,0 +1,60 @@
+# A subscriber keeps a fingerprint of each table's source
+
+## The problem
+
+A subscriber said `following` and differed from its publisher after nine kinds of schema change, such as a table that was put back in its publication,
+a partition that was attached with rows, or a label that was renamed and used again. Model-written scripts showed six of them. Two earlier releases had
+mended such bugs one by one, and the list had not ended. So the rule became: a subscriber that cannot prove that it has every change stops.
+
+Three needs pull against each other. The stop must come before a wrong row. A change that is undone again must be noticed. And ordinary migrations must not stop anything.
+
+## How a change is known
+
+| Option | |
+|---|---|
+| An event trigger on the publisher | Exact, but needs a superuser there and leaves objects behind |
+| Compare the table by itself after any schema change | Reads terabytes for each migration, and the waiting rows are applied before it can tell |
+| Look only when the stream describes a table again, as before | Misses every table that is not written afterwards |
+| Look on a timer | Positions would be saved, and shown as `following`, that no look covers |
+| Look at both kinds of publisher | One mechanism. But Baton's catalog has no `xmin`, so it hides what was undone, and it would take a second connection for good |
+| **Markers from Baton, and from PostgreSQL a look before anything beyond the last one is applied or saved** | Both end in the same three outcomes: follow, wait for the same change here, or doubt |
+
+A look covers all that was committed before it began, so a backlog needs one. A live stream needs one for each batch, and most are a single query that sums
+the catalogs' `xmin`s. Resting four times as long as a look took bounds the publisher's cost. Its effect on the rate of applying was not measured.
+
+The looks read the plain catalogs and join them here. `pg_publication_tables` takes locks and ignores the snapshot, so it could not give the state as of a first copy.
+
+## Where in the stream
+
+A look shows that something changed since the last, and not where. That stretch of the stream is a window, in which the state is `checking`.
+Stopping at every window would stop every migration, so a row stops it only if it could mean two things.
+
+| In a window | Evidence |
+|---|---|
+| A table has a new file | A streamed `TRUNCATE` excuses it, if its transaction ID is still the `xmin` of the table's, an index's or the TOAST table's row. A later rewrite would have replaced them all |
+| A label or column has taken another's name | A transaction is safe if its ID is above that of the catalog row's writer, and the row's `cmin` is 0. IDs alone prove nothing, since a migration's transaction may have begun long before |
+| A partition is new | It was made as one if a column's row is as old as the system columns', since `ATTACH` rewrites them. Otherwise it must have no row older than the attach |
+| A partition has left | Only a row within its bounds is ambiguous. The bounds are those of its namesake here, kept after that has gone. PostgreSQL describes a partition before its first change, so if this stream has not, no row is of it |
+
+The subscriber's own side needs no position. Each label and partition here remembers what it stands for there, so a row that would get another is seen when it comes.
+
+## What stops needlessly
+
+`VACUUM FULL` keeps the rows' `xmin`s and `ALTER TABLE` does not, so one old row would tell them apart. That needs a stored horizon and a scan, and was not built.
+
+A PostgreSQL publication that is dropped and made again stops its tables. The old one's rows are gone from the catalog, so a past in which it lost a table for a while
+looks like one in which it did not. Letting it through would have kept one more silent loss. A comparison lifts both stops without a copy.
+
+## What is left
+
+`ATTACH PARTITION` gets its transaction ID before it waits for its lock. A statement that holds that table and gets its own ID later writes rows that look newer than the attach.
+
+A Baton publisher at version 5 has neither markers nor stamps, so a change that is made and undone between two looks leaves the same catalog as none.
+A generator of such histories, written by another model, found four of those in that mode.
+
+## Wrong guesses
+
+- That `cmin` lasts. Replay sets it to 0, so after a crash of PostgreSQL every partition looked attached anew, in 3 of 40 generated migrations. It now counts only while `pg_stat_bgwriter.stats_reset` stays.
+- That Baton's `pg_proc` lists built-in functions. Asking it for `baton_marks_sources` made every publisher look like an old one, which only the generator noticed.
+- That a marker can be logged before the shape is written. A transaction's first message secures its ID by a commit of its own, which a stream takes for a write while a publication has no successor.
+- That a renamed label's enum can be found by its labels. A column that passed through another enum with the same labels was matched with the wrong one. It goes by the type's name.

@@ -1,0 +1,99 @@
+#include "sql/ddl/source_changes.h"
+
+#include "catalog/change_format.h"
+#include "catalog/partitions.h"
+#include "catalog/source_change.h"
+#include "sql/ddl/table_data.h"
+
+namespace baton::sql::ddl {
+namespace {
+
+using catalog::SourceChange;
+
+// With the kinds as `after`.
+std::vector<SourceChange::Share> shares_in(const catalog::Catalog& catalog, const Table& table) {
+  std::vector<SourceChange::Share> shares;
+  for (const catalog::Listing& listing : table.listings) {
+    const catalog::Publication& publication = listing.publication;
+    if (publication.via_partition_root
+            ? catalog::published_as(catalog, table, listing).oid == table.oid
+            : !table.partitioning) {
+      shares.push_back({publication.oid, publication.name, 0, publication.kinds});
+    }
+  }
+  return shares;
+}
+
+// Adds the table's shares to those that the change has.
+void log_source_change(Edit& edit, const catalog::Catalog& catalog, const Table& table,
+                       SourceChange change) {
+  std::ranges::copy(shares_in(catalog, table), std::back_inserter(change.shares));
+  if (!change.shares.empty() && catalog::logs_source_changes(edit.transaction())) {
+    change.table = table.oid;
+    change.schema = catalog.schema_name(table.schema);
+    change.name = table.name;
+    edit.transaction().log_message(char{catalog::kSourceChange} + change.encode());
+  }
+}
+
+void tell_ancestors(Edit& edit, Oid oid, SourceChange::Kind with_rows,
+                    std::optional<SourceChange::Kind> without_rows = std::nullopt) {
+  const CatalogPtr newest = edit.catalog();
+  const Table& partition = newest->table(oid);
+  if (partition.listings.empty() || partition.partition_of == catalog::kNoOid) {
+    return;
+  }
+  if (const auto kind = has_rows(edit, oid) ? with_rows : without_rows) {
+    for (const Table* above : catalog::lineage_of(*newest, newest->table(partition.partition_of))) {
+      log_source_change(edit, *newest, *above,
+                        {.kind = *kind,
+                         .object_schema = newest->schema_name(partition.schema),
+                         .object = partition.name});
+    }
+  }
+}
+
+}  // namespace
+
+void log_listing(Edit& edit, const catalog::Catalog& before, const Table& table) {
+  const Table* saved = before.find_table(table.oid);
+  const auto terms = [](const catalog::Listing& listing) {
+    const catalog::Publication& each = listing.publication;
+    return std::tie(each.oid, each.name, each.kinds, each.via_partition_root);
+  };
+  if (saved != nullptr && !std::ranges::equal(saved->listings, table.listings, {}, terms, terms)) {
+    SourceChange change{.kind = SourceChange::Kind::kListed, .shares = shares_in(before, *saved)};
+    for (SourceChange::Share& share : change.shares) {
+      std::swap(share.before, share.after);
+    }
+    log_source_change(edit, before, table, std::move(change));
+  }
+  if (!table.listings.empty() &&
+      (saved == nullptr || saved->name != table.name || saved->schema != table.schema)) {
+    log_source_change(edit, before, table, {SourceChange::Kind::kNamed});
+  }
+}
+
+void log_attached(Edit& edit, Oid partition) {
+  tell_ancestors(edit, partition, SourceChange::Kind::kRowsAttached);
+}
+
+void log_truncated(Edit& edit, Oid partition) {
+  tell_ancestors(edit, partition, SourceChange::Kind::kRowsTruncated);
+}
+
+void log_detached(Edit& edit, Oid partition) {
+  tell_ancestors(edit, partition, SourceChange::Kind::kRowsDetached,
+                 SourceChange::Kind::kNoRowsDetached);
+}
+
+void log_renamed_label(Edit& edit, const Table& table, const types::EnumType& type,
+                       const std::string& from, const std::string& to) {
+  log_source_change(edit, *edit.catalog(), table,
+                    {.kind = SourceChange::Kind::kLabelRenamed,
+                     .object = type.name,
+                     .old_label = from,
+                     .new_label = to});
+}
+
+}  // namespace baton::sql::ddl

@@ -1,0 +1,21 @@
+// Logs each catalog::SourceChange. These do nothing before cluster version 6, or if no publication
+// sends changes under the name of the table concerned. The caller has locked that table.
+#pragma once
+
+#include "sql/ddl/edit.h"
+
+namespace baton::sql::ddl {
+
+// Call once any table has been saved. Tells of a new name, and of other publications or kinds.
+void log_listing(Edit& edit, const catalog::Catalog& before, const Table& table);
+
+// Each tells the partition's ancestors. Call while it is attached, and has its rows.
+void log_attached(Edit& edit, Oid partition);
+void log_truncated(Edit& edit, Oid partition);
+void log_detached(Edit& edit, Oid partition);
+
+// For one table that has a column of the enum, or of a type that holds it.
+void log_renamed_label(Edit& edit, const Table& table, const types::EnumType& type,
+                       const std::string& from, const std::string& to);
+
+}  // namespace baton::sql::ddl

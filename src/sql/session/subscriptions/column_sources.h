@@ -1,0 +1,45 @@
+// Which of the publisher's columns each of ours has its values from (stream::TableSource). A Baton
+// publisher tells of every new name, and PostgreSQL's columns are known by their numbers.
+#pragma once
+
+#include "sql/session/subscriptions/counterparts.h"
+#include "sql/session/subscriptions/subscriber_session.h"
+#include "stream/pginput.h"
+
+namespace baton::sql::subscriptions {
+
+// These throw 55000 if a name has passed to another column on one side only, and Doubt if old rows
+// have got another default here than there.
+class ColumnSources {
+ public:
+  // A table may have no fingerprint yet.
+  ColumnSources(SubscriberSession& session, const catalog::Catalog& catalog,
+                const catalog::Table& table, stream::TableSource& source, Fingerprint* fingerprint)
+      : session_(session),
+        catalog_(catalog),
+        table_(table),
+        source_(source),
+        fingerprint_(fingerprint) {}
+
+  // For a change with such a column, whose number is zero if it is not known.
+  void admit(const std::string& name, std::uint16_t number, bool goes_by_number);
+  // For a change with only those columns.
+  void require_rest_computed(const stream::input::Relation& remote);
+  void follow_name(const stream::input::ColumnName& column);
+  // Gives new columns here their namesakes in the fingerprint, which the stream has reached.
+  void match_new_columns(bool goes_by_number);
+  // For a PostgreSQL table whose columns have changed, once the stream has passed that.
+  void require_same_numbers() const;
+
+ private:
+  SqlError name_was_taken(const std::string& column) const;
+  void require_same_default(catalog::ColumnPosition position, std::uint16_t number);
+
+  SubscriberSession& session_;
+  const catalog::Catalog& catalog_;
+  const catalog::Table& table_;
+  stream::TableSource& source_;
+  Fingerprint* const fingerprint_;
+};
+
+}  // namespace baton::sql::subscriptions

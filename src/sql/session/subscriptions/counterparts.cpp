@@ -1,0 +1,174 @@
+#include "sql/session/subscriptions/counterparts.h"
+
+#include "catalog/partitions.h"
+#include "sql/session/subscriptions/subscriber_session.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+bool has_label(const Fingerprint& fingerprint, Oid type, const std::string& text_there) {
+  return std::ranges::any_of(fingerprint.labels, [&](const auto& each) {
+    return each.second.type == type && each.second.text_there == text_there;
+  });
+}
+
+void note_own_labels(Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                     const catalog::Table& table) {
+  const std::set<Oid> used = enums_in(catalog, types::row_type_of(table.oid));
+  std::erase_if(fingerprint.labels,
+                [&](const auto& each) { return !used.contains(each.second.type); });
+  for (const Oid type : used) {
+    for (const types::EnumLabel& label : catalog.find_enum(type)->labels) {
+      if (!fingerprint.labels.contains(label.oid) && !has_label(fingerprint, type, label.text)) {
+        fingerprint.labels[label.oid] = {type, label.text};
+      }
+    }
+  }
+}
+
+void note_own_partitions(Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                         const catalog::Table& table) {
+  for (const catalog::Table* parent : catalog::family_of(catalog, table)) {
+    for (const Oid oid : catalog::partitions_of(*parent)) {
+      Fingerprint::Partition& known = fingerprint.partitions[oid];
+      known = {catalog.schema_name(catalog.table(oid).schema),
+               catalog.table(oid).name,
+               parent->oid,
+               {},
+               known.has_left_there};
+    }
+    if (parent->partitioning) {
+      for (const catalog::PartitionSlot& slot : parent->partitioning->slots) {
+        fingerprint.partitions[slot.table].slots.emplace_back(slot.from, slot.to);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::set<Oid> enums_in(const catalog::Catalog& catalog, types::TypeId type) {
+  std::set<Oid> found;
+  if (types::holds_rows(type)) {
+    if (const catalog::Table* rows = catalog.find_table(types::object_of(type))) {
+      for (const catalog::ColumnPosition position : rows->live_columns()) {
+        found.merge(enums_in(catalog, rows->columns[position].type.id));
+      }
+    }
+  } else if (catalog.find_enum(raw(types::enum_of(type))) != nullptr) {
+    found.insert(raw(types::enum_of(type)));
+  }
+  return found;
+}
+
+bool has_left_here(const catalog::Catalog& catalog, Oid partition,
+                   const Fingerprint::Partition& known) {
+  const catalog::Table* table = catalog.find_table(partition);
+  return table == nullptr || table->partition_of != known.parent;
+}
+
+const std::string* text_here(const catalog::Catalog& catalog, Oid label,
+                             const Fingerprint::Label& known) {
+  const types::EnumType* type = catalog.find_enum(known.type);
+  if (type == nullptr) {
+    return nullptr;
+  }
+  const auto found = std::ranges::find(type->labels, label, &types::EnumLabel::oid);
+  return found != type->labels.end() ? &found->text : nullptr;
+}
+
+void note_own_side(Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                   const catalog::Table& table) {
+  note_own_labels(fingerprint, catalog, table);
+  for (const catalog::ColumnPosition position : table.live_columns()) {
+    if (table.columns[position].is_generated()) {
+      fingerprint.generated_columns.insert(position);
+    }
+  }
+  if (fingerprint.look.is_partitioned) {
+    note_own_partitions(fingerprint, catalog, table);
+  }
+}
+
+Oid find_counterpart(const Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                     const std::string& type_name) {
+  std::set<Oid> namesakes;
+  for (const auto& [oid, known] : fingerprint.labels) {
+    if (const types::EnumType* type = catalog.find_enum(known.type);
+        type != nullptr && type->name == type_name) {
+      namesakes.insert(known.type);
+    }
+  }
+  return namesakes.size() == 1 ? *namesakes.begin() : catalog::kNoOid;
+}
+
+void note_renamed_labels(Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                         const std::string& type_name,
+                         const std::map<std::string, std::string>& new_texts) {
+  const Oid own_type = find_counterpart(fingerprint, catalog, type_name);
+  if (own_type == catalog::kNoOid) {
+    throw Doubt(fmt::format(
+        R"(labels of type "{}" have been renamed there, and it has no enum of that name here)",
+        type_name));
+  }
+  for (auto& [oid, known] : fingerprint.labels) {
+    if (const auto found = new_texts.find(known.text_there);
+        known.type == own_type && found != new_texts.end()) {
+      known = {own_type, found->second, true};
+    }
+  }
+}
+
+// The oldest comes first, since a successor may have its name.
+bool note_departure(Fingerprint& fingerprint, const std::string& schema, const std::string& name) {
+  for (auto& [oid, known] : fingerprint.partitions) {
+    if (known.schema == schema && known.name == name && !known.has_left_there) {
+      return known.has_left_there = true;
+    }
+  }
+  return false;
+}
+
+std::optional<SqlError> find_owed(const Fingerprint& fingerprint, const catalog::Catalog& catalog,
+                                  const catalog::Table& table) {
+  const std::string& schema = catalog.schema_name(table.schema);
+  if (fingerprint.taken_name == std::pair(schema, table.name)) {
+    return table_was_replaced(catalog, table).with_hint("Rename it here as it was there.");
+  }
+  for (const auto& [oid, known] : fingerprint.labels) {
+    if (const std::string* text = text_here(catalog, oid, known);
+        known.is_owed && text != nullptr && *text != known.text_there) {
+      return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                      R"(on the publisher, label "{}" in "{}.{}" has been renamed to "{}")", *text,
+                      schema, table.name, known.text_there)
+          .with_hint("Rename it here too.");
+    }
+  }
+  for (const auto& [oid, known] : fingerprint.partitions) {
+    if (known.has_left_there && !has_left_here(catalog, oid, known)) {
+      return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                      R"(on the publisher, partition "{}" has left "{}.{}")", known.name, schema,
+                      table.name)
+          .with_hint("Detach or drop it here too.");
+    }
+  }
+  return std::nullopt;
+}
+
+void forget_what_was_owed(Fingerprint& fingerprint) {
+  for (auto& [oid, known] : fingerprint.labels) {
+    known.is_owed = false;
+  }
+  std::set<Oid> gone;
+  for (std::size_t before = 1; std::exchange(before, gone.size()) != gone.size();) {
+    for (const auto& [oid, known] : fingerprint.partitions) {
+      if (known.has_left_there || gone.contains(known.parent)) {
+        gone.insert(oid);
+      }
+    }
+  }
+  std::erase_if(fingerprint.partitions,
+                [&](const auto& each) { return gone.contains(each.first); });
+}
+
+}  // namespace baton::sql::subscriptions

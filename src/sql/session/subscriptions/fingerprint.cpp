@@ -1,0 +1,118 @@
+#include "sql/session/subscriptions/fingerprint.h"
+
+#include "sql/session/subscriptions/counterparts.h"
+#include "sql/session/subscriptions/doubts.h"
+#include "sql/session/subscriptions/fingerprint_format.h"
+#include "sql/session/subscriptions/source_rules.h"
+#include "sql/session/subscriptions/subscribers.h"
+#include "stream/lookout.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+stream::SourceLook look_now(stream::Publisher& publisher, const std::vector<std::string>& names,
+                            const stream::TableSources& sources) {
+  std::set<Oid> tables;
+  for (const auto& [table, source] : sources) {
+    tables.insert(source.remote);
+  }
+  return stream::Lookout(publisher, names, tables).look().value();
+}
+
+}  // namespace
+
+// A generated column is not sent, but its values here stand for those of the one there.
+Origin origin_at(const stream::SourceLook& look, const catalog::Catalog& catalog,
+                 const catalog::Table& table, stream::TableSource source) {
+  const auto found = look.tables.find(source.remote);
+  if (found == look.tables.end()) {
+    return {std::move(source)};
+  }
+  Fingerprint fingerprint{look.position, look.is_marked, found->second};
+  fingerprint.last_known_column = fingerprint.look.last_column;
+  note_own_side(fingerprint, catalog, table);
+  for (const auto& [number, column] : fingerprint.look.columns) {
+    if (column.is_generated) {
+      source.feed(table, column.name);
+    }
+  }
+  return {std::move(source), std::move(fingerprint)};
+}
+
+Fingerprints find_fingerprints(Engine& engine, const txn::View& view,
+                               const catalog::Subscription& subscription) {
+  std::map<Oid, std::string> all = stream::read_fingerprints(view, subscription);
+  all.merge(engine.subscribers->unstored_fingerprints(subscription.oid));
+  Fingerprints fingerprints;
+  for (const auto& [table, bytes] : all) {
+    fingerprints.emplace(table, decode_fingerprint(bytes));
+  }
+  return fingerprints;
+}
+
+void keep_fingerprint(Environment& env, const catalog::Subscription& subscription, Oid table,
+                      const std::optional<Fingerprint>& fingerprint) {
+  std::string bytes = fingerprint ? encode_fingerprint(*fingerprint) : "";
+  if (stream::can_store_fingerprints(env.transaction)) {
+    stream::write_fingerprint(env.transaction, subscription, table, std::exchange(bytes, {}));
+  }
+  env.engine.subscribers->keep_unstored_fingerprint(subscription.oid, table, std::move(bytes));
+}
+
+void take_missing_fingerprints(Environment& env, const catalog::Subscription& subscription,
+                               stream::Publisher& publisher) {
+  const txn::View view = env.transaction.newest_view();
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  const stream::TableStarts starts = stream::read_table_starts(view, subscription);
+  stream::TableSources lacking = stream::read_sources(view, subscription);
+  std::erase_if(lacking, [&](const auto& each) {
+    const auto start = starts.find(each.first);
+    return start == starts.end() || start->second == stream::kAwaitsCopy ||
+           newest->find_table(each.first) == nullptr || each.second.remote == catalog::kNoOid;
+  });
+  const bool may_store = stream::can_store_fingerprints(env.transaction);
+  const auto unstored = env.engine.subscribers->unstored_fingerprints(subscription.oid);
+  std::map<Oid, std::optional<Fingerprint>> changed;
+  for (const auto& [table, fingerprint] : find_fingerprints(env.engine, view, subscription)) {
+    if (lacking.erase(table) == 0) {
+      changed[table] = std::nullopt;
+    } else if (may_store && unstored.contains(table)) {
+      changed[table] = fingerprint;
+    }
+  }
+  const stream::SourceLook look = lacking.empty()
+                                      ? stream::SourceLook()
+                                      : look_now(publisher, subscription.publications, lacking);
+  env.transaction.lock_table(subscription.oid, txn::TableLock::kWrite);
+  for (const auto& [table, fingerprint] : changed) {
+    keep_fingerprint(env, subscription, table, fingerprint);
+  }
+  for (const auto& [table, source] : lacking) {
+    const Origin origin = origin_at(look, *newest, newest->table(table), source);
+    stream::write_source(env.transaction, subscription, table, origin.source);
+    keep_fingerprint(env, subscription, table, origin.fingerprint);
+  }
+}
+
+void follow_other_publications(Environment& env, const catalog::Subscription& subscription,
+                               const std::vector<std::string>& named_before,
+                               stream::Publisher& publisher) {
+  const txn::View view = env.transaction.newest_view();
+  const stream::TableSources sources = stream::read_sources(view, subscription);
+  const stream::SourceLook before = look_now(publisher, named_before, sources);
+  const stream::SourceLook after = look_now(publisher, subscription.publications, sources);
+  for (auto& [table, fingerprint] : find_fingerprints(env.engine, view, subscription)) {
+    const Oid remote = sources.contains(table) ? sources.at(table).remote : catalog::kNoOid;
+    if (!before.tables.contains(remote) || !after.tables.contains(remote)) {
+      continue;
+    }
+    try {
+      take_other_list(fingerprint, before.tables.at(remote), after.tables.at(remote));
+      keep_fingerprint(env, subscription, table, fingerprint);
+    } catch (const Doubt& doubt) {
+      doubt_table(env, subscription, table, doubt.reason);
+    }
+  }
+}
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,104 @@
+// What a subscription knows of the source of one table, beyond its stream::TableSource.
+//
+// From cluster version 6 it is stored with the position that it holds for. Before, it is only in
+// the primary's memory, and a new primary takes the publisher as it finds it.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "sql/session/environment.h"
+#include "stream/progress.h"
+#include "stream/source_look.h"
+
+namespace baton::sql::subscriptions {
+
+using catalog::Oid;
+
+struct Fingerprint {
+  // One of our labels, and what the publisher calls the label whose rows have got it.
+  struct Label {
+    bool operator==(const Label&) const = default;
+
+    Oid type = catalog::kNoOid;
+    std::string text_there;
+    bool is_owed = false;  // It has been renamed there, and must be here.
+  };
+  // One of our partitions. It is kept until it has left the table on both sides.
+  struct Partition {
+    bool operator==(const Partition&) const = default;
+
+    std::string schema;
+    std::string name;
+    Oid parent = catalog::kNoOid;
+    std::vector<std::pair<std::string, std::string>> slots;  // None for a default partition.
+    bool has_left_there = false;
+  };
+  // A label that may have meant another when a transaction in the window used it.
+  struct UnsureLabel {
+    bool operator==(const UnsureLabel&) const = default;
+
+    Oid type = catalog::kNoOid;  // Ours.
+    std::string text;
+    bool is_reused = false;
+    stream::Stamp stamp;
+  };
+  // A look has shown changes, and cannot tell where in the stream they were made.
+  struct Window {
+    bool operator==(const Window&) const = default;
+
+    Lsn end{};                  // They are all before this. Zero if there is no window.
+    bool was_replayed = false;  // By a standby, or after a crash.
+    stream::TableLook::Columns columns_before;
+    std::uint16_t last_column_before = 0;
+    std::vector<UnsureLabel> unsure_labels;
+    std::set<std::string> former_labels;
+    std::set<Oid> departed;   // The publisher's partitions that have left.
+    std::set<Oid> rewritten;  // The parts with new files, which only a TRUNCATE excuses.
+    std::string doubt;        // For the end, unless the stream has a better error before it.
+  };
+
+  bool operator==(const Fingerprint&) const = default;
+  // Until the stream has passed the window, and all that was owed has been done here.
+  bool is_pending() const { return window.end != Lsn{}; }
+
+  Lsn since{};             // The stream's markers before this are of no concern.
+  bool is_marked = false;  // Markers keep it up to date, and `look` is only the first.
+  stream::TableLook look;
+  Window window;
+  std::uint16_t last_known_column = 0;    // Those up to here were taken with their values.
+  std::set<std::string> awaited_columns;  // That a marker has added, and the table here lacks.
+  // Ours that are generated, or were when the last change came without them.
+  std::set<catalog::ColumnPosition> generated_columns;
+  stream::Xid truncated_by = 0;  // The last TRUNCATE in the stream.
+  std::map<Oid, Label> labels;
+  std::map<Oid, Partition> partitions;
+  std::pair<std::string, std::string> taken_name;  // Another published table has this now.
+  // The commit at which a marker took kinds of change away, and those that it had until then.
+  Lsn narrowed_at{};
+  catalog::ChangeKinds kinds_before = 0;
+};
+using Fingerprints = std::map<Oid, Fingerprint>;
+
+// A table whose rows are, or are taken to be, the publisher's as of a look.
+struct Origin {
+  stream::TableSource source;
+  std::optional<Fingerprint> fingerprint;  // None if the look lacks the table.
+};
+Origin origin_at(const stream::SourceLook& look, const catalog::Catalog& catalog,
+                 const catalog::Table& table, stream::TableSource source);
+
+Fingerprints find_fingerprints(Engine& engine, const txn::View& view,
+                               const catalog::Subscription& subscription);
+// The caller holds a lock on the subscription's OID. What is in memory outlasts a rollback.
+void keep_fingerprint(Environment& env, const catalog::Subscription& subscription, Oid table,
+                      const std::optional<Fingerprint>& fingerprint);
+// Takes the publisher as it is now for the tables that have a source and no fingerprint, and await
+// no copy. Forgets those of tables that have left. It locks the subscription once it has asked.
+void take_missing_fingerprints(Environment& env, const catalog::Subscription& subscription,
+                               stream::Publisher& publisher);
+// For the ALTER that has changed the subscription's list. Doubts the tables of which the new one
+// publishes more than they have had.
+void follow_other_publications(Environment& env, const catalog::Subscription& subscription,
+                               const std::vector<std::string>& named_before,
+                               stream::Publisher& publisher);
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,111 @@
+#include "sql/session/subscriptions/fingerprint_format.h"
+
+#include "base/bytes.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+using stream::TableLook;
+
+auto stored(stream::Stamp& s) { return std::tie(s.writer, s.is_first_command); }
+auto stored(TableLook::Membership& m) {
+  return std::tie(m.publication, m.terms, m.kinds, m.selection);
+}
+auto stored(TableLook::Column& c) {
+  return std::tie(c.name, c.is_generated, c.is_listed, c.stamp, c.in_old_rows);
+}
+auto stored(TableLook::Label& l) { return std::tie(l.type, l.type_name, l.text, l.stamp); }
+auto stored(TableLook::Part& p) {
+  return std::tie(p.parent, p.schema, p.name, p.attached, p.file, p.file_writers);
+}
+auto stored(TableLook& t) {
+  return std::tie(t.life, t.publications, t.memberships, t.is_partitioned, t.parts, t.columns,
+                  t.last_column, t.labels, t.records);
+}
+auto stored(Fingerprint::Label& l) { return std::tie(l.type, l.text_there, l.is_owed); }
+auto stored(Fingerprint::Partition& p) {
+  return std::tie(p.schema, p.name, p.parent, p.slots, p.has_left_there);
+}
+auto stored(Fingerprint::UnsureLabel& l) { return std::tie(l.type, l.text, l.is_reused, l.stamp); }
+auto stored(Fingerprint::Window& w) {
+  return std::tie(w.end, w.was_replayed, w.columns_before, w.last_column_before, w.unsure_labels,
+                  w.former_labels, w.departed, w.rewritten, w.doubt);
+}
+auto stored(Fingerprint& f) {
+  return std::tie(f.since, f.is_marked, f.look, f.window, f.last_known_column, f.awaited_columns,
+                  f.generated_columns, f.truncated_by, f.labels, f.partitions, f.taken_name,
+                  f.narrowed_at, f.kinds_before);
+}
+template <typename First, typename Second>
+auto stored(std::pair<First, Second>& pair) {
+  return std::tie(pair.first, pair.second);
+}
+
+// What a collection has, without the const of a map's key.
+template <typename Collection>
+struct ItemOf {
+  using Type = typename Collection::value_type;
+  static Type make() { return {}; }
+};
+template <typename Key, typename Value>
+struct ItemOf<std::map<Key, Value>> {
+  using Type = std::pair<Key, Value>;
+  static Type make() { return {Key{}, Value{}}; }
+};
+
+template <typename Field>
+void put_field(ByteWriter& out, Field& field) {
+  if constexpr (std::is_scalar_v<Field>) {
+    out.varint(field);
+  } else if constexpr (std::is_same_v<Field, std::string>) {
+    out.sized(field);
+  } else if constexpr (std::is_same_v<Field, std::optional<std::string>>) {
+    out.varint(field.has_value()).sized(field.value_or(""));
+  } else if constexpr (std::ranges::range<Field>) {
+    out.varint(field.size());
+    for (typename ItemOf<Field>::Type item : field) {
+      put_field(out, item);
+    }
+  } else {
+    std::apply([&](auto&... each) { (put_field(out, each), ...); }, stored(field));
+  }
+}
+
+template <typename Field>
+void take_field(ByteReader& in, Field& field) {
+  if constexpr (std::is_scalar_v<Field>) {
+    field = in.varint<Field>();
+  } else if constexpr (std::is_same_v<Field, std::string>) {
+    field = in.sized();
+  } else if constexpr (std::is_same_v<Field, std::optional<std::string>>) {
+    const bool is_present = in.varint<bool>();
+    const std::string text(in.sized());
+    field = is_present ? std::optional(text) : std::nullopt;
+  } else if constexpr (std::ranges::range<Field>) {
+    for (std::uint64_t left = in.varint(); left > 0; --left) {
+      auto item = ItemOf<Field>::make();
+      take_field(in, item);
+      field.insert(field.end(), std::move(item));
+    }
+  } else {
+    std::apply([&](auto&... each) { (take_field(in, each), ...); }, stored(field));
+  }
+}
+
+}  // namespace
+
+std::string encode_fingerprint(Fingerprint fingerprint) {
+  std::string bytes;
+  ByteWriter out(bytes);
+  put_field(out, fingerprint);
+  return bytes;
+}
+
+Fingerprint decode_fingerprint(std::string_view bytes) {
+  Fingerprint fingerprint;
+  ByteReader in(bytes);
+  take_field(in, fingerprint);
+  return fingerprint;
+}
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,349 @@
+#include "sql/session/subscriptions/source_rules.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+using stream::TableLook;
+using Membership = TableLook::Membership;
+using Numbers = std::map<std::string, std::uint16_t>;
+
+constexpr const char* kWasUnpublished = "its publication has not sent all of its changes";
+constexpr const char* kSelectsLess = "fewer of its rows or columns are published now";
+
+Doubt attached_with_rows(const std::string& partition) {
+  return Doubt(fmt::format(R"(partition "{}" may have been attached there with rows)", partition));
+}
+
+Doubt detached_with_rows(const std::string& partition) {
+  return Doubt(
+      fmt::format(R"(partition "{}" has left it there, and none here has that name)", partition));
+}
+
+bool is_within(const Membership& narrow, const std::set<Membership>& others) {
+  catalog::ChangeKinds kinds = 0;
+  for (const Membership& other : others) {
+    kinds |= other.selection.empty() || other.selection == narrow.selection ? other.kinds : 0;
+  }
+  return (narrow.kinds & ~kinds) == 0;
+}
+
+// The rows and columns that are no longer sent would stay here.
+bool selects_less(const std::set<Membership>& now, const std::set<Membership>& before) {
+  return !now.empty() && std::ranges::any_of(before, [&](const Membership& was) {
+    return std::ranges::none_of(now, [&](const Membership& is) {
+      return is.selection.empty() || is.selection == was.selection;
+    });
+  });
+}
+
+// A new reason to be published proves nothing of the time before it, unless one has lasted.
+void judge_memberships(Fingerprint& fingerprint, const TableLook& look) {
+  const TableLook& before = fingerprint.look;
+  std::set<Membership> lasting;
+  std::ranges::set_intersection(before.memberships, look.memberships,
+                                std::inserter(lasting, lasting.end()));
+  for (const Membership& membership : look.memberships) {
+    const auto followed = before.publications.find(membership.publication);
+    if (is_within(membership,
+                  followed != before.publications.end() ? lasting : before.memberships)) {
+      continue;
+    }
+    if (followed == before.publications.end() ||
+        followed->second == look.publications.at(membership.publication)) {
+      throw Doubt("it has been put back in its publication, or that has been altered");
+    }
+    fingerprint.window.doubt =
+        fmt::format(R"(publication "{}" has been made anew)", membership.publication);
+  }
+  if (selects_less(look.memberships, before.memberships)) {
+    fingerprint.window.doubt = kSelectsLess;
+  }
+}
+
+void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookout& lookout) {
+  const TableLook& before = fingerprint.look;
+  const bool is_baton = lookout.connection().is_baton();
+  const auto has_stayed = [&](Oid oid) {
+    const auto [was, is] = std::pair(before.parts.find(oid), look.parts.find(oid));
+    return was != before.parts.end() && is != look.parts.end() &&
+           was->second.parent == is->second.parent && was->second.attached == is->second.attached;
+  };
+  const auto has_stayed_above = [&](const TableLook::Part& part) {
+    Oid above = part.parent;
+    while (above != catalog::kNoOid && has_stayed(above)) {
+      above = before.parts.at(above).parent;
+    }
+    return above == catalog::kNoOid;
+  };
+  for (const auto& [oid, part] : before.parts) {
+    if (!has_stayed(oid) || !has_stayed_above(part)) {
+      fingerprint.window.departed.insert(oid);
+    }
+    if (!has_stayed(oid) && has_stayed(part.parent) &&
+        (look.kinds() & catalog::kDeleteChange) != 0 &&
+        !note_departure(fingerprint, part.schema, part.name)) {
+      throw detached_with_rows(part.name);
+    }
+  }
+  // Baton tells of what ALTER TABLE does, so there a new file is a partition's TRUNCATE at worst.
+  const bool minds_files = ((look.kinds() & catalog::kTruncateChange) != 0 ||
+                            (!is_baton && look.columns != before.columns)) &&
+                           (!is_baton || look.is_partitioned);
+  for (const auto& [oid, part] : look.parts) {
+    const bool is_new = !has_stayed(oid);
+    if (is_new && has_stayed(part.parent) && (look.kinds() & catalog::kInsertChange) != 0 &&
+        !stream::was_attached_empty(lookout.connection(), look, oid,
+                                    fingerprint.window.was_replayed)) {
+      throw attached_with_rows(part.name);
+    }
+    // PostgreSQL names a table's first file by its OID.
+    const std::uint64_t file_before = !is_new    ? before.parts.at(oid).file
+                                      : is_baton ? part.file
+                                                 : oid;
+    if (minds_files && part.file != 0 && part.file != file_before) {
+      fingerprint.window.rewritten.insert(oid);
+    }
+  }
+}
+
+// A text can have passed from one label to another only if both have been written since.
+void judge_labels_of(Oid type, Fingerprint& fingerprint, const TableLook& look,
+                     const catalog::Catalog& catalog) {
+  const std::map<Oid, TableLook::Label>& before = fingerprint.look.labels;
+  std::vector<const TableLook::Label*> written;
+  std::map<std::string, std::string> new_texts;
+  std::set<std::string> old_texts;
+  for (const auto& [oid, label] : look.labels) {
+    const TableLook::Label* was = before.contains(oid) ? &before.at(oid) : nullptr;
+    if (label.type != type ||
+        (was != nullptr && was->text == label.text && was->stamp == label.stamp)) {
+      continue;
+    }
+    written.push_back(&label);
+    if (was != nullptr) {
+      old_texts.insert(was->text);
+      if (was->text != label.text) {
+        new_texts[was->text] = label.text;
+      }
+    }
+  }
+  if (written.empty()) {
+    return;
+  }
+  const std::string& name = written.front()->type_name;
+  if (!old_texts.empty()) {
+    note_renamed_labels(fingerprint, catalog, name, new_texts);
+  }
+  const Oid own = find_counterpart(fingerprint, catalog, name);
+  fingerprint.window.former_labels.insert(old_texts.begin(), old_texts.end());
+  for (const TableLook::Label* label : written) {
+    const bool is_reused = fingerprint.window.former_labels.contains(label->text);
+    if (written.size() > 1 || is_reused) {
+      fingerprint.window.unsure_labels.push_back({own, label->text, is_reused, label->stamp});
+    }
+  }
+}
+
+void judge_types(Fingerprint& fingerprint, const TableLook& look, const catalog::Catalog& catalog) {
+  std::set<Oid> enums;
+  for (const auto& [oid, label] : fingerprint.look.labels) {
+    enums.insert(label.type);
+  }
+  for (const Oid type : enums) {
+    judge_labels_of(type, fingerprint, look, catalog);
+  }
+  for (const auto& [type, fields] : fingerprint.look.records) {
+    if (look.records.contains(type) && look.records.at(type) != fields) {
+      throw Doubt("the fields of a composite type in it have changed there");
+    }
+  }
+}
+
+// Whichever of these rows has not been written since still names the writer of the file.
+bool was_only_truncated(const Fingerprint& fingerprint, const TableLook::Part& part) {
+  const stream::Xid truncator = fingerprint.truncated_by;
+  return truncator != 0 && (part.file_writers.empty() || part.file_writers.contains(truncator)) &&
+         std::ranges::none_of(fingerprint.look.columns, [&](const auto& column) {
+           return column.second.stamp.writer == truncator &&
+                  fingerprint.window.columns_before.contains(column.first);
+         });
+}
+
+// A stream checks that nothing is written between a publication's drop and its successor.
+void take_listing(Fingerprint& fingerprint, const stream::input::SourceMarker& marker, Lsn commit) {
+  if ((marker.kinds & ~marker.kinds_before) != 0) {
+    if (marker.awaits_successor_since == Lsn{} ||
+        marker.awaits_successor_since != fingerprint.narrowed_at ||
+        (marker.kinds & ~fingerprint.kinds_before) != 0) {
+      throw Doubt(kWasUnpublished);
+    }
+    if (marker.kinds == fingerprint.kinds_before) {
+      fingerprint.narrowed_at = {};
+    }
+  } else if (std::exchange(fingerprint.narrowed_at, commit) != commit) {
+    fingerprint.kinds_before = marker.kinds_before;
+  }
+}
+
+// Only of the names that those columns have.
+Numbers numbers_among(const TableLook::Columns& columns, const stream::input::Relation& remote) {
+  Numbers numbers;
+  for (const auto& [number, column] : columns) {
+    if (std::ranges::count(remote.columns, column.name, &stream::input::Relation::Column::name)) {
+      numbers[column.name] = number;
+    }
+  }
+  return numbers;
+}
+
+bool are_in_order(const Numbers& numbers, const stream::input::Relation& remote) {
+  std::uint16_t last = 0;
+  return std::ranges::all_of(remote.columns, [&](const auto& column) {
+    const auto found = numbers.find(column.name);
+    return found == numbers.end() || std::exchange(last, found->second) < found->second;
+  });
+}
+
+// The relation fits the newest look. But a column that is new in the window may have got its name
+// only later, from one that the relation does not show under another. Returns false if only the
+// transaction's ID rules that out.
+bool require_no_forerunner(const Fingerprint& fingerprint, const Numbers& numbers,
+                           stream::Xid transaction) {
+  const Fingerprint::Window& window = fingerprint.window;
+  const TableLook::Columns& columns = fingerprint.look.columns;
+  const auto is_hidden = [&](std::uint16_t number) {
+    const auto found = columns.find(number);
+    return found == columns.end() || (!numbers.contains(found->second.name) &&
+                                      found->second.is_listed && !found->second.is_generated);
+  };
+  bool has_none = true;
+  for (const auto& [name, number] : numbers) {
+    if (number <= window.last_column_before) {
+      continue;
+    }
+    const stream::Stamp& stamp = columns.at(number).stamp;
+    const bool had_holder =
+        std::ranges::any_of(window.columns_before, [&, wanted = name](const auto& each) {
+          return each.second.name == wanted && is_hidden(each.first);
+        });
+    bool may_have_had = false;
+    for (std::uint16_t earlier = window.last_column_before + 1; earlier < number; ++earlier) {
+      may_have_had |= is_hidden(earlier);
+    }
+    has_none &= !had_holder && !may_have_had;
+    if ((had_holder && !stamp.is_before(transaction)) ||
+        (may_have_had && !stream::precedes(stamp.writer, transaction))) {
+      throw Doubt(fmt::format(
+          R"(another column has taken the name "{}" there, and a waiting change may be of either)",
+          name));
+    }
+  }
+  return has_none;
+}
+
+}  // namespace
+
+void take_look(Fingerprint& fingerprint, TableLook look, const catalog::Catalog& catalog,
+               stream::Lookout& lookout) {
+  if (!fingerprint.is_pending()) {
+    fingerprint.window.columns_before = fingerprint.look.columns;
+    fingerprint.window.last_column_before = fingerprint.look.last_column;
+  }
+  fingerprint.window.was_replayed |= look.life.empty() || look.life != fingerprint.look.life;
+  if (fingerprint.window.was_replayed) {
+    look.forget_commands();
+  }
+  judge_memberships(fingerprint, look);
+  judge_parts(fingerprint, look, lookout);
+  judge_types(fingerprint, look, catalog);
+  fingerprint.look = std::move(look);
+}
+
+void take_other_list(Fingerprint& fingerprint, const TableLook& before, const TableLook& after) {
+  if (!before.memberships.empty()) {  // Otherwise they may just have been dropped.
+    if (!fingerprint.is_marked) {
+      judge_memberships(fingerprint, before);
+    }
+    fingerprint.look.memberships = before.memberships;
+  }
+  const bool has_gap = !fingerprint.window.doubt.empty() ||
+                       (fingerprint.narrowed_at != Lsn{} && before.memberships.empty());
+  for (const Membership& membership : after.memberships) {
+    if (has_gap || !is_within(membership, fingerprint.look.memberships)) {
+      throw Doubt("the new publications send changes of it that the former ones did not");
+    }
+  }
+  if (selects_less(after.memberships, fingerprint.look.memberships)) {
+    throw Doubt(kSelectsLess);
+  }
+  fingerprint.look.publications = after.publications;
+  fingerprint.look.memberships = after.memberships;
+}
+
+bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& marker, Lsn commit,
+                 const catalog::Catalog& catalog) {
+  using enum catalog::SourceChange::Kind;
+  const catalog::SourceChange& change = marker.change;
+  switch (change.kind) {
+    case kListed:
+      take_listing(fingerprint, marker, commit + 1);  // Where the commit ends.
+      return false;
+    case kNamed:
+      return false;
+    case kRowsAttached:
+      if ((marker.kinds & catalog::kInsertChange) != 0) {
+        throw attached_with_rows(change.object);
+      }
+      return false;
+    case kRowsTruncated:
+      if ((marker.kinds & catalog::kTruncateChange) != 0) {
+        throw Doubt(fmt::format(R"(partition "{}" has been truncated there)", change.object));
+      }
+      return false;
+    case kRowsDetached:
+    case kNoRowsDetached:
+      if ((marker.kinds & catalog::kDeleteChange) != 0 &&
+          !note_departure(fingerprint, change.object_schema, change.object) &&
+          change.kind == kRowsDetached) {
+        throw detached_with_rows(change.object);
+      }
+      return true;
+    case kLabelRenamed:
+      note_renamed_labels(fingerprint, catalog, change.object,
+                          {{change.old_label, change.new_label}});
+      return true;
+  }
+  throw Doubt("it has changed there in a way that this release does not know");
+}
+
+void judge_window(Fingerprint& fingerprint) {
+  if (!fingerprint.window.doubt.empty()) {
+    throw Doubt(fingerprint.window.doubt);
+  }
+  for (const auto& [oid, part] : fingerprint.look.parts) {
+    if (fingerprint.window.rewritten.contains(oid) && !was_only_truncated(fingerprint, part)) {
+      throw Doubt(fmt::format(R"("{}" has been rewritten or emptied there)", part.name));
+    }
+  }
+  if (!fingerprint.window.rewritten.empty()) {
+    fingerprint.truncated_by = 0;
+  }
+}
+
+NumberedColumns number_columns(const Fingerprint& fingerprint,
+                               const stream::input::Relation& remote, stream::Xid transaction) {
+  Numbers now = numbers_among(fingerprint.look.columns, remote);
+  const bool has_all_names = now.size() == remote.columns.size();
+  if (has_all_names && are_in_order(now, remote)) {
+    return {now, !fingerprint.is_pending() || require_no_forerunner(fingerprint, now, transaction)};
+  }
+  Numbers before = numbers_among(
+      fingerprint.is_pending() ? fingerprint.window.columns_before : fingerprint.look.columns,
+      remote);
+  if (!are_in_order(before, remote)) {
+    throw Doubt("its columns have had each other's names there");
+  }
+  return {before};
+}
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,35 @@
+// What each change to a table's source means for the table here. A change is known from two looks,
+// or from a Baton publisher's marker. Each function throws Doubt for one that cannot be followed.
+#pragma once
+
+#include "sql/session/subscriptions/counterparts.h"
+#include "stream/lookout.h"
+#include "stream/pginput.h"
+
+namespace baton::sql::subscriptions {
+
+// Takes a later look, which differs from the fingerprint's. The caller ends the window.
+void take_look(Fingerprint& fingerprint, stream::TableLook look, const catalog::Catalog& catalog,
+               stream::Lookout& lookout);
+
+// For a change of the list of publications, with looks under both lists.
+void take_other_list(Fingerprint& fingerprint, const stream::TableLook& before,
+                     const stream::TableLook& after);
+
+// Returns whether the same change is now owed here.
+bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& marker, Lsn commit,
+                 const catalog::Catalog& catalog);
+
+// Call when the stream has reached the window's end.
+void judge_window(Fingerprint& fingerprint);
+
+struct NumberedColumns {
+  // A name is left out if it was given and taken again between two looks.
+  std::map<std::string, std::uint16_t> numbers;
+  bool holds_for_all = true;  // Otherwise each transaction must be judged.
+};
+// For a PostgreSQL relation's columns, as they were for that transaction.
+NumberedColumns number_columns(const Fingerprint& fingerprint,
+                               const stream::input::Relation& remote, stream::Xid transaction);
+
+}  // namespace baton::sql::subscriptions

@@ -1,0 +1,137 @@
+#include "stream/lookout.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include "base/error.h"
+#include "runtime/task.h"
+#include "stream/remote_slot.h"
+#include "types/io.h"
+
+namespace baton::stream {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kBeginLook = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+constexpr Duration kLongestRest = 1s;
+constexpr Duration kPauseBetweenIdleLooks = 2s;
+constexpr Duration kPauseBetweenQuestions = 10ms;
+
+// Any change to a catalog row gives it another writer, or changes the count.
+std::string digest_of(std::string_view rows) {
+  return fmt::format("(SELECT count(*) || ' ' || sum(xmin::text::int8) FROM {})", rows);
+}
+
+}  // namespace
+
+SourceLook look_in_snapshot(Publisher& publisher, std::span<const std::string> publications,
+                            const std::set<catalog::Oid>& tables, const std::string& snapshot,
+                            Lsn position) {
+  const bool is_marked = marks_sources(publisher);
+  publisher.query(
+      fmt::format("{}; SET TRANSACTION SNAPSHOT {}", kBeginLook, types::quote_literal(snapshot)));
+  SourceLook look = read_look(publisher, publications, tables);
+  publisher.query("COMMIT");
+  look.is_marked = is_marked;
+  look.position = position;
+  return look;
+}
+
+// PostgreSQL counts replication connections apart from its clients', and has few of them.
+Publisher& Lookout::connection() {
+  if (is_streaming_ && !second_) {
+    try {
+      second_.emplace(first_.route_for_copies());
+    } catch (const SqlError& error) {
+      if (error.state != sqlstate::kConnectionFailure) {
+        throw;
+      }
+      second_.emplace(first_.route_to_same_server());
+    }
+  }
+  return second_ ? *second_ : first_;
+}
+
+Lsn Lookout::position_now(std::string_view of_primary) {
+  return parse_position(connection().query_row(
+      fmt::format("SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() "
+                  "ELSE pg_current_wal_{}_lsn() END",
+                  of_primary),
+      1)[0]);
+}
+
+std::optional<SourceLook> Lookout::look(Lsn position) {
+  if (Clock::now() < rested_at_) {
+    runtime::sleep_for(rested_at_ - Clock::now(), runtime::Interruptible::kYes);
+  }
+  Publisher& publisher = connection();
+  if (!is_marked_) {
+    is_marked_ = marks_sources(publisher);
+  }
+  Lsn covered = position_now();
+  // A replica may send log that it has yet to replay.
+  for (; covered < position && is_in_recovery(publisher); covered = position_now()) {
+    runtime::sleep_for(kPauseBetweenQuestions, runtime::Interruptible::kYes);
+  }
+  const Deadline began = Clock::now();
+  std::optional<SourceLook> found;
+  if (publisher.is_baton() || has_changed()) {
+    publisher.query(kBeginLook);
+    found = read_look(publisher, publications_, tables_);
+    publisher.query("COMMIT");
+    relations_ = found->relations;
+  }
+  rested_at_ = after(std::min<Duration>(4 * (Clock::now() - began), kLongestRest));
+  covered_ = std::max(covered, position);
+  if (found) {
+    found->is_marked = *is_marked_;
+    found->position = covered_;
+  }
+  return found;
+}
+
+bool Lookout::has_changed() {
+  Publisher::Row row = connection().query_row(
+      fmt::format(
+          "SELECT {}, {}, {}, {}, {}, {}, {}, {}, pg_current_snapshot()",
+          digest_of("pg_class WHERE oid >= 16384 AND relpersistence <> 't'"),
+          digest_of(fmt::format("pg_attribute WHERE attnum > 0 AND attrelid = ANY ('{{{}}}')",
+                                absl::StrJoin(relations_.empty() ? tables_ : relations_, ","))),
+          digest_of("pg_namespace"), digest_of("pg_inherits"), digest_of("pg_enum"),
+          digest_of("pg_publication"), digest_of("pg_publication_rel"),
+          digest_of("pg_publication_namespace")),
+      9);
+  const std::vector<std::string> ids =
+      absl::StrSplit(row.back(), absl::ByAnyChar(":,"), absl::SkipEmpty());
+  row.pop_back();
+  first_unseen_ = static_cast<Xid>(parse_count(ids.at(1)));
+  running_.clear();
+  for (std::size_t i = 2; i < ids.size(); ++i) {
+    running_.insert(static_cast<Xid>(parse_count(ids[i])));
+  }
+  return std::exchange(digest_, row) != row;
+}
+
+// Under synchronous_commit = off, a commit is seen before it is flushed, which by default takes up
+// to 600 ms. Other records may stay unflushed for long, and no stream would get to their end.
+Lsn Lookout::end_of_visible_commits() {
+  const Lsn inserted = position_now("insert");
+  Lsn flushed = position_now();
+  for (const Deadline end = after(700ms); flushed < inserted && Clock::now() < end;
+       flushed = position_now()) {
+    runtime::sleep_for(kPauseBetweenQuestions, runtime::Interruptible::kYes);
+  }
+  return std::min(inserted, flushed);
+}
+
+bool Lookout::has_seen(Xid transaction) const {
+  return first_.is_baton() ||
+         (precedes(transaction, first_unseen_) && !running_.contains(transaction));
+}
+
+bool Lookout::is_due() const {
+  return !first_.is_baton() && Clock::now() > rested_at_ + kPauseBetweenIdleLooks;
+}
+
+}  // namespace baton::stream

@@ -1,0 +1,227 @@
+"""A table changes on the publisher in a way that the stream does not carry."""
+
+import re
+
+import publishers
+import pytest
+from harness import wait_until
+from publishers import await_error, catch_up, subscribe
+from test_changing_subscriptions import REFRESH
+
+start_postgres = publishers.start_postgres
+
+SCHEMA = """CREATE TYPE state AS ENUM ('new', 'paid');
+    CREATE TABLE t (id int PRIMARY KEY, n int, v state, all_v state[],
+                    fee int GENERATED ALWAYS AS (id * 2) STORED) PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10);
+    CREATE TABLE rest PARTITION OF t DEFAULT;
+    CREATE TABLE loose (LIKE t INCLUDING ALL);"""
+ROWS = "SELECT to_jsonb(t)::text FROM t ORDER BY id"
+COMPARE = "SELECT is_equal FROM baton_compare_subscription('s')"
+DISABLE, ENABLE = "ALTER SUBSCRIPTION s DISABLE", "ALTER SUBSCRIPTION s ENABLE"
+
+PUT_BACK = "ALTER PUBLICATION p DROP TABLE t; {} ALTER PUBLICATION p ADD TABLE t;"
+DETACH = "ALTER TABLE t DETACH PARTITION low;"
+REUSE = "ALTER TYPE state RENAME VALUE 'paid' TO 'held'; ALTER TYPE state ADD VALUE 'paid';"
+SWAP = """ALTER TYPE state RENAME VALUE 'new' TO 'x'; ALTER TYPE state RENAME VALUE 'paid' TO 'new';
+          ALTER TYPE state RENAME VALUE 'x' TO 'paid';"""
+REPLACE = "ALTER TABLE t DROP n; ALTER TABLE t ADD n int;"
+PLAIN_FEE = "ALTER TABLE t ALTER fee DROP EXPRESSION;"
+INSERT = "INSERT INTO t (id, n, v) VALUES (2, 2, 'paid');"
+
+# What is done there, and here, while the subscriber is away.
+LOSSES = {
+    "put back": (PUT_BACK.format(INSERT), ""),
+    "narrowed and widened": ("""ALTER PUBLICATION p SET (publish = 'insert'); DELETE FROM t;
+        ALTER PUBLICATION p SET (publish = 'insert, update, delete, truncate')""", ""),
+    "made anew twice": ("".join(f"""BEGIN; DROP PUBLICATION p; CREATE PUBLICATION p {tables}
+        WITH (publish_via_partition_root); COMMIT; {write}"""
+                                for tables, write in (("", INSERT), ("FOR TABLE t", ""))), ""),
+    "attached with rows": ("""INSERT INTO loose (id) VALUES (25);
+        ALTER TABLE t ATTACH PARTITION loose FOR VALUES FROM (20) TO (30)""", ""),
+    "written while detached": (f"""{DETACH} INSERT INTO low (id) VALUES (2);
+        ALTER TABLE t ATTACH PARTITION low FOR VALUES FROM (0) TO (10)""", ""),
+    "partition came and went": ("""CREATE TABLE brief PARTITION OF t FOR VALUES FROM (20) TO (30);
+        INSERT INTO t (id) VALUES (25); DROP TABLE brief""", ""),
+    "partition dropped": ("DROP TABLE low", ""),
+    "partition truncated": ("TRUNCATE low", ""),
+    "detached with a waiting row": (INSERT + DETACH, DETACH),
+    "label reused with a waiting row": (INSERT + REUSE, REUSE),
+    "the same in an array": ("INSERT INTO t (id, all_v) VALUES (2, '{paid}');" + REUSE, REUSE),
+    "labels swapped": (SWAP, ""),
+    "column replaced with a waiting row": (INSERT + REPLACE, REPLACE),
+    "expression dropped with a waiting row": (INSERT + PLAIN_FEE, PLAIN_FEE),
+    "values converted": ("ALTER TABLE t ALTER n TYPE int USING n * 100", ""),
+    "converted after a truncate": (f"TRUNCATE t; {INSERT} ALTER TABLE t ALTER n TYPE int USING 7",
+                                   ""),
+    "random default": ("ALTER TABLE t ADD c float8 DEFAULT random()",) * 2,
+    "default of the clock": ("ALTER TABLE t ADD c timestamptz DEFAULT now()",) * 2,
+}
+
+
+def follow_root(subscriber, publisher):
+    publisher.psql(f"""{SCHEMA} INSERT INTO t (id, n, v) VALUES (1, 1, 'new'), (11, 1, 'paid');
+                       CREATE PUBLICATION p FOR TABLE t WITH (publish_via_partition_root)""")
+    subscriber.psql(SCHEMA)
+    subscribe(subscriber, publisher)
+    catch_up(subscriber, publisher)
+
+
+@pytest.fixture(params=["postgresql", "baton"])
+def source(request, standalone, start_postgres, start_cluster):
+    server = start_postgres() if request.param == "postgresql" else start_cluster(replicas=0)
+    follow_root(standalone, server)
+    return server
+
+
+def stop_of(subscriber, publisher):
+    """The message and hint with which it stops, or None once it has caught up."""
+    (position,), = publisher.rows("SELECT pg_logical_emit_message(true, 'test', '')::text")
+    outcome = f"""SELECT error_message || ' ' || error_hint FROM baton_subscriptions
+        WHERE error_code = '55000' OR state = 'following' AND applied_lsn >= '{position}'"""
+    return wait_until(lambda: subscriber.rows(outcome), "it stops or catches up")[0][0]
+
+
+def copy_as_told(subscriber, publisher, stop):
+    subscriber.psql(re.search(r"ALTER SUBSCRIPTION .*\)", stop)[0])
+    catch_up(subscriber, publisher)
+    assert subscriber.rows(ROWS) == publisher.rows(ROWS)
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_it_stops_until_the_table_is_copied_again(standalone, source, loss):
+    there, here = LOSSES[loss]
+    before = standalone.rows("SELECT id FROM t")
+    standalone.psql(f"{DISABLE}; {here}")
+    source.psql(there)
+    standalone.psql(ENABLE)
+    stop = stop_of(standalone, source)
+    assert '"public.t"' in (stop or "")
+    if here:
+        assert set(standalone.rows("SELECT id FROM t")) <= set(before)
+    copy_as_told(standalone, source, stop)
+
+
+def test_a_generated_column_that_takes_a_name_stops_it(standalone, source):
+    for name in "fee", "n":
+        change = f"""ALTER TABLE t DROP {name};
+                     ALTER TABLE t ADD {name} int GENERATED ALWAYS AS (id * 3) STORED;"""
+        source.psql(change)
+        assert (stop := stop_of(standalone, source))
+        standalone.psql(change)
+        copy_as_told(standalone, source, stop)
+
+
+def test_ordinary_migrations_stop_nothing(standalone, source):
+    for row, change in enumerate([
+            "ALTER TABLE t ADD c int DEFAULT 7", "ALTER TABLE t RENAME c TO d",
+            "ALTER TABLE t DROP d", "ALTER TYPE state ADD VALUE 'late'", REUSE, DETACH,
+            "CREATE TABLE next PARTITION OF t FOR VALUES FROM (100) TO (200)",
+            "ALTER TABLE t ATTACH PARTITION loose FOR VALUES FROM (200) TO (300)",
+            "TRUNCATE t", "CREATE INDEX ON t (n)", "DROP TABLE next"], 30):
+        standalone.psql(change)
+        write = f"INSERT INTO t (id, v) VALUES ({row}, 'paid')"
+        write += "".join(f", ({key}, 'new')" for key in re.findall(r"FROM \((\d+)", change))
+        source.psql(f"{change}; {write}")
+        assert stop_of(standalone, source) is None, change
+        assert standalone.rows(ROWS) == source.rows(ROWS)
+    assert standalone.rows("SELECT apply_error_count FROM pg_stat_subscription_stats") == [(0,)]
+
+
+def test_a_row_from_after_a_detach_goes_to_the_default_partition(standalone, source):
+    standalone.psql(f"{DISABLE}; {DETACH}")
+    source.psql(DETACH + INSERT)
+    standalone.psql(ENABLE)
+    assert stop_of(standalone, source) is None
+    assert standalone.rows("SELECT FROM rest WHERE id = 2")
+
+
+@pytest.mark.parametrize("change", [DETACH, SWAP], ids=["partition", "labels"])
+def test_it_waits_for_the_same_change_here(standalone, source, change):
+    source.psql(change)
+    assert "here too" in (stop_of(standalone, source) or "")
+    standalone.psql(f"BEGIN; {change} COMMIT")
+    catch_up(standalone, source)
+    assert standalone.rows(ROWS) == source.rows(ROWS)
+
+
+def test_only_a_clean_comparison_or_the_operator_s_word_lifts_the_stop(standalone, source):
+    source.psql(PUT_BACK.format("") + INSERT)
+    assert "may differ" in (stop_of(standalone, source) or "")
+    standalone.psql(f"{REFRESH} WITH (copy_data = false)")
+    standalone.stop()
+    standalone.start()
+    assert "may differ" in (stop_of(standalone, source) or "")
+    assert standalone.rows(COMPARE) == [(True,)]
+    assert stop_of(standalone, source) is None
+
+    source.psql(PUT_BACK.format("DELETE FROM t WHERE id = 2;"))
+    assert standalone.rows(COMPARE) == [(False,)]
+    assert "may differ" in (stop_of(standalone, source) or "")
+    standalone.psql(f"{REFRESH} WITH (keep_rows = 't')")
+    assert stop_of(standalone, source) is None
+    assert standalone.rows("SELECT FROM t WHERE id = 2")
+
+
+@pytest.mark.parametrize("old_side", ["publisher", "subscriber"])
+def test_a_side_that_comes_from_the_previous_release_notices_too(start_cluster, build, old_side):
+    old, new = start_cluster(replicas=0, program="baton-0.5.0"), start_cluster(replicas=0)
+    source, subscriber = (old, new) if old_side == "publisher" else (new, old)
+    follow_root(subscriber, source)
+    if subscriber is old:
+        old.stop()
+        old.program = build / "baton"
+        old.start()
+        assert stop_of(subscriber, source) is None
+    for loss in "put back", "attached with rows", "partition truncated", "labels swapped":
+        source.psql(LOSSES[loss][0])
+        copy_as_told(subscriber, source, stop_of(subscriber, source) or loss)
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE s.u SET UNLOGGED; INSERT INTO s.u VALUES (2); ALTER TABLE s.u SET LOGGED",
+    "ALTER TABLE s.u SET SCHEMA public; INSERT INTO u VALUES (2); ALTER TABLE u SET SCHEMA s",
+    "ALTER PUBLICATION p SET TABLE s.u WHERE (id > 1)",
+    "ALTER TYPE pair DROP ATTRIBUTE b; ALTER TYPE pair ADD ATTRIBUTE b int"],
+    ids=["unlogged", "schema", "filter", "composite"])
+def test_what_only_postgresql_can_do_stops_it(standalone, start_postgres, change):
+    postgres = start_postgres()
+    schema = """CREATE SCHEMA s; CREATE TYPE pair AS (a int, b int);
+                CREATE TABLE s.u (id int PRIMARY KEY, p pair);"""
+    postgres.psql(f"""{schema} INSERT INTO s.u VALUES (1, '(1,2)');
+                      CREATE PUBLICATION p FOR TABLES IN SCHEMA s""")
+    standalone.psql(schema)
+    subscribe(standalone, postgres)
+    catch_up(standalone, postgres)
+    postgres.psql(f"BEGIN; {change}; COMMIT")
+    assert '"s.u" may differ' in (stop_of(standalone, postgres) or "")
+
+
+def test_a_crash_of_postgresql_is_not_taken_for_a_change(standalone, start_postgres):
+    postgres = start_postgres()
+    follow_root(standalone, postgres)
+    standalone.psql(DISABLE)
+    postgres.psql("""CREATE TABLE next PARTITION OF t FOR VALUES FROM (100) TO (200);
+                     INSERT INTO t (id) VALUES (100)""")
+    postgres.stop()
+    postgres.start()
+    standalone.psql(ENABLE)
+    assert stop_of(standalone, postgres) is None
+
+
+def test_a_partition_with_another_identity_has_no_other_row_deleted(standalone, start_postgres):
+    tables = """CREATE TABLE t (id int, k int, v text) PARTITION BY LIST (k);
+        ALTER TABLE t REPLICA IDENTITY FULL;
+        CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (1);
+        CREATE TABLE t2 PARTITION OF t (PRIMARY KEY (id)) DEFAULT;"""
+    postgres = start_postgres()
+    postgres.psql(tables + """INSERT INTO t VALUES (1, 1, 'a'), (1, NULL, NULL);
+        CREATE PUBLICATION p FOR TABLE t WITH (publish_via_partition_root)""")
+    standalone.psql(tables)
+    subscribe(standalone, postgres)
+    catch_up(standalone, postgres)
+    postgres.psql("DELETE FROM t WHERE k = 1")
+    stop = await_error(standalone, "55000")[1]
+    assert standalone.rows("SELECT count(*) FROM t") == [(2,)]
+    postgres.psql("ALTER TABLE t1 REPLICA IDENTITY FULL")
+    copy_as_told(standalone, postgres, stop)
