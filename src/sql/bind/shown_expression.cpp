@@ -36,6 +36,13 @@ Type type_for_reading(Type type) {
                                                            : Type(type.id);
 }
 
+// An explicit cast to such a type with a length cuts what an implied one refuses.
+bool may_have_a_length(TypeId type) {
+  const TypeId element = types::is_array(type) ? types::element_of(type) : type;
+  return element == TypeId::kVarchar || element == TypeId::kBpchar || element == TypeId::kBit ||
+         element == TypeId::kVarbit;
+}
+
 // The forms that SQL has for some functions, by the number of arguments.
 struct CallSyntax {
   std::string_view function;
@@ -107,7 +114,7 @@ class ExpressionShower {
       const bool is_unsigned = !text.empty() && absl::ascii_isdigit(text[0]);
       if (is_unsigned && (type.id == TypeId::kInt4 ||
                           (type.id == TypeId::kNumeric && text.find('.') != text.npos))) {
-        return {.text = text, .constant = text};
+        return {.text = type.typmod < 0 ? text : text + "::" + name_of(type), .constant = text};
       }
       text = "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";  // Tools do not read E'...'.
     }
@@ -178,6 +185,14 @@ class ExpressionShower {
     }
     const auto sides = operands(name, left, right);
     return layout_.infix(sides[0], name, sides[1]);
+  }
+  // Alone, a literal beside a row would be read as a record of no known fields.
+  Phrase compare_with_item(const ast::Expr& left, std::string_view name,
+                           const ast::Expr& item) const {
+    const Type type = types_.of(left);
+    return untyped_literal(item) && types::is_row_type(type.id)
+               ? layout_.infix(show(left), name, show_as(item, type.id))
+               : infix(left, name, item);
   }
   // Two rows inside rows are compared by other rules than they would be alone.
   bool is_flat_row(const ast::Expr& expr) const {
@@ -302,7 +317,7 @@ class ExpressionShower {
     }
     for (const ast::ExprPtr& item : in.items) {
       if (!element || types_.reads_columns(*item)) {
-        tests.push_back(infix(*in.left, name, *item));
+        tests.push_back(compare_with_item(*in.left, name, *item));
       }
     }
     return layout_.logical(in.negated ? Form::kAnd : Form::kOr, tests);
@@ -359,20 +374,31 @@ class ExpressionShower {
       return *std::move(phrase);
     }
     const std::size_t positional = call.arguments.size() - call.argument_names.size();
+    const auto prefix = [&](std::size_t at) {
+      return fmt::format(
+          "{}{}", call.variadic && at + 1 == call.arguments.size() ? "VARIADIC " : "",
+          at < positional ? ""
+                          : types::quote_identifier(call.argument_names[at - positional]) + " => ");
+    };
     std::size_t next = 0;
     const auto argument = [&](const ast::Expr& expr) {
       const std::size_t at = next++;
-      const Type to = parameter_type(call, at, catalog_).value_or(types_.implied_for(expr));
+      const std::optional<Type> declared = parameter_type(call, at, catalog_);
+      const Type to = declared.value_or(types_.implied_for(expr));
       // Written out, this cast would cut a value that is too long, and not refuse it.
-      const bool would_cut = to.has_domain() && to.typmod >= 0 && !names_.argument_type(call, at);
-      const bool is_hidden =
-          would_cut || (types_.of(expr).id == TypeId::kBpchar &&
-                        std::ranges::count(kLengthsOfBpchar, call.name.name) != 0);
-      return Phrase{fmt::format(
-          "{}{}{}", call.variadic && next == call.arguments.size() ? "VARIADIC " : "",
-          at < positional ? ""
-                          : types::quote_identifier(call.argument_names[at - positional]) + " => ",
-          layout_.item(is_hidden ? without_implied_cast(expr) : show_as(expr, to)))};
+      const bool would_cut =
+          to.has_domain() && may_have_a_length(to.id) && !names_.argument_type(call, at);
+      // A user's parameter of any type takes the domain itself.
+      const bool keeps_domain =
+          !declared && names_.function(call.name.name) && types_.of(expr).id == to.id;
+      const bool is_hidden = would_cut || keeps_domain ||
+                             (types_.of(expr).id == TypeId::kBpchar &&
+                              std::ranges::count(kLengthsOfBpchar, call.name.name) != 0);
+      if (would_cut && untyped_literal(expr) && types::is_array(to.id)) {
+        return Phrase{prefix(at) + to_sql(expr)};
+      }
+      return Phrase{prefix(at) +
+                    layout_.item(is_hidden ? without_implied_cast(expr) : show_as(expr, to))};
     };
     return {function_name(call.name) + "(" + list(call.arguments, argument) + ")"};
   }
