@@ -236,6 +236,26 @@ def test_giving_up_the_lock_never_removes_the_next_one(standalone, vault):
     assert vault.server.get(lock) == b"another 1\n"
 
 
+def test_the_locks_delete_is_sent_once(standalone, vault):
+    tries = meddle(vault, "DELETE", "/lock$", lambda _, pass_on: pass_on() and None)
+    take(vault, standalone)
+    assert len(tries) == 1
+
+
+def test_a_dump_never_removes_the_next_ones_mark(standalone, vault):
+    def let_another_take_it(request, pass_on):
+        answer = pass_on()
+        if taken or not (request.command == "DELETE" or "?delete" in request.path):
+            return answer
+        taken.append(vault.server.put(name, b"another"))
+
+    taken, name = [], f"{vault.prefix}/unfinished"
+    vault.gateway.handle = let_another_take_it
+    standalone.psql("CREATE TABLE marks AS SELECT 1 AS n")
+    standalone.run(standalone.program, "dump", "-f", vault.folder)
+    assert taken and vault.server.get(name) == b"another"
+
+
 @pytest.mark.parametrize("variable", ["http_proxy", "all_proxy"])
 def test_no_proxy_gets_what_is_for_loopback(standalone, vault, monkeypatch, variable):
     with Gateway(vault.server) as proxy:

@@ -20,21 +20,21 @@ std::runtime_error not_empty(const DumpFolder& folder) {
 }  // namespace
 
 // Only one can make the mark, on a network mount too.
-FolderClaim::FolderClaim(const DumpFolder& folder) : folder_(folder) {
+FolderClaim::FolderClaim(const DumpFolder& folder) : folder_(folder), mark_(random_hex(8)) {
   const server::Depot& depot = folder.depot();
   depot.make_folder("");
-  if (!depot.put_new(kClaimMark, random_hex(8))) {
+  if (!depot.put_new(kClaimMark, mark_)) {
     throw not_empty(folder);
   }
   if (depot.list("").size() != 1) {
-    depot.remove({kClaimMark});
+    depot.remove_own(kClaimMark, mark_);
     throw not_empty(folder);
   }
 }
 
 FolderClaim::~FolderClaim() {
   try {
-    folder_.depot().remove({kClaimMark});
+    folder_.depot().remove_own(kClaimMark, mark_);
   } catch (const SqlError& error) {
     fmt::print(stderr, "warning: {}\n", error.message);
   }

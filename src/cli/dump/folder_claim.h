@@ -1,6 +1,8 @@
 // Makes a dump's folder, and keeps any other dump out of it, on any machine, while it lives.
 #pragma once
 
+#include <string>
+
 #include "cli/dump/dump_folder.h"
 
 namespace baton::cli {
@@ -18,6 +20,7 @@ class FolderClaim {
 
  private:
   const DumpFolder& folder_;
+  const std::string mark_;
 };
 
 }  // namespace baton::cli

@@ -4,6 +4,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/crypto.h"
 #include "cluster/json.h"
 
@@ -30,6 +32,9 @@ void parse_range(const json& range, std::size_t prefix_length, RegistryContents&
     const std::string key = decode(entry.at("key")).substr(prefix_length);
     json value = json::parse(decode(entry.at("value")));
     const std::uint64_t revision = json::parse(entry.at("mod_revision").get<std::string>());
+    if (!key.starts_with(kMembers)) {
+      contents.revisions[key] = revision;
+    }
     if (key == "id") {
       contents.cluster_id = value;
     } else if (key == "generation") {
@@ -173,8 +178,13 @@ RegistryContents EtcdRegistry::perform(const RegistryRequest& request,
   return transact(writes, expected, generation);
 }
 
-RegistryContents EtcdRegistry::transact(const Writes& writes, const Revisions& expected,
+RegistryContents EtcdRegistry::transact(const Writes& writes, Revisions expected,
                                         const std::string& generation) {
+  if (std::ranges::none_of(writes, [&](auto& write) { return expected.contains(write.first); })) {
+    for (const auto& [name, value] : writes) {
+      expected[name] = revisions_[name];
+    }
+  }
   const auto key = [&](const std::string& name) { return absl::Base64Escape(prefix_ + name); };
   json body = {{"failure", reads()}};
   for (const auto& [name, revision] : expected) {
@@ -194,6 +204,7 @@ RegistryContents EtcdRegistry::transact(const Writes& writes, const Revisions& e
   try {
     RegistryContents contents =
         parse_responses(client_.transact(body).at("responses"), prefix_.size());
+    revisions_ = contents.revisions;
     const Names& voters = contents.state.record.voters;
     const bool other_voters = std::exchange(voters_, voters) != voters;
     return other_voters && !narrowed_to_.empty() ? read() : contents;

@@ -52,9 +52,13 @@ struct RegistryContents {
   Names founders;
   std::string objector;
   std::string password;
+  std::map<std::string, std::uint64_t> revisions;  // Of the keys that are not members'.
 };
 
-// Each call is one etcd transaction that is safe to repeat, and returns what etcd holds after it.
+// Each call is one etcd transaction, and returns what etcd holds after it.
+//
+// Invariant: each write depends on the revision of a key that it changes, so one that arrives twice
+// or late undoes no other. If the caller gives none, it is that of this object's last answer.
 class EtcdRegistry {
  public:
   explicit EtcdRegistry(const Settings& settings);
@@ -104,14 +108,15 @@ class EtcdRegistry {
   RegistryContents found(const std::string& cluster_id, const Record& record, Tip note,
                          const Revisions& expected);
   // Writes only if those keys have those revisions, and only in `generation` if there is one.
-  RegistryContents transact(const Writes& writes, const Revisions& expected,
+  RegistryContents transact(const Writes& writes, Revisions expected,
                             const std::string& generation = "");
   nlohmann::json reads() const;
 
   Settings settings_;
   std::string prefix_;
   std::string narrowed_to_;
-  Names voters_;  // As last read.
+  Names voters_;         // As last read.
+  Revisions revisions_;  // The same.
   EtcdClient client_;
 };
 

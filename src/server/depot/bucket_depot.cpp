@@ -22,6 +22,7 @@ namespace {
 
 constexpr std::size_t kRangeBytes = 16 << 20;
 constexpr std::size_t kMostKeysInADelete = 1000;
+constexpr int kRemovalAttempts = 8;
 // An upload has at most 10,000 parts, each but the last of 5 MiB to 5 GiB. Ours double in size
 // every 1,000, so a small file takes little memory and the largest has 5 TB.
 constexpr std::size_t kFirstUploadPartBytes = 5 << 20;
@@ -282,6 +283,27 @@ class BucketDepot final : public Depot {
     for_each_key(prefix_of(folder), "", EmptyFiles::kListed,
                  [&](const std::string& key) { keys.push_back(key); });
     remove_keys(keys);
+  }
+  // Not every store honours the condition of a DELETE, so each try follows a look at the file.
+  void remove_own(const std::string& name, std::string_view bytes) const override {
+    const std::string key = client_.key_of(name);
+    for (int left = kRemovalAttempts - 1;; --left) {
+      S3Response found = client_.send({.key = key, .expected_errors = {"NoSuchKey"}});
+      if (!found.error.empty() || found.body != bytes) {
+        return;
+      }
+      try {
+        client_.send({.method = "DELETE",
+                      .key = key,
+                      .headers = {"If-Match: " + found.headers["etag"]},
+                      .may_repeat = false});
+        return;
+      } catch (const SqlError&) {
+        if (left == 0) {
+          throw;
+        }
+      }
+    }
   }
 
   std::unique_ptr<Lock> lock(const std::string& name, Waits waits) const override {

@@ -84,9 +84,15 @@ class Depot {
   // False if the name is taken, even at the same moment.
   virtual bool put_new(const std::string& name, std::string_view bytes) const = 0;
 
-  // Neither minds what is gone already.
+  // Does not mind what is gone already. It may take effect again later, so it is only for names
+  // that nobody will use again.
   virtual void remove(const std::vector<std::string>& names) const = 0;
+  // As remove(), for all that is in it now.
   virtual void remove_folder(const std::string& folder) const = 0;
+  // Removes what put_new() has stored with those bytes, and nothing that takes its name afterwards.
+  virtual void remove_own(const std::string& name, std::string_view /*bytes*/) const {
+    remove({name});
+  }
 
   // Null if another has it, and it is not to wait.
   enum class Waits : bool { kNo, kYes };

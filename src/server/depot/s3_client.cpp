@@ -218,6 +218,8 @@ S3Client::Attempt S3Client::attempt(const S3Request& request, std::int64_t& furt
     set(CURLOPT_PROXY, "");  // Whatever the environment says, since a proxy is another machine.
   }
   set(CURLOPT_NOSIGNAL, 1L);
+  // libcurl itself sends a request again if a connection that it has used before dies unanswered.
+  set(CURLOPT_FRESH_CONNECT, request.may_repeat ? 0L : 1L);
   // With HTTP/2, libcurl keeps a connection that went silent, and every retry would use it.
   set(CURLOPT_HTTP_VERSION, std::int64_t{CURL_HTTP_VERSION_1_1});
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);

@@ -1,6 +1,6 @@
 // Signed requests to one bucket of an S3-compatible store, with retries. Thread-safe.
 //
-// A request may take effect more than once, or after it has been given up.
+// A request may take effect after it has been given up, and more than once unless it forbids that.
 #pragma once
 
 #include <atomic>
@@ -27,7 +27,7 @@ struct S3Request {
   std::vector<std::string> headers;
   std::string_view body;
   std::vector<std::string> expected_errors;  // Codes that the caller wants back, such as NoSuchKey.
-  bool may_repeat = true;
+  bool may_repeat = true;                    // Otherwise it is sent at most once.
   bool is_headway = true;
 };
 
