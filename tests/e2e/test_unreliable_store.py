@@ -201,6 +201,13 @@ def test_a_passing_error_of_a_delete_is_retried(standalone, vault, answer):
     assert len(tries) > 1
 
 
+def test_a_delete_does_not_mind_a_key_that_is_gone(standalone, vault):
+    gone = b"<DeleteResult><Error><Key>a</Key><Code>NoSuchKey</Code></Error></DeleteResult>"
+    tries = meddle(vault, "POST", "delete", lambda _, pass_on: pass_on() and (200, [], gone))
+    take(vault, standalone)
+    assert tries
+
+
 def trickle(request, pass_on):
     body = pass_on()[2]
     with contextlib.suppress(OSError):

@@ -376,10 +376,6 @@ class BucketDepot final : public Depot {
                                            .headers = {md5_header(body)},
                                            .body = body}),
                              "DeleteResult");
-      if (const pugi::xml_node error = result.root().child("Error")) {
-        throw SqlError(sqlstate::kIoError, "cannot remove {}: the store answered {}",
-                       client_.describe(error.child_value("Key")), error.child_value("Code"));
-      }
       keys = keys.subspan(batch.size());
     }
   }

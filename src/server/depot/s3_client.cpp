@@ -257,6 +257,9 @@ S3Client::Attempt S3Client::attempt(const S3Request& request, std::int64_t& furt
       result.problem = fmt::format("the store answered {} ({}). {}", response.error,
                                    response.status, error.child_value("Message"));
       result.may_pass = may_pass(response);
+      if (const pugi::xml_node key = error.child("Key"); !key.empty() && request.key.empty()) {
+        result.problem += fmt::format(" ({})", describe(key.child_value()));
+      }
     }
   }
   return result;
