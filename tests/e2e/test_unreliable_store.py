@@ -71,6 +71,19 @@ def test_an_older_backup_stands_in_for_an_unreadable_one(archived, vault, restor
     assert restore().rows(MARKS) == [(1,)]
 
 
+@pytest.mark.long
+def test_throttling_is_waited_out_and_is_no_damage(standalone, vault, restore):
+    standalone.psql("CREATE TABLE marks AS SELECT 1 AS n")
+    take(vault, standalone)
+    mark(standalone, 2)
+    older = set(vault.keys("parts"))
+    take(vault, standalone)
+    newest = min(set(vault.keys("parts")) - older).removeprefix(vault.prefix)
+    tries = meddle(vault, "GET", newest, lambda *_: error(503, "SlowDown"), times=8)
+    assert restore().rows(MARKS) == [(1,), (2,)]
+    assert len(tries) > 8
+
+
 class SlowLink(Passer):
     """Takes 64 kB a second."""
 

@@ -11,6 +11,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <re2/re2.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -27,7 +28,9 @@ namespace {
 
 // The pauses between them double, and come to between 6 and 13 s.
 constexpr int kS3Attempts = 8;
-constexpr std::chrono::milliseconds kFirstS3Pause{100};
+constexpr Duration kFirstS3Pause = std::chrono::milliseconds(100);
+constexpr Duration kLongestS3Pause = 64 * kFirstS3Pause;
+constexpr Duration kThrottlingLimit = std::chrono::minutes(5);
 constexpr long kConnectSeconds = 10;
 constexpr Duration kS3SilenceLimit = std::chrono::seconds(30);
 constexpr std::size_t kMostUnreadableKeys = 100;
@@ -98,6 +101,11 @@ pugi::xml_node error_in(const pugi::xml_document& answer) {
 bool may_pass(CURLcode code) {
   return code != CURLE_ABORTED_BY_CALLBACK && code != CURLE_PEER_FAILED_VERIFICATION &&
          code != CURLE_SSL_CACERT_BADFILE && code != CURLE_URL_MALFORMAT;
+}
+
+// That says nothing of the file. One key of a bulk delete has this code under a status of 200.
+bool is_throttling(const S3Response& response) {
+  return response.status == 503 || response.status == 429 || response.error == "SlowDown";
 }
 
 bool may_pass(const S3Response& response) {
@@ -172,7 +180,7 @@ S3Client::Handle S3Client::take_handle() {
   return handle;
 }
 
-S3Client::Attempt S3Client::attempt(const S3Request& request, std::int64_t& furthest) {
+S3Client::Attempt S3Client::attempt(const S3Request& request, Effort& effort) {
   std::vector<std::string> lines = request.headers;
   // The store refuses a body that does not match this.
   lines.push_back("x-amz-content-sha256: " + absl::BytesToHexString(sha256(request.body)));
@@ -225,11 +233,10 @@ S3Client::Attempt S3Client::attempt(const S3Request& request, std::int64_t& furt
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
   set(CURLOPT_SOCKOPTFUNCTION, keep_little_unsent);
   const auto note_moved = [&](std::int64_t bytes) {
-    ++progress_;
-    if (bytes > furthest && request.is_headway) {
-      furthest = bytes;
-      ++headway_;
-    }
+    const bool is_further = bytes > effort.furthest;
+    effort.furthest = std::max(effort.furthest, bytes);
+    progress_ += is_further || !effort.was_throttled ? 1 : 0;
+    headway_ += is_further && request.is_headway ? 1 : 0;
   };
   TransferWatch watch{stop_, note_moved};
   set(CURLOPT_NOPROGRESS, 0L);
@@ -246,7 +253,6 @@ S3Client::Attempt S3Client::attempt(const S3Request& request, std::int64_t& furt
     result.may_pass = watch.is_silent() || may_pass(code);
     return result;
   }
-  ++progress_;
   curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
   if (response.status / 100 != 2 || method == "POST") {
     pugi::xml_document document;
@@ -262,6 +268,7 @@ S3Client::Attempt S3Client::attempt(const S3Request& request, std::int64_t& furt
       }
     }
   }
+  progress_ += is_throttling(response) ? 0 : 1;
   return result;
 }
 
@@ -284,14 +291,24 @@ void S3Client::note_outcome(const S3Request& request, bool keeps_failing) {
   }
 }
 
-S3Response S3Client::send(const S3Request& request) {
+void S3Client::pause_for(Duration longest) const {
   thread_local std::minstd_rand jitter(std::random_device{}());
-  auto pause = kFirstS3Pause;
-  std::int64_t furthest = 0;
-  for (int left = attempts_for(request) - 1;; --left, pause *= 2) {
-    Attempt done = attempt(request, furthest);
+  std::mutex unused;
+  std::unique_lock lock(unused);
+  std::condition_variable_any().wait_for(lock, stop_,
+                                         longest * std::uniform_real_distribution(0.5, 1.0)(jitter),
+                                         [] { return false; });
+}
+
+S3Response S3Client::send(const S3Request& request) {
+  const Deadline patient_until = after(kThrottlingLimit);
+  Effort effort;
+  int left = attempts_for(request);
+  for (Duration pause = kFirstS3Pause;; pause = std::min(2 * pause, kLongestS3Pause)) {
+    Attempt done = attempt(request, effort);
     if (done.problem.empty() || std::ranges::count(request.expected_errors, done.response.error)) {
       note_outcome(request, false);
+      is_out_of_patience_ = false;
       return std::move(done.response);
     }
     const SqlError error(sqlstate::kIoError, "cannot {} {}: {}", request.method,
@@ -299,15 +316,22 @@ S3Response S3Client::send(const S3Request& request) {
     if (!done.may_pass || stop_.stop_requested()) {
       throw SqlError(error);
     }
-    if (left == 0) {
+    if (is_throttling(done.response)) {
+      effort.was_throttled = true;
+      if (Clock::now() > patient_until) {
+        is_out_of_patience_ = true;
+      }
+      if (!request.may_repeat || (is_out_of_patience_ && pause == kLongestS3Pause)) {
+        throw SqlError(error);
+      }
+      if (pause == kLongestS3Pause) {
+        spdlog::warn("{}; waiting for the store", error.message);
+      }
+    } else if (--left == 0) {
       note_outcome(request, true);
       throw S3KeepsFailing(error);
     }
-    std::mutex unused;
-    std::unique_lock lock(unused);
-    std::condition_variable_any().wait_for(lock, stop_,
-                                           pause * std::uniform_real_distribution(0.5, 1.0)(jitter),
-                                           [] { return false; });
+    pause_for(pause);
   }
 }
 

@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "base/thread_mutex.h"
 #include "server/depot/place.h"
@@ -31,7 +32,7 @@ struct S3Request {
   bool is_headway = true;
 };
 
-// What failed in a way that should have passed, but did not.
+// What failed in a way that should have passed, but did not. Throttling never ends in this.
 struct S3KeepsFailing : SqlError {
   explicit S3KeepsFailing(SqlError error) : SqlError(std::move(error)) {}
 };
@@ -53,7 +54,8 @@ class S3Client {
   std::string describe(const std::string& key) const;
 
   // Throws SqlError (58030) for any error that is not expected, once retries have not helped. A
-  // read that has used up its tries gets only one from then on, until it works.
+  // read that has used up its tries gets only one from then on, until it works. Throttling uses up
+  // no tries, and is waited out for minutes.
   S3Response send(const S3Request& request);
   std::uint64_t progress() const { return progress_; }
   std::uint64_t headway() const { return headway_; }
@@ -66,8 +68,14 @@ class S3Client {
     bool may_pass = false;
   };
 
-  // `furthest` is the most bytes that any attempt at this request has moved.
-  Attempt attempt(const S3Request& request, std::int64_t& furthest);
+  // What the attempts at one request have come to.
+  struct Effort {
+    std::int64_t furthest = 0;   // The most bytes that any has moved.
+    bool was_throttled = false;  // Going as far again is then no progress.
+  };
+
+  Attempt attempt(const S3Request& request, Effort& effort);
+  void pause_for(Duration longest) const;
   std::string url_of(const S3Request& request) const;
   Handle take_handle();
   int attempts_for(const S3Request& request);
@@ -80,6 +88,8 @@ class S3Client {
   std::stop_token stop_;
   std::atomic<std::uint64_t> progress_ = 0;
   std::atomic<std::uint64_t> headway_ = 0;
+  // Set when throttling has outlasted a request, so that those after it do not each wait as long.
+  std::atomic<bool> is_out_of_patience_ = false;
   ThreadMutex mutex_;
   std::vector<Handle> idle_ GUARDED_BY_LOCK(mutex_);  // Each keeps its connection open.
   std::set<std::string> unreadable_ GUARDED_BY_LOCK(mutex_);
