@@ -10,12 +10,6 @@
 | Whoever can write to an encrypted folder can put back an earlier state | That state was sound once, and a restore has nothing but the folder and the key. A time or position that is given does show it |
 | A restore from a read-only folder fails if its backup is pruned | It has no way to show itself. It fails aloud |
 
-## Not reproduced
-
-| Suspicion | What is known |
-|---|---|
-| An incremental backup builds on another history, after a standalone node with no archive was put back together with its memory | That needs a snapshot of a running machine, which could not be had. By the code it holds once the log at the last backup's end is gone. A disk's image alone starts a new epoch, which is noticed. Take a full backup after any such return |
-
 ## Not fixed
 
 | What goes wrong | |

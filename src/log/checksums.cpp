@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::uint64_t kBytesBetweenMarks = 8 << 10;
 constexpr std::size_t kMostPassingMarks = 4096;
+constexpr std::size_t kMostPinnedMarks = 256;
+// Of log that is gone, for each doubling of its distance.
+constexpr std::uint64_t kMarksInAnOctave = 256;
 
 // A frame has its record's own checksum, so the payload need not be read. The result is stored.
 Checksum followed_by(Checksum before, Frame frame) {
@@ -21,6 +24,27 @@ Checksum followed_by(Checksum before, Frame frame) {
   constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
   const std::uint64_t mixed = (raw(before) ^ std::bit_cast<std::uint64_t>(frame)) * kOdd;
   return Checksum{(mixed ^ (mixed >> 32)) | 2};
+}
+
+// A pinned mark is known by not being the first in its segment, so that one stays with it. Of the
+// others, a log that ends earlier keeps all that a longer one does.
+void thin_out(std::map<Lsn, Checksum>& marks, Lsn oldest, std::uint64_t segment_bytes) {
+  std::size_t pinned = 0;
+  std::optional<std::uint64_t> segment_with_pin;
+  for (auto each = marks.lower_bound(oldest); each != marks.begin();) {
+    --each;
+    const std::uint64_t segment = raw(each->first) / segment_bytes;
+    bool stays = false;
+    if (each != marks.begin() && raw(std::prev(each)->first) / segment_bytes == segment) {
+      stays = ++pinned <= kMostPinnedMarks;
+      segment_with_pin = stays ? segment : segment_with_pin;
+    } else {
+      const std::uint64_t distance = raw(oldest) / segment_bytes - segment;
+      const auto stride = std::bit_floor(std::max<std::uint64_t>(distance / kMarksInAnOctave, 1));
+      stays = segment % stride == 0 || segment == segment_with_pin;
+    }
+    each = stays ? each : marks.erase(each);
+  }
 }
 
 }  // namespace
@@ -60,6 +84,11 @@ Mark Checksums::at_or_after(Lsn position) {
   const std::scoped_lock lock(mutex_);
   const auto found = lasting_.lower_bound(position);
   return found == lasting_.end() ? newest_ : Mark{found->first, found->second};
+}
+
+void Checksums::pin(Mark mark) {
+  const std::scoped_lock lock(mutex_);
+  lasting_.emplace(mark.position, mark.checksum);
 }
 
 Mark Checksums::extend(Mark from, std::string_view records) {
@@ -114,7 +143,7 @@ void Checksums::forget_after(Lsn position) {
 
 Marks Checksums::lasting(Lsn oldest, Lsn end) {
   const std::scoped_lock lock(mutex_);
-  lasting_.erase(lasting_.begin(), lasting_.lower_bound(oldest));
+  thin_out(lasting_, oldest, segment_bytes_);
   std::vector<Mark> marks;
   for (auto each = lasting_.begin(); each != lasting_.end() && each->first <= end; ++each) {
     marks.push_back({each->first, each->second});

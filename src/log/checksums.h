@@ -5,6 +5,9 @@
 //
 // Invariant: the first boundary in each kept segment has a mark, so the checksum anywhere is at
 // most a segment's reading away.
+//
+// Marks outlive their log: every segment's at first, and fewer the older they are. So do the few
+// that were pinned last.
 #pragma once
 
 #include <cstdint>
@@ -54,6 +57,8 @@ class Checksums {
   Mark newest();
   std::optional<Mark> at_or_before(Lsn position);
   Mark at_or_after(Lsn position);
+  // Makes it a lasting one.
+  void pin(Mark mark);
 
   // Goes on from a mark over the whole records at the front of `records`, which must be sound.
   Mark extend(Mark from, std::string_view records);
@@ -61,8 +66,8 @@ class Checksums {
   void skip_to(Lsn position);
   void forget_after(Lsn position);
 
-  // The first mark in each segment, between two positions. Forgets earlier ones. Gives the same
-  // pointer for as long as they are the same.
+  // The pinned marks and the first in each segment, up to `end`. Forgets some of those before
+  // `oldest`. Gives the same pointer for as long as they are the same.
   Marks lasting(Lsn oldest, Lsn end);
 
  private:

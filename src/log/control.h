@@ -27,7 +27,7 @@ struct Control {
   Lsn files_end{};                 // Each segment from `oldest` up to here has had its file made.
   bool is_all_saved = false;       // Each byte was saved when it came, however old `saved` is.
   Checksum checksum{};             // At `saved`.
-  Marks marks = std::make_shared<const std::vector<Mark>>();  // From `oldest` to `saved`.
+  Marks marks = std::make_shared<const std::vector<Mark>>();  // Up to `saved`.
   ClusterVersion version = kFirstClusterVersion;
 
   History history_to(Lsn end) const { return History{epochs, end, losses}.before(end); }

@@ -17,10 +17,11 @@ std::optional<Hold> Holds::add(Lsn from) {
   return Hold(*this, held_.emplace_back(from));
 }
 
-Lsn Holds::raise_oldest(Lsn wanted, Lsn limit) {
+Lsn Holds::raise_oldest(Lsn wanted, Lsn limit, std::uint64_t segment_bytes) {
   const std::scoped_lock lock(mutex_);
   for (const auto& from : held_) {
-    wanted = std::min(wanted, std::max(from.load(), limit));
+    const Lsn start{raw(from.load()) / segment_bytes * segment_bytes};
+    wanted = std::min(wanted, std::max(start, limit));
   }
   oldest_.store(std::max(oldest(), wanted));
   return oldest();

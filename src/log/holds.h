@@ -46,8 +46,9 @@ class Holds {
   std::optional<Hold> add(Lsn from);
   Lsn oldest() const { return oldest_.load(); }
   // Raises oldest() as far towards `wanted` as the holds allow, and returns it. No hold keeps
-  // anything before `limit`.
-  Lsn raise_oldest(Lsn wanted, Lsn limit);
+  // anything before `limit`. Otherwise each keeps its segment from the start, since the checksums
+  // in it are known only from there.
+  Lsn raise_oldest(Lsn wanted, Lsn limit, std::uint64_t segment_bytes);
 
  private:
   friend class Hold;

@@ -74,7 +74,8 @@ Lsn Housekeeper::raise_oldest(const Positions& positions) {
   const Lsn limit = back(segments_.allows(io::DiskUse::kSlack) ? limits_.held_bytes
                                                                : limits_.held_bytes_on_full_disk);
   return holds_.raise_oldest(segments_.segment_start(wanted),
-                             std::min(limit, positions.consumers.value_or(limit)));
+                             std::min(limit, positions.consumers.value_or(limit)),
+                             segments_.bytes_in_each());
 }
 
 void Housekeeper::check_growth(Lsn end) {

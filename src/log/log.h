@@ -158,6 +158,9 @@ class Log {
   // segment from the disk, unless the position is recent. The log there must not be cut meanwhile.
   Mark mark_at(Lsn position);
   bool contradicts(Mark theirs) { return theirs.contradicts(mark_at(theirs.position).checksum); }
+  // Has mark_at() know a saved position after the log there is gone, and from the next second on
+  // after a restart too. It is forgotten after some hundreds of later calls. Reads as mark_at().
+  void pin_mark_at(Lsn position);
   // At or after durable().
   Mark newest_mark() { return checksums_.newest(); }
   // As mark_at(), but at the first position that will do if the log there is gone.

@@ -87,7 +87,8 @@ std::string Log::lend(Lsn from, const History& theirs) {
 
 Mark Log::mark_at(Lsn position) {
   std::optional<Mark> mark = checksums_.at_or_before(position);
-  if (!mark || position > appended()) {
+  if (!mark || position > appended() ||
+      (mark->position < position && mark->position < holds_.oldest())) {
     return {position};
   }
   try {
@@ -107,6 +108,13 @@ Mark Log::mark_at(Lsn position) {
     return {position};
   }
   return *mark;
+}
+
+void Log::pin_mark_at(Lsn position) {
+  if (const Mark mark = mark_at(position);
+      mark.checksum != Checksum::kUnknown && mark.checksum != Checksum::kInsideRecord) {
+    checksums_.pin(mark);
+  }
 }
 
 Mark Log::mark_from(Lsn position) {

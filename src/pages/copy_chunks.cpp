@@ -56,6 +56,11 @@ void throw_bad_chunk() {
 }
 
 bool CopiedLogEnd::is_prefix_of(log::Log& log) const {
+  return may_be_prefix_of(log) && checksum != log::Checksum::kUnknown &&
+         log.mark_at(history.end).checksum == checksum;
+}
+
+bool CopiedLogEnd::may_be_prefix_of(log::Log& log) const {
   return history.end <= log.saved() && log::shared_prefix(log.history(), history) == history.end &&
          !log.contradicts({history.end, checksum});
 }

@@ -66,12 +66,15 @@ inline StoredPage read_stored_page(ByteReader& from) {
   return page;
 }
 
-// Where the log of an unfinished copy ends.
+// Where the log of a backup or an unfinished copy ends.
 struct CopiedLogEnd {
   log::History history;
   log::Checksum checksum{};
 
+  // Whether the checksums prove that. Nothing may be built on this log otherwise.
   bool is_prefix_of(log::Log& log) const;
+  // Whether nothing shows otherwise.
+  bool may_be_prefix_of(log::Log& log) const;
 };
 
 struct CopyOffer {

@@ -26,8 +26,8 @@ namespace {
 enum class BackupMessage : std::uint8_t {
   kWantLog,    // A rate, and the base's proof.
   kWantPages,  // A rate, and a PageSelection.
-  kWantMore,
-  kWantEnd,  // Sized proofs.
+  kWantMore,   // Sized proofs.
+  kWantEnd,    // The same.
   kAlive,
   kData,  // A chunk, or a sized proof and a batch of pages.
   kDone,  // Ends the answer to a request.
@@ -136,13 +136,31 @@ LogProof proof_at(log::Log& log, Lsn end) {
   return proof;
 }
 
-bool continues_proof(log::Log& log, std::string_view proof) {
-  const pages::CopiedLogEnd other = read_proof(proof);
+void await_log_of(const pages::CopiedLogEnd& other, log::Log& log) {
   if (const log::History own = log.history();
       log::shared_prefix(own, other.history) == std::min(own.end, other.history.end)) {
     log.wait_saved(other.history.end, after(kPatience / 3), runtime::Interruptible::kNo);
   }
+}
+
+bool continues_proof(log::Log& log, std::string_view proof) {
+  const pages::CopiedLogEnd other = read_proof(proof);
+  await_log_of(other, log);
   return other.is_prefix_of(log);
+}
+
+// Compares each as soon as this log has got there, so before that stretch is recycled.
+void check_logs_of_pages(std::vector<pages::CopiedLogEnd>& unchecked, log::Log& log, bool is_last) {
+  std::erase_if(unchecked, [&](const pages::CopiedLogEnd& other) {
+    if (!is_last && other.history.end > log.saved()) {
+      return false;
+    }
+    await_log_of(other, log);
+    if (!other.may_be_prefix_of(log)) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "it lacks log that the pages have");
+    }
+    return true;
+  });
 }
 
 void require_checkpoint_past(txn::Store& store, Lsn position, Channel& channel) {
@@ -182,21 +200,22 @@ void send_backup_log(txn::Store& store, Channel& channel, BackupPace& pace, std:
   pages::FolderSource source(store.storage(), pages::FolderSource::OnlyLog::kYes);
   std::string answer;
   ByteWriter(answer).varint(source.redo()).fixed(continues);
+  std::vector<pages::CopiedLogEnd> unchecked;
   for (bool is_first = true, is_last = false; !is_last; answer.clear(), is_first = false) {
     send_backup_message(channel, BackupMessage::kDone, answer);
     auto [kind, proofs] = receive_backup_message(channel);
     is_last = kind == BackupMessage::kWantEnd;
     while (!proofs.done()) {
-      if (!continues_proof(log, proofs.sized())) {
-        throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "it lacks log that the pages have");
-      }
+      unchecked.push_back(read_proof(proofs.sized()));
     }
+    check_logs_of_pages(unchecked, log, is_last);
     source.give_only_log(is_last);
     for (std::string chunk; source.next(chunk);) {
       send_backup_message(channel, BackupMessage::kData, chunk);
       keep_pace(pace, is_first ? chunk.size() : 0, log);  // It must keep up with new log.
     }
   }
+  log.pin_mark_at(source.end());  // For the next backup, which may build on this one.
   if (!store.wait_published(source.end(), after(kPatience))) {
     throw runtime::NetworkError("this node's replay is too far behind");
   }
@@ -246,6 +265,14 @@ void send_backup_pages(txn::Store& store, Channel& channel, BackupPace& pace,
   send_backup_message(channel, BackupMessage::kDone);
 }
 
+void ask_for_log(Channel& channel, BackupMessage kind, std::span<const LogProof> of_pages) {
+  std::string request;
+  for (const LogProof& proof : of_pages) {
+    ByteWriter(request).sized(proof);
+  }
+  send_backup_message(channel, kind, request);
+}
+
 }  // namespace
 
 pages::CopiedLogEnd read_proof(std::string_view proof) {
@@ -292,18 +319,14 @@ ByteReader BackupLogReceiver::take_chunks(TakeChunk take) {
   }
 }
 
-void BackupLogReceiver::catch_up(TakeChunk take) {
-  send_backup_message(channel_, BackupMessage::kWantMore);
+void BackupLogReceiver::catch_up(std::span<const LogProof> of_pages, TakeChunk take) {
+  ask_for_log(channel_, BackupMessage::kWantMore, of_pages);
   take_chunks(take);
 }
 
 std::pair<BackupFacts, LogProof> BackupLogReceiver::finish(std::span<const LogProof> of_pages,
                                                            TakeChunk take) {
-  std::string request;
-  for (const LogProof& proof : of_pages) {
-    ByteWriter(request).sized(proof);
-  }
-  send_backup_message(channel_, BackupMessage::kWantEnd, request);
+  ask_for_log(channel_, BackupMessage::kWantEnd, of_pages);
   ByteReader in = take_chunks(take);
   return {BackupFacts{in.varint(), in.varint<Lsn>(), in.varint<std::int64_t>(), in.varint<bool>()},
           LogProof(in.rest())};

@@ -50,11 +50,13 @@ class BackupLogReceiver {
   BackupLogReceiver(Channel& channel, const LogProof& base, std::uint64_t rate);
 
   Lsn redo() const { return redo_; }
+  // Whether the node has proved that its log goes on from the base's.
   bool continues_base() const { return continues_base_; }
 
-  // Takes what has been saved so far. The node waits for half a minute at most.
-  void catch_up(TakeChunk take);
-  // Takes the rest, which covers all those logs.
+  // Takes what has been saved so far. The node waits for half a minute at most. `of_pages` are the
+  // logs of the pages that have been stored since the last call.
+  void catch_up(std::span<const LogProof> of_pages, TakeChunk take);
+  // Takes the rest, which covers those logs and all that catch_up() was told of.
   std::pair<BackupFacts, LogProof> finish(std::span<const LogProof> of_pages, TakeChunk take);
 
  private:

@@ -81,17 +81,60 @@ TEST_F(Checksummed, ACutForgetsWhatItRemoved) {
 TEST_F(Checksummed, TheyOutliveTheLogThatTheyCover) {
   const std::vector<Lsn> ends = fill();
   take_other_history(primary, *follower, "same", "same");
+  follower->pin_mark_at(ends[20]);
   follower->remember_saved();
   follower->release_before(ends[500]);
   ASSERT_TRUE(eventually([&] { return follower->oldest() > ends[400]; }));
   reopen_follower(ends[500]);
+  const std::uint64_t segment_bytes = small_log(follower_disk).segment_bytes;
+  Lsn last = kLogStart;
   for (const Lsn end : ends) {
-    const bool is_kept = end >= follower->oldest();
-    ASSERT_EQ(follower->mark_at(end), is_kept ? primary.mark_at(end) : Mark{end});
+    const bool is_first = raw(std::exchange(last, end)) / segment_bytes != raw(end) / segment_bytes;
+    const bool is_known = end >= follower->oldest() || is_first || end == ends[20];
+    ASSERT_EQ(follower->mark_at(end), is_known ? primary.mark_at(end) : Mark{end});
   }
   const Mark first = follower->mark_from(ends[10]);
   EXPECT_GE(first.position, follower->oldest());
   EXPECT_EQ(first, primary.mark_at(first.position));
+}
+
+TEST_F(Checksummed, OneIsKnownWhereTheLogIsOnlyHeld) {
+  const std::vector<Lsn> ends = fill();
+  take_other_history(primary, *follower, "same", "same");
+  follower->remember_saved();
+  reopen_follower(ends[500]);
+  const std::optional<Hold> hold = follower->hold(ends[250]);
+  follower->release_before(ends[500]);
+  ASSERT_TRUE(eventually([&] { return follower->oldest() > ends[100]; }));
+  follower->remember_saved();
+  EXPECT_EQ(follower->mark_at(ends[250]), primary.mark_at(ends[250]));
+}
+
+TEST(OldMarks, GrowSparserButKeepTheNewestPins) {
+  constexpr std::uint64_t kSegment = 1000;
+  constexpr std::uint64_t kSegments = 1 << 20;
+  const auto in_segment = [](std::uint64_t segment, std::uint64_t offset) {
+    return Mark{Lsn{segment * kSegment + offset}, Checksum{2 * segment + 2}};
+  };
+  std::vector<Mark> all;
+  all.reserve(kSegments);
+  for (std::uint64_t segment = 0; segment < kSegments; ++segment) {
+    all.push_back(in_segment(segment, 5));
+  }
+  Checksums checksums(kSegment, std::make_shared<const std::vector<Mark>>(all), all.back());
+  for (std::uint64_t pin = 0; pin < 300; ++pin) {
+    checksums.pin(in_segment(2 * pin + 1, 500));
+  }
+  const Lsn end = all.back().position;
+  checksums.lasting(end, end);
+  const Marks kept = checksums.lasting(end, end);
+  EXPECT_LT(kept->size(), 4000);
+  EXPECT_EQ(std::ranges::count(*kept, in_segment(1, 500)), 0);
+  EXPECT_EQ(std::ranges::count(*kept, in_segment(101, 500)), 1);
+  for (std::size_t i = 1; i < kept->size(); ++i) {
+    const std::uint64_t gap = (*kept)[i].position - (*kept)[i - 1].position;
+    EXPECT_LE(gap, std::max(kSegment, (end - (*kept)[i - 1].position) / 200));
+  }
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ Kinship kinship_of(const BackupManifest& backup, log::Log& log) {
   if (jump_of(backup) == number - saved) {
     const pages::CopiedLogEnd end = replication::read_proof(backup.proof);
     if (end.history.end <= saved
-            ? !end.is_prefix_of(log)
+            ? !end.may_be_prefix_of(log)
             : log::shared_prefix(log.history().before(saved), end.history) < saved) {
       return Kinship::kParted;
     }

@@ -106,6 +106,11 @@ PageLayer PageGatherer::gather(const std::string& copy, Lsn since, Lsn redo) {
   return layer;
 }
 
+std::vector<replication::LogProof> PageGatherer::take_proofs() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(proofs_, {});
+}
+
 PageGatherer::Holders PageGatherer::current_holders() const try {
   return page_holders(any_node_);
 } catch (const std::exception& error) {

@@ -22,8 +22,8 @@ class PageGatherer {
   PageLayer gather(const std::string& copy, Lsn since, Lsn redo);
   // From another thread: makes that throw soon.
   void give_up() { is_given_up_ = true; }
-  // Afterwards: of the logs that the pages are from.
-  const std::vector<replication::LogProof>& proofs() const WITHOUT_LOCK_CHECKS { return proofs_; }
+  // From any thread: of the logs of those that have finished sending pages since the last call.
+  std::vector<replication::LogProof> take_proofs();
 
  private:
   using Shares = std::vector<std::pair<std::string, pages::ShardSet>>;

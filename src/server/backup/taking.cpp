@@ -93,6 +93,10 @@ BackupManifest copy_node(const Config& any_node, const std::string& source, cons
   replication::Channel channel = call_for_backup(any_node, source);
   replication::BackupLogReceiver log(channel, base.proof, any_node.backup_rate);
   manifest.redo = log.redo();
+  if (!log.continues_base() && !base.layers.empty()) {
+    spdlog::info("{} cannot prove that it has the newest backup's history, so this one is full",
+                 source);
+  }
   if (!log.continues_base()) {
     base = {};
   }
@@ -106,17 +110,17 @@ BackupManifest copy_node(const Config& any_node, const std::string& source, cons
     seam.see(chunk);
     parts.add(chunk);
   };
-  log.catch_up([&](std::string_view chunk) {
+  log.catch_up({}, [&](std::string_view chunk) {
     order.on_headway();
     take_chunk(chunk);
   });
   while (layer.wait_for(std::chrono::seconds(1)) != std::future_status::ready) {
     order.throw_if_stopped();
-    log.catch_up(take_chunk);
+    log.catch_up(pages.take_proofs(), take_chunk);
   }
   manifest.layers = std::move(base.layers);
   manifest.layers.insert(manifest.layers.begin(), layer.get());
-  std::tie(manifest.facts, manifest.proof) = log.finish(pages.proofs(), take_chunk);
+  std::tie(manifest.facts, manifest.proof) = log.finish(pages.take_proofs(), take_chunk);
   manifest.log_parts = parts.finish();
   return manifest;
 } catch (const runtime::NetworkError& error) {

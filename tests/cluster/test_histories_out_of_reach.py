@@ -1,0 +1,79 @@
+"""Two histories share an epoch, and the log where they parted is gone when they meet."""
+
+import shutil
+import struct
+
+import test_backup
+from harness import paused, wait_until
+from test_backup import filler
+from test_restored_memory import HEADER_BYTES, LOG_START, frame
+
+restore, vault = test_backup.restore, test_backup.vault
+FIRST_SEGMENT = f"log/{0:016x}"
+SEGMENT_BYTES = 16 << 20
+
+
+def forge(source, target):
+    """Gives one data folder all the log of another, with 'first history' for 'other history'."""
+    files = sorted((source / "log").glob("0" * 8 + "?" * 8))
+    log = bytearray(b"".join(file.read_bytes()[HEADER_BYTES:].ljust(SEGMENT_BYTES, b"\0")
+                             for file in files))
+    end = LOG_START
+    while True:
+        header, = struct.unpack_from("<I", log, end)
+        payload = bytes(log[end + 8:end + 8 + header % 2**24])
+        if not log.startswith(frame(header, payload, end), end):
+            break
+        payload = payload.replace(b"other history", b"first history")
+        log[end:end + 8 + len(payload)] = frame(header, payload, end) + payload
+        end += 8 + len(payload)
+    assert b"first history" in log
+    for file, start in zip(files, range(0, end, SEGMENT_BYTES)):
+        records = log[start:min(end, start + SEGMENT_BYTES)].ljust(SEGMENT_BYTES, b"\0")
+        (target / "log" / file.name).write_bytes(file.read_bytes()[:HEADER_BYTES] + records)
+
+
+def recycle_first_segment(cluster, *nodes):
+    def is_gone():
+        cluster.psql(f"{filler(20_000)}; DROP TABLE filler")
+        for node in nodes:
+            cluster.psql("CHECKPOINT", node)
+        return not any((cluster.folder / f"node{node}" / FIRST_SEGMENT).exists() for node in nodes)
+
+    wait_until(is_gone, "the first segment is recycled")
+
+
+def copies_in(vault):
+    """Of the backups that remain after a prune."""
+    vault.run("prune", "--keep=1")
+    return len(list(vault.folder.glob("parts/*")))
+
+
+def test_a_backup_builds_on_the_last_though_that_log_is_gone(standalone, vault, restore):
+    standalone.psql("CREATE TABLE marks AS SELECT 'first' AS note; CHECKPOINT")
+    vault.run("take", "--dir", standalone.folder)
+    recycle_first_segment(standalone, 0)
+    standalone.stop()
+    standalone.start()
+    vault.run("take", "--dir", standalone.folder, "--incremental")
+    assert copies_in(vault) == 2
+    assert restore().rows("TABLE marks") == [("first",)]
+
+
+def test_a_backup_never_builds_on_another_history(standalone, vault, restore, tmp_path):
+    node, image = standalone.folder / "node0", tmp_path / "image"
+    standalone.psql("CREATE TABLE marks (note text); CHECKPOINT")
+    with paused(standalone.status()[0]["pid"]):
+        shutil.copytree(node, image)
+    standalone.psql("INSERT INTO marks VALUES ('other history'); COMMIT; CHECKPOINT")
+    vault.run("take", "--dir", standalone.folder)
+    standalone.stop()
+    forge(node, image)
+    shutil.rmtree(node)
+    image.rename(node)
+    standalone.start()
+    assert standalone.rows("TABLE marks") == [("first history",)]
+    recycle_first_segment(standalone, 0)
+    vault.run("take", "--dir", standalone.folder, "--incremental")
+    assert restore().rows("TABLE marks") == [("first history",)]
+    assert copies_in(vault) == 1
