@@ -47,7 +47,29 @@ void thin_out(std::map<Lsn, Checksum>& marks, Lsn oldest, std::uint64_t segment_
   }
 }
 
+std::vector<Mark> list_up_to(Lsn end, const std::map<Lsn, Checksum>& marks) {
+  std::vector<Mark> listed;
+  for (auto each = marks.begin(); each != marks.end() && each->first <= end; ++each) {
+    listed.push_back({each->first, each->second});
+  }
+  return listed;
+}
+
 }  // namespace
+
+void write_marks(ByteWriter& out, const std::vector<Mark>& marks) {
+  for (const Mark& mark : marks) {
+    mark.write(out);
+  }
+}
+
+std::vector<Mark> read_marks(ByteReader& in) {
+  std::vector<Mark> marks;
+  while (!in.done()) {
+    marks.push_back(Mark::read(in));
+  }
+  return marks;
+}
 
 Checksums::Checksums(std::uint64_t segment_bytes, const Marks& lasting, Mark newest)
     : segment_bytes_(segment_bytes), newest_(newest), listed_(lasting) {
@@ -84,6 +106,26 @@ Mark Checksums::at_or_after(Lsn position) {
   const std::scoped_lock lock(mutex_);
   const auto found = lasting_.lower_bound(position);
   return found == lasting_.end() ? newest_ : Mark{found->first, found->second};
+}
+
+std::vector<Mark> Checksums::last_up_to(Lsn position, std::size_t most) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Mark> marks;
+  for (auto each = std::make_reverse_iterator(lasting_.upper_bound(position));
+       each != lasting_.rend() && marks.size() < most; ++each) {
+    if (each->second != Checksum::kUnknown) {
+      marks.push_back({each->first, each->second});
+    }
+  }
+  return marks;
+}
+
+std::vector<Mark> Checksums::inherited_at(Lsn position) {
+  ThreadLock lock(mutex_);
+  std::map<Lsn, Checksum> earlier(lasting_.begin(), lasting_.lower_bound(position));
+  lock.unlock();
+  thin_out(earlier, position, segment_bytes_);
+  return list_up_to(position, earlier);
 }
 
 void Checksums::pin(Mark mark) {
@@ -144,11 +186,7 @@ void Checksums::forget_after(Lsn position) {
 Marks Checksums::lasting(Lsn oldest, Lsn end) {
   const std::scoped_lock lock(mutex_);
   thin_out(lasting_, oldest, segment_bytes_);
-  std::vector<Mark> marks;
-  for (auto each = lasting_.begin(); each != lasting_.end() && each->first <= end; ++each) {
-    marks.push_back({each->first, each->second});
-  }
-  if (marks != *listed_) {
+  if (std::vector<Mark> marks = list_up_to(end, lasting_); marks != *listed_) {
     listed_ = std::make_shared<const std::vector<Mark>>(std::move(marks));
   }
   return listed_;

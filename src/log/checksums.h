@@ -29,6 +29,7 @@ enum class Checksum : std::uint64_t {
   // That log is gone, damaged or yet to come, or its epoch began before release 0.4.0.
   kUnknown = 0,
   kInsideRecord = 1,  // No record ends there.
+  kOfNoLog = 4,       // It contradicts any that is known, since a real one has the bit for 2.
 };
 
 // Of the records from the start of an epoch up to a position.
@@ -49,6 +50,10 @@ struct Mark {
 // Shared, since the control file is copied often, and may have one for each of 16,000 segments.
 using Marks = std::shared_ptr<const std::vector<Mark>>;
 
+// Marks that come last in a message or a file.
+void write_marks(ByteWriter& out, const std::vector<Mark>& marks);
+std::vector<Mark> read_marks(ByteReader& in);
+
 class Checksums {
  public:
   // `lasting` is what lasting() gave, and `newest` comes after all of those.
@@ -57,6 +62,10 @@ class Checksums {
   Mark newest();
   std::optional<Mark> at_or_before(Lsn position);
   Mark at_or_after(Lsn position);
+  // The known lasting ones up to there, newest first, and at most so many.
+  std::vector<Mark> last_up_to(Lsn position, std::size_t most);
+  // Those that a log which starts there would have kept from before.
+  std::vector<Mark> inherited_at(Lsn position);
   // Makes it a lasting one.
   void pin(Mark mark);
 

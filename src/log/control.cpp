@@ -40,9 +40,7 @@ std::string encode(const Control& control) {
     out.fixed(each.nonce);
   }
   out.fixed(control.checksum).fixed(control.version);
-  for (const Mark& mark : *control.marks) {
-    mark.write(out);
-  }
+  write_marks(out, *control.marks);
   return body;
 }
 
@@ -61,11 +59,7 @@ Control decode(std::string_view body) {
   control.checksum = in.done() ? Checksum::kUnknown : in.fixed<Checksum>();
   control.version = in.done() ? kFirstClusterVersion : in.fixed<ClusterVersion>();
   require_supported(control.version);
-  std::vector<Mark> marks;
-  while (!in.done()) {
-    marks.push_back(Mark::read(in));
-  }
-  control.marks = std::make_shared<const std::vector<Mark>>(std::move(marks));
+  control.marks = std::make_shared<const std::vector<Mark>>(read_marks(in));
   return control;
 }
 

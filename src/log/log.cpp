@@ -86,10 +86,13 @@ Log::Log(const LogOptions& options, Lsn known_saved)
 
 Log::~Log() { housekeeper_.stop(); }
 
-void Log::create_after(const LogOptions& options, const History& history, Checksum checksum) {
+void Log::create_after(const LogOptions& options, const History& history, Checksum checksum,
+                       std::vector<Mark> earlier) {
   CHECK(!ControlFile::is_in(*options.disk, options.dir), "a log is already there");
-  const ControlFile created(*options.disk, options.dir,
-                            new_control(options, history, checksum, kFirstClusterVersion));
+  Control control = new_control(options, history, checksum, kFirstClusterVersion);
+  earlier.push_back({history.end, checksum});
+  control.marks = std::make_shared<const std::vector<Mark>>(std::move(earlier));
+  const ControlFile created(*options.disk, options.dir, control);
 }
 
 Lsn Log::recover(Lsn known_saved) {

@@ -69,8 +69,9 @@ class Log {
   ~Log();
 
   // Creates an empty log that goes on from the end of `history`, where the checksum is that, for a
-  // copy of a peer's folder.
-  static void create_after(const LogOptions& options, const History& history, Checksum checksum);
+  // copy of a peer's folder. `earlier` is what that peer's marks_before() gave, or empty.
+  static void create_after(const LogOptions& options, const History& history, Checksum checksum,
+                           std::vector<Mark> earlier);
 
   Lsn appended() const { return ring_.reserved(); }
   // The end of the newest batch, which may not be durable yet.
@@ -161,6 +162,10 @@ class Log {
   // Has mark_at() know a saved position after the log there is gone, and from the next second on
   // after a restart too. It is forgotten after some hundreds of later calls. Reads as mark_at().
   void pin_mark_at(Lsn position);
+  // The last few that are known up to there, newest first, even if that log is gone. Reads nothing.
+  std::vector<Mark> last_marks_up_to(Lsn position) { return checksums_.last_up_to(position, 8); }
+  // For a copy whose log starts there. Oldest first, and a few thousand at most.
+  std::vector<Mark> marks_before(Lsn position) { return checksums_.inherited_at(position); }
   // At or after durable().
   Mark newest_mark() { return checksums_.newest(); }
   // As mark_at(), but at the first position that will do if the log there is gone.

@@ -37,7 +37,7 @@ inline constexpr std::size_t kUsualCopyChunkBytes = kMaxCopyChunkBytes / 2;
 enum class CopyChunk : std::uint8_t {
   kState = 1,  // The next part of the checkpoint's state.
   kStart = 2,  // Whether all pages follow, the redo position, where the log starts, and the epochs,
-               // losses and checksum before that.
+               // losses and checksum before that. Then the cluster version, and earlier marks.
   kPages = 3,  // About how many bytes of pages there are and are left, and then page numbers, each
                // with its extent, its page as it is stored and its sized queue.
   kLog = 4,    // A position, and the log from there, compressed.

@@ -128,8 +128,11 @@ void FolderSink::start(ByteReader& in) {
   copy_->start_again();
   store_->forget_versions();
   store_->prepare();
-  copy_->create_log(history, in.fixed<log::Checksum>());
-  copy_->log().raise_version(in.fixed<ClusterVersion>());
+  const auto checksum = in.fixed<log::Checksum>();
+  const auto version = in.fixed<ClusterVersion>();
+  require_supported(version);
+  copy_->create_log(history, checksum, log::read_marks(in));
+  copy_->log().raise_version(version);
   commit_due_ = after(kCopyCommitInterval);
 }
 

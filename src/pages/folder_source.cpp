@@ -13,6 +13,7 @@ namespace baton::pages {
 namespace {
 
 constexpr std::size_t kFullChunkBytes = kUsualCopyChunkBytes * 5 / 4;
+constexpr ClusterVersion kVersionOfInheritedMarks{6};
 constexpr std::size_t kMostPagesInChunk = 1024;
 // The sink waits for 30 s, and this may be waited twice.
 constexpr Duration kCopyWaitLimit = std::chrono::seconds(10);
@@ -96,6 +97,9 @@ void FolderSource::start(bool has_pages) {
   log::write_epochs(out, history.epochs);
   log::write_epochs(out, history.losses);
   out.fixed(log.mark_at(next_position_).checksum).fixed(log.version());
+  if (log.version() >= kVersionOfInheritedMarks) {
+    log::write_marks(out, log.marks_before(next_position_));
+  }
 }
 
 ByteWriter FolderSource::add_chunk(CopyChunk kind) {

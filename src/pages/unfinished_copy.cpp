@@ -49,9 +49,10 @@ void UnfinishedCopy::erase() {
   folder_.empty();
 }
 
-void UnfinishedCopy::create_log(const log::History& history, log::Checksum checksum) {
+void UnfinishedCopy::create_log(const log::History& history, log::Checksum checksum,
+                                std::vector<log::Mark> earlier) {
   folder_.lodge_log();
-  log::Log::create_after(log_options(), history, checksum);
+  log::Log::create_after(log_options(), history, checksum, std::move(earlier));
   log_.emplace(log_options(), history.end);
 }
 

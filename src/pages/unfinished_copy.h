@@ -27,7 +27,8 @@ class UnfinishedCopy {
   void start_again();
   void erase();
 
-  void create_log(const log::History& history, log::Checksum checksum);
+  void create_log(const log::History& history, log::Checksum checksum,
+                  std::vector<log::Mark> earlier);
   // Throws SqlError (XX001) if there is none.
   log::Log& log();
   // The pages before `next` must be durable. Syncs the log.

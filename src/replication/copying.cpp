@@ -54,6 +54,12 @@ Answer request_copy(Channel& channel, bool guest) {
   return ask(channel, {.has_folder = false, .guest = guest});
 }
 
+// That checksum keeps it from being taken for an unfinished copy, and sent what it missed.
+Answer request_copy_in_place_of(Channel& channel, const log::History& history) {
+  return ask(channel,
+             {.has_folder = false, .history = history, .checksum = log::Checksum::kOfNoLog});
+}
+
 Answer request_rest_of_copy(Channel& channel, const pages::StorageOptions& folder) {
   if (pages::inspect_folder(folder) != pages::FolderState::kPartialCopy) {
     return request_copy(channel);

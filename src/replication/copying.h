@@ -22,8 +22,11 @@ std::string describe(const pages::CopyProgress& progress);
 // Asks for a copy, for a node whose folder cannot be opened or that the primary has told to copy.
 Answer request_copy(Channel& channel, bool guest = false);
 
-// The same, of the primary. Only that keeps the log that an unfinished copy has missed, so it sends
-// that after its answer. Any relay can then go on with the copy.
+// The same, of the primary, for a whole folder with that log. The answer has checksums for it.
+Answer request_copy_in_place_of(Channel& channel, const log::History& history);
+
+// The same for any other folder. Only the primary keeps the log that an unfinished copy has missed,
+// so it sends that after its answer. Any relay can then go on with the copy.
 Answer request_rest_of_copy(Channel& channel, const pages::StorageOptions& folder);
 void answer_with_missed_log(Channel& channel, log::Log& log, const Request& request, Answer answer);
 

@@ -80,6 +80,13 @@ void Feed::serve(const Peer& follower, Channel& channel) {
 std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel,
                                           std::uint64_t& placement) {
   const Request request = Request::read(channel.receive(after(kPatience)));
+  if (request.only_compares) {
+    const Lsn shared = log::shared_prefix(log_.history(), request.history);
+    send(channel, Answer{.wait = kPatience,
+                         .shared = log_.mark_at(shared),
+                         .before_shared = log_.last_marks_up_to(shared)});
+    return std::nullopt;
+  }
   // Only log can bring a node up to date that stores some of the pages.
   std::optional<Lsn> from =
       grants_copy(follower.name, request)
@@ -100,6 +107,9 @@ std::optional<Streams::Start> Feed::agree(const Peer& follower, Channel& channel
   Answer answer = place(follower, from);
   answer.shared = shared;
   answer.recent = recent;
+  if (channel.protocol() >= kProtocolWithEarlierMarks) {
+    answer.before_shared = log_.last_marks_up_to(shared.position);
+  }
   if (from && answer.wait != Duration::zero()) {
     leases_->extend(follower.name, Clock::now());
   }

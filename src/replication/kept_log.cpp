@@ -19,15 +19,32 @@ KeptLog::Need KeptLog::need_all() const {
   return need;
 }
 
+// A member that returns can then show that its log is this one, as far as it had reported. This may
+// read the disk, so it must not hold the lock.
+void KeptLog::let_go(const std::vector<Need>& needs) {
+  for (const Need& need : needs) {
+    if (need.is_known && need.hold && need.from <= store_.log().saved()) {
+      store_.log().pin_mark_at(need.from);
+    }
+  }
+}
+
 void KeptLog::set_members(const std::vector<std::string>& members) {
   const std::set<std::string> names(members.begin(), members.end());
-  const ThreadLock lock(mutex_);
-  std::erase_if(needs_, [&](const auto& each) { return !names.contains(each.first); });
+  std::vector<Need> ended;
+  ThreadLock lock(mutex_);
+  for (auto each = needs_.begin(); each != needs_.end();) {
+    if (const auto member = each++; !names.contains(member->first)) {
+      ended.push_back(std::move(needs_.extract(member).mapped()));
+    }
+  }
   for (const std::string& name : names) {
     if (!needs_.contains(name)) {
       needs_[name] = need_all();
     }
   }
+  lock.unlock();
+  let_go(ended);
 }
 
 void KeptLog::note_durable(const std::string& member, Lsn durable) {
@@ -64,7 +81,8 @@ void KeptLog::trim(const std::function<bool(const std::string&)>& is_reporting) 
           : std::max(kLeastCatchUpBytes,
                      pages::measure_folder(store_.core().options.storage.dir).pages);
   const std::uint64_t for_absent = std::min(longest_catch_up(), room_for(kept));
-  const ThreadLock lock(mutex_);
+  std::vector<Need> ended;
+  ThreadLock lock(mutex_);
   for (auto& [member, need] : needs_) {
     const std::uint64_t most =
         is_reporting(member) ? std::max(for_absent, kLeastCatchUpBytes) : for_absent;
@@ -74,12 +92,14 @@ void KeptLog::trim(const std::function<bool(const std::string&)>& is_reporting) 
     if (need.is_known) {
       spdlog::warn("{} lacks over {} MB of log, which is no longer kept for it", member,
                    most >> 20);
-      need.hold.reset();
+      ended.push_back({need.from, true, std::exchange(need.hold, std::nullopt)});
     } else {
       need.from = Lsn{raw(end) - most};
       need.hold->advance(need.from);
     }
   }
+  lock.unlock();
+  let_go(ended);
 }
 
 }  // namespace baton::replication

@@ -42,6 +42,7 @@ class KeptLog {
   };
 
   Need need_all() const;
+  void let_go(const std::vector<Need>& needs);
   std::uint64_t room_for(std::uint64_t kept) const;
 
   txn::Store& store_;

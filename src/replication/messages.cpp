@@ -9,6 +9,9 @@ void Request::write(std::string& out) const {
   writer.varint(has_folder).varint(damaged).varint(guest).varint(saved).varint(history.end);
   log::write_epochs(writer, history.epochs);
   writer.fixed(checksum);
+  if (only_compares) {
+    writer.varint(only_compares);
+  }
 }
 
 Request Request::read(std::string_view message) {
@@ -20,6 +23,7 @@ Request Request::read(std::string_view message) {
                   .history = {.end = in.varint<Lsn>()}};
   request.history.epochs = log::read_epochs(in);
   request.checksum = in.fixed<log::Checksum>();
+  request.only_compares = !in.done() && in.varint<bool>();
   return request;
 }
 
@@ -30,6 +34,7 @@ void Answer::write(std::string& out) const {
   shared.write(writer);
   recent.write(writer);
   writer.varint(sends_missed_log);
+  log::write_marks(writer, before_shared);
 }
 
 Answer Answer::read(std::string_view message) {
@@ -45,7 +50,8 @@ Answer Answer::read(std::string_view message) {
                 .address = {.host = std::string(in.sized()), .port = in.varint<std::uint16_t>()}},
       .shared = log::Mark::read(in),
       .recent = log::Mark::read(in),
-      .sends_missed_log = in.varint<bool>()};
+      .sends_missed_log = in.varint<bool>(),
+      .before_shared = log::read_marks(in)};
 }
 
 // With nothing to send meanwhile, this end would not learn that the other has been reset.

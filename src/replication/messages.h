@@ -30,6 +30,9 @@ inline constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
 inline constexpr Duration kPatience = std::chrono::seconds(30);
 inline constexpr std::size_t kMaxBatchBytes = 512 << 10;
 
+// From this one on, a Request may only compare, and an Answer has earlier marks.
+inline constexpr unsigned kProtocolWithEarlierMarks = 6;
+
 // A node, as others know it.
 struct Peer {
   std::string name;
@@ -46,7 +49,8 @@ struct Request {
   bool guest = false;      // To a relay: what the primary's Answer said.
   Lsn saved{};             // Its pages may reflect the log this far, so it cannot cut earlier.
   log::History history;
-  log::Checksum checksum{};  // At the end of that.
+  log::Checksum checksum{};    // At the end of that.
+  bool only_compares = false;  // It wants the answer's checksums, and no place.
 
   void write(std::string& out) const;
   static Request read(std::string_view message);
@@ -63,7 +67,8 @@ struct Answer {
   // From the primary: its log where the two histories end or part, and at a recent position.
   log::Mark shared;
   log::Mark recent;
-  bool sends_missed_log = false;  // To an unfinished copy, next, and then an empty message.
+  bool sends_missed_log = false;         // To an unfinished copy, next, and then an empty message.
+  std::vector<log::Mark> before_shared;  // Newest first, since that one may not be known.
 
   void write(std::string& out) const;
   static Answer read(std::string_view message);

@@ -3,7 +3,9 @@
 import shutil
 import struct
 
+import pytest
 import test_backup
+from etcd_faults import Etcd, says
 from harness import paused, wait_until
 from test_backup import filler
 from test_restored_memory import HEADER_BYTES, LOG_START, frame
@@ -77,3 +79,69 @@ def test_a_backup_never_builds_on_another_history(standalone, vault, restore, tm
     vault.run("take", "--dir", standalone.folder, "--incremental")
     assert restore().rows("TABLE marks") == [("first history",)]
     assert copies_in(vault) == 1
+
+
+def leave_behind(cluster, work=""):
+    """Stops node3, runs the work, and gives that node another history of it."""
+    cluster.psql("CREATE TABLE marks (note text)")
+    cluster.wait_until_all_serve()
+    cluster.wait_for_replicas()
+    cluster.kill(3)
+    if work:
+        cluster.psql(work)
+        forge(cluster.folder / f"node{cluster.primary()}", cluster.folder / "node3")
+    return cluster.folder / "node3"
+
+
+def return_too_late(cluster):
+    Etcd(cluster).control(["del"], "members/node3")  # So that no log is kept for it.
+    recycle_first_segment(cluster, cluster.primary())
+    second = cluster.folder / f"node{cluster.primary()}/log/{SEGMENT_BYTES:016x}"
+    while second.exists():
+        recycle_first_segment(cluster, cluster.primary())
+    cluster.start_node(3)
+
+
+def has(folder, pattern, text):
+    return any(text in file.read_bytes() for file in folder.glob(pattern))
+
+
+OTHER_COMMIT = "INSERT INTO marks VALUES ('other history'); COMMIT"
+
+
+@pytest.mark.long
+def test_a_far_behind_replica_with_another_history_keeps_its_data(start_cluster):
+    cluster = start_cluster(replicas=3)
+    folder = leave_behind(cluster, f"{OTHER_COMMIT}; {filler(20_000)}; DROP TABLE filler")
+    return_too_late(cluster)
+    log = cluster.folder / "node3.log"
+    wait_until(lambda: "keeps them" in log.read_text() or cluster.status()[3]["serving"],
+               "it has called the primary")
+    assert has(folder, FIRST_SEGMENT, b"first history")
+    says(cluster, 3, "detail", "saved commits that the primary lacks")
+
+
+@pytest.mark.long
+def test_log_after_the_last_known_checksum_is_kept(start_cluster):
+    cluster = start_cluster(replicas=3)
+    folder = leave_behind(cluster, OTHER_COMMIT)
+    return_too_late(cluster)
+    cluster.wait_until_all_serve()
+    assert cluster.rows("TABLE marks", 3) == [("other history",)]
+    assert has(folder, "uncompared-*/*", b"first history")
+    assert not list(folder.glob("given-up-*"))
+
+
+@pytest.mark.parametrize("work", ["", OTHER_COMMIT], ids=["same", "other"])
+def test_a_folder_that_does_not_open_is_compared_too(start_cluster, work):
+    cluster = start_cluster(replicas=3)
+    cluster.psql("CHECKPOINT", 3)
+    folder = leave_behind(cluster, work)
+    (folder / "checkpoint").write_bytes(b"damage" * 2000)
+    cluster.start_node(3)
+    log = cluster.folder / "node3.log"
+    wait_until(lambda: "keeps them" in log.read_text() or cluster.status()[3]["serving"],
+               "it has called the primary")
+    assert "does not open" in log.read_text()
+    assert has(folder, FIRST_SEGMENT, b"first history") == bool(work)
+    assert not list(folder.glob("uncompared-*"))

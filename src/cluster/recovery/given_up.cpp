@@ -3,11 +3,13 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <set>
 
 #include "base/error.h"
 #include "cluster/folder.h"
 #include "io/lodged_folder.h"
 #include "io/waiting_disk.h"
+#include "log/file_format.h"
 #include "pages/folder.h"
 #include "txn/store.h"
 #include "txn/token.h"
@@ -57,10 +59,40 @@ fs::path set_aside(const fs::path& dir, Epoch epoch, Lsn end) {
     claim.finish();
   } catch (const fs::filesystem_error& error) {
     throw SqlError(sqlstate::kIoError,
-                   "this node has commits that baton recover gave up, and cannot set them aside "
+                   "this node may have commits that the cluster lacks, and cannot set them aside "
                    "({}); move its data folder away",
                    error.what());
   }
+  return aside;
+}
+
+fs::path set_log_aside(const fs::path& dir, Epoch epoch, Lsn from, Lsn end) {
+  io::Disk& disk = io::system_disk();
+  const fs::path log_dir = dir / "log";
+  std::set<Lsn> starts;
+  for (const std::string& name :
+       disk.exists(log_dir) ? disk.list(log_dir) : std::vector<std::string>()) {
+    if (const auto start = log::parse_numbered_name(name); start && Lsn{*start} < end) {
+      starts.insert(Lsn{*start});
+    }
+  }
+  if (const auto later = starts.upper_bound(from); later != starts.begin()) {
+    starts.erase(starts.begin(), std::prev(later));
+  }
+  fs::path aside = dir / fmt::format("uncompared-{}-{}", raw(epoch), raw(end));
+  disk.remove(aside);
+  disk.create_folder(aside);
+  for (const Lsn start : starts) {
+    const std::string name = log::numbered_name(raw(start));
+    if (fs::is_symlink(log_dir)) {  // To another device.
+      fs::copy_file(log_dir / name, aside / name);
+      disk.open(aside / name, io::Disk::Create::kNo)->sync();
+    } else {
+      fs::create_hard_link(log_dir / name, aside / name);
+    }
+  }
+  disk.sync_folder(aside);
+  disk.sync_folder(dir);
   return aside;
 }
 

@@ -4,8 +4,15 @@
 #include <vector>
 
 #include "cluster/json.h"
+#include "cluster/recovery/making_way.h"
 #include "log/frame.h"
 #include "replication/copying.h"
+
+namespace baton::log {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Mark, position, checksum)
+
+}  // namespace baton::log
 
 namespace baton::cluster {
 namespace {
@@ -26,10 +33,11 @@ struct Offer {
   Lsn from{};
   log::Checksum checksum{};  // At `from`.
   Lsn parted_at = log::kNeverParted;
+  std::vector<log::Mark> earlier;  // For a copy, since the checksum at `from` may not be known.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plea, history, saved, may_copy)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Offer, gift, from, checksum, parted_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Offer, gift, from, checksum, parted_at, earlier)
 
 std::string_view wanted_part(const IsUnwanted& is_unwanted, Lsn from, std::string_view bytes) {
   std::vector<log::Record> records;
@@ -60,6 +68,9 @@ void donate(txn::Store& store, bool can_be_copied, Lsn parted_at, replication::C
     const Gift otherwise = can_be_copied && plea.may_copy ? Gift::kCopy : Gift::kNothing;
     offer.gift = hold && !plea.may_copy ? Gift::kLog : otherwise;
   }
+  if (offer.gift == Gift::kCopy) {
+    offer.earlier = log.last_marks_up_to(offer.from);
+  }
   channel.send(to_text(offer), after(kPatience));
   if (offer.gift == Gift::kCopy) {
     replication::send_copy(store.storage(), channel);
@@ -85,13 +96,23 @@ void receive_donation(StoreKeeper& keeper, const KnownPast& own, const std::stri
                   .may_copy = may_copy};
   channel.send(to_text(plea), after(kPatience));
   const Offer offer = json::parse(channel.receive(after(kPatience)));
-  if (offer.gift == Gift::kNothing ||
-      (keeper.store() && keeper.store()->log().contradicts({offer.from, offer.checksum}))) {
+  if (offer.gift == Gift::kNothing) {
+    return;
+  }
+  std::vector<log::Mark> marks = offer.earlier;
+  marks.insert(marks.begin(), {offer.from, offer.checksum});
+  const Verdict verdict = judge_data(
+      keeper,
+      {.own = own,
+       .other = {.epochs = plea.history.before(offer.from).epochs, .end = offer.from},
+       .comparison = compare_with_own_log(keeper, marks),
+       .copy = offer.gift == Gift::kCopy ? std::optional(facts_for_copy(keeper)) : std::nullopt});
+  if (!verdict.allows_copy()) {
     return;
   }
   before_change(offer.parted_at);
   if (offer.gift == Gift::kCopy) {
-    keeper.close_for_new_data();
+    make_way_for_copy(keeper, verdict);
     replication::receive_copy(channel, keeper.storage_options());
     keeper.note_new_data(donor);
     return;

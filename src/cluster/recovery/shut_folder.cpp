@@ -23,4 +23,22 @@ ShutFolder ShutFolder::survey(const std::filesystem::path& dir) try {
   return {.state = State::kUnknown};
 }
 
+log::Checksum ShutFolder::checksum_at(const std::filesystem::path& dir, Lsn position) try {
+  const log::Control control = log::ControlFile::read(io::system_disk(), dir / "log");
+  const log::Segments segments(io::system_disk(), dir / "log", control.segment_bytes);
+  log::Checksums checksums(control.segment_bytes, control.marks, {control.saved, control.checksum});
+  std::optional<log::Mark> mark = checksums.at_or_before(position);
+  while (mark && mark->position < position) {
+    const Lsn from = mark->position;
+    const std::string records = log::read_records(segments, from);
+    mark = checksums.extend(*mark, std::string_view(records).substr(0, position - from));
+    if (mark->position == from) {
+      return records.empty() ? log::Checksum::kUnknown : log::Checksum::kInsideRecord;
+    }
+  }
+  return mark.value_or(log::Mark{}).checksum;
+} catch (const SqlError&) {
+  return log::Checksum::kUnknown;
+}
+
 }  // namespace baton::cluster

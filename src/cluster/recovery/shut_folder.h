@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "cluster/json.h"
+#include "log/checksums.h"
 #include "log/history.h"
 
 namespace baton::cluster {
@@ -21,6 +22,8 @@ struct ShutFolder {
 
   // Of a folder that has data and is closed.
   static ShutFolder survey(const std::filesystem::path& dir);
+  // As log::Log::mark_at(), for a folder that is closed.
+  static log::Checksum checksum_at(const std::filesystem::path& dir, Lsn position);
 
   State state = State::kNone;
   log::History history;  // It ends no earlier than the log does.

@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "cluster/etcd/pace.h"
-#include "cluster/recovery/given_up.h"
+#include "cluster/recovery/making_way.h"
 #include "cluster/recovery/rescue.h"
 #include "replication/copying.h"
 #include "txn/core.h"
@@ -39,15 +39,6 @@ bool goes_too_far(Epoch known, TxnId spared, const log::Record& record) {
              ? ByteReader(record.payload).fixed<Epoch>() > known
              : record.type == log::RecordType::kFloor &&
                    txn::FloorRecord::decode(record.payload).floor > spared;
-}
-
-// A primary that was put back with its memory has left no sign of where in its epoch that was.
-Lsn earliest_parting(const log::History& ours, const log::History& primarys,
-                     bool checksum_differs) {
-  const Lsn shared = log::shared_prefix(ours, primarys);
-  return checksum_differs || shared == primarys.end
-             ? std::max(log::kLogStart, ours.writer_of(shared).start)
-             : shared;
 }
 
 }  // namespace
@@ -158,69 +149,102 @@ void Following::run_errand() {
   role_state_.update([&]() REQUIRES_ROLE_LOCK { errand_.reset(); });
 }
 
-// Without a loss in the primary's history, the elections have shown that it has every commit.
-std::optional<Tip> Following::find_given_up(const KnownPast& own, const log::History& primarys,
-                                            bool differs) const {
-  if (own.shut.state == ShutFolder::State::kUnknown) {
-    return primarys.losses.empty() && !folder_.disowned()
-               ? std::nullopt
-               : std::optional(Tip{primarys.last_epoch(), primarys.end});
+// Records what the verdict shows, and throws if the node must stay as it is.
+Verdict Following::judge(const DataFacts& facts) {
+  const Verdict verdict = judge_data(keeper_, facts);
+  if (verdict.fate == Fate::kStrand) {
+    folder_.note_parting(verdict.from);
   }
-  const KnownPast held = own.on_disk();
-  const bool is_given_up =
-      held.was_given_up_by(primarys) || (own.is_shut() && folder_.disowned()) ||
-      (differs && !primarys.losses.empty() && primarys.losses.back().epoch > held.tip().epoch);
-  return is_given_up ? std::optional(held.tip()) : std::nullopt;
+  if (verdict.has_parted) {
+    keeper_.set_stranded(true);
+  }
+  // What only a copy has to wait for is not known until the primary asks for one.
+  if (facts.copy || verdict.has_parted) {
+    note_fate(verdict.fate);
+  }
+  if (verdict.allows_copy()) {
+    return verdict;
+  }
+  if (facts.copy) {  // Each try has the peer start a copy.
+    role_state_.wait_for_change(role_state_.duty, 1s);
+    role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = false; });
+  }
+  throw runtime::NetworkError(
+      verdict.fate == Fate::kKeepShards
+          ? "this node cannot go on from its own log, and keeps its pages until other page "
+            "servers that have them are up"
+      : verdict.has_parted ? "it lacks saved commits"
+                           : "this node must first set its data aside");
 }
 
-void Following::require_all_saved_log_in(const Duty& duty, const nlohmann::json& history) {
+void Following::note_fate(Fate fate) {
+  const RoleLock lock(role_state_);
+  if (std::exchange(fate_, fate) == fate) {
+    return;
+  }
+  if (keeps_lost_commits()) {
+    spdlog::error("this node has saved commits that {} lacks, and keeps them",
+                  role_state_.duty.follow);
+  }
+  if (fate == Fate::kAwaitRoom) {
+    spdlog::error("this node has no room to set its data aside; move its folder away");
+  }
+}
+
+bool Following::keeps_lost_commits() const {
+  return fate_ == Fate::kStrand ||
+         (fate_ == Fate::kAwaitRoom && folder_.stranded() && !folder_.disowned());
+}
+
+DataFacts Following::meet_primary(const Duty& duty, const nlohmann::json& history) const {
   if (history.is_null()) {
     throw runtime::NetworkError("it does not lead yet");
   }
   if (folder_.misfit()) {
     throw runtime::NetworkError("its pages may be the ones that lack log");
   }
-  RoleLock lock(role_state_);
-  const KnownPast own = tell_past();
-  lock.unlock();
-  const log::History theirs = history;
-  // A folder that does not open cannot compare checksums again.
-  const bool differs = differs_in_ == duty.epoch || (own.is_shut() && folder_.stranded());
-  given_up_ = find_given_up(own, theirs, differs);
-  const bool stranded = given_up_ ? !has_room_to_set_aside(keeper_.storage_options().dir)
-                                  : differs || own.on_disk().goes_beyond(theirs);
-  if (stranded && !given_up_) {
-    folder_.note_parting(earliest_parting(own.on_disk().history, theirs, differs));
-  }
-  if (stranded || given_up_) {
-    keeper_.set_stranded(true);
-  }
-  lock.lock();
-  const bool was_stranded = std::exchange(stranded_, stranded);
-  if (stranded_ && !was_stranded) {
-    folder_.disowned()
-        ? spdlog::error("this node has no room to set its data aside; move its folder away")
-        : spdlog::error("this node has saved commits that {} lacks, and keeps them", duty.follow);
-  }
-  if (stranded_) {
-    throw runtime::NetworkError("it lacks saved commits");
-  }
+  const RoleLock lock(role_state_);
+  DataFacts facts{.own = tell_past(), .other = history};
+  // A folder that does not open may no longer have the log that differed.
+  facts.comparison.differs =
+      differs_in_ == duty.epoch || (facts.own.is_shut() && folder_.stranded());
+  return facts;
 }
 
-Answer Following::ask_primary(const Duty& duty, Channel& channel) {
-  if (std::exchange(asks_for_copy_, false) || given_up_ || !keeper_.store()) {
-    return keeper_.store() ? replication::request_copy(channel)
-                           : replication::request_rest_of_copy(channel, keeper_.storage_options());
+// Adds what the primary's checksums show to the facts.
+Answer Following::ask_primary(const Duty& duty, Channel& channel, DataFacts& facts) try {
+  const auto compare = [&](const Answer& answer) {
+    std::vector<log::Mark> marks = answer.before_shared;
+    marks.insert(marks.begin(), answer.shared);
+    facts.comparison = compare_with_own_log(keeper_, marks);
+    if (facts.comparison.differs) {
+      throw replication::OtherHistory();
+    }
+  };
+  // The epochs show that the two have parted, but only checksums show that it was no earlier.
+  if (!facts.comparison.differs && judge_data(keeper_, facts).fate == Fate::kStrand &&
+      channel.protocol() >= replication::kProtocolWithEarlierMarks) {
+    compare(
+        replication::ask(channel, {.history = facts.own.on_disk().history, .only_compares = true}));
   }
-  try {
-    Answer place =
-        keeper_.follower().request(channel, false, folder_.damaged(), folder_.stranded());
+  const bool must_copy = judge(facts).fate == Fate::kSetAside;
+  Answer place;
+  if (!keeper_.store() && !facts.own.is_shut()) {
+    return replication::request_rest_of_copy(channel, keeper_.storage_options());
+  }
+  if (std::exchange(asks_for_copy_, false) || must_copy || !keeper_.store()) {
+    place = replication::request_copy_in_place_of(channel, facts.own.on_disk().history);
+  } else {
+    place = keeper_.follower().request(channel, false, folder_.damaged(), folder_.stranded());
     keeper_.set_stranded(false);
-    return place;
-  } catch (const replication::OtherHistory&) {
-    differs_in_ = duty.epoch;
-    throw;
   }
+  if (!must_copy) {
+    compare(place);
+  }
+  return place;
+} catch (const replication::OtherHistory&) {
+  differs_in_ = duty.epoch;
+  throw;
 }
 
 // A node that keeps no pages copies only a checkpoint and the little log after it. A voter keeps
@@ -234,7 +258,7 @@ bool Following::copying_is_quicker(const Answer& place) {
 
 Duration Following::follow_once(const Duty& duty) {
   // A voter may be there by now to mend its log, or a copy may have failed before it began.
-  if (keeps_only_copy_ || keeper_.is_closed()) {
+  if (fate_ == Fate::kKeepShards || keeper_.is_closed()) {
     keeper_.open();
   }
   const auto request = [this](Channel& channel, const Answer& place) {
@@ -246,9 +270,10 @@ Duration Following::follow_once(const Duty& duty) {
     return nlohmann::json::parse(channel.receive(after(kSilenceLimit)));
   };
   Answer place;
+  DataFacts facts;
   call(duty, peers_.find(duty.follow), Purpose::kFollow, [&](Channel& channel) {
-    require_all_saved_log_in(duty, greeting(channel));
-    place = ask_primary(duty, channel);
+    facts = meet_primary(duty, greeting(channel));
+    place = ask_primary(duty, channel, facts);
     role_state_.update([&]() REQUIRES_ROLE_LOCK {
       connected_ = true;
       errand_.reset();
@@ -259,14 +284,14 @@ Duration Following::follow_once(const Duty& duty) {
       return;
     }
     if (place.wait == Duration::zero() && place.relay.name.empty()) {
-      take_log(channel, duty.follow, place, place);
+      take_log(channel, duty.follow, place, place, facts);
     }
   });
   if (const replication::Peer& relay = place.relay; !relay.name.empty()) {
     call(duty, {.name = relay.name, .host = relay.address.host, .peer_port = relay.address.port},
          Purpose::kFollow, [&](Channel& channel) {
            greeting(channel);
-           take_log(channel, relay.name, request(channel, place), place);
+           take_log(channel, relay.name, request(channel, place), place, facts);
          });
   }
   return roughly(place.wait);
@@ -297,28 +322,19 @@ void Following::call(const Duty& duty, const Member& peer, Purpose purpose,
 
 // `answer` is from the node at the other end of `channel`, and `place` from the primary. So what it
 // takes to catch up is the primary's word, however stale a relay may be.
-void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place) {
+void Following::take_log(Channel& channel, const std::string& from, Answer answer, Answer place,
+                         DataFacts facts) {
   role_state_.update([&]() REQUIRES_ROLE_LOCK { upstream_name_ = from; });
   while (answer.copy) {
     role_state_.update([&]() REQUIRES_ROLE_LOCK { role_state_.distrust(); });
-    if (pages::inspect_folder(keeper_.storage_options()) == pages::FolderState::kWhole &&
-        !pages_.may_discard(keeper_.store())) {
-      role_state_.update([&]() REQUIRES_ROLE_LOCK { keeps_only_copy_ = true; });
-      role_state_.wait_for_change(role_state_.duty, 1s);
-      role_state_.update([&]() REQUIRES_ROLE_LOCK { connected_ = false; });
-      throw runtime::NetworkError(
-          "this node cannot go on from its own log, and keeps its pages until other page servers "
-          "that have them are up");
-    }
+    facts.copy = facts_for_copy(keeper_);
+    facts.copy->has_only_shards =
+        pages::inspect_folder(keeper_.storage_options()) == pages::FolderState::kWhole &&
+        !pages_.may_discard(keeper_.store());
+    const Verdict verdict = judge(facts);
     spdlog::info("replacing this node's data with a copy from {}", from);
-    keeper_.close_for_new_data();
-    if (const std::optional<Tip> tip = std::exchange(given_up_, std::nullopt)) {
-      spdlog::warn("the {} are kept in {}",
-                   folder_.disowned() ? "rows that differed" : "commits that baton recover gave up",
-                   set_aside(keeper_.storage_options().dir, tip->epoch, tip->end).string());
-      // Those are links to the same files, which a copy must not patch.
-      const pages::Folder emptied(keeper_.storage_options(), pages::Folder::Purpose::kReplace);
-    }
+    make_way_for_copy(keeper_, verdict);
+    facts = {};  // From now on it has only what that node has sent.
     const auto show = [this](std::string text) {
       const RoleLock lock(role_state_);
       copy_progress_ = std::move(text);
@@ -335,7 +351,7 @@ void Following::take_log(Channel& channel, const std::string& from, Answer answe
                              : replication::request_copy(channel, place.guest);
     place.appended = std::max(place.appended, answer.appended);
   }
-  role_state_.update([&]() REQUIRES_ROLE_LOCK { keeps_only_copy_ = false; });
+  note_fate(Fate::kGiveWay);
   replication::Relay& relay = keeper_.relay();
   spdlog::info("following {} in epoch {}", from, raw(role_state_.duty.epoch));
   keeper_.follower().follow(channel, place, relay, kSilenceLimit, [&] {

@@ -102,13 +102,12 @@ void RoleRunner::describe(NodeStatus& status) {
   keeper_.describe(status, [&]() REQUIRES_ROLE_LOCK {
     status.upstream = following_.upstream();
     status.mention(!following_.copy_progress().empty(), following_.copy_progress());
-    status.mention(following_.keeps_only_copy(),
+    status.mention(following_.fate() == Fate::kKeepShards,
                    "it keeps its folder, which may have the only copy of some shards");
-    status.mention(
-        following_.stranded(),
-        keeper_.is_disowned()
-            ? "it has no room to set its data aside; see the runbook"
-            : "it has saved commits that the primary lacks, and keeps them; see the runbook");
+    status.mention(following_.fate() == Fate::kAwaitRoom,
+                   "it has no room to set its data aside; see the runbook");
+    status.mention(following_.keeps_lost_commits(),
+                   "it has saved commits that the primary lacks, and keeps them; see the runbook");
   });
 }
 

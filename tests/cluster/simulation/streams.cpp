@@ -2,6 +2,7 @@
 // It keeps the contracts in protocol/types.h, and otherwise is as late and uneven as it may be.
 #include <algorithm>
 
+#include "cluster/recovery/fate.h"
 #include "cluster/simulation/world.h"
 #include "log/history.h"
 
@@ -207,15 +208,20 @@ void World::connect(Machine& follower, Machine& primary) {
                                           .session = session,
                                           .from = from,
                                           .heard = now};
-         send(primary, follower, [this, &follower, session, from, end] {
-           Process& process = *follower.process;
-           if (process.session == session) {
-             require(from >= process.saved, follower, "must cut log that it has replayed");
-             follower.log.resize(from);
-             follower.durable = std::min(follower.durable, from);
-             process.catch_up_to = end;
-           }
-         });
+         send(primary, follower,
+              [this, &follower, session, from, end, other = history_of(primary.log)] {
+                Process& process = *follower.process;
+                if (process.session == session) {
+                  require(from >= process.saved, follower, "must cut log that it has replayed");
+                  const KnownPast own{.history = history_of(follower.log),
+                                      .saved = position(process.saved)};
+                  require(fate_of({.own = own, .other = other}).fate == Fate::kGiveWay, follower,
+                          "refuses a primary that has all that was saved");
+                  follower.log.resize(from);
+                  follower.durable = std::min(follower.durable, from);
+                  process.catch_up_to = end;
+                }
+              });
        });
 }
 
