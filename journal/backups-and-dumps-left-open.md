@@ -6,7 +6,6 @@
 |---|---|
 | A dump by 0.4.0 needs `--view` if a view reads a function that returns that view's rows | The view's types come from the function's, and those from the view's, so the dump has them nowhere. A view of `int` and one of `numeric` give the same definitions, as `test_an_old_dump_of_a_view_in_a_circle_opens_with_its_columns` checks. A guess would change answers |
 | Points inside a gap cannot be restored, nor later ones until the next backup ends | If the folder takes no writes, no commit waits for it and disks are finite, some log must go. The alarm is on throughout, and that backup starts by itself |
-| `--time` picks the later of two moments, if the clock was stepped back by ten minutes or more after a quiet spell of just that length | A clock that jumped ahead and was put right gives the very same commit times. The tests make their quiet spells that way. Refusing both would let one commit under a wrong clock spoil hours of times. The restore says that it chose. A time that 0.2.0 overwrote is gone |
 | Whoever can write to an encrypted folder can put back an earlier state | That state was sound once, and a restore has nothing but the folder and the key. A time or position that is given does show it |
 | A restore from a read-only folder fails if its backup is pruned | It has no way to show itself. It fails aloud |
 

@@ -2,6 +2,7 @@
 
 #include "log/file_format.h"
 #include "runtime/task.h"
+#include "txn/commit_time.h"
 #include "txn/id_jumps.h"
 #include "txn/outcomes.h"
 
@@ -183,7 +184,7 @@ Lsn CommitOrder::append_ending(log::RecordType type, Ending ending) {
 
 Lsn CommitOrder::append_locked(log::RecordType type, Ending ending, Lsn latest) {
   if (type == log::RecordType::kCommit) {  // Under the lock, so times fall only if the clock does.
-    ending.commit_time = wall_time();
+    stamp_commit(ending, appended_, log_.version());
   }
   ending.position = log_.append_within(latest, type, encode_ending(ending));
   if (ending.position == Lsn{}) {

@@ -34,8 +34,11 @@ std::string encode_ending(const Ending& ending) {
   if (ending.commit_time != 0) {
     payload.append(reinterpret_cast<const char*>(&ending.commit_time), kTimeBytes);
   }
-  if (ending.notified_from != Lsn{}) {
+  if (ending.notified_from != Lsn{} || ending.clock.boot != 0) {
     ByteWriter(payload).varint(ending.notified_from);
+  }
+  if (ending.clock.boot != 0) {
+    ByteWriter(payload).fixed(ending.clock).fixed(ending.clock_step);
   }
   if (ending.skipped_from != TxnId{} || ending.is_unmarked) {
     ByteWriter(payload).varint(ending.skipped_from).varint(encode_loss(ending.after_loss));
@@ -55,6 +58,10 @@ Ending decode_ending(const log::Record& record) {
   } else if (!from.done()) {
     std::memcpy(&ending.commit_time, from.bytes(kTimeBytes).data(), kTimeBytes);
     ending.notified_from = from.done() ? Lsn{} : from.varint<Lsn>();
+    if (!from.done()) {
+      ending.clock = from.fixed<ClockSetting>();
+      ending.clock_step = from.fixed<std::int64_t>();
+    }
   }
   return ending;
 }
@@ -94,6 +101,9 @@ std::string ReplayState::encode() const {
   for (const auto& [id, span] : writers) {
     to.varint(span.undo_log_bytes);
   }
+  if (snapshot.clock.boot != 0) {
+    to.fixed(snapshot.clock);
+  }
   return bytes;
 }
 
@@ -125,6 +135,7 @@ ReplayState ReplayState::decode(std::string_view bytes) {
   for (auto& [id, span] : state.writers) {
     span.undo_log_bytes = from.done() ? 0 : from.varint();
   }
+  state.snapshot.clock = from.done() ? ClockSetting{} : from.fixed<ClockSetting>();
   return state;
 }
 

@@ -7,6 +7,7 @@ namespace baton::txn {
 void Snapshot::advance(const Ending& ending) {
   position = ending.position;
   commit_time = ending.commit_time != 0 ? ending.commit_time : commit_time;
+  clock = ending.clock.boot != 0 ? ending.clock : clock;
   if (ending.changed_schema) {
     schema_version = ending.position;
   }

@@ -16,6 +16,12 @@ namespace baton::txn {
 // If saved log may have been given up: the time from the last surviving commit until then.
 using Loss = std::optional<std::chrono::milliseconds>;
 
+// How a machine's wall clock is set (commit_time.h).
+struct ClockSetting {
+  std::uint64_t boot = 0;   // Tells one start of one machine from any other. Zero if not known.
+  std::int64_t offset = 0;  // The wall clock's lead over the time since then, in microseconds.
+};
+
 // A commit or abort record.
 struct Ending {
   TxnId id;
@@ -30,6 +36,8 @@ struct Ending {
   bool strands = false;      // It is an abort that leaves the transaction unfinished (stranded.h).
   bool is_unmarked = false;  // It is an abort that a damaged page kept out of outcomes.h.
   Lsn notified_from{};       // If not zero, the commit's kNotifications records lie beyond this.
+  ClockSetting clock{};      // Only if it is not the last commit's.
+  std::int64_t clock_step = 0;  // Since that commit. Zero if the two had different boots.
 };
 
 // IDs that no transaction in this log has had, though ones that were lost or dumped may have.
@@ -50,6 +58,7 @@ struct Snapshot {
   TxnId xmax{1};                              // This ID and all above it are unfinished.
   absl::InlinedVector<TxnId, 16> unfinished;  // Those below xmax, in order.
   std::int64_t commit_time = 0;               // Of the last commit. encode() leaves it out.
+  ClockSetting clock{};                       // The same.
   TxnId last_unmarked{};                      // The greatest such abort. encode() leaves it out.
   std::vector<TxnId> stranded;                // Those of the unfinished that will never commit.
 

@@ -537,15 +537,17 @@ WRONG_CLOCK = """
 extern "C" int clock_gettime(clockid_t which, timespec* time) noexcept {
   static auto real = reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
   const int status = real(which, time);
-  time->tv_sec += which == CLOCK_REALTIME ? SECONDS : 0;
+  time->tv_sec += which == CLOCK_REALTIME ? SECONDS : which == CLOCK_BOOTTIME ? WAITED : 0;
   return status;
 }"""
 
 
-def restart_with_clock(node, seconds_ahead):
+def restart_with_clock(node, seconds_ahead, seconds_waited=0):
+    """The second moves the time since the machine's start, and so stands in for waiting."""
     library = node.folder / "clock.so"
     subprocess.run(["c++", "-shared", "-fPIC", f"-DSECONDS={seconds_ahead}", "-xc++", "-", "-o",
-                    library], input=WRONG_CLOCK, text=True, check=True)
+                    library, f"-DWAITED={seconds_waited}"],
+                   input=WRONG_CLOCK, text=True, check=True)
     node.stop()
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
@@ -570,18 +572,34 @@ def test_a_time_is_found_though_the_clock_was_once_wrong(archived, vault, restor
 
 
 def test_a_quiet_spell_is_not_taken_for_a_jump_of_the_clock(archived, vault, tmp_path):
-    """Setting the clock ahead stands in for waiting."""
-    restart_with_clock(archived, 3000)
+    restart_with_clock(archived, 3000, 3000)
     (before,), = archived.rows("SELECT clock_timestamp()::text")
     mark(archived, 5)
-    restart_with_clock(archived, -1000)
+    restart_with_clock(archived, -1000, 3000)
     mark(archived, 6)
     for seconds in (1000, 2000, 3001):
-        restart_with_clock(archived, seconds)
+        restart_with_clock(archived, seconds, 4000 + seconds)
         mark(archived, 7)
     vault.wait_for(archived)
     assert "names no one point" in vault.refusal("restore", "--data-dir", tmp_path / "new",
                                                  "--time", before)
+
+
+@pytest.mark.parametrize("commits_before_the_step", [True, False])
+def test_a_step_back_over_a_quiet_spell_makes_two_moments(archived, vault, tmp_path,
+                                                          commits_before_the_step):
+    if commits_before_the_step:
+        restart_with_clock(archived, 3600, 3600)
+        mark(archived, 5)
+    restart_with_clock(archived, 0, 3600)
+    mark(archived, 6)
+    restart_with_clock(archived, 1800, 5400)
+    mark(archived, 7)
+    (twice,), = archived.rows("SELECT clock_timestamp()::text")
+    mark(archived, 8)
+    vault.wait_for(archived)
+    assert "names no one point" in vault.refusal("restore", "--data-dir", tmp_path / "new",
+                                                 "--time", twice)
 
 
 def test_a_replica_that_gets_no_log_is_copied_only_by_name(start_cluster, vault):

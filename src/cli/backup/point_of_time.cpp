@@ -6,80 +6,35 @@
 #include <optional>
 
 #include "log/frame.h"
+#include "txn/commit_time.h"
+#include "txn/records.h"
 
 namespace baton::cli {
 namespace {
 
 using replication::BackupFacts;
 
-// In microseconds. Quiet spells that are shorter than this are too common to be told from a jump.
-constexpr std::int64_t kLeastJump = 600'000'000;
+std::string describe_passing(const txn::Passing& passing) {
+  return fmt::format("{}, between commits of {} and {}", log::format_position(passing.position),
+                     format_commit_time(passing.before), format_commit_time(passing.after));
+}
 
-// Two commits in a row, with the time between them.
-struct Passing {
-  Lsn position;  // Where the second starts.
-  std::int64_t before = 0;
-  std::int64_t after = 0;
-
-  std::string text() const {
-    return fmt::format("{}, between commits of {} and {}", log::format_position(position),
-                       format_commit_time(before), format_commit_time(after));
+Lsn choose_passing(const txn::Timeline& timeline) {
+  const std::optional<txn::Passing> sole = timeline.sole_passing();
+  if (!sole) {
+    std::vector<std::string> points(timeline.passings().size());
+    std::ranges::transform(timeline.passings(), points.begin(), describe_passing);
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "the primary's clock went back over that time, so it names no one point")
+        .with_detail(fmt::format("It may have been passed at:\n  {}", fmt::join(points, "\n  ")))
+        .with_hint("Give a position instead.");
   }
-};
-
-class Timeline {
- public:
-  explicit Timeline(std::int64_t time) : time_(time) {}
-
-  // With no position, the log that leads up to this commit is not known.
-  void add(std::int64_t commit, std::optional<Lsn> position) {
-    if (last_ && *last_ > time_ && commit <= time_) {
-      steps_back_.push_back(*last_ - commit);
-    } else if (last_ && *last_ <= time_ && commit > time_ && position) {
-      passings_.push_back({*position, *last_, commit});
-    }
-    has_earlier_ = has_earlier_ || commit <= time_;
-    last_ = commit;
+  if (timeline.passings().size() > 1) {
+    fmt::print(stderr, "the primary's clock jumped over that time, but ran through it at {}\n",
+               describe_passing(*sole));
   }
-
-  bool has_earlier() const { return has_earlier_; }
-  bool has_passed() const { return !passings_.empty(); }
-  std::int64_t last() const { return last_.value_or(0); }
-
-  Lsn choose() const {
-    std::vector<Passing> narrow = passings_;
-    std::erase_if(narrow, [&](const Passing& each) { return is_jump(each); });
-    if (narrow.size() != 1) {
-      std::vector<std::string> points(passings_.size());
-      std::ranges::transform(passings_, points.begin(), &Passing::text);
-      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                     "the primary's clock went back over that time, so it names no one point")
-          .with_detail(fmt::format("It was passed at:\n  {}", fmt::join(points, "\n  ")))
-          .with_hint("Give a position instead.");
-    }
-    if (passings_.size() > 1) {
-      fmt::print(stderr, "the primary's clock jumped over that time, but ran through it at {}\n",
-                 narrow.front().text());
-    }
-    return narrow.front().position;
-  }
-
- private:
-  // A clock that jumps ahead and is put right, or the reverse, moves both ways by the same amount.
-  // Such a passing says nothing of when the time really was. Any other may be a quiet spell.
-  bool is_jump(const Passing& passing) const {
-    const std::int64_t width = passing.after - passing.before;
-    return std::ranges::any_of(steps_back_, [&](std::int64_t step) {
-      return step >= kLeastJump && width >= step && width - step <= step / 10;
-    });
-  }
-
-  const std::int64_t time_;
-  std::optional<std::int64_t> last_;
-  bool has_earlier_ = false;
-  std::vector<std::int64_t> steps_back_;  // Of those over the time, how far each went.
-  std::vector<Passing> passings_;
-};
+  return sole->position;
+}
 
 // From the last but one of those that come before any later than `time`, since the last may have
 // been taken under a slow clock.
@@ -107,20 +62,21 @@ SqlError no_backup_before(const server::Vault& vault) {
 }
 
 Lsn position_at(std::int64_t time, const server::Vault& vault, const Archive& archive) {
-  Timeline timeline(time);
+  txn::Timeline timeline(time);
   std::optional<SqlError> obstacle;  // Where the log stopped before it had passed the time.
   Lsn reached{};
   for (const BackupFacts& backup : backups_to_read_from(time, vault)) {
     if (backup.end <= reached) {
       continue;
     }
-    timeline.add(backup.time, std::nullopt);
+    timeline.skip_to(backup.time);
     reached = backup.end;
     try {
       archive.read(backup.cluster, reached, archive.end(), [&](const Archive::Stretch& stretch) {
         for (const log::Record& record : stretch.records) {
-          if (const std::int64_t commit = commit_time_of(record); commit != 0) {
-            timeline.add(commit, stretch.number + (log::start_of(record) - stretch.position));
+          if (commit_time_of(record) != 0) {
+            timeline.add(txn::decode_ending(record),
+                         stretch.number + (log::start_of(record) - stretch.position));
           }
         }
         reached = stretch.number + stretch.bytes.size();
@@ -133,8 +89,8 @@ Lsn position_at(std::int64_t time, const server::Vault& vault, const Archive& ar
       obstacle = timeline.last() <= time ? std::optional(error) : obstacle;
     }
   }
-  if (timeline.has_passed()) {
-    return timeline.choose();
+  if (!timeline.passings().empty()) {
+    return choose_passing(timeline);
   }
   if (!timeline.has_earlier()) {
     throw no_backup_before(vault);

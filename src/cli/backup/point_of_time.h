@@ -1,7 +1,4 @@
-// Which point in the log a time stands for.
-//
-// A commit has the time of its primary's clock, which may have been wrong for a while. The commits
-// can therefore pass one time more than once, and the first passing need not be the true one.
+// Which point in the archived log a time stands for, by the rule in txn/commit_time.h.
 #pragma once
 
 #include <cstdint>
