@@ -83,11 +83,11 @@ bool Borrower::prefers_part(PageId page) {
 }
 
 bool Borrower::try_drop_part(Frame& frame, PageId page) {
-  if (!frame.try_latch(frame.version.load())) {
+  if (!frame.try_latch()) {
     return false;
   }
-  const Lsn position = page_lsn(frame.bytes.data());
-  if (frame.page.load() != page || !frame.is_part() || position > log_.saved()) {
+  const Lsn position = page_lsn(frame.data());
+  if (frame.page() != page || !frame.is_part() || position > log_.saved()) {
     frame.unlatch_unchanged();
     return false;
   }
@@ -259,7 +259,6 @@ bool Borrower::agrees_with(log::Mark proof) {
 Frame* Borrower::install(Arrival& arrival, Form form) {
   const PageId page = arrival.loan->page;
   Frame& frame = evictor_.take_frame();
-  evictor_.welcome(frame);
   if (!fill_from_peer(evictor_.forms(), frame, page, arrival.loan->packed,
                       arrival.completes ? Form::kWhole : form)) {
     frames_.give_back(frame);
@@ -269,7 +268,6 @@ Frame* Borrower::install(Arrival& arrival, Form form) {
     return complete(arrival, frame);
   }
   if (!enter_pool(arrival, frame)) {
-    frames_.give_back(frame);
     return nullptr;
   }
   WriteGuard guard(frame);
@@ -286,15 +284,17 @@ Frame* Borrower::install(Arrival& arrival, Form form) {
   return guard.frame_.release();
 }
 
+// Gives the frame back if it returns false.
 bool Borrower::enter_pool(Arrival& arrival, Frame& frame) {
   for (runtime::Backoff backoff;; backoff.pause()) {
     const std::scoped_lock lock(mutex_);
     if (arrival.over) {
+      frames_.give_back(frame);
       return false;
     }
     if (arrival.skips == 0) {
       cancel(arrival);
-      return frames_.insert(frame, arrival.loan->page);
+      return evictor_.admit(frame, arrival.loan->page);
     }
   }
 }
@@ -306,17 +306,17 @@ Frame* Borrower::complete(Arrival& arrival, Frame& copy) {
   for (int tries = 0; tries < kTries; ++tries, relax_cpu()) {
     std::unique_lock lock(mutex_);
     Frame* const part = frames_.find(page);
-    const std::uint64_t version = part != nullptr ? part->version.load() : 0;
-    if (arrival.over || part == nullptr || part->page.load() != page || !part->is_part()) {
+    const std::uint64_t version = part != nullptr ? part->version() : 0;
+    if (arrival.over || part == nullptr || part->page() != page || !part->is_part()) {
       cancel(arrival);
       break;
     }
     if (part->try_latch(version)) {
       cancel(arrival);
       lock.unlock();
-      frames_.format()->complete(part->bytes.data(), copy.bytes.data());
+      frames_.format()->complete(part->data(), copy.data());
       frames_.take_block_of(copy, *part);
-      part->uses.store(1, std::memory_order_relaxed);  // It is packed when it cools.
+      part->usage().note_worth_packing();
       ++borrowed_;
       ++tally_.misses;
       ++tally_.parts_completed;

@@ -39,11 +39,9 @@ Frame* BufferPool::bring_in(const Sought& sought, Contents contents, Form form,
     return loader_.load(page, form, interruptible);
   }
   Frame& frame = evictor_.take_frame();
-  if (!frames_.insert(frame, page)) {
-    frames_.give_back(frame);
+  if (!evictor_.admit(frame, page)) {
     return nullptr;
   }
-  evictor_.welcome(frame);
   borrower_.note_admitted(page);
   return &frame;
 }
@@ -69,7 +67,7 @@ Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible
   } else if (!page.is_packed()) {
     forms_.try_pack(frame);
   } else {
-    frame.uses.store(0, std::memory_order_relaxed);
+    frame.usage().forget_form();
   }
   return &frame;
 }
@@ -100,7 +98,7 @@ std::optional<ReadGuard> BufferPool::read_slowly(Sought sought, Contents content
       frame = bring_in(sought, contents, form, Interruptible::kYes);
     }
     if (frame != nullptr) {
-      const ReadGuard guard(*frame, page, frame->version.load() + 1);
+      const ReadGuard guard(*frame, page, frame->version() + 1);
       frame->unlatch();
       if (guard.is_part() ? suits(guard, form, sought.key)
                           : form != Form::kWhole || !guard.is_packed()) {
@@ -184,23 +182,18 @@ std::optional<WriteGuard> BufferPool::try_write_scratch(PageId page) {
     return guard ? guard->try_upgrade() : std::nullopt;
   }
   Frame* frame = evictor_.is_down_to_last_frames() ? nullptr : evictor_.try_take_frame();
-  if (frame == nullptr) {
+  if (frame == nullptr || !evictor_.admit(*frame, page)) {
     return std::nullopt;
   }
-  if (!frames_.insert(*frame, page)) {
-    frames_.give_back(*frame);
-    return std::nullopt;
-  }
-  evictor_.welcome(*frame);
-  std::memset(frame->bytes.data(), 0, kPageBytes);
+  std::memset(frame->data(), 0, kPageBytes);
   return WriteGuard(*frame);
 }
 
 // This is no use of the page, and so does not keep it in the pool.
 std::optional<WriteGuard> BufferPool::write_if_cached(PageId page) {
   for (runtime::Backoff backoff; Frame* frame = frames_.find(page); backoff.pause()) {
-    const std::uint64_t version = frame->version.load();
-    if (frame->page.load() == page && frame->try_latch(version)) {
+    const std::uint64_t version = frame->version();
+    if (frame->page() == page && frame->try_latch(version)) {
       return WriteGuard(*frame);
     }
   }
@@ -311,7 +304,7 @@ void BufferPool::drop_versions_before(PageId end) {
     return;
   }
   for (std::size_t index = 0; index < frames_.used(); ++index) {
-    if (const PageId page = frames_[index].page.load(); page >= from && page < end) {
+    if (const PageId page = frames_[index].page(); page >= from && page < end) {
       forget(page);
     }
   }

@@ -39,9 +39,8 @@ class BufferPool {
   // Then a test wants small tables to be treated as large ones are.
   bool always_packs() const { return always_packs_; }
 
-  // These wait for the disk, for a peer if this node lacks the page, and for another holder of the
-  // latch. They throw SqlError if the page is not to be had. Only a read can be interrupted, and
-  // only once it has waited unusually long.
+  // Waits for the disk, for a peer if this node lacks the page, and for the latch's holder. Throws
+  // SqlError if the page is not to be had. It can be interrupted once it has waited unusually long.
   ReadGuard read(PageId page, Form form = Form::kWhole, const OnlyKey& key = {}) {
     if (const auto guard = ReadGuard::try_begin(frames_.find_quickly(page), page);
         guard && suits(*guard, form, key)) [[likely]] {
@@ -50,20 +49,23 @@ class BufferPool {
     }
     return *read_slowly({page, key}, Contents::kStored, form);
   }
+  // Waits and throws as read() does, but cannot be interrupted.
   WriteGuard write(PageId page) { return *latch(page, Contents::kStored, Form::kWhole); }
-  // The same, but they give nothing where those would ask a peer.
+  // As read(), but gives nothing where that would ask a peer.
   std::optional<ReadGuard> read_if_kept(PageId page, Form form = Form::kWhole) {
     return read_slowly({page}, Contents::kKept, form);
   }
+  // As write(), but gives nothing where that would ask a peer.
   std::optional<WriteGuard> write_if_kept(PageId page, Form form = Form::kWhole) {
     return latch(page, Contents::kKept, form);
   }
   // For a page whose old contents do not matter: zero-filled, and never read from disk.
   WriteGuard create(PageId page);
 
-  // These two may wait for memory, and move the page. The second lets a packed page's overlay grow
-  // to one length and its list of changes by another, or else unpacks it. A part is never unpacked.
+  // Makes the page whole, which moves it. May wait for memory. It must not be a part.
   void unpack(WriteGuard& page);
+  // Lets a packed page's overlay grow to one length and its list of changes by another, or else
+  // unpacks it. May move the page and wait for memory. A part is never unpacked.
   void make_room(WriteGuard& page, std::size_t overlay_bytes, std::size_t more_listed_bytes);
   // On a page server, packs a whole page once for all its loans. Returns whether that has spoilt
   // the guard. Never waits.
@@ -73,15 +75,11 @@ class BufferPool {
     forms_.try_pack(*page.frame_, packed);
   }
   // Counts work on a packed page as so many more uses of it.
-  static void note_uses(const ReadGuard& page, int uses) {
-    std::atomic<std::uint8_t>& count = page.frame_->uses;
-    count.store(std::min(count.load(std::memory_order_relaxed) + uses, kUsesToUnpack),
-                std::memory_order_relaxed);
-  }
+  static void note_uses(const ReadGuard& page, int uses) { page.frame_->usage().note_decoding(uses); }
 
-  // For scratch pages, which are never marked as changed. The first never waits, and starts an
-  // absent page as zeros. The second gives nothing only if the page is absent.
+  // For a scratch page, which is never marked as changed, and starts as zeros. Never waits.
   std::optional<WriteGuard> try_write_scratch(PageId page);
+  // For a scratch page. Waits for its latch, and gives nothing only if it is absent.
   std::optional<WriteGuard> write_if_cached(PageId page);
 
   // Zeroes a page that is no longer used, so that its disk space is soon given back.
@@ -145,11 +143,11 @@ class BufferPool {
   // does not wait to see whose the frame is.
   const char* guess_address(PageId page) const {
     const Frame* frame = frames_.guess(page);
-    return frame != nullptr ? frame->bytes.data() : nullptr;
+    return frame != nullptr ? frame->data() : nullptr;
   }
   const char* address_if_cached(PageId page) const {
     const Frame* frame = frames_.find_quickly(page);
-    return frame != nullptr && !frame->is_part() ? frame->bytes.data() : nullptr;
+    return frame != nullptr && !frame->is_part() ? frame->data() : nullptr;
   }
 
   // Forgets version pages before `end`, without writing them, and frees their disk space. The log
@@ -158,9 +156,6 @@ class BufferPool {
 
  private:
   enum class Contents { kKept, kStored, kAny };
-
-  // Uses in about two turns of the clock, which then pay for unpacking and packing again.
-  static constexpr int kUsesToUnpack = 64;
 
   bool suits(const ReadGuard& page, Form form, const OnlyKey& key = {}) const {
     if (!page.is_packed()) [[likely]] {
@@ -171,7 +166,7 @@ class BufferPool {
     }
     if (form == Form::kBest && !always_packs_) {
       note_uses(page, 1);
-      return page.frame_->uses.load(std::memory_order_relaxed) < kUsesToUnpack;
+      return !page.frame_->usage().is_worth_unpacking();
     }
     return form != Form::kWhole;
   }

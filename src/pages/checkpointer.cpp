@@ -122,7 +122,7 @@ double Checkpointer::choose_speed(std::size_t step) const {
   std::size_t dirty_pages = 0;
   for (std::size_t index = step % kStepsInTurn; index < frames_.used(); index += kSampleStride) {
     const Frame& frame = frames_[index];
-    dirty_pages += frame.dirty.load() && !is_version_page(frame.page.load()) ? kSampleStride : 0;
+    dirty_pages += frame.is_dirty() && !is_version_page(frame.page()) ? kSampleStride : 0;
   }
   const double for_pages = std::max(1.0, static_cast<double>(dirty_pages) / kMostDirtyPages);
   // The positions noted during recovery are old ones, so it takes more than a turn to get past
@@ -307,7 +307,7 @@ void Checkpointer::write_cleared_pages(WriteBatch& batch) {
   }
   for (std::size_t index = 0; index < frames_.used(); ++index) {
     Frame& frame = frames_[index];
-    if (frame.cleared.load(std::memory_order_relaxed) && frame.cleared.exchange(false)) {
+    if (frame.take_cleared_note()) {
       const WriteBatch::Outcome outcome = batch.add(frame, log_.saved());
       if (outcome == WriteBatch::Outcome::kBusy || outcome == WriteBatch::Outcome::kTooNew) {
         frames_.note_cleared(frame);
@@ -386,9 +386,9 @@ bool Checkpointer::add_when_possible(Frame& frame, WriteBatch& batch, const Give
   }
   bool added = false;
   for (runtime::Backoff backoff; !(added = try_add()) && !give_up(); backoff.pause()) {
-    frame.held_still.store(!frame.claimed.load());
+    frame.hold_still(!frame.is_claimed());
   }
-  frame.held_still.store(false);
+  frame.hold_still(false);
   return added;
 }
 

@@ -16,17 +16,9 @@ constexpr std::size_t kForegroundBatchPages = 2;
 constexpr std::size_t kFramesPerSweeper = 8192;
 constexpr std::size_t kMostSweepers = 4;
 
-constexpr int kNewcomer = 255;
 // A pool with so many pages lists changes from the start, or a checkpoint would write each page
 // whole for one small change.
 constexpr std::size_t kFramesInLargePool = 4096;
-constexpr int kCreditForChange = 8;
-constexpr int kMostCreditForChanges = 16;
-constexpr int kCreditForRead = 2;
-constexpr int kMostCreditForReads = 8;
-constexpr int kMostCredit = kMostCreditForChanges * Frames::kMostFramesInBlock;
-// A page that takes this little earns credit even by its first use. A part serves too few keys.
-constexpr int kDenseEnoughToTry = 4;
 // Whole inner nodes may take this share of the pool.
 constexpr std::size_t kInnerShareDivisor = 16;
 
@@ -35,54 +27,23 @@ std::size_t reserve_for(std::size_t capacity) {
   return std::max(std::clamp<std::size_t>(capacity / 16, 2, 1024), capacity / 256);
 }
 
-enum class Visit { kUsed, kSpentCredit, kUnwanted };
+using Visit = FrameUsage::Verdict;
 
 bool holds_inner_node(const Frame& frame) {
-  const PageFormat* format = frame.shared->format;
+  const PageFormat* format = frame.format();
   const io::RacyReads racy;
-  return !frame.is_part() && frame.page.load(std::memory_order_relaxed) < kFirstVersionPage &&
-         format != nullptr && format->is_inner != nullptr && format->is_inner(frame.bytes.data());
+  return !frame.is_part() && frame.page() < kFirstVersionPage &&
+         format != nullptr && format->is_inner != nullptr && format->is_inner(frame.data());
 }
 
 Visit visit(Frame& frame) {
-  constexpr auto kRelaxed = std::memory_order_relaxed;
-  if (frame.page.load(kRelaxed) == kNoPage) {
+  using enum FrameUsage::Holding;
+  if (frame.page() == kNoPage) {
     return Visit::kUnwanted;
   }
-  // Missing an inner node costs several times as much as a leaf, and the leaf's read waits for it.
-  const bool is_inner = holds_inner_node(frame);
-  const int density = is_inner ? Frames::kMostFramesInBlock : frame.density.load(kRelaxed);
-  const int held = frame.credit.load(kRelaxed);  // It may have been earned in another form.
-  const int credit = held == kNewcomer ? held : std::min(held, kMostCreditForChanges * density);
-  const auto earn = [&](int each, int most) {
-    const int before = credit == kNewcomer ? 0 : credit;
-    frame.credit.store(std::max(before, std::min(before + each * density, most * density)),
-                       kRelaxed);
-  };
-  const bool is_changed = frame.changed.load(kRelaxed);
-  const bool is_used = is_changed || frame.referenced.load(kRelaxed);
-  frame.lists_changes.store(true, kRelaxed);
-  if (frame.is_packed()) {
-    frame.uses.store(frame.uses.load(kRelaxed) / 2, kRelaxed);
-  } else if (is_used && credit != kNewcomer) {
-    frame.uses.store(1, kRelaxed);
-  }
-  if (credit == kNewcomer) {
-    const int each = is_changed || is_inner ? kCreditForChange : kCreditForRead / 2;
-    earn(density >= kDenseEnoughToTry && !frame.is_part() ? each : 0, kMostCreditForChanges);
-  } else if (is_changed || (is_used && is_inner)) {
-    earn(kCreditForChange, kMostCreditForChanges);
-  } else if (is_used) {
-    earn(kCreditForRead, kMostCreditForReads);
-  } else if (credit > 0) {
-    frame.credit.store(credit - 1, kRelaxed);
-    return Visit::kSpentCredit;
-  } else {
-    return Visit::kUnwanted;
-  }
-  frame.changed.store(false, kRelaxed);
-  frame.referenced.store(false, kRelaxed);
-  return Visit::kUsed;
+  frame.set_lists_changes(true);
+  const auto holding = frame.is_part() ? kPart : frame.is_packed() ? kPackedPage : kWholePage;
+  return frame.usage().visit(holding, holds_inner_node(frame));
 }
 
 }  // namespace
@@ -210,14 +171,20 @@ void Evictor::evict_or_wait() {
   }
 }
 
-// The use that brought the page in earns nothing, whether it reads, changes or fills it.
-void Evictor::welcome(Frame& frame) const {
-  absent_space_.set(frame.page.load(std::memory_order_relaxed), 0);
-  frame.lists_changes.store(has_evicted() || frames_.used() > kFramesInLargePool,
-                            std::memory_order_relaxed);
-  frame.uses.store(0, std::memory_order_relaxed);
-  frame.queue_units.store(0, std::memory_order_relaxed);
-  frame.credit.store(kNewcomer, std::memory_order_relaxed);
+// A reservation is made only while the page is absent, so the look at it comes after the insert.
+bool Evictor::admit(Frame& frame, PageId page) {
+  if (!frames_.insert(frame, page) || absent_space_.is_reserved(page)) {
+    frames_.remove(frame);
+    frames_.give_back(frame);
+    return false;
+  }
+  absent_space_.set(page, 0);
+  frame.set_lists_changes(frame.is_packed() || has_evicted() ||
+                          frames_.used() > kFramesInLargePool);
+  frame.note_queued(0);
+  frame.usage().forget_form();
+  frame.usage().welcome();
+  return true;
 }
 
 bool Evictor::try_free(Frame& frame) {
@@ -225,13 +192,13 @@ bool Evictor::try_free(Frame& frame) {
     return false;
   }
   // A page is marked dirty under its latch, so one that is clean at this version stays so.
-  const std::uint64_t version = frame.version.load();
-  const bool unwanted = frame.page.load() == kNoPage || !frame.has_unstored_changes();
+  const std::uint64_t version = frame.version();
+  const bool unwanted = frame.page() == kNoPage || !frame.has_unstored_changes();
   const bool freed = unwanted && frame.try_latch(version);
   if (freed) {
     if (const PageFormat* format = frames_.format();
-        format != nullptr && format->room != nullptr && !is_version_page(frame.page.load())) {
-      absent_space_.set(frame.page.load(), format->room(frame.bytes.data()));
+        format != nullptr && format->room != nullptr && !is_version_page(frame.page())) {
+      absent_space_.set(frame.page(), format->room(frame.data()));
     }
     frames_.remove(frame);
   }
@@ -244,14 +211,14 @@ bool Evictor::try_free(Frame& frame) {
 }
 
 bool Evictor::try_pack(Frame& frame) {
-  if (forms_.packing() == Packing::kNever || !frame.try_latch(frame.version.load())) {
+  if (forms_.packing() == Packing::kNever || !frame.try_latch()) {
     return false;
   }
   const bool was_whole = !frame.is_packed();
-  const bool is_packed = frame.page.load() != kNoPage && forms_.try_pack(frame);
-  frame.uses.store(0, std::memory_order_relaxed);
+  const bool is_packed = frame.page() != kNoPage && forms_.try_pack(frame);
+  frame.usage().forget_form();
   if (is_packed && was_whole) {
-    frame.credit.store(kCreditForChange * frame.density.load(), std::memory_order_relaxed);
+    frame.usage().grant_second_life();
   }
   is_packed ? frame.unlatch() : frame.unlatch_unchanged();
   return is_packed;
@@ -268,22 +235,21 @@ bool Evictor::counts_too_many_inner_nodes() {
 
 // A page is offered once, and then stays for two more turns.
 bool Evictor::offer_to_merger(Frame& frame) {
-  constexpr auto kRelaxed = std::memory_order_relaxed;
-  const std::size_t queued = frame.queue_units.load(kRelaxed) * Frame::kListUnitBytes;
-  const PageId page = frame.page.load(kRelaxed);
-  if (queued == 0 || page == kNoPage || frame.dirty.load(kRelaxed) ||
-      !offers_.offer(page, queued + frame.listed_bytes.load(kRelaxed))) {
+  const std::size_t queued = frame.queued_bytes();
+  const PageId page = frame.page();
+  if (queued == 0 || page == kNoPage || frame.is_dirty() ||
+      !offers_.offer(page, queued + frame.listed_bytes())) {
     return false;
   }
-  frame.queue_units.store(0, kRelaxed);
-  frame.credit.store(1, kRelaxed);
+  frame.note_queued(0);
+  frame.usage().reprieve();
   return true;
 }
 
 // Returns about how many blocks it freed, and not zero if it freed anything. It gives up two turns
 // after the last credit was spent, since those reach every page that is not in use.
 std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
-  constexpr std::size_t kParts = Frames::kMostFramesInBlock;  // Of a block.
+  constexpr std::size_t kParts = kMostFramesInBlock;  // Of a block.
   if (!has_evicted()) {
     has_evicted_.store(true);
     forms_.note_shortage();
@@ -295,7 +261,7 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
   }
   const std::size_t count = frames_.used();
   const std::size_t stride_mask = count > kFramesInLargePool ? 7 : 0;  // Steps taken at once.
-  const std::size_t most_steps = (kMostCredit + 2) * count;
+  const std::size_t most_steps = (FrameUsage::kMostCredit + 2) * count;
   for (std::size_t steps = 0, end = 2 * count, hand = 0;
        steps < end && !batch.is_full() &&
        ((steps & stride_mask) != 0 || parts / kParts + batch.frames().size() < wanted);
@@ -305,7 +271,7 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
     }
     Frame& frame = frames_[hand < count ? hand : hand % count];
     const Visit outcome = visit(frame);
-    if ((outcome == Visit::kUsed && frame.credit.load() > 0 && Forms::has_large_overlay(frame)) ||
+    if ((outcome == Visit::kUsed && frame.usage().has_credit() && Forms::has_large_overlay(frame)) ||
         (!frame.is_packed() && holds_inner_node(frame) && counts_too_many_inner_nodes())) {
       try_pack(frame);
     }
@@ -313,12 +279,12 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
       end = outcome == Visit::kSpentCredit ? std::min(steps + 2 * count, most_steps) : end;
       continue;
     }
-    if (Frame::is_latched(frame.version.load(std::memory_order_relaxed)) ||
+    if (frame.is_latched() ||
         offer_to_merger(frame)) {
       continue;
     }
-    const std::size_t its_parts = kParts / frame.density.load(std::memory_order_relaxed);
-    if (!frame.is_packed() && frame.uses.load() > 0 && try_pack(frame)) {
+    const std::size_t its_parts = kParts / frame.usage().density();
+    if (!frame.is_packed() && frame.usage().is_worth_packing() && try_pack(frame)) {
       parts += kParts / 2;
     } else if (try_free(frame) ||
                (batch.add(frame, limit()) == WriteBatch::Outcome::kClean && try_free(frame))) {
@@ -328,7 +294,7 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
   const std::size_t freed = (parts + kParts - 1) / kParts;
   const std::vector<Frame*> written(batch.frames().begin(), batch.frames().end());
   tree_pages_written_ += std::ranges::count_if(
-      written, [](const Frame* frame) { return !is_version_page(frame->page.load()); });
+      written, [](const Frame* frame) { return !is_version_page(frame->page()); });
   batch.write();
   return freed + std::ranges::count_if(written, [this](Frame* frame) { return try_free(*frame); });
 }

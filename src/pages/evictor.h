@@ -46,8 +46,9 @@ class Evictor {
     return disk_.is_out_of_room() && frames_.free_count() == 0;
   }
 
-  // Sets the credit of a frame that has just been given a page.
-  void welcome(Frame& frame) const;
+  // The only way into the pool. Gives a taken frame its page, and leaves it latched. Returns false,
+  // and gives the frame back, if the page has another or is reserved (absent_space.h). Never waits.
+  bool admit(Frame& frame, PageId page);
 
   // Frees the frame unless it is dirty or in use.
   bool try_free(Frame& frame);

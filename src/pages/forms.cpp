@@ -39,8 +39,7 @@ Forms::Forms(Frames& frames, Packing packing, const io::Disk& disk, Tally& tally
 
 bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stored,
                  std::string_view list, Form form) {
-  frame.queue_units.store(std::min<std::size_t>(list.size() / Frame::kListUnitBytes, UINT8_MAX),
-                          std::memory_order_relaxed);
+  frame.note_queued(list.size());
   if (keeps_packed(form)) {
     const std::string_view packed = packed_by_format(stored);
     char* overlay = form_buffers().overlay.data();
@@ -50,13 +49,13 @@ bool Forms::fill(Frame& frame, PageId page, Extent extent, std::string_view stor
       return true;
     }
   }
-  if (!unpack_intact_page(format_, page, extent, stored, frame.bytes.data())) {
+  if (!unpack_intact_page(format_, page, extent, stored, frame.data())) {
     return false;
   }
-  apply_changes(format_, list, frame.bytes.data());
+  apply_changes(format_, list, frame.data());
   // A split or a purge in a queue makes every load this slow, until the page is merged.
-  if (keeps_packed(form) && !list.empty() && format_->can_stay_packed(frame.bytes.data())) {
-    frame.queue_units.store(UINT8_MAX, std::memory_order_relaxed);
+  if (keeps_packed(form) && !list.empty() && format_->can_stay_packed(frame.data())) {
+    frame.note_queued(kPageBytes);
   }
   return true;
 }
@@ -65,12 +64,12 @@ void Forms::fill(Frame& frame, std::string_view packed, std::string_view overlay
   if (packed.empty()) {
     frames_.mark_as_part(frame);
     if (!try_hold(frame, {}, overlay, kSpareBytesOfPart)) {
-      overlay.copy(frame.bytes.data(), kMostOverlayBytes);
+      overlay.copy(frame.data(), kMostOverlayBytes);
     }
   } else if (!keeps_packed(form) || !try_hold(frame, packed, overlay)) {
     char* aligned = form_buffers().overlay.data();
     overlay.copy(aligned, kMostOverlayBytes);
-    format_->expand(packed, aligned, frame.bytes.data());
+    format_->expand(packed, aligned, frame.data());
   }
 }
 
@@ -80,23 +79,23 @@ bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view ove
       !frames_.try_reshape(frame, packed, overlay, overlay.size() + spare_bytes, spare_bytes / 4)) {
     return false;
   }
-  frame.lists_changes.store(true, std::memory_order_relaxed);
-  frame.uses.store(0, std::memory_order_relaxed);
+  frame.set_lists_changes(true);
+  frame.usage().forget_form();
   return true;
 }
 
 bool Forms::try_pack(Frame& frame, std::string_view known) {
-  if (!may_pack() || frame.is_part() || frame.page.load() >= kFirstScratchPage ||
+  if (!may_pack() || frame.is_part() || frame.page() >= kFirstScratchPage ||
       known.size() > kMostHeldBytes) {
     return false;
   }
   FormBuffers& mine = form_buffers();
-  char* page = frame.bytes.data();
+  char* page = frame.data();
   if (frame.is_packed()) {
     format_->expand(frame.packed_bytes(), page, mine.page.data());
     page = mine.page.data();
   }
-  store(page + sizeof(Lsn), frame.page.load());
+  store(page + sizeof(Lsn), frame.page());
   if (!format_->can_stay_packed(page)) {
     return false;
   }
@@ -114,29 +113,27 @@ bool Forms::try_make_room(Frame& frame, std::size_t overlay_bytes, std::size_t m
   if (overlay_bytes > kMostOverlayBytes) {  // Its piece may be larger, but readers' copies are not.
     return false;
   }
-  const std::size_t listed = frame.listed_bytes.load(std::memory_order_relaxed);
+  const std::size_t listed = frame.listed_bytes();
   const std::size_t to_list =
-      frame.dirty.load() || listed + more_listed_bytes > kMostListedBytes ? 0 : more_listed_bytes;
-  const std::size_t room = frame.page_room.load(std::memory_order_relaxed);
+      frame.is_dirty() || listed + more_listed_bytes > kMostListedBytes ? 0 : more_listed_bytes;
+  const std::size_t room = frame.page_room();
   if (overlay_bytes <= room && listed + to_list <= frame.list_room()) {
     return true;
   }
-  const char* overlay = frame.bytes.data();
+  const char* overlay = frame.data();
   return frames_.try_reshape(frame, {}, {overlay, format_->overlay_bytes(overlay)}, overlay_bytes,
                              to_list);
 }
 
 void Forms::unpack(Frame& frame, Frame& spare) {
-  format_->expand(frame.packed_bytes(), frame.bytes.data(), spare.bytes.data());
-  // One that is small or was much used is worth packing again when it cools.
-  constexpr int kWorthPacking = 4;
-  frame.uses.store(frame.density.load() >= kWorthPacking || frame.uses.load() >= 8 * kWorthPacking);
+  format_->expand(frame.packed_bytes(), frame.data(), spare.data());
+  frame.usage().note_unpacking();
   frames_.take_block_of(spare, frame);
   ++tally_.pages_unpacked;
 }
 
 void Forms::move_part_to_block(Frame& frame, Frame& spare) {
-  std::copy_n(frame.bytes.data(), format_->overlay_bytes(frame.bytes.data()), spare.bytes.data());
+  std::copy_n(frame.data(), format_->overlay_bytes(frame.data()), spare.data());
   frames_.take_block_of(spare, frame);
   frames_.mark_as_part(frame);
 }
@@ -144,7 +141,7 @@ void Forms::move_part_to_block(Frame& frame, Frame& spare) {
 bool Forms::has_large_overlay(const Frame& frame) {
   constexpr std::size_t kLeastWorthPacking = 640;
   const io::RacyReads racy;
-  const std::size_t room = frame.page_room.load(std::memory_order_relaxed);
+  const std::size_t room = frame.page_room();
   return room >= kLeastWorthPacking && frame.is_packed() && !frame.is_part() &&
          room > frame.packed_bytes().size() / 2;
 }

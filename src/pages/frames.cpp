@@ -16,9 +16,6 @@
 namespace baton::pages {
 namespace {
 
-// An optimistic reader can follow a torn offset past its page before it finds out.
-constexpr std::size_t kOverrunBytes = 128 << 10;
-
 constexpr std::size_t kShareKeptDivisor = 32;
 constexpr std::size_t kMostKeptFrames = 256;
 
@@ -31,49 +28,7 @@ constexpr std::size_t kCandidatesForRetiring = 8;
 constexpr std::size_t kWarmStepBytes = 2 << 20;
 constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
 
-void give_block(Frame& frame, char* block) {
-  frame.bytes.set(block);
-  frame.packed.set(nullptr);
-  frame.page_room.store(kPageBytes, std::memory_order_relaxed);
-  frame.list_units = kMostListedBytes / Frame::kListUnitBytes;
-  frame.density.store(1, std::memory_order_relaxed);
-}
-
-alignas(kCacheLineBytes) constinit std::array<char, kOverrunBytes> blank_piece{};
-
 }  // namespace
-
-constinit char* const kNoPackedBytes = blank_piece.data() + kCacheLineBytes;
-
-// Only the copies are decoded, so the format never meets torn bytes here.
-bool Frame::copy_page(std::uint64_t seen, char* copy, Form form) const {
-  struct Copies {
-    std::array<char, kPageBytes> packed, overlay;
-  };
-  thread_local std::unique_ptr<Copies> mine;
-  std::size_t length = 0;
-  {
-    const io::RacyReads racy;
-    const std::string_view source = packed_bytes();
-    if (source.data() == nullptr || source.data() == kNoPackedBytes) {
-      std::memcpy(copy, bytes.data(), source.data() == nullptr ? kPageBytes : kPageHeaderBytes);
-      return is_unchanged_since(seen);
-    }
-    if (!mine) {
-      mine = std::make_unique_for_overwrite<Copies>();
-    }
-    length = source.copy(mine->packed.data(), source.size());
-    std::memcpy(mine->overlay.data(), bytes.data(), page_room.load(std::memory_order_relaxed));
-  }
-  if (!is_unchanged_since(seen)) {
-    return false;
-  }
-  const std::string_view base(mine->packed.data(), length);
-  if (form == Form::kWhole || !shared->format->repack(base, mine->overlay.data(), copy)) {
-    shared->format->expand(base, mine->overlay.data(), copy);
-  }
-  return true;
-}
 
 Frames::Frames(std::size_t capacity, const PageFormat* format)
     : capacity_(capacity),
@@ -105,8 +60,8 @@ SpinLock& Frames::bucket_lock(PageId page) {
 // The link that points to the page's frame, or the null one that ends its bucket.
 std::atomic<Frame*>& Frames::link_to(PageId page) {
   std::atomic<Frame*>* link = &bucket(page);
-  while (link->load() != nullptr && link->load()->page.load() != page) {
-    link = &link->load()->next;
+  while (link->load() != nullptr && link->load()->page() != page) {
+    link = &link->load()->next_;
   }
   return *link;
 }
@@ -122,17 +77,19 @@ bool Frames::insert(Frame& frame, PageId page) {
   if (link.load() != nullptr) {
     return false;
   }
-  frame.page.store(page);
-  frame.next.store(nullptr);
+  frame.become(Frame::State::kInTable);
+  frame.page_.store(page);
+  frame.next_.store(nullptr);
   link.store(&frame);
   return true;
 }
 
 void Frames::remove(Frame& frame) {
-  if (const PageId page = frame.page.load(); page != kNoPage) {
+  if (const PageId page = frame.page(); page != kNoPage) {
     const std::scoped_lock lock(bucket_lock(page));
-    link_to(page).store(frame.next.load());
-    frame.page.store(kNoPage);
+    link_to(page).store(frame.next_.load());
+    frame.page_.store(kNoPage);
+    frame.become(Frame::State::kRemoved);
   }
 }
 
@@ -246,20 +203,21 @@ Frame* Frames::try_take_free(Take take) {
   }
   Frame* frame = free_frames_;
   if (frame != nullptr) {
-    free_frames_ = frame->next.load(std::memory_order_relaxed);
+    free_frames_ = frame->next_.load(std::memory_order_relaxed);
   } else {
-    frame = new (&frames_[used()]) Frame;
-    frame->shared = &shared_;
+    frame = new (&frames_[used()]) Frame(shared_);
     ++used_;
   }
-  give_block(*frame, block->bytes.data());
+  frame->become(Frame::State::kTaken);
+  frame->use_block(block->bytes.data());
   return frame;
 }
 
 bool Frames::try_reshape(Frame& frame, std::string_view packed, std::string_view overlay,
                          std::size_t overlay_room, std::size_t more_list_room) {
   constexpr std::size_t kUnit = Frame::kListUnitBytes;
-  const std::size_t listed = frame.listed_bytes.load(std::memory_order_relaxed);
+  frame.check_latched();
+  const std::size_t listed = frame.listed_bytes();
   std::size_t list_room = (listed + more_list_room + kUnit - 1) / kUnit * kUnit;
   const std::size_t needed = std::max(overlay_room, overlay.size()) + list_room;
   const std::size_t room = Pieces::room_for(needed);
@@ -277,18 +235,16 @@ bool Frames::try_reshape(Frame& frame, std::string_view packed, std::string_view
   }
   overlay.copy(first, overlay.size());
   std::memcpy(first + room - list_room, frame.list(), listed);
-  char* const old_first = frame.bytes.data();
-  char* const old_second = second != nullptr ? frame.packed.data() : nullptr;
+  char* const old_first = frame.data();
+  char* const old_second = second != nullptr ? frame.packed_.load(Frame::kRelaxed) : nullptr;
   if (second != nullptr) {
     packed.copy(second, packed.size());
-    frame.packed.set(second);
+    frame.packed_.store(second, Frame::kRelaxed);
   }
-  frame.bytes.set(first);
-  frame.page_room.store(room - list_room, std::memory_order_relaxed);
-  frame.list_units = list_room / kUnit;
-  frame.density.store(std::clamp<std::size_t>(sizeof(Block) / (room + frame.packed_bytes().size()),
-                                              1, kMostFramesInBlock),
-                      std::memory_order_relaxed);
+  frame.bytes_.store(first, Frame::kRelaxed);
+  frame.page_room_.store(room - list_room, Frame::kRelaxed);
+  frame.list_units_ = list_room / kUnit;
+  frame.usage_.set_density(sizeof(Block) / (room + frame.packed_bytes().size()));
   const std::scoped_lock lock(free_lock_);
   give_back_memory(old_first);
   give_back_memory(old_second);
@@ -296,34 +252,35 @@ bool Frames::try_reshape(Frame& frame, std::string_view packed, std::string_view
 }
 
 void Frames::take_block_of(Frame& spare, Frame& frame) {
-  std::memcpy(spare.list(), frame.list(), frame.listed_bytes.load(std::memory_order_relaxed));
-  char* const block = spare.bytes.data();
-  spare.bytes.set(frame.bytes.data());
-  spare.packed.set(frame.packed.data());
-  give_block(frame, block);
+  std::memcpy(spare.list(), frame.list(), frame.listed_bytes());
+  char* const block = spare.data();
+  spare.bytes_.store(frame.data(), Frame::kRelaxed);
+  spare.packed_.store(frame.packed_.load(Frame::kRelaxed), Frame::kRelaxed);
+  frame.use_block(block);
   give_back(spare);
 }
 
 void Frames::mark_as_part(Frame& frame) {
+  frame.check_latched();
   ++parts_;
-  frame.packed.set(kNoPackedBytes);
+  frame.packed_.store(kNoPackedBytes, Frame::kRelaxed);
 }
 
 // The piece may have been freed, and taken by another, since it was chosen. Returns whether it
 // moved, and sets `freed_block` if that emptied its block.
 bool Frames::try_move(Frame& frame, char* piece, bool& freed_block) {
-  if (!frame.try_latch(frame.version.load())) {
+  if (!frame.try_latch()) {
     return false;
   }
-  Frame::Memory& memory = frame.packed.data() == piece ? frame.packed : frame.bytes;
+  std::atomic<char*>& memory = frame.packed() == piece ? frame.packed_ : frame.bytes_;
   char* moved = nullptr;
-  if (frame.is_packed() && memory.data() == piece) {
+  if (frame.is_packed() && memory.load() == piece) {
     const auto label = load<Pieces::Label>(piece - sizeof(Pieces::Label));
     std::unique_lock lock(free_lock_);
     if (moved = pieces_.take(label); moved != nullptr) {
       lock.unlock();
       std::memcpy(moved, piece, label.bytes);
-      memory.set(moved);
+      memory.store(moved, Frame::kRelaxed);
       lock.lock();
       freed_block = give_back_memory(piece);
     }
@@ -370,13 +327,14 @@ void Frames::warm() {
 }
 
 void Frames::give_back(Frame& frame) {
-  frame.dirty.store(false);
-  frame.listed_bytes.store(0, std::memory_order_relaxed);
+  frame.become(Frame::State::kFree);
+  frame.dirty_.store(false);
+  frame.listed_bytes_.store(0, std::memory_order_relaxed);
   const std::scoped_lock lock(free_lock_);
-  give_back_memory(frame.bytes.data());
-  give_back_memory(frame.packed.data());
-  frame.packed.set(nullptr);
-  frame.next.store(std::exchange(free_frames_, &frame), std::memory_order_relaxed);
+  give_back_memory(frame.data());
+  give_back_memory(frame.packed_.load(Frame::kRelaxed));
+  frame.packed_.store(nullptr, Frame::kRelaxed);
+  frame.next_.store(std::exchange(free_frames_, &frame), std::memory_order_relaxed);
 }
 
 }  // namespace baton::pages

@@ -1,7 +1,5 @@
 // The pool's memory: frames, the table from page number to frame, and the free list. No I/O.
-//
-// A frame's page number and bytes, and where those are, change only under its latch. A frame is
-// never unmade and a free one stays latched, so a guard from its last use can never validate again.
+// Thread-safe. A frame (frame.h) is never unmade.
 #pragma once
 
 #include <algorithm>
@@ -16,118 +14,15 @@
 #include "base/ids.h"
 #include "base/spin_lock.h"
 #include "io/memory.h"
+#include "pages/frame.h"
 #include "pages/page.h"
 #include "pages/page_format.h"
 #include "pages/pieces.h"
 
 namespace baton::pages {
 
-inline constexpr PageId kNoPage{~std::uint64_t{0}};
-
-// A part's packed bytes (page_format.h): a piece of no length, which a stale reader may overrun.
-extern char* const kNoPackedBytes;
-
-// A page's place in the pool. Its memory is apart: a block if it is whole, or two pieces (forms.h).
-struct alignas(kCacheLineBytes) Frame {
-  struct Shared {
-    const PageFormat* format;
-    alignas(kCacheLineBytes) std::atomic<std::uint64_t> dirtied = 0;
-  };
-  // Without the latch it may be stale, but is never null in a frame that has had a page.
-  class Memory {
-   public:
-    char* data() const { return start_.load(std::memory_order_relaxed); }
-    void set(char* start) { start_.store(start, std::memory_order_relaxed); }
-
-   private:
-    std::atomic<char*> start_ = nullptr;
-  };
-  static constexpr std::size_t kListUnitBytes = 8;
-
-  static bool is_latched(std::uint64_t version) { return (version & 1) != 0; }
-
-  bool try_latch(std::uint64_t seen) {
-    if (is_latched(seen) || held_still.load(std::memory_order_relaxed) ||
-        !version.compare_exchange_strong(seen, seen + 1)) {
-      return false;
-    }
-    io::optimistic_fence(std::memory_order_release);
-    return true;
-  }
-  void unlatch() {
-    version.store(version.load(std::memory_order_relaxed) + 1, std::memory_order_release);
-  }
-  // For a holder that left the page as it was, so that its readers need not start again.
-  void unlatch_unchanged() {
-    version.store(version.load(std::memory_order_relaxed) - 1, std::memory_order_release);
-  }
-  bool has_unstored_changes() const {
-    return dirty.load() || listed_bytes.load(std::memory_order_relaxed) > 0;
-  }
-  bool is_unchanged_since(std::uint64_t seen) const {
-    io::optimistic_fence(std::memory_order_acquire);
-    return version.load(std::memory_order_relaxed) == seen;
-  }
-  // Call before setting `dirty` for a change, and not for a write that came to nothing.
-  void count_if_clean() {
-    if (!dirty.load(std::memory_order_relaxed)) {
-      queue_units.store(0, std::memory_order_relaxed);
-      shared->dirtied.fetch_add(1, std::memory_order_relaxed);
-    }
-  }
-  void touch() {
-    if (!referenced.load(std::memory_order_relaxed)) {
-      referenced.store(true, std::memory_order_relaxed);
-    }
-  }
-
-  bool is_packed() const { return packed.data() != nullptr; }
-  bool is_part() const { return packed.data() == kNoPackedBytes; }
-  // Empty if the page is whole.
-  std::string_view packed_bytes() const { return piece_at(packed.data()); }
-  static std::string_view piece_at(const char* piece) {
-    const std::size_t length =
-        piece != nullptr ? load<Pieces::Label>(piece - sizeof(Pieces::Label)).bytes : 0;
-    return {piece, std::min(length, kPageBytes)};
-  }
-  // Unless the page is dirty, this list (changes.h) is all that the store lacks of it.
-  char* list() const { return bytes.data() + page_room.load(std::memory_order_relaxed); }
-  std::size_t list_room() const { return list_units * kListUnitBytes; }
-  // Returns whether the frame was at that version throughout. In any form but whole, the copy is
-  // good only for storing (PageFormat::repack). A part is never stored, and gives only its header.
-  bool copy_page(std::uint64_t seen, char* copy, Form form = Form::kWhole) const;
-
-  // The claim is the right to write the page out or evict it. It does not hold up the page's users.
-  bool try_claim() { return !claimed.exchange(true); }
-  void unclaim() { claimed.store(false); }
-
-  std::atomic<std::uint64_t> version = 1;  // Odd while latched.
-  std::atomic<PageId> page = kNoPage;
-  std::atomic<Frame*> next = nullptr;  // In its bucket.
-  Shared* shared;
-  Memory bytes;                                 // The page, or its overlay.
-  Memory packed;                                // Null if the page is whole.
-  std::atomic<std::uint16_t> page_room = 0;     // Of `bytes`. The list comes next.
-  std::atomic<std::uint16_t> listed_bytes = 0;  // Set under the latch.
-  std::uint8_t list_units = 0;                  // Guarded by the latch.
-  std::atomic<std::uint8_t> density = 1;        // About how many such frames a block would hold.
-  std::atomic<std::uint8_t> credit = 0;         // Turns of the clock that it may yet go unused.
-  // Of a packed page, halved at each turn. A whole one has one if it was used in a later turn.
-  std::atomic<std::uint8_t> uses = 0;
-  std::atomic<std::uint8_t> queue_units = 0;  // How long its queue was when it was loaded.
-  std::atomic<bool> referenced = false;       // Since the clock last passed.
-  std::atomic<bool> changed = false;          // The same.
-  std::atomic<bool> lists_changes = false;    // Only once it is likely to be evicted.
-  std::atomic<bool> cleared = false;          // Emptied since the checkpointer last looked.
-  std::atomic<bool> dirty = false;            // To be written whole.
-  std::atomic<bool> claimed = false;
-  std::atomic<bool> held_still = false;  // No new latches, so that a checkpoint gets its copy.
-};
-static_assert(sizeof(Frame) == kCacheLineBytes);
-
 class Frames {
  public:
-  static constexpr std::size_t kMostFramesInBlock = 8;
   // What one block costs, with its share of the frames, the table and the free list.
   static constexpr std::size_t kBytesEach =
       sizeof(Block) + kMostFramesInBlock * (sizeof(Frame) + 2 * sizeof(void*)) + sizeof(void*);
@@ -149,10 +44,10 @@ class Frames {
   Frame* find_quickly(PageId page) const {
     Frame* frame = bucket(page).load(std::memory_order_acquire);
     for (int hops = 0; frame != nullptr && hops < kMostQuickHops; ++hops) {
-      if (frame->page.load(std::memory_order_relaxed) == page) [[likely]] {
+      if (frame->page() == page) [[likely]] {
         return frame;
       }
-      frame = frame->next.load(std::memory_order_acquire);
+      frame = frame->next_.load(std::memory_order_acquire);
     }
     return nullptr;
   }
@@ -167,14 +62,17 @@ class Frames {
     return link_to(page).load() == nullptr && act();
   }
 
-  // These need the frame's latch. insert() fails if the page is already in another frame.
+  // Puts a taken frame in the table. Fails if the page is already in another. Only Evictor::admit()
+  // and tests call it.
   bool insert(Frame& frame, PageId page);
+  // Needs the latch. Takes the frame out of the table, if it is there.
   void remove(Frame& frame);
 
   // Returns a latched frame with a block and no page, or null. The last few are kept for the day
   // when no dirty page can be written, so that readers can go on, and do not count as free.
   enum class Take : bool { kSpare, kEvenLast };
   Frame* try_take_free(Take take = Take::kSpare);
+  // Needs the latch, which it keeps. The frame must not be in the table.
   void give_back(Frame& frame);
   std::size_t free_count() const {
     return std::max(free_count_.load(std::memory_order_relaxed), kept_) - kept_;
@@ -186,13 +84,14 @@ class Frames {
   // How often a clean page has become dirty.
   std::uint64_t dirtied() const { return shared_.dirtied.load(std::memory_order_relaxed); }
 
-  // These two need the latch, and keep the frame's list. The first moves it to new pieces with
-  // copies of these bytes, or keeps its packed ones if given none. False if there is no memory.
+  // Needs the latch. Moves the frame, with its list, to new pieces with copies of these bytes, or
+  // keeps its packed ones if given none. False if there is no memory.
   bool try_reshape(Frame& frame, std::string_view packed, std::string_view overlay,
                    std::size_t overlay_room, std::size_t more_list_room);
-  // The spare frame is given back, with the other's pieces.
+  // Needs both latches, and keeps the frame's list. The spare is given back, with the other's
+  // pieces.
   void take_block_of(Frame& spare, Frame& frame);
-  // The frame has a block, which starts with a part.
+  // Needs the latch. The frame has a block, which starts with a part.
   void mark_as_part(Frame& frame);
 
   // Moves pieces into holes until a block is free, if the holes are worth more than `slack` blocks.
@@ -200,7 +99,7 @@ class Frames {
   bool close_holes(std::size_t slack);
 
   void note_cleared(Frame& frame) {
-    frame.cleared.store(true);
+    frame.cleared_.store(true);
     ++cleared_;
   }
   // Whether at least so many frames have been cleared since it last said so.

@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "io/memory.h"
 #include "pages/changes.h"
-#include "pages/frames.h"
+#include "pages/frame.h"
 #include "pages/page.h"
 
 namespace baton::pages {
@@ -18,24 +18,24 @@ class [[nodiscard]] WriteGuard {
  public:
   // The page, or its overlay if it is packed. That only a caller who asked for another form than
   // Form::kWhole can meet.
-  char* data() const { return frame_->bytes.data(); }
+  char* data() const { return frame_->data(); }
   bool is_packed() const { return frame_->is_packed(); }
-  const char* packed() const { return frame_->packed.data(); }
-  PageId id() const { return frame_->page.load(std::memory_order_relaxed); }
+  const char* packed() const { return frame_->packed(); }
+  PageId id() const { return frame_->page(); }
   Lsn lsn() const { return page_lsn(data()); }
 
   // Says that the page now reflects the record at `position`.
   void mark_changed(Lsn position) {
     store(data(), position);
     mark_for_writing();
-    frame_->changed.store(true, std::memory_order_relaxed);
+    frame_->usage().note_change();
   }
   // The same, where the page's format can make that change again from what `describe` appends to a
   // string, if it appends anything. A page with only a few such changes is evicted without being
   // written.
   template <typename Describe>
   void mark_changed(Lsn position, const Describe& describe) {
-    if (!frame_->lists_changes.load(std::memory_order_relaxed) || frame_->dirty.load()) {
+    if (!frame_->lists_changes() || frame_->is_dirty()) {
       return mark_changed(position);
     }
     thread_local std::string change;
@@ -44,11 +44,7 @@ class [[nodiscard]] WriteGuard {
     list_change(position, change);
   }
   // Has the page stored whole, though it has not changed.
-  void mark_for_writing() {
-    frame_->count_if_clean();
-    frame_->dirty.store(true, std::memory_order_relaxed);
-    frame_->listed_bytes.store(0, std::memory_order_relaxed);
-  }
+  void mark_for_writing() { frame_->mark_dirty(); }
 
  private:
   friend class Borrower;
@@ -64,14 +60,11 @@ class [[nodiscard]] WriteGuard {
     thread_local std::string entry;
     entry.clear();
     add_change(position, change, entry);
-    const std::size_t listed = frame_->listed_bytes.load(std::memory_order_relaxed);
-    if (change.empty() || listed + entry.size() > frame_->list_room()) {
+    if (change.empty() || !frame_->try_list(entry)) {
       return mark_changed(position);
     }
     store(data(), position);
-    frame_->changed.store(true, std::memory_order_relaxed);
-    entry.copy(frame_->list() + listed, entry.size());
-    frame_->listed_bytes.store(listed + entry.size(), std::memory_order_relaxed);
+    frame_->usage().note_change();
   }
 
   std::unique_ptr<Frame, Unlatch> frame_;
@@ -89,7 +82,7 @@ class ReadGuard {
   const char* packed() const { return packed_; }
   std::string_view packed_bytes() const { return Frame::piece_at(packed_); }
   std::string_view overlay() const {
-    return {bytes_, std::min(frame_->shared->format->overlay_bytes(bytes_), kMostOverlayBytes)};
+    return {bytes_, std::min(frame_->format()->overlay_bytes(bytes_), kMostOverlayBytes)};
   }
   // Copies the page, whole, and returns valid().
   bool copy_page(char* copy) const { return frame_->copy_page(version_, copy); }
@@ -107,8 +100,8 @@ class ReadGuard {
 
   ReadGuard(Frame& frame, PageId page, std::uint64_t version)
       : frame_(&frame),
-        bytes_(frame.bytes.data()),
-        packed_(frame.packed.data()),
+        bytes_(frame.data()),
+        packed_(frame.packed()),
         page_(page),
         version_(version) {}
 
@@ -117,12 +110,12 @@ class ReadGuard {
     if (frame == nullptr) [[unlikely]] {
       return std::nullopt;
     }
-    const std::uint64_t version = frame->version.load(std::memory_order_acquire);
-    if (Frame::is_latched(version) || frame->page.load(std::memory_order_relaxed) != page)
+    const std::uint64_t version = frame->version();
+    if (Frame::is_latched(version) || frame->page() != page)
         [[unlikely]] {
       return std::nullopt;
     }
-    frame->touch();
+    frame->usage().note_read();
     return ReadGuard(*frame, page, version);
   }
 

@@ -8,16 +8,16 @@ KeptPages KeptPages::sift(std::shared_ptr<Frames> frames, Lsn saved) {
   KeptPages kept{.frames = std::move(frames), .saved = saved};
   for (std::size_t index = 0; index < kept.frames->used(); ++index) {
     Frame& frame = (*kept.frames)[index];
-    const PageId page = frame.page.load();
+    const PageId page = frame.page();
     if (page == kNoPage) {
       continue;
     }
-    const bool was_idle = frame.try_latch(frame.version.load()) && !frame.claimed.load();
+    const bool was_idle = frame.try_latch() && !frame.is_claimed();
     CHECK(was_idle, "page {} is in use after its pool has closed", raw(page));
     // One with no position was blanked for a change that was never logged.
-    const Lsn position = page < kFirstScratchPage ? page_lsn(frame.bytes.data()) : Lsn{};
+    const Lsn position = page < kFirstScratchPage ? page_lsn(frame.data()) : Lsn{};
     if (position != Lsn{} && position <= saved) {
-      kept.dirty += frame.dirty.load() ? 1 : 0;
+      kept.dirty += frame.is_dirty() ? 1 : 0;
       frame.unlatch();
     } else {
       kept.dropped.insert(page);

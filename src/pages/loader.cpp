@@ -145,18 +145,20 @@ Frame* Loader::load(PageId page, Form form, runtime::Interruptible interruptible
 // page at any moment, even during the read.
 bool Loader::install(Frame& frame, PageId page, Extent extent, std::string_view packed, Form form,
                      OnDamage on_damage) {
+  tally_.misses += packed.empty() ? 0 : 1;
+  tally_.bytes_read += packed.size();
+  const bool is_whole = is_intact(page, extent, packed);
+  if (!is_whole && on_damage == OnDamage::kGiveUp) {
+    frames_.give_back(frame);
+    return false;
+  }
+  if (!evictor_.admit(frame, page)) {
+    return false;
+  }
   absl::Cleanup gives_back = [&] {
     frames_.remove(frame);
     frames_.give_back(frame);
   };
-  tally_.misses += packed.empty() ? 0 : 1;
-  tally_.bytes_read += packed.size();
-  const bool is_whole = is_intact(page, extent, packed);
-  if ((!is_whole && on_damage == OnDamage::kGiveUp) || !frames_.insert(frame, page) ||
-      evictor_.absent_space().is_reserved(page)) {
-    return false;
-  }
-  evictor_.welcome(frame);
   using Queue = LocalStore::Queue;
   thread_local std::string list;
   const Queue queue = is_whole ? all_changes(store_, page, extent, list) : Queue::kNeedsDisk;
@@ -176,8 +178,8 @@ bool Loader::read_again(Frame& frame, PageId page) {
   try {
     std::string unsaved;
     store_.copy_unsaved(page, unsaved);
-    runtime::run_blocking([&] { store_.read(page, frame.bytes.data()); });
-    apply_changes(store_.format(), unsaved, frame.bytes.data());
+    runtime::run_blocking([&] { store_.read(page, frame.data()); });
+    apply_changes(store_.format(), unsaved, frame.data());
     return true;
   } catch (const SqlError& error) {
     if (!borrower_.take_over(page, error)) {

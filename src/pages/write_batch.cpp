@@ -10,13 +10,13 @@ namespace {
 
 // Takes no latch, so the page's users never wait for this thread.
 bool try_copy(const Frame& frame, char* copy) {
-  const std::uint64_t version = frame.version.load();
+  const std::uint64_t version = frame.version();
   return !Frame::is_latched(version) && frame.copy_page(version, copy, Form::kAny);
 }
 
 Lsn peek_lsn(const Frame& frame) {
   const io::RacyReads racy;
-  return page_lsn(frame.bytes.data());
+  return page_lsn(frame.data());
 }
 
 }  // namespace
@@ -29,13 +29,13 @@ WriteBatch::WriteBatch(PageStore& store, const log::Log& log, std::size_t capaci
 
 void WriteBatch::give_up() {
   for (Frame* frame : frames_) {
-    frame->dirty.store(true);
+    frame->undo_write();
     frame->unclaim();
   }
 }
 
 WriteBatch::Outcome WriteBatch::add(Frame& frame, Lsn limit) {
-  if (frame.page.load() == kNoPage) {
+  if (frame.page() == kNoPage) {
     return Outcome::kClean;
   }
   if (!frame.try_claim()) {
@@ -50,21 +50,19 @@ WriteBatch::Outcome WriteBatch::add(Frame& frame, Lsn limit) {
 
 // Leaves the page clean, or dirty if it has to be written whole, and then gives kClean.
 WriteBatch::Outcome WriteBatch::queue_changes(Frame& frame, Lsn limit) {
-  if (!frame.try_latch(frame.version.load())) {
-    if (!frame.held_still.load()) {
+  if (!frame.try_latch()) {
+    if (!frame.is_held_still()) {
       return Outcome::kBusy;
     }
-    frame.count_if_clean();
-    frame.dirty.store(true);  // Nobody gets the latch now, and a copy needs none.
+    frame.mark_dirty_unlatched();  // Nobody gets the latch now, and a copy needs none.
     return Outcome::kClean;
   }
-  const Lsn position = page_lsn(frame.bytes.data());
-  const PageId page = frame.page.load();
+  const Lsn position = page_lsn(frame.data());
+  const PageId page = frame.page();
   if (position <= limit && page != kNoPage) {
-    const std::string_view list(frame.list(), frame.listed_bytes.exchange(0));
+    const std::string_view list = frame.take_list();
     if (!list.empty() && (position > log_.saved() || !store_.queue(page, list))) {
-      frame.count_if_clean();
-      frame.dirty.store(true);
+      frame.mark_dirty();
     }
   }
   frame.unlatch_unchanged();
@@ -73,26 +71,25 @@ WriteBatch::Outcome WriteBatch::queue_changes(Frame& frame, Lsn limit) {
 
 WriteBatch::Outcome WriteBatch::copy_claimed(Frame& frame, Lsn limit, char* copy) {
   // A latched page may be about to take a record that is already in the log, though it looks clean.
-  if (Frame::is_latched(frame.version.load())) {
+  if (frame.is_latched()) {
     return Outcome::kBusy;
   }
-  if (!frame.dirty.load() && frame.has_unstored_changes()) {
+  if (!frame.is_dirty() && frame.has_unstored_changes()) {
     if (const Outcome outcome = queue_changes(frame, limit); outcome != Outcome::kClean) {
       return outcome;
     }
   }
-  const PageId page = frame.page.load();
-  if (page == kNoPage || !frame.dirty.load()) {
+  const PageId page = frame.page();
+  if (page == kNoPage || !frame.is_dirty()) {
     return Outcome::kClean;
   }
   if (peek_lsn(frame) > limit) {
     return Outcome::kTooNew;
   }
-  // Cleared first, so that a change which the copy misses sets it again.
-  frame.dirty.store(false);
+  frame.begin_write();
   const bool copied = try_copy(frame, copy);
   if (!copied || page_lsn(copy) > limit) {
-    frame.dirty.store(true);
+    frame.undo_write();
     return copied ? Outcome::kTooNew : Outcome::kBusy;
   }
   store(copy + sizeof(Lsn), page);

@@ -13,7 +13,7 @@ constexpr std::size_t kCedingBlocks = 2048;
 std::vector<Frame*> take_and_fill_all(Frames& frames) {
   std::vector<Frame*> taken;
   while (Frame* frame = frames.try_take_free(Frames::Take::kEvenLast)) {
-    std::memset(taken.emplace_back(frame)->bytes.data(), 'x', kPageBytes + kMostListedBytes);
+    std::memset(taken.emplace_back(frame)->data(), 'x', kPageBytes + kMostListedBytes);
   }
   return taken;
 }
@@ -24,6 +24,24 @@ bool is_resident(char* address) {
   return (flags & 1) != 0;
 }
 
+TEST(FrameDeathTest, AStepOutOfOrderStopsTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  Frames frames(64);
+  Frame& frame = *frames.try_take_free();
+  EXPECT_DEATH(frame.unlatch(), "before it has had a page");
+  ASSERT_TRUE(frames.insert(frame, PageId{1}));
+  EXPECT_DEATH(frames.insert(frame, PageId{2}), "cannot go from");
+  EXPECT_DEATH(frames.give_back(frame), "cannot go from");
+  EXPECT_DEATH(frame.begin_write(), "without its claim");
+  frame.unlatch();
+  EXPECT_DEATH(frame.mark_dirty(), "without its latch");
+  EXPECT_DEATH(frames.remove(frame), "without its latch");
+  ASSERT_TRUE(frame.try_latch());
+  frames.remove(frame);
+  frames.give_back(frame);
+  EXPECT_DEATH(frames.give_back(frame), "cannot go from");
+}
+
 TEST(Ceding, BlocksGoBackToTheKernelAsTheyComeFreeAndTheirNeighboursStayWhole) {
   constexpr std::size_t kCeded = 200;
   Frames frames(kCedingBlocks);
@@ -32,7 +50,7 @@ TEST(Ceding, BlocksGoBackToTheKernelAsTheyComeFreeAndTheirNeighboursStayWhole) {
   std::vector<char*> freed;
   for (std::size_t index = 0; index < taken.size(); ++index) {
     if (index % 4 != 0) {
-      freed.push_back(taken[index]->bytes.data() + kPageBytes / 2);
+      freed.push_back(taken[index]->data() + kPageBytes / 2);
       frames.give_back(*taken[index]);
     }
   }
@@ -40,7 +58,7 @@ TEST(Ceding, BlocksGoBackToTheKernelAsTheyComeFreeAndTheirNeighboursStayWhole) {
   const std::size_t released = freed.size() - std::ranges::count_if(freed, is_resident);
   EXPECT_EQ(released, kCeded);
   for (std::size_t index = 0; index < taken.size(); index += 4) {
-    const std::string_view bytes(taken[index]->bytes.data(), kPageBytes + kMostListedBytes);
+    const std::string_view bytes(taken[index]->data(), kPageBytes + kMostListedBytes);
     ASSERT_EQ(bytes, std::string(bytes.size(), 'x'));
   }
   EXPECT_EQ(take_and_fill_all(frames).size(), freed.size() - kCeded);

@@ -138,7 +138,7 @@ TEST(PartsInAPool, CountAsAShortageBeforeTheyUseUpTheFrames) {
   EXPECT_EQ(frames.spare_count(), 0U);
   while (frames.try_take_free(pages::Frames::Take::kEvenLast) != nullptr) {
   }
-  EXPECT_LE(frames.used(), frames.capacity() * pages::Frames::kMostFramesInBlock);
+  EXPECT_LE(frames.used(), frames.capacity() * pages::kMostFramesInBlock);
 }
 
 TEST_P(LeafParts, ADroppedTreeIsFreedThoughItHasParts) {

@@ -38,9 +38,9 @@ TEST(Forms, AScratchPageIsLeftAlone) {
   pages::Frame& frame = *frames.try_take_free();
   ASSERT_TRUE(frames.insert(frame, pages::kFirstScratchPage));
   const std::string before(pages::kPageBytes, 'x');
-  before.copy(frame.bytes.data(), before.size());
+  before.copy(frame.data(), before.size());
   EXPECT_FALSE(forms.try_pack(frame));
-  EXPECT_TRUE(std::string_view(frame.bytes.data(), before.size()) == before);
+  EXPECT_TRUE(std::string_view(frame.data(), before.size()) == before);
 }
 
 }  // namespace
