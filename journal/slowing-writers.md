@@ -46,3 +46,17 @@ A commit first paid only for the checkpointer's own pages. Those that were merge
 that it was slowed for its voters' disks, which had 19 GB free before a check's temporary files. That is the likely cause, by arithmetic. Now every written page counts.
 
 Files that are rewritten at random still grew by two fifths, until [their gaps were filled](filling-gaps.md).
+
+## No delay under a latch
+
+A primary with page servers also slept in `BufferPool::create`, for up to a second, while they were far behind. Its caller had a leaf latched and a version lane locked,
+so readers of that leaf and every writer on that lane waited too, and no wait had a name. This was found by reading.
+
+| Option | Verdict |
+|---|---|
+| Drop that sleep, since the throttle watches the same limit | No. The throttle delays a change by at most 80 ms, so 1,024 writers would still make 12,800 a second |
+| Stop at the gate until they catch up | No. A limit that went stale would stop writes for good |
+| **The same bounded wait, at the gate** | Kept. It is now interruptible too |
+
+`runtime/delay.h` lists every reason, and each has its own wait event. Write guards count a task's latches, and the gate checks that count on every pass,
+so a breach fails in an ordinary test. Two waits remain under a latch, because a change cannot be split there: for a free frame (`DataFileWrite`), and for room in the log's buffer, which has no name yet.

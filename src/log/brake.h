@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/schedule_point.h"
+#include "runtime/delay.h"
 #include "runtime/sync.h"
 
 namespace baton::log {
@@ -22,11 +23,12 @@ class Brake {
     limit_.advance(raw(from) + bytes);
   }
 
-  // The wait is interruptible.
+  // The wait is interruptible. Hold no latch.
   void apply(Lsn end) {
     constexpr Duration kWaitForEachRoom = std::chrono::milliseconds(20);
     if (const std::uint64_t limit = limit_.value(); raw(end) > limit && limit != 0) [[unlikely]] {
       schedule_point("log.braked");
+      const runtime::Delayed delayed(runtime::Delay::kLogLength);
       const double rooms = static_cast<double>(raw(end) - limit) / static_cast<double>(room_);
       limit_.wait(raw(end), after(std::chrono::duration_cast<Duration>(rooms * kWaitForEachRoom)),
                   runtime::Interruptible::kYes);

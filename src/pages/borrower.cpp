@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStopCheck = 50ms;
 constexpr Duration kLongestReplayWait = 30s;
-constexpr Duration kLongestPause = 1s;
 constexpr std::size_t kMostExpected = 32768;
 constexpr Duration kLongestExpectation = 2s;
 // An arrival whose queue grows past its limit is given up, and the page is asked for again.
@@ -281,7 +280,7 @@ Frame* Borrower::install(Arrival& arrival, Form form) {
     ++repaired_;
     spdlog::info("page {} is repaired from another node", raw(page));
   }
-  return guard.frame_.release();
+  return guard.release();
 }
 
 // Gives the frame back if it returns false.
@@ -396,15 +395,5 @@ bool Borrower::skip(PageId page, const log::Record& record, Part part,
 }
 
 void Borrower::end_skip(Arrival& held) { --held.skips; }
-
-void Borrower::pace() const {
-  if (holdings_.keeping() != Keeping::kNothing) {
-    return;
-  }
-  const Deadline give_up = after(kLongestPause);
-  while (log_.appended() > peers_->pace_limit() && !stopped_ && Clock::now() < give_up) {
-    runtime::sleep_for(1ms);
-  }
-}
 
 }  // namespace baton::pages

@@ -114,9 +114,6 @@ class Borrower {
             absl::FunctionRef<std::string()> list, Held& held);
   static void end_skip(Arrival& held);
 
-  // Holds up a primary's writer for a moment if the page servers are far behind.
-  void pace() const;
-
   std::uint64_t pages_borrowed() const { return borrowed_; }
   std::uint64_t pages_repaired() const { return repaired_; }
 

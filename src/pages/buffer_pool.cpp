@@ -14,6 +14,30 @@ using runtime::Interruptible;
 
 constexpr double kQueuesNearlyFull = 0.97;
 
+namespace {
+
+// Paces the tries for a latch, and names the wait unless a moment's spinning ends it.
+class LatchWait {
+ public:
+  void pause() {
+    static constexpr runtime::WaitEvent kLatch{"LWLock", "BufferContent"};
+    constexpr int kUnnamedPauses = 32;
+    if (!waiting_ && ++pauses_ > kUnnamedPauses) {
+      waiting_.emplace(kLatch);
+    }
+    backoff_.pause();
+  }
+  // Call before whatever may be a wait of another kind.
+  void end() { waiting_.reset(); }
+
+ private:
+  runtime::Backoff backoff_;
+  int pauses_ = 0;
+  std::optional<runtime::Waiting> waiting_;
+};
+
+}  // namespace
+
 BufferPool::BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, ChunkPool& chunks,
                        Borrower& borrower, Room& room, Tally& tally)
     : frames_(frames),
@@ -75,7 +99,7 @@ Frame* BufferPool::latch_in_form(const ReadGuard& page, Form form, Interruptible
 std::optional<ReadGuard> BufferPool::read_slowly(Sought sought, Contents contents, Form form) {
   const PageId page = sought.page;
   io::LongWait wait;
-  for (runtime::Backoff backoff;;) {
+  for (LatchWait latch_wait;;) {
     Frame* frame = nullptr;
     if (Frame* cached = frames_.find(page)) {
       const auto guard = ReadGuard::try_begin(cached, page);
@@ -85,16 +109,20 @@ std::optional<ReadGuard> BufferPool::read_slowly(Sought sought, Contents content
       if (guard && guard->is_part() && contents == Contents::kKept) {
         return std::nullopt;
       }
+      if (guard) {
+        latch_wait.end();
+      }
       frame = !guard             ? nullptr
               : guard->is_part() ? borrower_.borrow(sought, form, Interruptible::kYes)
                                  : latch_in_form(*guard, form, Interruptible::kYes);
       if (frame == nullptr) {
-        backoff.pause();
+        latch_wait.pause();
         wait.check_interrupt();  // The latch's holder may be waiting for the disk.
       }
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
     } else {
+      latch_wait.end();
       frame = bring_in(sought, contents, form, Interruptible::kYes);
     }
     if (frame != nullptr) {
@@ -109,10 +137,14 @@ std::optional<ReadGuard> BufferPool::read_slowly(Sought sought, Contents content
 }
 
 std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents contents, Form form) {
-  for (runtime::Backoff backoff;;) {
+  for (LatchWait latch_wait;;) {
     Frame* frame = nullptr;
     if (Frame* cached = frames_.find(page)) {
-      if (const auto guard = ReadGuard::try_begin(cached, page); guard && guard->is_part()) {
+      const auto guard = ReadGuard::try_begin(cached, page);
+      if (guard) {
+        latch_wait.end();
+      }
+      if (guard && guard->is_part()) {
         if (contents == Contents::kKept) {
           return std::nullopt;
         }
@@ -125,11 +157,12 @@ std::optional<WriteGuard> BufferPool::write_slowly(PageId page, Contents content
                                                      : nullptr;
       }
       if (frame == nullptr) {
-        backoff.pause();
+        latch_wait.pause();
       }
     } else if (contents == Contents::kKept && lacks(page)) {
       return std::nullopt;
     } else {
+      latch_wait.end();
       frame = bring_in({page}, contents, form, Interruptible::kNo);
     }
     if (frame != nullptr && frame->is_part()) {
@@ -170,7 +203,6 @@ void BufferPool::make_room(WriteGuard& page, std::size_t overlay_bytes,
 }
 
 WriteGuard BufferPool::create(PageId page) {
-  borrower_.pace();
   WriteGuard guard = *write_slowly(page, Contents::kAny, Form::kWhole);
   std::memset(guard.data(), 0, kPageBytes);
   return guard;
@@ -191,7 +223,7 @@ std::optional<WriteGuard> BufferPool::try_write_scratch(PageId page) {
 
 // This is no use of the page, and so does not keep it in the pool.
 std::optional<WriteGuard> BufferPool::write_if_cached(PageId page) {
-  for (runtime::Backoff backoff; Frame* frame = frames_.find(page); backoff.pause()) {
+  for (LatchWait latch_wait; Frame* frame = frames_.find(page); latch_wait.pause()) {
     const std::uint64_t version = frame->version();
     if (frame->page() == page && frame->try_latch(version)) {
       return WriteGuard(*frame);
@@ -244,8 +276,9 @@ bool BufferPool::pass_over_damaged(PageId page, std::string_view list) {
 void BufferPool::await_room_to_defer() const {
   using namespace std::chrono_literals;
   constexpr int kMostPauses = 200;
+  runtime::check_may_be_delayed();
   for (int pauses = 0; chunks_.fullness() > kQueuesNearlyFull && pauses < kMostPauses; ++pauses) {
-    runtime::sleep_for(200us);
+    runtime::delay_for(runtime::Delay::kQueueRoom, 200us, Interruptible::kNo);
   }
 }
 

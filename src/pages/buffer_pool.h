@@ -75,7 +75,9 @@ class BufferPool {
     forms_.try_pack(*page.frame_, packed);
   }
   // Counts work on a packed page as so many more uses of it.
-  static void note_uses(const ReadGuard& page, int uses) { page.frame_->usage().note_decoding(uses); }
+  static void note_uses(const ReadGuard& page, int uses) {
+    page.frame_->usage().note_decoding(uses);
+  }
 
   // For a scratch page, which is never marked as changed, and starts as zeros. Never waits.
   std::optional<WriteGuard> try_write_scratch(PageId page);

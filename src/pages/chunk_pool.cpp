@@ -44,9 +44,8 @@ double ChunkPool::fullness() const {
 
 std::size_t ChunkPool::add_slab(Frame* frame) {
   const std::size_t slab = borrowed_.size() + forced_.size();
-  slabs_[slab] = frame != nullptr
-                     ? reinterpret_cast<Chunk*>(borrowed_.emplace_back(frame)->data())
-                     : forced_.emplace_back().data();
+  slabs_[slab] = frame != nullptr ? reinterpret_cast<Chunk*>(borrowed_.emplace_back(frame)->data())
+                                  : forced_.emplace_back().data();
   return slab;
 }
 

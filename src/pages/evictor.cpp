@@ -1,10 +1,12 @@
 #include "pages/evictor.h"
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "io/long_wait.h"
 #include "runtime/task.h"
+#include "runtime/wait_event.h"
 
 namespace baton::pages {
 namespace {
@@ -32,8 +34,8 @@ using Visit = FrameUsage::Verdict;
 bool holds_inner_node(const Frame& frame) {
   const PageFormat* format = frame.format();
   const io::RacyReads racy;
-  return !frame.is_part() && frame.page() < kFirstVersionPage &&
-         format != nullptr && format->is_inner != nullptr && format->is_inner(frame.data());
+  return !frame.is_part() && frame.page() < kFirstVersionPage && format != nullptr &&
+         format->is_inner != nullptr && format->is_inner(frame.data());
 }
 
 Visit visit(Frame& frame) {
@@ -117,10 +119,15 @@ Frame* Evictor::try_take_frame() {
 
 // Writes, not reads, limit a pool that is mostly dirty, so whoever loads pages helps with them.
 Frame& Evictor::take_frame(runtime::Interruptible interruptible) {
+  static constexpr runtime::WaitEvent kEviction{"IO", "DataFileWrite"};
   io::LongWait wait;
+  std::optional<runtime::Waiting> waiting;
   for (runtime::Backoff backoff;; backoff.pause()) {
     if (Frame* frame = try_take_frame()) {
       return *frame;
+    }
+    if (!waiting) {
+      waiting.emplace(kEviction);
     }
     if (!disk_.is_out_of_room()) {
       runtime::run_blocking([this] { evict_or_wait(); });
@@ -271,7 +278,8 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
     }
     Frame& frame = frames_[hand < count ? hand : hand % count];
     const Visit outcome = visit(frame);
-    if ((outcome == Visit::kUsed && frame.usage().has_credit() && Forms::has_large_overlay(frame)) ||
+    if ((outcome == Visit::kUsed && frame.usage().has_credit() &&
+         Forms::has_large_overlay(frame)) ||
         (!frame.is_packed() && holds_inner_node(frame) && counts_too_many_inner_nodes())) {
       try_pack(frame);
     }
@@ -279,8 +287,7 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
       end = outcome == Visit::kSpentCredit ? std::min(steps + 2 * count, most_steps) : end;
       continue;
     }
-    if (frame.is_latched() ||
-        offer_to_merger(frame)) {
+    if (frame.is_latched() || offer_to_merger(frame)) {
       continue;
     }
     const std::size_t its_parts = kParts / frame.usage().density();

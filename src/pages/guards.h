@@ -10,10 +10,12 @@
 #include "pages/changes.h"
 #include "pages/frame.h"
 #include "pages/page.h"
+#include "runtime/delay.h"
 
 namespace baton::pages {
 
-// The page's exclusive latch. Releasing it invalidates every ReadGuard of the page.
+// The page's exclusive latch. Releasing it invalidates every ReadGuard of the page. It must not
+// outlive the task that took it, which may not be delayed meanwhile (runtime/delay.h).
 class [[nodiscard]] WriteGuard {
  public:
   // The page, or its overlay if it is packed. That only a caller who asked for another form than
@@ -51,10 +53,21 @@ class [[nodiscard]] WriteGuard {
   friend class BufferPool;
   friend class ReadGuard;
   struct Unlatch {
-    void operator()(Frame* frame) const { frame->unlatch(); }
+    void operator()(Frame* frame) const {
+      --*latches;
+      frame->unlatch();
+    }
+    int* latches = &runtime::own_latch_count();
   };
 
-  explicit WriteGuard(Frame& latched) : frame_(&latched) {}
+  explicit WriteGuard(Frame& latched) : frame_(&latched, Unlatch{}) {
+    ++*frame_.get_deleter().latches;
+  }
+  // Leaves the frame latched.
+  Frame* release() {
+    --*frame_.get_deleter().latches;
+    return frame_.release();
+  }
 
   void list_change(Lsn position, std::string_view change) {
     thread_local std::string entry;
@@ -111,8 +124,7 @@ class ReadGuard {
       return std::nullopt;
     }
     const std::uint64_t version = frame->version();
-    if (Frame::is_latched(version) || frame->page() != page)
-        [[unlikely]] {
+    if (Frame::is_latched(version) || frame->page() != page) [[unlikely]] {
       return std::nullopt;
     }
     frame->usage().note_read();

@@ -98,8 +98,7 @@ void Merger::run(std::size_t rank) {
   io::Reads reads;
   while (!stopping_.load()) {
     pool_.wait(reads);
-    if (pool_.room().must_wait()) {
-      Room::pause();
+    if (pool_.room().pause_if_due()) {
       continue;
     }
     const std::vector<PageId> arrived = std::exchange(pages, choose(most, rank));

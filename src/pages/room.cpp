@@ -11,12 +11,12 @@
 #include "io/reserve.h"
 #include "io/waiting_disk.h"
 #include "runtime/task.h"
-#include "runtime/wait_event.h"
 
 namespace baton::pages {
 namespace {
 
 using namespace std::chrono_literals;
+using runtime::Delay;
 
 constexpr std::uint64_t kMarginBytes = io::WaitingDisk::kMarginBytes;
 // Debt may take a quarter of the margin, or of what is left of it, and is never allowed less than:
@@ -35,8 +35,7 @@ constexpr Duration kBetweenWarnings = 10s;
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kPause = 5ms;
 constexpr Duration kLongestWaitOnFullDisk = 2s;
-
-constexpr runtime::WaitEvent kWait{"IPC", "CheckpointDone"};
+constexpr Duration kLongestWaitForPageServers = 1s;
 
 std::uint64_t excess(std::uint64_t bytes, std::uint64_t over) {
   return bytes - std::min(bytes, over);
@@ -155,24 +154,43 @@ Lsn Room::peers_limit() const {
                   group(Peers::kPageServers).log_limit.load(std::memory_order_relaxed));
 }
 
-bool Room::must_wait() {
+std::optional<Delay> Room::reason_to_wait() {
   const std::uint64_t owed = debt();
   const std::uint64_t allowed = allowed_.load(std::memory_order_relaxed);
   if (owed > allowed / 2) [[unlikely]] {
     doorbell.ring();
   }
   if (disk_.is_out_of_room()) [[unlikely]] {
-    return (is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
-           outruns_peers() || (keeps_pages_ && !evictor_.can_spare_frame());
+    if ((is_leading() && log_.appended() > log_.durable() + kMostUnwrittenBytes) ||
+        (keeps_pages_ && !evictor_.can_spare_frame())) {
+      return Delay::kOwnDisk;
+    }
+    return outruns_peers() ? std::optional(Delay::kPeersDisks) : std::nullopt;
   }
   if (owed <= allowed && !outruns_peers()) [[likely]] {
-    return false;
+    return std::nullopt;
   }
-  note_delay(owed > allowed ? Cause::kOwnDisk : Cause::kPeers, kPause);
-  return true;
+  const Delay reason = owed > allowed ? Delay::kOwnDisk : Delay::kPeersDisks;
+  note_delay(reason, kPause);
+  return reason;
+}
+
+// A throttle lets every writer through now and then, which is too much when there are thousands.
+void Room::await_page_servers() {
+  const runtime::Delayed delayed(Delay::kPageServerReplay);
+  const Deadline began = Clock::now();
+  while (applied() > lenders_->pace_limit() && !stopped_ &&
+         Clock::now() < began + kLongestWaitForPageServers) {
+    runtime::sleep_for(kPause, runtime::Interruptible::kYes);
+  }
+  note_delay(Delay::kPageServerReplay, Clock::now() - began);
 }
 
 void Room::slow_down(Holds holds) {
+  runtime::check_may_be_delayed();
+  if (lenders_ != nullptr && applied() > lenders_->pace_limit()) [[unlikely]] {
+    await_page_servers();
+  }
   const std::uint64_t owed = debt();
   const std::uint64_t allowed = allowed_.load(std::memory_order_relaxed);
   const Lsn end = applied();
@@ -194,14 +212,16 @@ void Room::slow_down(Holds holds) {
   const Duration delay =
       std::max(for_disk, for_peers) - (holds == Holds::kLocks ? kDelayToleratedWithLocks : 0s);
   if (delay > 0s) {
-    note_delay(for_disk > for_peers ? Cause::kOwnDisk : Cause::kPeers, delay);
-    const runtime::Waiting waiting(kWait);
-    runtime::sleep_for(delay, runtime::Interruptible::kYes);
+    const Delay reason = for_disk > for_peers    ? Delay::kOwnDisk
+                         : limit < peers_limit() ? Delay::kPageServerReplay
+                                                 : Delay::kPeersDisks;
+    note_delay(reason, delay);
+    runtime::delay_for(reason, delay, runtime::Interruptible::kYes);
   }
 }
 
-void Room::note_delay(Cause cause, Duration delay) {
-  (cause == Cause::kOwnDisk ? tally_.disk_delay_microseconds : tally_.peer_delay_microseconds) +=
+void Room::note_delay(Delay reason, Duration delay) {
+  (reason == Delay::kOwnDisk ? tally_.disk_delay_microseconds : tally_.peer_delay_microseconds) +=
       delay / 1us;
   const Deadline now = Clock::now();
   Deadline due = next_warning_.load();
@@ -209,12 +229,12 @@ void Room::note_delay(Cause cause, Duration delay) {
     return;
   }
   const char* who = is_leading() ? "writers are" : "replay is";
-  if (cause == Cause::kOwnDisk) {
+  if (reason == Delay::kOwnDisk) {
     spdlog::warn(
         "{} slowed to the pace of checkpoints: {} MiB of pages and log await one, and the "
         "disk can spare {} MiB",
         who, debt() >> 20, allowed_.load() >> 20);
-  } else if (lenders_ != nullptr && lenders_->pace_limit() < peers_limit()) {
+  } else if (reason == Delay::kPageServerReplay) {
     spdlog::warn("{} slowed, because the page servers' replay is behind", who);
   } else {
     const bool is_voters = group(Peers::kVoters).log_limit.load() == peers_limit();
@@ -223,18 +243,24 @@ void Room::note_delay(Cause cause, Duration delay) {
   }
 }
 
-void Room::pause() {
-  const runtime::Waiting waiting(kWait);
-  runtime::sleep_for(kPause, runtime::Interruptible::kYes);
+bool Room::pause_if_due() {
+  runtime::check_may_be_delayed();
+  const std::optional<Delay> reason = reason_to_wait();
+  if (reason) [[unlikely]] {
+    runtime::delay_for(*reason, kPause, runtime::Interruptible::kYes);
+  }
+  return reason.has_value();
 }
 
 void Room::await() {
-  if (!must_wait()) [[likely]] {
+  runtime::check_may_be_delayed();
+  const std::optional<Delay> reason = reason_to_wait();
+  if (!reason) [[likely]] {
     return;
   }
   const Deadline give_up = after(kLongestWaitOnFullDisk);
   io::LongWait wait;
-  const runtime::Waiting waiting(kWait);
+  const runtime::Delayed delayed(*reason);
   do {
     if (stopped_) {
       throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");

@@ -20,6 +20,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "io/background.h"
@@ -30,6 +31,7 @@
 #include "pages/room_report.h"
 #include "pages/tally.h"
 #include "pages/throttle.h"
+#include "runtime/delay.h"
 
 namespace baton::pages {
 
@@ -45,12 +47,13 @@ class Room {
 
   // Waits once, briefly and interruptibly, if the checkpointer or the peers are falling behind. One
   // who holds locks keeps others waiting too, and so is slowed only when slowing those is not
-  // enough.
+  // enough. Where the page servers are too far behind, the wait may take a second.
   enum class Holds : bool { kNothing, kLocks };
   void slow_down(Holds holds);
-  bool must_wait();
-  // One short, interruptible wait before must_wait() is asked again.
-  static void pause();
+  // Whether nothing more may be changed for now. Never waits, and may be asked under any lock.
+  bool must_wait() { return reason_to_wait().has_value(); }
+  // If that is so, makes one short, interruptible wait and returns true. Then ask again.
+  bool pause_if_due();
   // For rollback and cleanup, which are never refused and can be taken up again. Throws SqlError
   // if it is interrupted after an unusually long wait, or if a full disk keeps it for longer still.
   void await();
@@ -107,7 +110,6 @@ class Room {
   io::Doorbell doorbell;  // The checkpointer's.
 
  private:
-  enum class Cause : bool { kOwnDisk, kPeers };
   struct Group {
     std::vector<PeerRoom> peers;                  // Guarded by mutex_.
     std::atomic<std::int64_t> spare = INT64_MAX;  // Negative if they are full.
@@ -123,7 +125,9 @@ class Room {
   bool is_leading() const { return replayed_.load(std::memory_order_relaxed) == kAnyPosition; }
   Lsn peers_limit() const;
   bool outruns_peers() const { return log_.batched() > peers_limit(); }
-  void note_delay(Cause cause, Duration delay);
+  std::optional<runtime::Delay> reason_to_wait();
+  void await_page_servers();
+  void note_delay(runtime::Delay reason, Duration delay);
   void measure();
   void keep_room_for_replay() const;
 

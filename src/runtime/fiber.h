@@ -59,6 +59,7 @@ class Fiber final : public Task,
 
   heap::Account heap_account;
   WaitSlot wait_slot = nullptr;
+  int latches = 0;  // That it holds (delay.h).
 
   // These belong to the worker.
   std::shared_ptr<Fiber> keep_alive;

@@ -77,8 +77,7 @@ std::span<const log::Record> Replay::await_batch(std::span<const log::Record> re
   records = records.first(std::min(kBatchRecords, records.size()));
   try {
     core_.forest.pool.room().slow_down(pages::Room::Holds::kNothing);
-    while (core_.forest.pool.room().must_wait()) {
-      pages::Room::pause();
+    while (core_.forest.pool.room().pause_if_due()) {
     }
     while (true) {
       const std::uint64_t seen = limits_set_.value();

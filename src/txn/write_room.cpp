@@ -4,11 +4,17 @@
 
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "runtime/delay.h"
 #include "tree/page_change.h"
 #include "txn/core.h"
 
 namespace baton::txn {
 namespace {
+
+void await_log_file() {
+  runtime::delay_for(runtime::Delay::kLogFile, std::chrono::milliseconds(5),
+                     runtime::Interruptible::kYes);
+}
 
 void refuse_if_full(const Core& core) {
   using Peers = pages::Room::Peers;
@@ -38,16 +44,17 @@ void refuse_if_full(const Core& core) {
 
 // The catalog stays open, so that tables and replication slots can be dropped.
 void require_room(const Core& core, TreeId tree, TxnId writer) {
+  runtime::check_may_be_delayed();
   if (raw(tree) > tree::kFixedTrees && core.order.leading()) {
     using Holds = pages::Room::Holds;
     core.forest.pool.room().slow_down(writer == TxnId{} ? Holds::kNothing : Holds::kLocks);
-    for (refuse_if_full(core); core.forest.pool.room().must_wait(); refuse_if_full(core)) {
-      pages::Room::pause();
-    }
+    do {
+      refuse_if_full(core);
+    } while (core.forest.pool.room().pause_if_due());
   }
   core.log.await_allowance();
   while (core.holds_on_writers.load(std::memory_order_relaxed) != 0) [[unlikely]] {
-    pages::Room::pause();
+    await_log_file();
   }
 }
 
@@ -90,7 +97,7 @@ Lsn commit_schema_change(Core& core, TxnId id, Lsn notified_from) {
       tree::PageChange(core.forest).commit();
     }
     log.request_flush();
-    pages::Room::pause();
+    await_log_file();
   }
 }
 

@@ -1,4 +1,5 @@
-// The gate before each change to a tree.
+// The gate before each change to a tree. Every delay of a writer (runtime/delay.h) is decided here,
+// before it takes any latch.
 #pragma once
 
 #include "base/ids.h"

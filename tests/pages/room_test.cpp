@@ -2,6 +2,7 @@
 
 #include "io/waiting_disk.h"
 #include "pages/counters.h"
+#include "runtime/wait_times.h"
 
 namespace baton::pages {
 namespace {
@@ -37,6 +38,41 @@ TEST(Room, WritersAreSlowedBeforeTheyMustWaitAndTheCauseIsCounted) {
   room.set_peers(Room::Peers::kVoters, {{{.capacity = 1, .log_limit = log::kLogStart}}});
   EXPECT_TRUE(room.must_wait());
   EXPECT_GT(tally.peer_delay_microseconds, 0);
+}
+
+TEST(RoomDeathTest, NobodyIsDelayedUnderALatch) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  SimDisk sim;
+  Counters counters(tiny_storage(sim));
+  Room& room = counters.storage.room();
+  {
+    const WriteGuard latched = counters.storage.pool().write(PageId{1});
+    EXPECT_DEATH(room.slow_down(Room::Holds::kNothing), "may not be delayed");
+    EXPECT_DEATH(room.await(), "may not be delayed");
+  }
+  room.await();
+}
+
+// Such a primary used to sleep when it made a page, with a leaf latched.
+TEST(Room, PageServersThatAreFarBehindHoldUpAWriterAtTheGateAndNowhereElse) {
+  struct Behind : PageSource {
+    void ask(std::span<const std::shared_ptr<Loan>> /*loans*/) override {}
+    Lsn oldest_needed_log() const override { return Lsn{}; }
+    Lsn pace_limit() const override { return looks_left-- > 0 ? Lsn{} : kAnyPosition; }
+    mutable std::atomic<int> looks_left = 0;
+  } servers;
+  SimDisk sim;
+  StorageOptions options = tiny_storage(sim);
+  options.keeping = Keeping::kNothing;
+  options.peers = &servers;
+  Counters counters(options);
+  counters.lead();
+  servers.looks_left = 3;
+  static_cast<void>(counters.storage.pool().create(PageId{1}));
+  EXPECT_EQ(servers.looks_left, 3);
+  counters.storage.room().slow_down(Room::Holds::kLocks);
+  EXPECT_GT(counters.storage.tally().peer_delay_microseconds, 0);
+  EXPECT_TRUE(runtime::wait_times().contains({"IPC", "PageServerReplay"}));
 }
 
 TEST(Room, ACommitPaysForEvictedPagesThoughItsPositionIsOlder) {
