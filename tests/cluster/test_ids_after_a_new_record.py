@@ -1,13 +1,19 @@
 """A change stream has 32 bits of an ID, so IDs must not leap while its slot lives on."""
 
+import pytest
 from etcd_faults import Etcd, says
 from harness import is_running, wait_until
 from lost_disks import begin_recover, start
+from test_definitions_across_releases import change_program
 
 DRAW = "SELECT txid_current()"
 
 
-def test_ids_do_not_follow_the_epochs_jump(cluster, baton):
+@pytest.mark.parametrize("founder, bits", [("baton", 32), ("baton-0.5.0", 40)],
+                         ids=["to the calendar", "by eras, at version 5"])
+def test_ids_do_not_follow_the_epochs_jump(start_cluster, build, baton, founder, bits):
+    cluster = start_cluster(program=founder)
+    change_program(cluster, build / "baton")
     (before,), = cluster.rows(DRAW)
     cluster.wait_for_replicas()
     cluster.kill(0, 1, 2)
@@ -20,7 +26,7 @@ def test_ids_do_not_follow_the_epochs_jump(cluster, baton):
     wait_until(lambda: baton(*recover).returncode == 0, "the record is made again")
     cluster.wait_until_all_serve()
     (after,), = cluster.rows(DRAW)
-    assert after > before and (after - before) % (1 << 32) < 100_000_000
+    assert after > before and (after - before) % (1 << bits) < 100_000_000
 
 
 def test_ids_go_by_the_calendar_though_nothing_was_lost(cluster):

@@ -160,3 +160,55 @@ def test_what_the_previous_release_missed_is_mended_in_the_roll(start_cluster, b
     for node in range(3):
         install(cluster, node, build / "baton")
         assert_mended(cluster, node)
+
+
+def test_an_index_that_was_mended_and_then_left_behind_is_mended_again(start_cluster, build):
+    key = r"regexp_replace(name, '\x17f', '', 'gi')"  # In 0.4.0 this also takes each "s" out.
+    lookup = f"SELECT name FROM people WHERE {key} = '{{}}'"
+    cluster = start_at_version_4(start_cluster, build, "baton-0.5.0", f"""
+        CREATE TABLE people AS SELECT id, 's' || id AS name FROM generate_series(1, 3000) id;
+        CREATE INDEX by_name ON people ({key})""")
+    wait_until(lambda: "by_name" in str(cluster.rows("EXPLAIN " + lookup)), "it is mended")
+    change_program(cluster, build / "baton-0.4.0")
+    cluster.psql("UPDATE people SET name = 'sam' WHERE id = 1")
+    change_program(cluster, build / "baton")
+    for node in range(3):
+        assert "by_name" in str(cluster.rows("EXPLAIN " + lookup, node))
+        assert [cluster.rows(lookup.format(name), node) for name in ("sam", "s1", "s2")] == [
+            [("sam",)], [], [("s2",)]]
+
+
+def test_a_tables_writers_wait_for_its_mend_in_the_roll(start_cluster, build):
+    """Tables are mended in the order of their creation, and `slow` takes until it is told."""
+    cluster = start_at_version_4(start_cluster, build, "baton-0.5.0", r"""CREATE TABLE hold_up ();
+        CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql
+          AS 'BEGIN WHILE EXISTS (TABLE public.hold_up) LOOP PERFORM pg_sleep(0.01); END LOOP; END';
+        CREATE FUNCTION slowly(int) RETURNS int IMMUTABLE LANGUAGE sql
+          AS 'SELECT public.pause(); SELECT $1';
+        CREATE TABLE slow AS SELECT 1 AS id; CREATE INDEX ON slow (slowly(id));
+        CREATE FUNCTION cut(v text, p text) RETURNS text IMMUTABLE LANGUAGE sql
+          AS 'SELECT CASE WHEN v ~* p THEN upper(v) ELSE v END';
+        CREATE TABLE slugs (v text, p text, s text GENERATED ALWAYS AS (cut(v, p)) STORED UNIQUE);
+        INSERT INTO slugs VALUES ('sam', '\x17f')""")
+    wait_until(lambda: cluster.run(cluster.program, "raise-version", "--dir", cluster.folder),
+               "the version is raised")
+    await_versions(cluster, "cluster_version", 5)
+    change_program(cluster, build / "baton-0.5.0")
+    wait_until(lambda: cluster.switch_over(0), "node0 leads")
+    assert cluster.rows("SELECT s FROM slugs") == [("SAM",)]
+    for node in 2, 1:
+        install(cluster, node, build / "baton")
+    cluster.psql("INSERT INTO hold_up DEFAULT VALUES")
+    mends = in_logs(cluster, 'rows of "slow"')
+    wait_until(lambda: cluster.switch_over(1), "node1 leads")
+    wait_until(lambda: in_logs(cluster, 'rows of "slow"') > mends, "it compares that table")
+    with cluster.connect(1) as session:
+        session.execute("SET lock_timeout = '50ms'")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            session.execute("DELETE FROM slow")
+        session.execute("""RESET lock_timeout; CREATE TABLE fresh (LIKE slugs INCLUDING ALL);
+                           INSERT INTO fresh VALUES ('a', 'b')""")
+        session.execute("DELETE FROM hold_up")
+        wait_until(lambda: cluster.rows("SELECT s FROM slugs") == [("sam",)], "all is mended")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            session.execute("INSERT INTO slugs VALUES ('sam', 'b')")

@@ -240,6 +240,8 @@ def test_an_old_dump_of_a_view_in_a_circle_opens_with_its_columns(start_cluster,
     target.run(target.program, "restore", "-f", tmp_path / "dump",
                "--view", 'public.report (n numeric(5, 1), "A b" text)')
     assert target.rows('SELECT (n / 2)::float8, "A b" FROM report') == [(1.5, "x")]
+    other = start_cluster(replicas=0)
+    other.run(other.program, "restore", "-f", tmp_path / "dump", "-T", "report")
 
 
 def test_an_index_that_a_generated_column_names_may_have_misfits(standalone, start_cluster, baton,

@@ -335,8 +335,9 @@ TEST_P(ModelTest, EverySnapshotMatchesTheModel) {
     ASSERT_EQ(client.remove(key), Outcome::kDone);
   }
   client.commit();
-  for (Transaction orphans(primary());
-       ;) {  // What a power cut left open is undone in the background.
+  // What a power cut left open is undone in the background.
+  while (GetParam().cuts_power) {
+    Transaction orphans(primary());
     const Snapshot now = orphans.newest_view().snapshot();
     if (now.xmin() == now.xmax) {
       break;
