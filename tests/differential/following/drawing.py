@@ -22,13 +22,14 @@ Steps = Iterator[Step]
 Move = Callable[[], Steps]  # Raises IndexError if it finds nothing to choose from.
 
 TYPES = ["integer", "integer", "text", "text", "numeric(8,2)", "character varying(20)",
-         "a.mood", "a.mood", "a.mood[]", "a.amount", "a.pair", "a.feeling"]
+         "a.mood", "a.mood", "a.mood[]", "a.amount", "a.pair", "a.feeling", "a.state"]
 LABELS = ["new", "held", "paid", "lost", "void", "late"]
 LARGE = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)"
 
 
 class Drawing:
     check = Step("check")
+    has_enum_here = True  # Or else the subscriber keeps the publisher's labels as text.
 
     def __init__(self, seed: int, subscription: Subscription) -> None:
         self.random = Random(seed)
@@ -75,6 +76,7 @@ class Drawing:
     def value(self, kind: str) -> str:
         number, label = self.random.randrange(1, 90), self.pick(*self.labels)
         return {"text": f"'{number}'", "numeric(8,2)": f"{number}.25", "a.mood": f"'{label}'",
+                "a.state": f"'{label}'",
                 "a.mood[]": f"'{{{label}}}'", "a.feeling": f"'({label},{number})'",
                 "a.pair": f"'({','.join(str(number + n) for n in range(len(self.fields)))})'",
                 }.get(kind, f"'{number}'")
@@ -145,8 +147,12 @@ class Drawing:
         yield Step("there", self.publishing("p1", self.roots()))
 
     def beginning(self) -> Steps:
-        yield Step("both", "CREATE TYPE a.mood AS ENUM ('new', 'held', 'paid'); "
-                           "CREATE DOMAIN a.amount AS int; CREATE TYPE a.pair AS (x int, y int); "
+        yield Step("both" if self.has_enum_here else "there",
+                   "CREATE TYPE a.mood AS ENUM ('new', 'held', 'paid')")
+        if not self.has_enum_here:
+            yield Step("here", "CREATE DOMAIN a.mood AS text")
+        yield Step("both", "CREATE DOMAIN a.amount AS int; CREATE DOMAIN a.state AS a.mood; "
+                           "CREATE TYPE a.pair AS (x int, y int); "
                            "CREATE TYPE a.feeling AS (how a.mood, much int)")
         for is_partitioned in False, self.maybe(0.2), True:
             self.look()
@@ -162,8 +168,10 @@ class Drawing:
         self.look()
         if not self.publications:
             yield Step("there", self.publishing("p1", self.roots()))
-        names = self.some(self.publications) or ["p1"]
-        yield Step("subscribe", ", ".join(names) + " WITH (binary)" * self.maybe(0.3))
+            self.look()
+        names = (self.maybe(0.5) and self.some(self.publications)) or [*self.publications][:1]
+        is_binary = self.has_enum_here and self.maybe(0.3)
+        yield Step("subscribe", ", ".join(names) + " WITH (binary)" * is_binary)
 
     def fall_behind(self) -> Steps:
         if how := self.pick("disabled", "disabled", "held", "held", "locked", "paused", ""):

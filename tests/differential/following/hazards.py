@@ -26,10 +26,10 @@ class Hazards(Drawing):
             self.add_partition, self.attach, self.detach, self.detach_and_attach,
             self.drop_partition, self.change_identity, self.add_table, self.rename_table,
             self.swap_tables, self.remake_table, self.move_to_schema, self.swap_schemas,
-            self.rewrite_table]
+            self.rewrite_table, self.passing_partition]
         publications = [
             self.join, self.leave, self.leave_and_return, self.move_between_publications,
-            self.move_between_publications, self.set_tables, self.add_publication,
+            self.hand_over, self.hand_over, self.set_tables, self.add_publication,
             self.rename_publication, self.swap_publications, self.remake_publication,
             self.change_options, self.change_list, self.change_list, self.change_list_and_back]
         everything = columns + tables + publications
@@ -37,21 +37,31 @@ class Hazards(Drawing):
         field = self.pick(columns, tables, publications, everything, everything)
         return [self.leave_open, self.refresh, self.copy_again, *(everything if only else field)]
 
+    def beginning(self) -> Steps:
+        self.has_enum_here = self.maybe(0.85)
+        yield from super().beginning()
+
     def first_publications(self) -> Steps:
-        for name in ["p1", "p2"][:self.random.randint(1, 2)]:
-            tables = self.roots() if self.maybe(0.6) else self.some(self.tables)
+        for name in ["p1", "p2"][:self.pick(1, 2, 2)]:
+            tables = self.pick(self.roots(), self.some(self.tables),
+                               self.roots() if name == "p1" else [])
             yield Step("there", self.publishing(name, [self.member(each) for each in tables]))
 
     def change(self, table: Table | None, *statements: str, keeps_shape: bool = False) -> Steps:
         """In one transaction or, with writes between them, in several."""
         verb = self.pick("both", "both", "later", "ahead", *["there"] * 3 * keeps_shape)
+        if not self.has_enum_here and statements[0].startswith("ALTER TYPE a.mood "):
+            verb = "there"
         yield from self.writes(table)
         if len(statements) > 1 and self.maybe(0.5):
             for statement in statements:
                 yield Step(verb, statement)
                 yield from self.writes(table)
         else:
-            first = [self.write(table)] if table and self.maybe(0.2) else []
+            first = self.pick([self.write(table)], [f"TRUNCATE {table.name}", self.insert(table)]
+                              ) if table and self.maybe(0.3) else []
+            if self.maybe(0.2):
+                statements = "SAVEPOINT s", *statements, "RELEASE s"
             yield Step(verb, "; ".join([*first, *statements]))
             yield from self.writes(table)
 
@@ -141,7 +151,7 @@ class Hazards(Drawing):
         return self.table(lambda table: set(kinds) & set(table.types.values()))
 
     def change_labels(self) -> Steps:
-        table = self.user_of("a.mood", "a.mood[]", "a.feeling")
+        table = self.user_of("a.mood", "a.mood[]", "a.feeling", "a.state")
         one, other = self.random.sample(self.labels, 2)
         new = self.pick(*(label for label in LABELS if label not in self.labels))
         rename, add = "ALTER TYPE a.mood RENAME VALUE '{}' TO '{}'", "ALTER TYPE a.mood ADD VALUE"
@@ -219,6 +229,14 @@ class Hazards(Drawing):
         again = [f"CREATE TABLE {part.name} PARTITION OF {parent.name} {part.bound}"] * (
             not part.is_partitioned and self.maybe(0.5))
         yield from self.change(part, f"DROP TABLE {part.name}", *again, keeps_shape=bool(again))
+
+    def passing_partition(self) -> Steps:
+        parent = self.table(lambda table: table.is_partitioned)
+        name, (bound, ids) = self.new_table_name(), self.free_range(parent)
+        detach = [f"ALTER TABLE {parent.name} DETACH PARTITION {name}"] * self.maybe(0.5)
+        yield from self.change(parent, f"CREATE TABLE {name} PARTITION OF {parent.name} {bound}",
+                               self.insert(parent, ids), *detach, f"DROP TABLE {name}",
+                               keeps_shape=True)
 
     def change_identity(self) -> Steps:
         table, index = self.table(), f"i{next(self.numbers)}"
@@ -298,7 +316,13 @@ class Hazards(Drawing):
         yield Step("here", back)
 
     def leave_open(self) -> Steps:
-        yield Step("open", self.write())
+        name, table = self.membership()
+        rename = "ALTER TYPE a.mood RENAME VALUE '{}' TO '{}'"
+        yield Step("open", self.pick(
+            self.write(), self.write(),
+            "; ".join(swap(rename, self.labels[0], self.labels[1], "x")),
+            f"ALTER PUBLICATION {name} DROP TABLE {table.name}; {self.write(table)}; "
+            f"ALTER PUBLICATION {name} ADD TABLE {table.name}"))
 
     # Publications.
 
@@ -343,6 +367,17 @@ class Hazards(Drawing):
             f"ALTER PUBLICATION {name} DROP TABLE {table.name}"], self.random.randint(1, 2)))
         yield Step("alter", self.pick(f"SET PUBLICATION {other}", f"ADD PUBLICATION {other}",
                                       f"DROP PUBLICATION {name}") + self.list_options())
+
+    def hand_over(self) -> Steps:
+        """The subscription takes a table from another publication, and then either may end."""
+        name, table = self.membership()
+        other = self.pick(*(each for each in self.publications if each != name))
+        yield Step("there", self.write(table))
+        yield from self.publish(table, f"ALTER PUBLICATION {other} ADD TABLE {table.name}")
+        yield Step("alter", f"SET PUBLICATION {other}{self.list_options()}")
+        yield from self.publish(table, *self.pick(
+            [f"ALTER PUBLICATION {other} DROP TABLE {table.name}"], [f"DROP PUBLICATION {name}"],
+            [f"ALTER PUBLICATION {name} RENAME TO p0", "DROP PUBLICATION p0"]))
 
     def set_tables(self) -> Steps:
         name = self.publication()

@@ -14,7 +14,8 @@ class Migrations(Drawing):
         return [self.add_column, self.add_column, self.drop_column, self.rename_column,
                 self.widen_column, self.add_label, self.tune, self.add_partition,
                 self.add_partition, self.add_table, self.rename_table, self.take_out,
-                self.rename_label, self.retire_partition, self.add_publication, self.refresh]
+                self.rename_label, self.retire_partition, self.add_publication, self.refresh,
+                self.tune, self.think_again]
 
     def beginning(self) -> Steps:
         yield from super().beginning()
@@ -86,7 +87,15 @@ class Migrations(Drawing):
             f"CREATE INDEX ON {table.name} (u)", f"{alter} ADD CHECK (u > 0)",
             f"{alter} ALTER {column} SET DEFAULT {self.value(table.types[column])}",
             f"COMMENT ON TABLE {table.name} IS 'tuned'", f"GRANT SELECT ON {table.name} TO PUBLIC",
-            f"ANALYZE {table.name}"))
+            f"ANALYZE {table.name}", f"VACUUM FREEZE {table.name}",
+            f"{alter} ALTER {column} SET STATISTICS 50", f"{alter} ALTER {column} DROP NOT NULL",
+            f"GRANT SELECT ({column}) ON {table.name} TO PUBLIC"))
+
+    def think_again(self) -> Steps:
+        table = self.root()
+        undone = self.pick(f"ALTER TABLE {table.name} DROP {self.pick(*table.others())}",
+                           f"TRUNCATE {self.pick(*table.family()).name}", "DROP PUBLICATION p1")
+        yield Step("there", f"SAVEPOINT s; {undone}; ROLLBACK TO s; {self.write(table)}")
 
     def add_partition(self) -> Steps:
         parent = self.table(lambda table: table.is_partitioned)

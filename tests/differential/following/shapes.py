@@ -77,9 +77,9 @@ def read_fields(end: End) -> list[str]:
         WHERE t.oid = to_regtype('a.pair') AND attnum > 0 AND NOT attisdropped ORDER BY attnum""")
 
 
-def read_outline(end: End) -> object:
+def read_outline(end: End, has_enum: bool) -> object:
     """What must be the same on both sides, for their rows to be comparable."""
-    return set(read_labels(end)), len(read_fields(end)), {
+    return has_enum and set(read_labels(end)), len(read_fields(end)), {
         name: (table.types, table.bound, table.parent and table.parent.name)
         for name, table in read_tables(end).items()}
 

@@ -25,6 +25,7 @@ from typing import NamedTuple
 
 WRITE = re.compile(r"INSERT|UPDATE|DELETE|TRUNCATE")
 OF_PUBLICATION = re.compile(r"\w+ PUBLICATION")
+OF_SAVEPOINT = re.compile(r"SAVEPOINT|RELEASE")
 KEPT = {"subscribe", "flows"}  # Without a wait, a migration may earn its stop.
 
 
@@ -39,7 +40,7 @@ class Step(NamedTuple):
 def definitions_in(sql: str) -> str:
     """The statements that a subscriber repeats."""
     return "; ".join(each for each in sql.split("; ")
-                     if not WRITE.match(each) and not OF_PUBLICATION.match(each))
+                     if not any(kind.match(each) for kind in (WRITE, OF_PUBLICATION, OF_SAVEPOINT)))
 
 
 def script_of(steps: Iterable[Step]) -> str:

@@ -15,7 +15,7 @@ from .shapes import GATE, Published, read_published
 from .steps import OF_PUBLICATION, WRITE, Step, definitions_in
 from .subscription import CHANGE_OF_LIST, Failure, Subscription
 
-# A statement here may rightly wait for the stream, which is then let go. Any time will do.
+# A statement here may rightly wait for the stream or an open transaction, which is then let go.
 HOLD_SECONDS = 0.5
 
 
@@ -68,9 +68,13 @@ class Trial:
         self.tally[f"done {side}"] += 1
         return True
 
+    def let_go(self) -> None:
+        self.do_commit()
+        self.holds.close()
+
     def succeeds_here(self, action: Callable[[], object]) -> bool:
         self.pause.close()
-        timer = threading.Timer(HOLD_SECONDS, self.holds.close)
+        timer = threading.Timer(HOLD_SECONDS, self.let_go)
         timer.start()
         try:
             return self.succeeds("here", action)
@@ -102,7 +106,9 @@ class Trial:
             before = read_published(self.publisher, self.subscription.names)
             self.steady &= before.keys()
         patience = "SET LOCAL lock_timeout = 100; " if self.has_open_transaction else ""
-        if not self.succeeds("there", lambda: self.publisher.rows(patience + sql)):
+        whole = f"BEGIN; {patience}{sql}; COMMIT" if "; " in sql else patience + sql
+        if not self.succeeds("there", lambda: self.publisher.rows(whole)):
+            self.publisher.rows("ROLLBACK")
             return False
         if not WRITE.match(sql) or OF_PUBLICATION.search(sql):
             self.note_departures(sql, before)
@@ -130,6 +136,8 @@ class Trial:
 
     def do_open(self, sql: str) -> None:
         self.do_commit()
+        if not WRITE.match(sql):
+            self.steady, self.left = set(), {}
         session = self.open_transaction.enter_context(self.publisher.connect())
         self.has_open_transaction = self.succeeds("there", lambda: session.execute(f"BEGIN; {sql}"))
 
@@ -221,7 +229,8 @@ class Trial:
         self.do_commit()
         self.do_resume()
         if stop := self.subscription.catch_up():
-            raise Failure(f"it has stopped for no reason with {stop.code}", stop)
+            reason = re.sub(r'"[^"]*"', "_", stop.message.partition(" | ")[0])
+            raise Failure(f"it has stopped needlessly, since {reason}", stop)
         self.tally["following"] += 1
         self.require_equal()
         self.subscription.fed = set()

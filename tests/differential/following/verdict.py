@@ -5,7 +5,7 @@ from collections import Counter
 
 import psycopg
 
-from .shapes import GATE, read_outline, read_publications, read_published, read_tables
+from .shapes import GATE, read_labels, read_outline, read_publications, read_published, read_tables
 from .subscription import Failure, Stop, Subscription
 
 MOST_CURES = 40
@@ -52,7 +52,9 @@ def require_sense(error: str) -> None:
 
 
 def require_same_outline(subscription: Subscription) -> None:
-    if read_outline(subscription.publisher) != read_outline(subscription.subscriber):
+    has_enum = bool(read_labels(subscription.subscriber))
+    if (read_outline(subscription.publisher, has_enum)
+            != read_outline(subscription.subscriber, has_enum)):
         raise Senseless("the definitions differ")
 
 
