@@ -12,7 +12,7 @@ from typing import Any
 
 import psycopg
 from driver.cluster import Session
-from harness import LocalCluster, is_running, wait_until  # type: ignore[import]
+from harness import PATIENCE_SECONDS, LocalCluster, is_running, wait_until  # type: ignore[import]
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from publishers import Postgres, conninfo_of  # type: ignore[import]
 
@@ -33,6 +33,7 @@ class End:
 
     def reconnect(self) -> None:
         self.session = self.connect()
+        self.session.execute(f"SET statement_timeout = '{PATIENCE_SECONDS}s'")
         self.port = self.session.info.port
 
     def rows(self, sql: str) -> list[Any]:

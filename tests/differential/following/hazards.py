@@ -318,10 +318,12 @@ class Hazards(Drawing):
     def leave_open(self) -> Steps:
         name, table = self.membership()
         rename = "ALTER TYPE a.mood RENAME VALUE '{}' TO '{}'"
+        # The lock of a TRUNCATE would keep the next step from reading the system tables.
+        write = self.write(table).replace("TRUNCATE", "DELETE FROM")
         yield Step("open", self.pick(
-            self.write(), self.write(),
+            write, write,
             "; ".join(swap(rename, self.labels[0], self.labels[1], "x")),
-            f"ALTER PUBLICATION {name} DROP TABLE {table.name}; {self.write(table)}; "
+            f"ALTER PUBLICATION {name} DROP TABLE {table.name}; {write}; "
             f"ALTER PUBLICATION {name} ADD TABLE {table.name}"))
 
     # Publications.

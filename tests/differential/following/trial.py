@@ -61,7 +61,7 @@ class Trial:
         try:
             action()
         except psycopg.Error as error:
-            if not error.sqlstate or error.sqlstate.startswith("XX"):
+            if not error.sqlstate or error.sqlstate.startswith(("XX", "57014")):
                 raise
             self.tally[f"refused {side} with {error.sqlstate}"] += 1
             return False

@@ -93,8 +93,8 @@ def refresh(subscription: Subscription, again: list[str]) -> None:
     """A refusal is cured as a stop is. `again` has the tables to copy again."""
     try:
         if (names := usable_names(subscription)) != subscription.names:
-            subscription.alter(f"SET PUBLICATION {', '.join(names)}")
-        elif again:
+            subscription.alter(f"SET PUBLICATION {', '.join(names)} WITH (refresh = false)")
+        if again:
             subscription.copy_again(again)
         else:
             subscription.alter("REFRESH PUBLICATION")
@@ -103,7 +103,7 @@ def refresh(subscription: Subscription, again: list[str]) -> None:
     except psycopg.Error as error:
         stop = Stop(error.sqlstate or "", str(error), error.diag.message_hint or "")
         more = [name for name in tables_to_copy(subscription, stop) if name not in again]
-        if not more or names != subscription.names:
+        if not more:
             raise Failure("its cure is refused", stop) from None
         refresh(subscription, again + more)
 
