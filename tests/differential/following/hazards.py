@@ -7,7 +7,7 @@ types as they were. Rows are written only on the publisher.
 from collections.abc import Sequence
 
 from .drawing import LABELS, TYPES, Drawing, Move, Steps
-from .shapes import GATE, KEYS, Table
+from .shapes import GATE, KEYS, SCHEMAS, Table
 from .steps import Step
 
 
@@ -40,6 +40,11 @@ class Hazards(Drawing):
     def beginning(self) -> Steps:
         self.has_enum_here = self.maybe(0.85)
         yield from super().beginning()
+
+    def publishing(self, name: str, tables: list[str]) -> str:
+        if self.is_from_postgres and self.maybe(0.15):
+            tables = [f"TABLES IN SCHEMA {self.pick(*SCHEMAS)}"]
+        return super().publishing(name, tables)
 
     def first_publications(self) -> Steps:
         for name in ["p1", "p2"][:self.pick(1, 2, 2)]:
@@ -119,9 +124,10 @@ class Hazards(Drawing):
         table = self.root()
         one = self.pick(*table.plain())
         other = self.pick(*(column for column in table.plain() if column != one))
-        yield from self.change(
-            table, *swap(f"ALTER TABLE {table.name} RENAME {{}} TO {{}}", one, other, "spare"),
-            keeps_shape=table.types[one] == table.types[other])
+        renames = swap(f"ALTER TABLE {table.name} RENAME {{}} TO {{}}", one, other, "spare")
+        again = [self.insert(table), *renames] * self.maybe(0.4)
+        yield from self.change(table, *renames, *again,
+                               keeps_shape=bool(again) or table.types[one] == table.types[other])
 
     def retype_column(self) -> Steps:
         table = self.root()
@@ -264,8 +270,10 @@ class Hazards(Drawing):
     def swap_tables(self) -> Steps:
         one = self.table()
         other = self.table(lambda table: table != one and table.name[0] == one.name[0])
-        yield from self.change(one, *swap(f"ALTER TABLE {one.name[0]}.{{}} RENAME TO {{}}",
-                                          one.bare_name, other.bare_name, "t0"))
+        renames = swap(f"ALTER TABLE {one.name[0]}.{{}} RENAME TO {{}}", one.bare_name,
+                       other.bare_name, "t0")
+        is_undone = self.maybe(0.4)
+        yield from self.change(one, *renames * (1 + is_undone), keeps_shape=is_undone)
 
     def remake_table(self) -> Steps:
         table = self.table(lambda table: not table.parent and not table.is_partitioned)
@@ -283,7 +291,8 @@ class Hazards(Drawing):
     def move_to_schema(self) -> Steps:
         table = self.table()
         schema, other = ("a", "b") if table.name[0] == "a" else ("b", "a")
-        back = [f"ALTER TABLE {other}.{table.bare_name} SET SCHEMA {schema}"] * self.maybe(0.5)
+        back = [self.write(table).replace(f" {schema}.", f" {other}."),
+                f"ALTER TABLE {other}.{table.bare_name} SET SCHEMA {schema}"] * self.maybe(0.5)
         yield from self.change(table, f"ALTER TABLE {table.name} SET SCHEMA {other}", *back,
                                keeps_shape=bool(back))
 
@@ -294,13 +303,14 @@ class Hazards(Drawing):
             "ALTER SCHEMA c RENAME TO b"]))
 
     def rewrite_table(self) -> Steps:
+        """The stream tells of a root's TRUNCATE, which must not excuse what follows it."""
         table = self.table(lambda table: not table.is_partitioned)
+        root, alter = [table, *table.ancestors()][-1], f"ALTER TABLE {table.name}"
         choices = [[f"TRUNCATE {table.name}"], [f"VACUUM FULL {table.name}"]]
         if self.is_from_postgres:
-            choices.append([f"ALTER TABLE {table.name} SET {how}LOGGED" for how in ("UN", "")])
-        for statement in self.random.choice(choices):
-            yield Step("there", statement)
-            yield from self.writes(table)
+            choices.append([f"{alter} SET UNLOGGED", self.insert(table), f"{alter} SET LOGGED"])
+        first = [f"TRUNCATE {root.name}", self.insert(table)] * self.maybe(0.4)
+        yield from self.publish(table, *first, *self.pick(*choices))
 
     def change_here_and_back(self) -> Steps:
         table = self.table()

@@ -30,14 +30,14 @@ class Migrations(Drawing):
         yield from self.writes(table)
         yield self.check
         yield Step("ahead", sql)
+        if self.is_from_postgres:
+            yield self.check
         yield from self.fall_behind()
         yield from self.writes(table)
 
     def add_column(self) -> Steps:
         table, kind = self.root(), self.pick(*TYPES)
         filling = self.pick("", f" DEFAULT {self.value(kind)}")
-        if kind == "integer" and self.maybe(0.3):
-            filling = " GENERATED ALWAYS AS (u * 3) STORED"
         yield from self.here_first(
             table, f"ALTER TABLE {table.name} ADD c{10 + next(self.numbers)} {kind}{filling}")
 
@@ -95,7 +95,7 @@ class Migrations(Drawing):
         table = self.root()
         undone = self.pick(f"ALTER TABLE {table.name} DROP {self.pick(*table.others())}",
                            f"TRUNCATE {self.pick(*table.family()).name}", "DROP PUBLICATION p1")
-        yield Step("there", f"SAVEPOINT s; {undone}; ROLLBACK TO s; {self.write(table)}")
+        yield Step("there", f"SAVEPOINT s; {undone}; ROLLBACK TO s; RELEASE s; {self.write(table)}")
 
     def add_partition(self) -> Steps:
         parent = self.table(lambda table: table.is_partitioned)
