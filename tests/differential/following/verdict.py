@@ -136,8 +136,8 @@ def cure(subscription: Subscription, stop: Stop, tried: list[str]) -> None:
         refresh(subscription, named or [GATE])
     elif stop.code == "42704" and "wait" not in tried:  # One more try finds what it may leave out.
         tried.append("wait")
-    elif not named and stop.position and "skip" not in tried:  # Its table is published no more.
-        tried.append("skip")
+    elif (not named or stop.code == "42P01") and stop.position and "skip" not in tried:
+        tried.append("skip")  # Its table is gone, or published no more.
         subscription.skip(stop.position)
     else:
         raise Failure("no cure ends its stop", f"{stop} after {tried}")
