@@ -17,7 +17,7 @@ and equal after the manual's cure. A second mode takes only the manual's steps f
 | What is right | The publisher's rows, by name, through its filters and column lists | `baton_compare_subscription`, which is itself under test |
 | How a history is kept | As text, one `verb: argument` a line, which replays without the generator | A seed alone, which changes its meaning with each new move |
 | How many changes before a check | One to five | Many. One rightful stop and its cure would hide the harm of all the others |
-| The cure | The hint's command, for the named table only. Then every other table must be equal too | Subscribing anew, which cannot fail, and so hid four cures that did |
+| The cure | The hint's command, for the named table only. Then every other table must be equal too | Subscribing anew, which cannot fail, and so hid the cures that did |
 | Holding the link | A relay holds only the connections that stream | Holding all of them, under which no `ALTER SUBSCRIPTION` could be tried |
 
 Three differences are excused until the table is copied again, since the operator asked for them: a publication that holds back a kind of change at the time of the check,
@@ -25,7 +25,9 @@ a first copy into a table that still has waiting changes, and a skipped transact
 
 ## What it found
 
-RESULTS
+On 0.5.0, seeds 1 to 100 of the first mode fail 20 times from Baton and 28 times from PostgreSQL 15. Each is a subscriber that says `following` and differs.
+
+    PYTHONPATH=bench:tests/e2e:tests/differential /usr/bin/python3 -m following --program build/baton-0.5.0 --publisher postgres
 
 Beyond the known cases, 0.5.0 said `following` with other rows after:
 
@@ -43,8 +45,12 @@ It then ran against drafts of the fingerprint, and found holes in those:
 - After a crash of PostgreSQL, every partition seemed to have left. Only the second mode could see that, since the first takes any stop.
 - The hint's command was refused for a table that had left the publication since, and named the wrong table after a swap of names.
 
+What is still open is in `tests/known_issues`, and a long run meets it now and then: `test_generated_histories.py` has three cases, and `test_streams.py` the `TRUNCATE` of a partition after its root's.
+The second mode leaves out two steps that it found to stop the subscription, since the manual now says that they do: a new generated column, and from Baton a default that is a composite value with an enum in it.
+
 ## Wrong guesses
 
+- A formula that changed on the publisher alone seemed to go unnoticed. In each such history it had changed before the first copy, which is the manual's limit for tables that differ from the start.
 - The first version missed the known bugs of tables that change publication: 0 of 60 seeds on 0.5.0. They need four steps in one order, with a second publication that lacks the table.
   A move that takes those steps together found them in 2 of 30. Random order alone does not reach deep sequences.
 - Shrinking a migration took away the waits and refreshes that made it a correct one. Waits now stay, and the reason for the stop must stay the same.

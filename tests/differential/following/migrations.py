@@ -38,6 +38,8 @@ class Migrations(Drawing):
     def add_column(self) -> Steps:
         table, kind = self.root(), self.pick(*TYPES)
         filling = self.pick("", f" DEFAULT {self.value(kind)}")
+        if kind == "a.feeling" and not self.is_from_postgres:
+            filling = ""  # To the manual, a composite value with an enum in it is no constant.
         yield from self.here_first(
             table, f"ALTER TABLE {table.name} ADD c{10 + next(self.numbers)} {kind}{filling}")
 
