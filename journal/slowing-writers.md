@@ -59,4 +59,4 @@ so readers of that leaf and every writer on that lane waited too, and no wait ha
 | **The same bounded wait, at the gate** | Kept. It is now interruptible too |
 
 `runtime/delay.h` lists every reason, and each has its own wait event. Write guards count a task's latches, and the gate checks that count on every pass,
-so a breach fails in an ordinary test. Two waits remain under a latch, because a change cannot be split there: for a free frame (`DataFileWrite`), and for room in the log's buffer, which has no name yet.
+so a breach fails in an ordinary test. Two waits remain under a latch, because a change cannot be split there: for a free frame (`DataFileWrite`), and for room in the log's buffer (`WALBufMapping`).

@@ -12,6 +12,7 @@
 #include "base/schedule_point.h"
 #include "log/frame.h"
 #include "log/tail.h"
+#include "runtime/delay.h"
 #include "runtime/wait_event.h"
 
 namespace baton::log {
@@ -257,6 +258,8 @@ Lsn Log::append_when_room(TryAppend try_append) {
       writer_.note_appended(*end);
       return *end;
     }
+    static constexpr runtime::WaitEvent kWait{"LWLock", "WALBufMapping"};
+    const runtime::Waiting waiting(kWait);
     writer_.wait(appended(), kNever);
   }
 }
@@ -413,8 +416,7 @@ void Log::await_allowance() {
       return;
     }
     schedule_point("log.over_allowance");
-    static constexpr runtime::WaitEvent kWait{"IPC", "ReplicaReplay"};
-    const runtime::Waiting waiting(kWait);
+    const runtime::Delayed delayed(runtime::Delay::kVotersReplay);
     allowances_.wait(seen + 1, kNever, runtime::Interruptible::kYes);
   }
 }

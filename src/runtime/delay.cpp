@@ -13,6 +13,7 @@ constexpr std::array<WaitEvent, raw(Delay::kQueueRoom) + 1> kDelayEvents{{
     {"IPC", "CheckpointDone"},
     {"IPC", "PeerDiskRoom"},
     {"IPC", "PageServerReplay"},
+    {"IPC", "ReplicaReplay"},
     {"IPC", "LogLength"},
     {"IO", "WALInitWrite"},
     {"IPC", "QueueMerge"},

@@ -14,6 +14,7 @@ enum class Delay {
   kOwnDisk,           // The disk has little room for what a checkpoint must write.
   kPeersDisks,        // The voters' or the page servers' have little room for more log.
   kPageServerReplay,  // The page servers are far behind.
+  kVotersReplay,      // The voters are.
   kLogLength,         // Much log has not reached a checkpoint.
   kLogFile,           // A schema change waits for the log's next file.
   kQueueRoom,         // The changes that wait beside pages have nearly filled their memory.
