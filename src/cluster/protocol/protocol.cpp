@@ -473,7 +473,11 @@ void Protocol::count_votes(const Beacon& own) {
   }
   // The swap may have reached etcd long after the operator's command had ended.
   const Names vouched = vouched_.empty() ? Names{} : record_.vouched;
-  const bool someone_can_win = own.fenced && !why_no_quorum(votes, record_, note_, vouched);
+  const std::optional<std::string> missing = why_no_quorum(votes, record_, note_, vouched);
+  if (missing && vouched != record_.vouched) {
+    obstacle_ = *missing;  // Only another word from the operator can help.
+  }
+  const bool someone_can_win = own.fenced && !missing;
   std::erase_if(votes, [&](const Vote& vote) { return vote.tip > own.tip; });
   if (own.fenced && !why_no_quorum(votes, record_, note_, vouched)) {
     check_victory(own, votes);
