@@ -60,6 +60,8 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
       add_unproven_start(next.unproven, start);
     }
   }
+  // A cluster's first record has no version yet, and a node may remember none at all.
+  version = version < kThisRelease.oldest ? kThisRelease.newest : version;
   const TxnId by_calendar = txn::calendar_id(std::chrono::system_clock::now());
   std::random_device random;
   next.spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)};
