@@ -1,4 +1,5 @@
-# Fails if a source under ROOT includes a header from a folder that comes after its own in ORDER.
+# Fails if a source under ROOT includes a header from a folder that comes after its own in ORDER,
+# or one that is private to another layer.
 # Usage: cmake -DROOT=src -DORDER=base,runtime,... [-DPREFIX=sql/] -P check_includes.cmake
 cmake_minimum_required(VERSION 3.25)
 
@@ -19,5 +20,9 @@ foreach(source IN LISTS sources)
   file(STRINGS ${ROOT}/${PREFIX}${source} upward REGEX "^ *# *include *[\"<](${later})/")
   if(upward)
     message(SEND_ERROR "src/${PREFIX}${source} may use only the folders before its own: ${upward}")
+  endif()
+  file(STRINGS ${ROOT}/${PREFIX}${source} private REGEX "^ *# *include *[\"<]txn/(core|seen_[a-z_]+)\\.h")
+  if(private AND NOT folder STREQUAL "txn")
+    message(SEND_ERROR "src/${PREFIX}${source} must go through txn::Store or txn::View: ${private}")
   endif()
 endforeach()

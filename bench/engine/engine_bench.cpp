@@ -50,7 +50,7 @@ void add_to_balance(Transaction& transaction, TreeId accounts, std::uint64_t acc
                     std::int64_t amount, std::string& row) {
   const View view = transaction.begin_statement(Intent::kWrite);
   const std::string key = key_of(account);
-  CHECK(view.read(accounts, key, row), "account {} is missing", account);
+  CHECK(view.of(accounts).read(key, row), "account {} is missing", account);
   for (Basis basis = Basis::kView;; basis = Basis::kNewest) {
     store(row.data(), load<std::int64_t>(row.data()) + amount);
     store(row.data() + 8, Clock::now().time_since_epoch().count() / 1000);
@@ -104,7 +104,7 @@ void sum_balances(Transaction& reader, const Ledger& ledger, std::string_view la
   std::int64_t total = 0;
   std::uint64_t rows = 0;
   const double seconds = seconds_for([&] {
-    Scan scan(view, ledger.accounts, {}, Direction::kForward);
+    Scan scan(view.of(ledger.accounts), {}, Direction::kForward);
     for (auto batch = scan.next(1024); !batch.empty(); batch = scan.next(1024)) {
       rows += batch.size();
       for (const Entry& entry : batch) {
@@ -132,7 +132,7 @@ void look_up_accounts(Store& store, const Ledger& ledger) {
         views[i] = keys[i] = key_of(random() % ledger.size);
       }
       arena.reset();
-      view.read_many(ledger.accounts, views, arena, values);
+      view.of(ledger.accounts).read_many(views, arena, values);
       CHECK(std::ranges::all_of(values, &std::optional<std::string_view>::has_value), "no account");
     }
   });
@@ -166,7 +166,7 @@ void read_hot_row(Store& store, const Ledger& ledger) {
   reader.begin(Isolation::kRepeatableRead);
   const View view = reader.begin_statement(Intent::kRead);
   std::string before;
-  view.read(ledger.accounts, key_of(0), before);
+  view.of(ledger.accounts).read(key_of(0), before);
   Transaction writer(store);
   std::string row;
   for (int update = 1; update <= kUpdates; ++update) {
@@ -175,7 +175,7 @@ void read_hot_row(Store& store, const Ledger& ledger) {
       writer.commit();
     }
   }
-  const double seconds = seconds_for([&] { view.read(ledger.accounts, key_of(0), row); });
+  const double seconds = seconds_for([&] { view.of(ledger.accounts).read(key_of(0), row); });
   CHECK(row == before, "the old snapshot reads another value");
   fmt::print("first read of a row updated {} times since: {:.0f} us\n", kUpdates, seconds * 1e6);
 }

@@ -23,7 +23,7 @@ struct ChangeNote {
 
 std::vector<ChangeNote> notes_from(TxnId first, const txn::View& view) {
   std::vector<ChangeNote> notes;
-  txn::Scan scan(view, txn::kCatalogTree, {ChangeNote{first}.key()}, txn::Direction::kForward);
+  txn::Scan scan(view.of(txn::kCatalogTree), {ChangeNote{first}.key()}, txn::Direction::kForward);
   for (auto found = scan.next(kKeptChangeNotes); !found.empty();
        found = scan.next(kKeptChangeNotes)) {
     for (const txn::Entry& entry : found) {
@@ -75,7 +75,7 @@ void erase_old_change_notes(txn::Transaction& transaction) {
 
 std::optional<std::vector<std::uint64_t>> keys_changed_since(const txn::Snapshot& earlier,
                                                              const txn::View& view) {
-  if (std::string last; view.read(txn::kCatalogTree, ChangeNote().key(), last) &&
+  if (std::string last; view.of(txn::kCatalogTree).read(ChangeNote().key(), last) &&
                         ByteReader(last).varint<TxnId>() >= earlier.xmin()) {
     return std::nullopt;
   }

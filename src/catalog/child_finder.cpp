@@ -139,7 +139,7 @@ void ChildFinder::search_index(const txn::View& view, const Index& index, Visit 
   const std::vector<ColumnPosition>& columns = foreign_key_.columns;
   RangeBuilder ranges;
   std::vector<types::Value> prefix(columns.size());
-  txn::Scan scan(view, index.tree, {"", ""}, txn::Direction::kForward);
+  txn::Scan scan(view.of(index.tree), {"", ""}, txn::Direction::kForward);
   for (std::size_t number = 0; number < keys_.size(); ++number) {
     for (std::size_t i = 0; i < prefix.size(); ++i) {
       prefix[i] =
@@ -155,7 +155,7 @@ void ChildFinder::search_index(const txn::View& view, const Index& index, Visit 
 }
 
 void ChildFinder::search_table(const txn::View& view, Visit visit) {
-  txn::Scan scan(view, child_.tree, {}, txn::Direction::kForward);
+  txn::Scan scan(view.of(child_.tree), {}, txn::Direction::kForward);
   for (auto found = scan.next(kChildBatch); !found.empty(); found = scan.next(kChildBatch)) {
     for (const txn::Entry& entry : found) {
       if (const std::optional<std::size_t> number = number_of(entry, view)) {

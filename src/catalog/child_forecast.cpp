@@ -52,7 +52,7 @@ const std::vector<std::string>* ChildForecast::children_of(ChildFinder::Key key,
   std::string value;
   const auto still_has_key = [&](const std::string& row) {
     runtime::yield_point();
-    return view.read(tree_, row, value) && finder_.number_of({row, value}, view) == number;
+    return view.of(tree_).read(row, value) && finder_.number_of({row, value}, view) == number;
   };
   const auto& [rows, has_more] = found_[number];
   return !has_more && std::ranges::all_of(rows, still_has_key) ? &rows : nullptr;

@@ -9,7 +9,8 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "catalog/keys.h"
-#include "txn/core.h"
+#include "txn/commit_order.h"
+#include "txn/store.h"
 #include "types/type_oids.h"
 
 namespace baton::catalog {
@@ -40,7 +41,7 @@ enum class Use : std::uint8_t { kNotCalled, kCalled, kUnused };
 
 std::vector<std::chrono::milliseconds> losses_of(const txn::Transaction& transaction) {
   std::vector<std::chrono::milliseconds> losses;
-  for (const txn::SkippedIds& ids : transaction.store().core().order.skipped()) {
+  for (const txn::SkippedIds& ids : transaction.store().order().skipped()) {
     if (ids.after_loss) {
       losses.push_back(*ids.after_loss);
     }

@@ -17,7 +17,7 @@ std::string key_aside(const txn::Entry& entry) { return std::string(entry.key) +
 
 bool is_set_aside(const txn::View& view, const Index& index, std::string_view key) {
   const std::string first = std::string(key) + '\0';
-  txn::Scan scan(view, index.tree, {first}, txn::Direction::kForward);
+  txn::Scan scan(view.of(index.tree), {first}, txn::Direction::kForward);
   const std::span<const txn::Entry> next = scan.next(1);
   return !next.empty() && next.front().key.starts_with(key);
 }
@@ -59,7 +59,7 @@ void DeferrableKey::verify(const Catalog& catalog, KeyQueue& queued,
       continue;
     }
     std::string row;
-    const bool found = transaction.newest_view().read(table_.tree, entry.value, row);
+    const bool found = transaction.newest_view().of(table_.tree).read(entry.value, row);
     CHECK(found, "a row of table {} left its entry behind", table_.oid);
     std::vector<types::Value> parts(index_.uses.size());
     RowReader(table_, index_.uses)

@@ -50,7 +50,7 @@ std::optional<Exclusion::Claim> Exclusion::claim_of(std::string_view key) {
 // Empty if there is none.
 std::vector<types::Value> Exclusion::read_row(const txn::View& view, std::string_view row_key) {
   std::string stored;
-  if (!view.read(table_.tree, row_key, stored)) {
+  if (!view.of(table_.tree).read(row_key, stored)) {
     return {};
   }
   std::vector<types::Value> row(table_.columns.size());
@@ -72,7 +72,7 @@ std::optional<Exclusion::Rival> Exclusion::find_rival(const txn::View& view, std
   if (direction == txn::Direction::kForward) {
     range = skip_past(end) ? txn::KeyRange{key, end} : txn::KeyRange{key};
   }
-  txn::Scan scan(view, index_.tree, range, direction);
+  txn::Scan scan(view.of(index_.tree), range, direction);
   scan.show_unseen_changes();
   int passed = 0;
   for (std::span<const txn::Entry> found; !(found = scan.next(1)).empty();) {
@@ -130,7 +130,7 @@ void Exclusion::admit(std::string_view key, Violations::Values row,
 void Exclusion::validate() {
   constexpr std::size_t kEntriesAtOnce = 256;
   const txn::View view = transaction_.newest_view();
-  txn::Scan scan(view, index_.tree, {}, txn::Direction::kForward);
+  txn::Scan scan(view.of(index_.tree), {}, txn::Direction::kForward);
   std::optional<Claim> previous;
   std::string previous_row;
   for (std::span<const txn::Entry> batch; !(batch = scan.next(kEntriesAtOnce)).empty();) {

@@ -53,7 +53,7 @@ std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer po
   std::uint64_t chunks = 0;
   const auto fill = [&](std::size_t wanted) {
     while (unread.size() < wanted) {
-      if (!view.read(tree, chunk_key(pointer, chunks++), chunk)) {
+      if (!view.of(tree).read(chunk_key(pointer, chunks++), chunk)) {
         throw_damaged(pointer);
       }
       unread += chunk;

@@ -31,7 +31,7 @@ std::string hashed_key_aside(const txn::Entry& entry) {
 std::string find_aside(const txn::View& view, TreeId tree, std::string_view key) {
   const std::string prefix = hashed(key);
   const std::string end = prefix + std::string(prefix.size() + 1, '\xFF');
-  txn::Scan scan(view, tree, {prefix, end}, txn::Direction::kForward);
+  txn::Scan scan(view.of(tree), {prefix, end}, txn::Direction::kForward);
   const std::span<const txn::Entry> found = scan.next(1);
   return found.empty() ? "" : std::string(found.front().value);
 }

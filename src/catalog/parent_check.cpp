@@ -85,7 +85,7 @@ bool ParentFinder::make_key(std::span<const Value> values) {
 }
 
 bool ParentFinder::exists(const txn::View& view, std::span<const Value> values) {
-  return make_key(values) && (view.read(index_->tree, key_, unused_) ||
+  return make_key(values) && (view.of(index_->tree).read(key_, unused_) ||
                               (index_->is_deferrable() && is_set_aside(view, *index_, key_)));
 }
 
@@ -112,7 +112,7 @@ bool ParentFinder::lock(const WriteContext& context, std::span<const Value> valu
 bool ParentFinder::lock_in_snapshot(txn::Transaction& transaction) {
   const txn::View snapshot = transaction.begin_statement(txn::Transaction::Intent::kWrite);
   std::string found;
-  if (!snapshot.read(index_->tree, key_, found)) {
+  if (!snapshot.of(index_->tree).read(key_, found)) {
     return false;
   }
   const bool is_primary = index_->is_primary();
@@ -122,7 +122,7 @@ bool ParentFinder::lock_in_snapshot(txn::Transaction& transaction) {
   const auto has_kept_key = [&] {
     std::string holder;
     return is_primary ||
-           (transaction.newest_view().read(index_->tree, key_, holder) && holder == found);
+           (transaction.newest_view().of(index_->tree).read(key_, holder) && holder == found);
   };
   if (outcome != txn::Outcome::kDone && (outcome != txn::Outcome::kChanged || !has_kept_key())) {
     throw txn::concurrent_change("update");
@@ -142,7 +142,7 @@ bool ParentFinder::lock_newest(txn::Transaction& transaction, const txn::View& v
   // The row may change its key before it is locked, so the entry is read again afterwards.
   std::string locked;
   std::string row_key;
-  while (transaction.newest_view().read(index_->tree, key_, row_key)) {
+  while (transaction.newest_view().of(index_->tree).read(key_, row_key)) {
     if (row_key == locked) {
       return true;
     }
@@ -197,7 +197,7 @@ void ParentCheck::note(const WriteContext& context, KeyQueue& queue, std::uint64
 bool ParentCheck::still_has_key(const WriteContext& context, std::string_view row_key) const {
   const txn::View view = context.transaction().newest_view();
   std::string row;
-  if (!view.read(child_.tree, row_key, row)) {
+  if (!view.of(child_.tree).read(row_key, row)) {
     return false;
   }
   ChildFinder finder(child_, key_, context.session.deferred().make_overflow);

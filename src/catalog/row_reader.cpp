@@ -195,7 +195,7 @@ void RowReader::read_row(const txn::Entry& entry, LargeValueSource source, Arena
 txn::View read_key_shared(txn::Transaction& transaction, const Table& table, std::string_view key,
                           std::string& value) {
   txn::View view = transaction.newest_view();
-  const bool found = view.read(table.tree, key, value);
+  const bool found = view.of(table.tree).read(key, value);
   CHECK(found, "a locked row of table {} is gone", table.oid);
   return view;
 }

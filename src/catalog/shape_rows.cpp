@@ -15,7 +15,6 @@
 #include "catalog/named_objects.h"
 #include "catalog/virtual_table.h"
 #include "tree/descent.h"
-#include "txn/core.h"
 #include "txn/scan.h"
 #include "txn/store.h"
 
@@ -344,7 +343,7 @@ void replace_pieces(Session& session, std::uint64_t oid, std::string_view bytes)
     const std::string key = piece_key(oid, piece);
     const std::string_view value = bytes.substr(0, txn::kValuePieceBytes);
     bytes.remove_prefix(value.size());
-    const bool exists = view.read(txn::kCatalogTree, key, stored);
+    const bool exists = view.of(txn::kCatalogTree).read(key, stored);
     if (!exists && value.empty()) {
       return;
     }
@@ -382,7 +381,7 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
     key = next;
     bytes.clear();
   };
-  txn::Scan scan(view, txn::kCatalogTree, {"", piece_key(kChangeNotesKey, 0)},
+  txn::Scan scan(view.of(txn::kCatalogTree), {"", piece_key(kChangeNotesKey, 0)},
                  txn::Direction::kForward);
   for (auto entries = scan.next(kScanBatch); !entries.empty(); entries = scan.next(kScanBatch)) {
     for (const txn::Entry& entry : entries) {
@@ -405,7 +404,7 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
   std::string piece;
   for (const std::uint64_t key : keys) {
     std::string bytes;
-    for (std::uint64_t i = 0; view.read(txn::kCatalogTree, piece_key(key, i), piece); ++i) {
+    for (std::uint64_t i = 0; view.of(txn::kCatalogTree).read(piece_key(key, i), piece); ++i) {
       bytes += piece;
     }
     add_if_changed(key, bytes, known, changed);
@@ -414,10 +413,7 @@ std::vector<ShapeRow> read_changed_rows(const txn::View& view, const Catalog& kn
 }
 
 TxnId last_writer_of(txn::Store& store, Oid oid) {
-  tree::Stamp stamp;
-  std::string unused;
-  tree::read_entry(store.core().forest, txn::kCatalogTree, piece_key(oid, 0), stamp, unused);
-  return stamp.writer;
+  return store.last_writer_of(txn::kCatalogTree, piece_key(oid, 0));
 }
 
 std::uint32_t newest_shape_format(txn::Store& store) {

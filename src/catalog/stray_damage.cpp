@@ -8,9 +8,10 @@
 #include "catalog/shape_rows.h"
 #include "log/file_format.h"
 #include "tree/check.h"
+#include "tree/forest.h"
 #include "tree/page_map.h"
-#include "txn/core.h"
 #include "txn/graveyard.h"
+#include "txn/store.h"
 #include "txn/transaction.h"
 
 namespace baton::catalog {
@@ -19,7 +20,7 @@ namespace {
 // A tree has a grave from its creation until the catalog has it, and again before it leaves that.
 // Only cleanup removes graves.
 std::set<TreeId> all_trees(txn::Store& store) {
-  tree::Forest& forest = store.core().forest;
+  tree::Forest& forest = store.forest();
   std::set<TreeId> trees = txn::trees_with_graves(forest);
   txn::Transaction transaction(store);
   for (const ShapeRow& row :
@@ -46,14 +47,13 @@ std::set<TreeId> all_trees(txn::Store& store) {
 }
 
 bool list_pages_in_trees(txn::Store& store, absl::FunctionRef<void(PageId)> take) {
-  return std::ranges::all_of(all_trees(store), [&](TreeId tree) {
-    return tree::list_pages(store.core().forest, tree, take);
-  });
+  return std::ranges::all_of(
+      all_trees(store), [&](TreeId tree) { return tree::list_pages(store.forest(), tree, take); });
 }
 
 // Each with whether it is allocated. The first walk only spares reading the pages that are in use.
 std::map<PageId, bool> find_stray_damage(txn::Store& store, absl::FunctionRef<void()> is_at_work) {
-  tree::Forest& forest = store.core().forest;
+  tree::Forest& forest = store.forest();
   const pages::LocalStore& stored = store.storage().local();
   std::vector<bool> in_use;
   if (!list_pages_in_trees(store, [&](PageId page) {
@@ -89,11 +89,11 @@ std::map<PageId, bool> find_stray_damage(txn::Store& store, absl::FunctionRef<vo
 
 bool discard_stray_damage(txn::Store& store, absl::FunctionRef<void()> is_at_work) {
   bool has_any = false;
-  if (store.is_primary() && !store.core().chores_paused) {
+  if (store.is_primary() && !store.are_chores_paused()) {
     store.without_cleanup([&] {
       for (const auto& [page, is_allocated] : find_stray_damage(store, is_at_work)) {
         spdlog::warn("page {} is damaged but belongs to no table, so it is discarded", raw(page));
-        tree::discard_page(store.core().forest, page, is_allocated);
+        tree::discard_page(store.forest(), page, is_allocated);
         has_any = true;
       }
     });

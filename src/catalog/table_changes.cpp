@@ -191,7 +191,7 @@ Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::En
                                : encoder_.encode_changed(context, old, assigned_, values)};
   const bool moves_own_row = update_->may_move && changed.key != old.key &&
                              std::ranges::any_of(update_->parents, &ParentCheck::follows_rows) &&
-                             context.view.has_written(table_.tree, old.key);
+                             context.view.of(table_.tree).has_written(old.key);
   require_no_later_change(context.view, old.key);
   const Outcome outcome = write_update(context, old, changed, basis, newest);
   if (outcome == Outcome::kDone) {

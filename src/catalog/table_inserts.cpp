@@ -208,7 +208,7 @@ SqlError TableWriter::Impl::duplicate(const WriteContext& context, std::size_t t
   }
   txn::Entry stored = entry;
   if (tree != 0) {
-    context.transaction().newest_view().read(table_.tree, entry.value, found_);
+    context.transaction().newest_view().of(table_.tree).read(entry.value, found_);
     stored = {entry.value, found_};
   }
   RowReader(table_, index.uses).read_row(stored, context.transaction(), context.arena, after_);
@@ -234,7 +234,7 @@ std::optional<std::string_view> TableWriter::Impl::claim(const WriteContext& con
     if (arbiter.is_primary()) {
       return stored.key;
     }
-    if (transaction.newest_view().read(arbiter.tree, entry->key, found_)) {
+    if (transaction.newest_view().of(arbiter.tree).read(entry->key, found_)) {
       return found_;
     }
     runtime::yield_point();

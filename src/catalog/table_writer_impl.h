@@ -58,7 +58,7 @@ class TableWriter::Impl {
                      std::span<const std::string_view> keys);
   bool is_overtaken(const txn::View& view, std::string_view key) const {
     require_no_later_change(view, key);
-    return is_shared_ && view.has_changed(table_.tree, key);
+    return is_shared_ && view.of(table_.tree).has_changed(key);
   }
   const Table& table() const { return table_; }
   GeneratedColumns& generated() { return generated_; }

@@ -28,7 +28,7 @@ Session::AsOwner as_role_for(const Trigger& trigger, const WriteContext& context
 }  // namespace
 
 void refuse_later_change(const txn::View& view, const Table& table, std::string_view key) {
-  if (view.has_later_change(table.tree, key)) {
+  if (view.of(table.tree).has_later_change(key)) {
     throw SqlError(SqlState{"27000"},
                    "tuple to be updated or deleted was already modified by an operation triggered "
                    "by the current command")

@@ -22,7 +22,7 @@ bool insert_after_holder(const WriteContext& context, const Table& table, const 
   }
   txn::Transaction& transaction = context.transaction();
   for (std::string awaited, holder;; awaited = holder) {
-    if (transaction.newest_view().read(index.tree, entry.key, holder)) {
+    if (transaction.newest_view().of(index.tree).read(entry.key, holder)) {
       if (holder == awaited) {
         return false;
       }
@@ -58,7 +58,8 @@ bool insert_in_turn(const WriteContext& context, const Table& table, const Index
         lock_to_assign(table, assigned), txn::WaitPolicy::kWait, txn::Basis::kNewest, found);
     // The writer may have left its row without this key.
     if (outcome == txn::Outcome::kDone && !arbiter.is_primary() &&
-        !(transaction.newest_view().read(arbiter.tree, entry.key, found) && found == indexed_row)) {
+        !(transaction.newest_view().of(arbiter.tree).read(entry.key, found) &&
+          found == indexed_row)) {
       transaction.rollback_to(unlocked);
     }
   }

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "txn/core.h"
+#include "txn/commit_order.h"
 #include "txn/retention.h"
+#include "txn/store.h"
 #include "txn/write_room.h"
 
 namespace baton::cluster {
@@ -13,10 +14,10 @@ void describe_store(txn::Store& store, NodeStatus& status) {
   status.saved = store.log().saved();
   status.durable = store.log().durable();
   status.appended = store.log().appended();
-  status.refuses_writes = store.is_primary() && txn::refuses_writes(store.core());
-  const TxnId next = store.core().order.published()->xmax;
+  status.refuses_writes = store.is_primary() && store.refuses_writes();
+  const TxnId next = store.order().published()->xmax;
   status.transactions = raw(next) - 1;
-  for (const auto& [first, last, after_loss] : store.core().order.skipped()) {
+  for (const auto& [first, last, after_loss] : store.order().skipped()) {
     status.transactions -= last < next ? raw(last) - raw(first) + 1 : 0;
   }
   for (const auto& [name, count] : store.counters()) {
@@ -28,10 +29,10 @@ void describe_horizon(txn::Store& store, NodeStatus& status, txn::Store::Count c
   const std::uint64_t kept = store.retained_bytes(count);
   status.retained_bytes = std::min(kept, store.bytes_retained_for(store.floor(), count));
   status.cleanup_bytes = kept - status.retained_bytes;
-  for (const std::string& warning : txn::retention_warnings(store.core())) {
+  for (const std::string& warning : store.retention_warnings()) {
     status.detail += fmt::format("{}WARNING: {}", status.detail.empty() ? "" : "; ", warning);
   }
-  const TxnId newest = store.core().order.published()->horizon();
+  const TxnId newest = store.order().published()->horizon();
   for (txn::HorizonHolder& holder : store.horizon_holders(count)) {
     if (holder.xmin >= newest && holder.owner.starts_with("replica ")) {
       continue;  // Every replica has a lease. This one keeps no more than a new snapshot would.

@@ -6,9 +6,10 @@
 
 #include "pages/copy_chunks.h"
 #include "pages/lent_page.h"
+#include "tree/forest.h"
 #include "tree/page_format.h"
 #include "tree/page_map.h"
-#include "txn/core.h"
+#include "txn/store.h"
 
 namespace baton::paging {
 
@@ -36,7 +37,7 @@ std::vector<PageId> Comparison::next_pages(PageId& from) const {
   while (pages.size() < kPagesComparedAtOnce && !pages::is_version_page(from)) {
     const PageId page = std::exchange(from, successor(from));
     if (!tree::is_map(page)) {
-      if (tree::is_allocated(store_.core().forest, page)) {
+      if (tree::is_allocated(store_.forest(), page)) {
         pages.push_back(page);
       }
     } else if (const std::optional<Gist> map = own_gist(page)) {
@@ -119,7 +120,7 @@ void Comparison::await_replay(const Lent& lent) const {
 // Returns false if the page here has a change that the lender need not have had.
 bool Comparison::weigh(const Lent& lent, Lsn needed, Likeness& found) const {
   // First, so that a page which is allocated afterwards counts as having moved on.
-  if (!tree::is_allocated(store_.core().forest, lent.page)) {
+  if (!tree::is_allocated(store_.forest(), lent.page)) {
     return true;
   }
   const std::optional<Gist> own = own_gist(lent.page);

@@ -9,8 +9,9 @@
 #include "pages/lent_page.h"
 #include "paging/urgency.h"
 #include "tree/excerpt.h"
+#include "tree/forest.h"
 #include "tree/leaf_part.h"
-#include "txn/core.h"
+#include "txn/store.h"
 
 namespace baton::paging {
 namespace {
@@ -103,7 +104,7 @@ class Lender::Answerer {
       return source_ == Source::kMemory ? std::nullopt : std::optional(refusal());
     }
     // A blank page may have been dropped or freed by any record so far.
-    if (*reflects == Lsn{} || store_.core().forest.versions.is_dropped(page)) {
+    if (*reflects == Lsn{} || store_.forest().versions.is_dropped(page)) {
       reflects = log.saved();
     }
     if (*reflects > log.saved()) {  // Only on a primary.

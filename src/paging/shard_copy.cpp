@@ -10,8 +10,9 @@
 
 #include "log/file_format.h"
 #include "paging/placement.h"
+#include "tree/forest.h"
 #include "tree/page_map.h"
-#include "txn/core.h"
+#include "txn/store.h"
 
 namespace baton::paging {
 namespace {
@@ -29,7 +30,7 @@ void require_room(const pages::Room& room) {
 class Copier {
  public:
   Copier(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up)
-      : forest_(store.core().forest),
+      : forest_(store.forest()),
         holdings_(store.storage().holdings()),
         shards_(shards),
         give_up_(give_up) {}

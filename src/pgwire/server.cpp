@@ -21,8 +21,9 @@
 #include "runtime/sync.h"
 #include "sql/session/queries/lent_work.h"
 #include "sql/session/subscriptions/subscribers.h"
-#include "txn/core.h"
+#include "txn/read_lease.h"
 #include "txn/slots.h"
+#include "txn/store.h"
 
 namespace baton::pgwire {
 namespace {
@@ -382,7 +383,7 @@ class Server::Service {
   // Whether a login works tells of the roles, which a deposed primary no longer knows.
   Account account_of(const std::string& user, std::int32_t pid) {
     const auto admission = admit(pid);
-    txn::ReadLease& lease = engine_->store.core().read_lease;
+    txn::ReadLease& lease = engine_->store.read_lease();
     lease.await_confirmation(lease.next_round());
     std::unique_lock lock(mutex_);
     Verifier first = verifier_;

@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "runtime/thread.h"
-#include "txn/core.h"
 
 namespace baton::replication {
 namespace {
@@ -167,7 +166,7 @@ void Follower::report() {
                                 .ready = ready,
                                 .guests = uplink.relay.guests(),
                                 .urgent = urgent,
-                                .out_of_room = store_.core().options.storage.disk->is_out_of_room(),
+                                .out_of_room = store_.options().storage.disk->is_out_of_room(),
                                 .echo = uplink.relay.echo()});
     ticket_sent_ = std::max(ticket_sent_, ticket);
     uplink.said_ready = ready;

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "txn/core.h"
 #include "txn/retention.h"
+#include "txn/store.h"
 
 namespace baton::replication {
 
@@ -66,10 +66,9 @@ void KeptLog::note_copying(const std::string& member) {
 
 // Half of what a slot may keep, so that this gives way before any snapshot or slot has to.
 std::uint64_t KeptLog::room_for(std::uint64_t kept) const {
-  const txn::Core& core = store_.core();
-  const bool is_short = !core.options.storage.disk->allows(io::DiskUse::kSpares) ||
+  const bool is_short = !store_.options().storage.disk->allows(io::DiskUse::kSpares) ||
                         store_.storage().room().refuses_writes();
-  return is_short ? 0 : txn::log_limit(core, kept) / 2;
+  return is_short ? 0 : store_.log_limit(kept) / 2;
 }
 
 void KeptLog::trim(const std::function<bool(const std::string&)>& is_reporting) {
@@ -78,8 +77,7 @@ void KeptLog::trim(const std::function<bool(const std::string&)>& is_reporting) 
   longest_catch_up_ =
       kept <= kLeastCatchUpBytes / 2
           ? kLeastCatchUpBytes
-          : std::max(kLeastCatchUpBytes,
-                     pages::measure_folder(store_.core().options.storage.dir).pages);
+          : std::max(kLeastCatchUpBytes, pages::measure_folder(store_.options().storage.dir).pages);
   const std::uint64_t for_absent = std::min(longest_catch_up(), room_for(kept));
   std::vector<Need> ended;
   ThreadLock lock(mutex_);

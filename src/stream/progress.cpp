@@ -28,7 +28,7 @@ void replace_progress_row(txn::Transaction& transaction, TreeId tree, std::strin
     return value.empty() ? transaction.erase(view, tree, key, txn::Basis::kView, stored)
                          : transaction.update(view, tree, key, value, txn::Basis::kView, stored);
   };
-  if (view.read(tree, key, stored)
+  if (view.of(tree).read(key, stored)
           ? change() != txn::Outcome::kDone
           : !value.empty() && !transaction.insert(view, tree, key, value)) {
     throw txn::concurrent_change("update");
@@ -39,7 +39,7 @@ void visit_table_rows(const txn::View& view, TreeId tree, RowKind kind, const au
   constexpr std::size_t kBatch = 256;
   const std::string first = progress_key(kind, 1);
   const std::string end = progress_key(kind, std::uint64_t{1} << 32);
-  txn::Scan scan(view, tree, {first, end}, txn::Direction::kForward);
+  txn::Scan scan(view.of(tree), {first, end}, txn::Direction::kForward);
   for (auto entries = scan.next(kBatch); !entries.empty(); entries = scan.next(kBatch)) {
     for (const txn::Entry& entry : entries) {
       visit(static_cast<catalog::Oid>(__builtin_bswap64(load<std::uint64_t>(entry.key.data()))),
@@ -73,7 +73,7 @@ void replace_text(txn::Transaction& transaction, TreeId tree, RowKind kind, cata
   for (std::uint64_t number = 0;; ++number) {
     std::string key = progress_key(kind, table);
     catalog::append_number(number, key);
-    if (text.empty() && !transaction.newest_view().read(tree, key, stored)) {
+    if (text.empty() && !transaction.newest_view().of(tree).read(key, stored)) {
       return;
     }
     const std::string_view piece = text.substr(0, kBytesInAPiece);
@@ -167,7 +167,7 @@ void write_fingerprint(txn::Transaction& transaction, const catalog::Subscriptio
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription) {
   std::string stored;
-  if (!view.read(subscription.progress, progress_key(RowKind::kPosition), stored)) {
+  if (!view.of(subscription.progress).read(progress_key(RowKind::kPosition), stored)) {
     return {};
   }
   ByteReader in(stored);
@@ -200,7 +200,7 @@ TableSources read_sources(const txn::View& view, const catalog::Subscription& su
 
 TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription) {
   std::string stored;
-  if (!view.read(subscription.progress, progress_key(RowKind::kHistory), stored)) {
+  if (!view.of(subscription.progress).read(progress_key(RowKind::kHistory), stored)) {
     return {.known_from = read_progress(view, subscription).listed};
   }
   ByteReader own(stored);

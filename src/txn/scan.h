@@ -24,8 +24,6 @@ class Scan {
  public:
   // Copies the range. The view must outlive the scan and stay where it is.
   Scan(const TreeView& tree, const KeyRange& range, Direction direction);
-  Scan(const View& view, TreeId tree, const KeyRange& range, Direction direction)
-      : Scan(view.of(tree), range, direction) {}
 
   // Says that only some bytes of each value will be read. `wanted` must outlive the scan.
   void want(const tree::Wanted& wanted) { wanted_ = &wanted; }

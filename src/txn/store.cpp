@@ -17,7 +17,9 @@
 #include "txn/graveyard.h"
 #include "txn/orphans.h"
 #include "txn/replay.h"
+#include "txn/retention.h"
 #include "txn/token.h"
+#include "txn/write_room.h"
 
 namespace baton::txn {
 namespace {
@@ -170,6 +172,8 @@ void Store::promote(std::chrono::milliseconds least_lost) {
 bool Store::is_primary() const { return core_->order.leading(); }
 
 void Store::pause_chores(bool paused) { core_->chores_paused = paused && is_primary(); }
+void Store::pause_chores_for_good() { core_->chores_paused = true; }
+bool Store::are_chores_paused() const { return core_->chores_paused; }
 
 // The checkpointer means to call this at least for each eighth of that log. Writers that get four
 // times that far ahead of it are slowed, which bounds the log that recovery replays.
@@ -303,6 +307,28 @@ std::uint64_t Store::stored_bytes() const {
   const tree::VersionPageNumber begin = versions.begin();
   const std::uint64_t version_pages = std::max(begin, versions.end()) - begin;
   return (tree::count_allocated_pages(core_->forest) + version_pages) * pages::kPageBytes;
+}
+
+TxnId Store::last_writer_of(TreeId tree, std::string_view key) {
+  tree::Stamp stamp;
+  std::string unused;
+  tree::read_entry(core_->forest, tree, key, stamp, unused);
+  return stamp.writer;
+}
+
+const StoreOptions& Store::options() const { return core_->options; }
+tree::Forest& Store::forest() { return core_->forest; }
+CommitOrder& Store::order() { return core_->order; }
+ReadLease& Store::read_lease() { return core_->read_lease; }
+std::vector<PinRegistry::Holder> Store::snapshot_holders() { return core_->pins.holders(); }
+bool Store::refuses_writes() { return txn::refuses_writes(*core_); }
+std::vector<std::string> Store::retention_warnings() { return txn::retention_warnings(*core_); }
+std::uint64_t Store::log_limit(std::uint64_t kept) const { return txn::log_limit(*core_, kept); }
+
+std::vector<PinRegistry::Holder> Store::open_writers() {
+  std::vector<PinRegistry::Holder> writers;
+  core_->participants.list_holders(writers);
+  return writers;
 }
 
 std::map<std::string_view, std::uint64_t> Store::counters() const {

@@ -17,6 +17,11 @@
 #include "base/ids.h"
 #include "pages/storage.h"
 #include "runtime/sync.h"
+#include "txn/pins.h"
+
+namespace baton::tree {
+struct Forest;
+}  // namespace baton::tree
 
 namespace baton::txn {
 
@@ -49,6 +54,7 @@ struct KeyInTree {
 };
 
 struct Core;
+class ReadLease;
 class Cleanup;
 class Orphans;
 class Replay;
@@ -77,6 +83,9 @@ class Store {
   // and so does any large rollback, whose session can then end at once. That transaction keeps its
   // rows until the pause ends, or until the next primary finds it unfinished.
   void pause_chores(bool paused);
+  // The same from before promote(), for a store that lacks some of its pages.
+  void pause_chores_for_good();
+  bool are_chores_paused() const;
 
   // The position that a new snapshot reads at. The wait is interruptible.
   Lsn published();
@@ -135,7 +144,28 @@ class Store {
   // The same for many keys of one tree, which are likely to share leaves.
   void fetch_leaves(TreeId tree, std::span<const std::string_view> keys);
 
-  // For the rest of this layer.
+  // The writer of an entry's newest version, finished or not. Zero if the key has no entry.
+  TxnId last_writer_of(TreeId tree, std::string_view key);
+
+  const StoreOptions& options() const;
+  // For work on pages as such: checking, repairing, lending and copying them. Entries are read only
+  // through a View, which protects them from cleanup.
+  tree::Forest& forest();
+  // The snapshots, and the IDs that have been given or skipped.
+  CommitOrder& order();
+  ReadLease& read_lease();
+  // The sessions that hold a snapshot, with its xmin.
+  std::vector<PinRegistry::Holder> snapshot_holders();
+  // The sessions that have written, each with its ID as the xmin.
+  std::vector<PinRegistry::Holder> open_writers();
+  // Whether writes get 53100 or 53400 now, for lack of room.
+  bool refuses_writes();
+  // What is close to a limit of retention, in words.
+  std::vector<std::string> retention_warnings();
+  // The most log that a slot may keep, where `kept` bytes are kept now.
+  std::uint64_t log_limit(std::uint64_t kept) const;
+
+  // For the rest of this layer. The build lets no other include core.h.
   Core& core() const { return *core_; }
 
  private:

@@ -56,7 +56,6 @@ class SteadyStripe {
 class Stripes {
  public:
   explicit Stripes(const TreeView& tree) : view_(tree.view()), tree_(tree) {}
-  Stripes(const View& view, TreeId tree) : Stripes(view.of(tree)) {}
 
   // None if the tree has only one leaf, or is not the store's.
   std::optional<Stripe> at(std::string_view key) const;

@@ -43,45 +43,6 @@ class [[nodiscard]] View {
 
   TreeView of(TreeId tree) const { return {*this, tree}; }
 
-  template <class... Args>
-  auto read(TreeId tree, Args&&... args) const {
-    return of(tree).read(std::forward<Args>(args)...);
-  }
-  template <class... Args>
-  auto read_many(TreeId tree, Args&&... args) const {
-    return of(tree).read_many(std::forward<Args>(args)...);
-  }
-  template <class... Args>
-  auto has_changed(TreeId tree, Args&&... args) const {
-    return of(tree).has_changed(std::forward<Args>(args)...);
-  }
-  template <class... Args>
-  auto has_later_change(TreeId tree, Args&&... args) const {
-    return of(tree).has_later_change(std::forward<Args>(args)...);
-  }
-  template <class... Args>
-  auto has_written(TreeId tree, Args&&... args) const {
-    return of(tree).has_written(std::forward<Args>(args)...);
-  }
-  template <class... Args>
-  auto misses_key_change(TreeId tree, Args&&... args) const {
-    return of(tree).misses_key_change(std::forward<Args>(args)...);
-  }
-  template <class... Args>
-  auto key_near(TreeId tree, Args&&... args) const {
-    return of(tree).key_near(std::forward<Args>(args)...);
-  }
-  template <class... Args>
-  auto fetch_near(TreeId tree, Args&&... args) const {
-    return of(tree).fetch_near(std::forward<Args>(args)...);
-  }
-  double estimate_entries(TreeId tree, const KeyRange& range) const {
-    return of(tree).estimate_entries(range);
-  }
-  auto cut_range(TreeId tree, const KeyRange& range, std::size_t pieces) const {
-    return of(tree).cut_range(range, pieces);
-  }
-
   // Whether a read has passed over a version by another transaction that this view does not see.
   bool met_newer_version() const { return met_newer_version_; }
 

@@ -36,7 +36,7 @@ void Client::save(Table& table) {
 
 Entries scan_entries(const txn::View& view, TreeId tree, const txn::KeyRange& range) {
   Entries all;
-  txn::Scan scan(view, tree, range, txn::Direction::kForward);
+  txn::Scan scan(view.of(tree), range, txn::Direction::kForward);
   for (auto entries = scan.next(100); !entries.empty(); entries = scan.next(100)) {
     for (const txn::Entry& entry : entries) {
       all.emplace_back(entry.key, entry.value);

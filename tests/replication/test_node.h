@@ -125,7 +125,7 @@ class TestNode {
   static std::string read(Transaction& transaction, std::string_view key) {
     std::string value;
     const txn::View view = transaction.begin_statement(Transaction::Intent::kRead);
-    return view.read(kTree, key, value) ? value : "absent";
+    return view.of(kTree).read(key, value) ? value : "absent";
   }
   // As a client would. None is let in before the primary has heard of this node, however much log
   // has come: log comes down while the first report is still on its way up.

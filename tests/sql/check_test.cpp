@@ -59,7 +59,7 @@ class Check : public testing::Test {
     transaction.begin(txn::Isolation::kReadCommitted);
     {
       const txn::View view = transaction.begin_statement(txn::Transaction::Intent::kWrite);
-      txn::Scan scan(view, tree, {}, txn::Direction::kForward);
+      txn::Scan scan(view.of(tree), {}, txn::Direction::kForward);
       Entries first;
       for (auto& [key, value] : first) {
         const txn::Entry entry = scan.next(1).front();

@@ -152,7 +152,8 @@ class Excerpts : public Borrowing {
     Arena arena;
     std::array<std::optional<std::string_view>, 2> values;
     client.begin_statement(Intent::kRead)
-        .read_many(tree_, std::array<std::string_view, 2>{last, key}, arena, values);
+        .of(tree_)
+        .read_many(std::array<std::string_view, 2>{last, key}, arena, values);
     return std::optional<std::string>(values[1]);
   }
 };
@@ -223,7 +224,7 @@ TEST_F(Excerpts, ScansSeeTheirSnapshotWhileLeavesSplitUnderThem) {
 TEST_F(Excerpts, AScanThatPausedThroughAnOutageGoesOn) {
   Client client(replica(), tree_);
   const View view = client.begin_statement(Intent::kRead);
-  Scan scan(view, tree_, {}, Direction::kForward);
+  Scan scan(view.of(tree_), {}, Direction::kForward);
   int batches = 0;
   const ScheduleHook hook("scan_loans.listed", [&] {
     if (++batches == 2) {
@@ -242,7 +243,7 @@ TEST_F(Excerpts, ThoseAheadOfAScanAreLimitedByTheHeap) {
   const auto most_ahead = [&] {
     Client client(replica(), tree_);
     const View view = client.begin_statement(Intent::kRead);
-    Scan scan(view, tree_, {}, Direction::kForward);
+    Scan scan(view.of(tree_), {}, Direction::kForward);
     std::size_t most = 0;
     while (!scan.next(1).empty()) {
       most = std::max(most, replica().storage().pool().pages_ahead().load());
@@ -275,7 +276,7 @@ TEST_F(Excerpts, AnOldScanBorrowsOnlyItsVersionsAndManyAtOnce) {
     reader.import_snapshot(token);
     const View view = reader.begin_statement(Intent::kRead);
     const std::uint64_t trips_before = lender_.round_trips();
-    Scan scan(view, tree_, {}, direction);
+    Scan scan(view.of(tree_), {}, direction);
     Rows rows;
     for (auto entries = scan.next(kRows); !entries.empty(); entries = scan.next(kRows)) {
       for (const Entry& entry : entries) {

@@ -12,7 +12,7 @@ class CheckReadsTest : public StoreTest {
   Rows check(std::size_t list_bytes, const std::function<void()>& meanwhile = [] {}) {
     Client reader(primary(), tree_);
     const View view = reader.begin_statement(Transaction::Intent::kRead);
-    Scan scan(view, tree_, {}, Direction::kForward);
+    Scan scan(view.of(tree_), {}, Direction::kForward);
     Rows found;
     const auto visit = [&](const tree::PageBuffer& leaf, const tree::Fences& keys) {
       scan.restart_in(leaf, {keys.lower, keys.upper});

@@ -115,7 +115,7 @@ TEST_F(EarlyReleaseTest, ARecheckAdvancesOnlyThatRow) {
   std::string value;
   EXPECT_EQ(client.update(view, tree_, a_, "x", Basis::kView, value), Outcome::kChanged);
   EXPECT_EQ(value, "new a");
-  EXPECT_TRUE(view.read(tree_, b_, value));
+  EXPECT_TRUE(view.of(tree_).read(b_, value));
   EXPECT_EQ(value, "1");
   EXPECT_TRUE(holds_back(client, Reveals::kContents));
 }

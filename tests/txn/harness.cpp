@@ -16,7 +16,7 @@ std::string key_of(std::uint64_t number, std::size_t padding) {
 Rows scan_rows(const View& view, TreeId tree, const KeyRange& range, Direction direction) {
   Rows rows;
   std::optional<std::string> last;
-  Scan scan(view, tree, range, direction);
+  Scan scan(view.of(tree), range, direction);
   for (auto batch = scan.next(7); !batch.empty(); batch = scan.next(100)) {
     for (const Entry& entry : batch) {
       EXPECT_TRUE(!last ||
@@ -59,8 +59,8 @@ Outcome Client::lock_row(std::string_view key, LockMode mode, WaitPolicy policy)
 
 std::optional<std::string> Client::get(std::string_view key) {
   std::string value;
-  return begin_statement(Intent::kRead).read(tree_, key, value) ? std::optional(value)
-                                                                : std::nullopt;
+  return begin_statement(Intent::kRead).of(tree_).read(key, value) ? std::optional(value)
+                                                                   : std::nullopt;
 }
 
 Rows Client::rows(Direction direction) {

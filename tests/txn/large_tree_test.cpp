@@ -56,9 +56,9 @@ TEST_F(LargeTreeTest, ARangeIsEstimatedWellAtEverySizeOfTree) {
     Client client(primary(), tree_);
     const View view = client.begin_statement(Intent::kRead);
     const auto count = static_cast<double>(rows);
-    EXPECT_NEAR(view.estimate_entries(tree_, {}), count, count / 4);
+    EXPECT_NEAR(view.of(tree_).estimate_entries(), count, count / 4);
     const std::string lower = key_of(rows / 2, kPadding);
-    EXPECT_NEAR(view.estimate_entries(tree_, {.lower = lower}), count / 2, count / 8);
+    EXPECT_NEAR(view.of(tree_).estimate_entries({.lower = lower}), count / 2, count / 8);
   }
 }
 

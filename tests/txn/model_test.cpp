@@ -185,7 +185,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
     }
     std::vector<std::optional<std::string_view>> values(keys.size());
     Arena arena;
-    view.read_many(tree_, keys, arena, values);
+    view.of(tree_).read_many(keys, arena, values);
     for (std::size_t i = 0; i < keys.size(); ++i) {
       const auto found = expected.find(std::string(keys[i]));
       ASSERT_EQ(values[i], found == expected.end() ? std::nullopt : std::optional(found->second));
@@ -194,7 +194,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
 
   // What one view keeps of a steady stripe must be right for every other that finds it.
   void check_stripes(const View& view, const Rows& expected) {
-    const Stripes stripes(view, tree_);
+    const Stripes stripes(view.of(tree_));
     for (auto stripe = stripes.at(""); stripe;
          stripe = stripe->upper ? stripes.at(*stripe->upper) : std::nullopt) {
       const auto end = stripe->upper ? expected.lower_bound(*stripe->upper) : expected.end();
@@ -203,7 +203,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
         digest ^= static_cast<std::int64_t>(absl::HashOf(*row));
       }
       if (const std::optional<SteadyStripe> steady = stripes.if_steady(*stripe); !steady) {
-        Scan scan(view, tree_, {stripe->lower, stripe->upper}, Direction::kForward);
+        Scan scan(view.of(tree_), {stripe->lower, stripe->upper}, Direction::kForward);
         while (!scan.next(SIZE_MAX).empty()) {
         }
         stripes.note_read(*stripe, scan);

@@ -33,7 +33,7 @@ class OldSnapshotTest : public StoreTest {
   std::string first_key(Store& store, Direction direction = Direction::kForward) const {
     Client client(store, tree_);
     const View view = client.begin_statement(Intent::kRead);
-    Scan scan(view, tree_, {}, direction);
+    Scan scan(view.of(tree_), {}, direction);
     return std::string(scan.next(1)[0].key);
   }
 };
@@ -491,7 +491,7 @@ TEST_F(OldSnapshotTest, ABuiltTreeIsReadableAndARollbackFreesIt) {
     return Entry{key, value};
   });
   EXPECT_TRUE(scan_rows(builder.newest_view(), built, {}, Direction::kBackward) == rows);
-  EXPECT_NEAR(builder.newest_view().estimate_entries(built, {}), 3000, 1000);
+  EXPECT_NEAR(builder.newest_view().of(built).estimate_entries(), 3000, 1000);
   builder.rollback();
   primary().clean_up();
   EXPECT_EQ(allocated_pages(), 1U);

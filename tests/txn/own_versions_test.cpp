@@ -24,7 +24,7 @@ TEST_F(OwnVersionsTest, AreNotSkippedForVersionsThatTheSnapshotMisses) {
     for (int i = 1; i < 20; ++i) {
       mine.set(key, fmt::format("{}", 500 + i));
       std::string value;
-      ASSERT_TRUE(view.read(tree_, key, value)) << others << " and " << i;
+      ASSERT_TRUE(view.of(tree_).read(key, value)) << others << " and " << i;
       ASSERT_EQ(value, "500");
     }
   }

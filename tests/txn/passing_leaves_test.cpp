@@ -53,8 +53,8 @@ TEST_F(PassingLeavesTest, DoNotMakeAStripeSteadyThatChangedAfterTheyWereRead) {
   const Rows rows = Client(primary(), tree_).rows(Direction::kForward);
   Client reader(replica(), tree_);
   const View view = reader.begin_statement(Intent::kRead);
-  const Stripes stripes(view, tree_);
-  Scan scan(view, tree_, {}, Direction::kForward);
+  const Stripes stripes(view.of(tree_));
+  Scan scan(view.of(tree_), {}, Direction::kForward);
   for (std::optional<std::string> lower = ""; lower;) {
     change(rows.lower_bound(*lower)->first);
     const Stripe stripe = stripes.at(*lower).value();

@@ -114,7 +114,7 @@ TEST_F(PrivateTreesTest, FollowAMapThroughStatementsSavepointsAndTransactions) {
     const Rows within(rows.lower_bound(lower), rows.lower_bound(upper));
     const View view = session_->newest_view();
     ASSERT_TRUE(scan_rows(view, private_, {lower, upper}, Direction::kBackward) == within);
-    ASSERT_EQ(view.estimate_entries(private_, {lower, upper}), within.size());
+    ASSERT_EQ(view.of(private_).estimate_entries({lower, upper}), within.size());
   }
   EXPECT_GT(space_->places.size(), 50U);
   session_->drop_tree(private_);

@@ -28,7 +28,7 @@ class RowCacheTest : public StoreTest {
     const std::array<std::string_view, 1> keys{key_};
     std::array<std::optional<std::string_view>, 1> values;
     Arena arena;
-    client.begin_statement(Intent::kRead).read_many(tree_, keys, arena, values);
+    client.begin_statement(Intent::kRead).of(tree_).read_many(keys, arena, values);
     return std::string(values[0].value_or("none"));
   }
   std::string look_up(Store& store) const {

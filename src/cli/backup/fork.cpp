@@ -7,8 +7,9 @@
 #include <thread>
 
 #include "cli/backup/archive.h"
-#include "txn/core.h"
+#include "txn/commit_order.h"
 #include "txn/id_jumps.h"
+#include "txn/store.h"
 
 namespace baton::cli {
 namespace {
@@ -60,7 +61,7 @@ Fork begin_fork(const server::Vault& vault, std::uint64_t cluster, txn::Store& s
   fork.parted = last_commit == 0 ? fork.made : time_of(last_commit, fork.made);
   fork.lost = fork.made - fork.parted;
   fork.run_began = fork.made;
-  txn::CommitOrder& order = store.core().order;
+  txn::CommitOrder& order = store.order();
   fork.first_id = txn::past_history(order.published()->xmax, fork.made);
   try {
     const Fork::Time newest = time_of(archive.newest_time(cluster), fork.made);

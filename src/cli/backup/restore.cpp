@@ -22,7 +22,9 @@
 #include "server/backup/restore_holds.h"
 #include "server/machine.h"
 #include "tree/missing_free_pages.h"
-#include "txn/core.h"
+#include "txn/commit_order.h"
+#include "txn/slots.h"
+#include "txn/store.h"
 #include "txn/token.h"
 
 namespace baton::cli {
@@ -214,7 +216,7 @@ void make_voters_folder(txn::Store& draft, const server::Fork& fork,
                         const std::filesystem::path& dir) {
   draft.storage().stop_checkpoints();
   checkpoint_restored(draft);
-  draft.core().chores_paused = true;  // Rollbacks need the other shards.
+  draft.pause_chores_for_good();  // Rollbacks need the other shards.
   become_a_new_cluster(draft, fork);
   pages::FolderSource source(draft.storage());
   pages::FolderSink sink({.dir = dir, .keeping = pages::Keeping::kNothing});
@@ -243,7 +245,7 @@ void restore_backup(const PointInTime& options) {
     if (place.shards == pages::ShardSet::kAll) {
       require_pages_in_use(store, vault);
     }
-    const txn::Snapshot last = *store.core().order.published();
+    const txn::Snapshot last = *store.order().published();
     const Lsn end = store.log().numbering().number_of(store.log().appended());
     if (options.without_pages) {
       make_voters_folder(store, begin_fork(vault, backup.facts.cluster, store), options.data_dir);

@@ -8,8 +8,9 @@
 #include "cluster/recovery/making_way.h"
 #include "cluster/recovery/rescue.h"
 #include "replication/copying.h"
-#include "txn/core.h"
+#include "txn/pins.h"
 #include "txn/records.h"
+#include "txn/store.h"
 
 namespace baton::cluster {
 namespace {
@@ -26,7 +27,7 @@ constexpr TxnId kSparesNobody{UINT64_MAX};
 
 TxnId oldest_pin(txn::Store& store) {
   TxnId oldest = kSparesNobody;
-  for (const txn::PinRegistry::Holder& holder : store.core().pins.holders()) {
+  for (const txn::PinRegistry::Holder& holder : store.snapshot_holders()) {
     oldest = std::min(oldest, holder.xmin);
   }
   return oldest;

@@ -5,8 +5,10 @@
 #include "base/error.h"
 #include "cluster/peers/confirmer.h"
 #include "cluster/protocol/unproven_starts.h"
-#include "txn/core.h"
+#include "txn/commit_order.h"
 #include "txn/id_jumps.h"
+#include "txn/read_lease.h"
+#include "txn/store.h"
 
 namespace baton::cluster {
 
@@ -16,15 +18,15 @@ void Leading::note_record(const Record& record) {
   vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
   record_ = record;
   if (txn::Store* store = keeper_.store()) {
-    store->core().order.set_noted(record.id_lead, record.id_mark);
+    store->order().set_noted(record.id_lead, record.id_mark);
   }
 }
 
 void Leading::add_facts(Facts& facts) const {
   facts.lapsed = lapsed_;
   if (txn::Store* store = keeper_.store()) {
-    facts.id_lead = store->core().order.wanted_lead();
-    facts.id_mark = store->core().order.wanted_mark();
+    facts.id_lead = store->order().wanted_lead();
+    facts.id_mark = store->order().wanted_mark();
   }
 }
 
@@ -56,11 +58,11 @@ void Leading::lead(const Duty& duty) {
     feed->set_replacing_damaged(role_state_.orders->replace_damaged);
     feed->set_voters(role_state_.orders->counted, role_state_.orders->fed, role_state_.voters);
     keeper_.set_feed(feed);
-    keeper_.store()->core().order.set_noted(record_.id_lead, record_.id_mark);
+    keeper_.store()->order().set_noted(record_.id_lead, record_.id_mark);
     role_state_.duty = duty;
     role_state_.trusted = true;
   });
-  const Confirmer confirmer(keeper_.store()->core().read_lease, peers_, duty.epoch, [&] {
+  const Confirmer confirmer(keeper_.store()->read_lease(), peers_, duty.epoch, [&] {
     const RoleLock lock(role_state_);
     return role_state_.supersedes(duty) ? Names{} : role_state_.orders->counted;
   });
@@ -81,7 +83,7 @@ void Leading::lead(const Duty& duty) {
   const TxnId least_id =
       std::min(TxnId{record.spent != Epoch{} ? record.id_lead << txn::kEraBits : 0},
                txn::calendar_id(txn::WallTime::clock::now()));
-  if (txn::CommitOrder& order = keeper_.store()->core().order; order.last_id() < least_id) {
+  if (txn::CommitOrder& order = keeper_.store()->order(); order.last_id() < least_id) {
     order.skip_ids_through(least_id);
   }
   keeper_.follower().stop_confirming();

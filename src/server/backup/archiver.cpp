@@ -8,7 +8,8 @@
 #include "runtime/task.h"
 #include "runtime/thread.h"
 #include "server/backup/lineage.h"
-#include "txn/core.h"
+#include "txn/commit_order.h"
+#include "txn/store.h"
 #include "types/context.h"
 
 namespace baton::server {
@@ -356,7 +357,7 @@ ArchiveTail Archiver::take_over(const txn::Slot& slot, bool is_new_claim) {
 void Archiver::note_recovery() try {
   std::chrono::milliseconds lost{};
   TxnId first_id{};
-  for (const txn::SkippedIds& ids : store_.core().order.skipped()) {
+  for (const txn::SkippedIds& ids : store_.order().skipped()) {
     lost = ids.after_loss.value_or(lost);
     first_id = successor(ids.last);
   }

@@ -18,7 +18,8 @@
 #include "sql/ddl/row_cursor.h"
 #include "sql/exec/crew.h"
 #include "tree/check.h"
-#include "txn/core.h"
+#include "tree/forest.h"
+#include "txn/store.h"
 
 namespace baton::sql::check {
 namespace {
@@ -43,12 +44,12 @@ std::uint64_t hash_of(const txn::Entry& entry) {
 // A read throws if the pin has been revoked, in which case the tree may simply be gone.
 void report_damage(const Subject& subject, std::string_view name, const std::string& damage) {
   std::string unused;
-  subject.view.read(txn::kCatalogTree, "", unused);
+  subject.view.of(txn::kCatalogTree).read("", unused);
   subject.findings.add(fmt::format("{}: {}", name, damage));
 }
 
 txn::Scan scan_of(const Subject& subject, TreeId tree) {
-  return {subject.view, tree, {}, txn::Direction::kForward};
+  return {subject.view.of(tree), {}, txn::Direction::kForward};
 }
 
 template <typename Visit>
@@ -84,7 +85,7 @@ bool go_through(const Subject& subject, const TreePass& pass,
     check_piece([](txn::Scan&, auto read) { read(); });
     return true;
   }
-  tree::Forest& forest = subject.store.core().forest;
+  tree::Forest& forest = subject.store.forest();
   runtime::Progress progress(
       {pass.phase, "pages", tree::count_leaves(forest, pass.tree), pass.relation});
   std::atomic<bool> are_all_sound = true;
@@ -148,7 +149,7 @@ class IndexCheck {
     for (ddl::RowCursor rows(subject_.view, table_, index_.uses); rows.next();) {
       entries_.for_each_entry(
           rows.decode(), rows.entry().key, rows.arena(), buffer_, [&](const txn::Entry& entry) {
-            if (!subject_.view.read(index_.tree, entry.key, found_) || found_ != entry.value) {
+            if (!subject_.view.of(index_.tree).read(entry.key, found_) || found_ != entry.value) {
               report("no entry leads to the row with key", rows.entry().key);
             }
           });
@@ -162,7 +163,7 @@ class IndexCheck {
     txn::Scan scan = scan_of(subject_, index_.tree);
     each_entry(scan, [&](const txn::Entry& entry) {
       const std::string_view row_key = catalog::row_key_of(index_, entry);
-      if (!subject_.view.read(table_.tree, row_key, found_)) {
+      if (!subject_.view.of(table_.tree).read(row_key, found_)) {
         return report("an entry leads to no row, with key", row_key);
       }
       arena.reset();
@@ -250,7 +251,7 @@ bool check_structure(const Subject& subject, TreeId tree, std::string_view name)
 }
 
 std::uint64_t digest_of(const txn::View& view, TreeId tree) {
-  txn::Scan scan(view, tree, {}, txn::Direction::kForward);
+  txn::Scan scan(view.of(tree), {}, txn::Direction::kForward);
   scan.only_read();
   std::uint64_t sum = 0;
   each_entry(scan, [&](const txn::Entry& entry) { sum += hash_of(entry); });

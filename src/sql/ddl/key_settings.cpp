@@ -26,7 +26,7 @@ std::uint64_t digest_of(const txn::Entry& entry) {
 std::uint64_t digest_of(const txn::View& view, TreeId tree) {
   constexpr std::size_t kBatch = 256;
   std::uint64_t digest = 0;
-  txn::Scan scan(view, tree, {}, txn::Direction::kForward);
+  txn::Scan scan(view.of(tree), {}, txn::Direction::kForward);
   for (auto batch = scan.next(kBatch); !batch.empty(); batch = scan.next(kBatch)) {
     for (const txn::Entry& entry : batch) {
       digest += digest_of(entry);
@@ -165,7 +165,7 @@ std::optional<KeyTrial> KeyTrials::run(const KeySettings& settings) {
       entries.for_each_entry(
           rows.decode(), rows.entry().key, rows.arena(), buffer, [&](const txn::Entry& entry) {
             trial.digest += digest_of(entry);
-            if (++count <= kMostLookups && view.read(index_.tree, entry.key, stored)) {
+            if (++count <= kMostLookups && view.of(index_.tree).read(entry.key, stored)) {
               ++trial.found;
             }
           });

@@ -31,7 +31,7 @@ void OrphanSearch::add(std::span<const types::Value> row) {
 
 void OrphanSearch::finish() {
   std::vector<std::optional<std::string_view>> found(sought_.size());
-  view_.read_many(tree_, sought_, arena_, found);
+  view_.of(tree_).read_many(sought_, arena_, found);
   for (std::size_t each = 0; each < found.size(); ++each) {
     if (!found[each]) {
       throw Orphan(packed_[each]);

@@ -248,7 +248,8 @@ void require_no_child_of(Edit& edit, const catalog::Catalog& catalog, const Tabl
     const auto place = catalog::gather_key(key.columns, rows.decode(), values) == 0
                            ? parents.locate(values)
                            : std::nullopt;
-    if (place && trees.contains(place->first) && view.read(place->first, place->second, unused)) {
+    if (place && trees.contains(place->first) &&
+        view.of(place->first).read(place->second, unused)) {
       throw SqlError(sqlstate::kForeignKeyViolation,
                      R"(removing partition "{}" violates foreign key constraint "{}")",
                      leaving.name, key.name)

@@ -13,7 +13,7 @@ namespace baton::sql::ddl {
 
 inline runtime::Progress::Phase pass_over(const txn::View& view, const catalog::Table& table,
                                           std::string_view name) {
-  return {name, "rows", static_cast<std::uint64_t>(view.estimate_entries(table.tree, {})),
+  return {name, "rows", static_cast<std::uint64_t>(view.of(table.tree).estimate_entries()),
           table.oid};
 }
 
@@ -24,7 +24,7 @@ class RowCursor {
   RowCursor(const txn::View& view, const catalog::Table& table, catalog::Columns columns,
             const txn::KeyRange& range = {}, std::size_t width = 0)
       : view_(view),
-        scan_(view, table.tree, range, txn::Direction::kForward),
+        scan_(view.of(table.tree), range, txn::Direction::kForward),
         reader_(table, columns),
         row_(std::max(width, table.columns.size())) {}
 

@@ -18,9 +18,9 @@ SharedScan::SharedScan(const Edit& edit, const txn::View& view, const Table& tab
   const auto pieces = std::min<std::size_t>(
       {shared ? kMostPieces : 1, runtime::worker_count(),
        edit.context().workspace.memory_bytes() / kWorkspaceForEach,
-       static_cast<std::size_t>(view.estimate_entries(table.tree, {}) / kLeastRowsInPiece)});
+       static_cast<std::size_t>(view.of(table.tree).estimate_entries() / kLeastRowsInPiece)});
   if (pieces > 1) {
-    cuts_ = view.cut_range(table.tree, {}, pieces);
+    cuts_ = view.of(table.tree).cut_range({}, pieces);
   }
 }
 

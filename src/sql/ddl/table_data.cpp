@@ -186,7 +186,7 @@ std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, cons
   }
   std::vector<std::string> keys;
   std::string buffer;
-  for (const std::string& place : view.cut_range(table.tree, {}, ranges * kPlacesForRange)) {
+  for (const std::string& place : view.of(table.tree).cut_range({}, ranges * kPlacesForRange)) {
     RowCursor rows(view, table, entries.index().uses, {place});
     for (int row = 0; row < kRowsAtPlace && rows.next(); ++row) {
       entries.for_each_entry(
@@ -394,7 +394,7 @@ bool has_rows(Edit& edit, Oid table) {
   return std::ranges::any_of(
       catalog::family_of(*newest, newest->table(table)), [&](const Table* member) {
         return !member->partitioning &&
-               !txn::Scan(view, member->tree, {}, txn::Direction::kForward).next(1).empty();
+               !txn::Scan(view.of(member->tree), {}, txn::Direction::kForward).next(1).empty();
       });
 }
 
@@ -518,7 +518,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   index.tree = build_sorted(
       edit, table, cuts, sorters, index, progress.done(), [&](const txn::Entry& entry) {
         std::string buffer;
-        const bool found = view.read(table.tree, entry.value, buffer);
+        const bool found = view.of(table.tree).read(entry.value, buffer);
         CHECK(found, "a row of table {} vanished from a view", table.oid);
         return duplicate_error(edit, table, index, {entry.value, buffer}, view);
       });

@@ -106,7 +106,7 @@ class Either final : public Operator {
     ranges_.start();
     const bool is_narrow =
         !ranges_.advance() ||
-        state_.view().estimate_entries(scan_.tree(), ranges_.range()) <= most_entries_;
+        state_.view().of(scan_.tree()).estimate_entries(ranges_.range()) <= most_entries_;
     chosen_ = &input(is_narrow ? 0 : 1);
     chosen_->open();
   }

@@ -121,8 +121,8 @@ class Upsert final : public Modify {
 
   bool is_as_in_view() {
     std::string newest;
-    return state_.view().read(writer_.holder().tree, key_, entry_) &&
-           state_.transaction().newest_view().read(writer_.holder().tree, key_, newest) &&
+    return state_.view().of(writer_.holder().tree).read(key_, entry_) &&
+           state_.transaction().newest_view().of(writer_.holder().tree).read(key_, newest) &&
            newest == entry_;
   }
 
@@ -140,7 +140,7 @@ class Upsert final : public Modify {
     const bool was_locked = locked_key_ == key_;
     const Outcome outcome = was_locked ? Outcome::kDone : lock(lock_mode_);
     if (outcome == Outcome::kSelfModified ||
-        (outcome != Outcome::kDone && state_.view().has_changed(writer_.holder().tree, key_))) {
+        (outcome != Outcome::kDone && state_.view().of(writer_.holder().tree).has_changed(key_))) {
       throw SqlError(sqlstate::kCardinalityViolation,
                      "ON CONFLICT DO UPDATE command cannot affect row a second time")
           .with_hint(

@@ -108,7 +108,7 @@ bool KeyRanges::find_first_part(bool from_start) {
       return false;
     }
   }
-  txn::Scan scan(state_.view(), scan_.tree(), confined(rest), scan_.direction);
+  txn::Scan scan(state_.view().of(scan_.tree()), confined(rest), scan_.direction);
   const std::span<const txn::Entry> next = scan.next(1);
   if (next.empty()) {
     return false;

@@ -108,7 +108,7 @@ class Lock final : public Operator {
     txn::Outcome outcome = state_.transaction().lock(state_.view(), table.tree, key, mode, policy,
                                                      txn::Basis::kView, newest);
     if (outcome == txn::Outcome::kChanged && mode == txn::LockMode::kKeyShare) {
-      if (!state_.view().misses_key_change(table.tree, key)) {
+      if (!state_.view().of(table.tree).misses_key_change(key)) {
         return true;
       }
       if (state_.transaction().isolation() == txn::Isolation::kRepeatableRead) {

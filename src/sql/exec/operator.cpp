@@ -50,7 +50,7 @@ void Operator::open() {
 
 void Operator::expect_rows_of(const catalog::Table& table) {
   if (table.large_value_tree != TreeId{} &&
-      state_.view().estimate_entries(table.large_value_tree, {}) > 0) {
+      state_.view().of(table.large_value_tree).estimate_entries() > 0) {
     affordable_rows_ = 1;
   }
 }

@@ -34,7 +34,7 @@ void find_marked_scans(const plan::Node& node, State& state, std::vector<MarkedS
     if (ranges.start(); ranges.advance()) {
       const txn::KeyRange range = ranges.range();
       found.push_back({scan, std::string(range.lower), std::optional<std::string>(range.upper),
-                       state.view().estimate_entries(scan->tree(), range)});
+                       state.view().of(scan->tree()).estimate_entries(range)});
     }
   }
   for (const plan::NodePtr& input : node.inputs) {
@@ -71,13 +71,15 @@ std::vector<Share> cut_into_shares(const plan::Node& root, std::size_t most, Sta
   for (const MarkedScan& scan : scans) {
     const std::uint32_t number = *scan.step->spread_number;
     std::vector<std::string> starts =
-        state.view().cut_range(scan.step->tree(), scan.range(),
-                               std::max(1L, std::lround(kCutsForEachShare * scan.entries / each)));
+        state.view()
+            .of(scan.step->tree())
+            .cut_range(scan.range(),
+                       std::max(1L, std::lround(kCutsForEachShare * scan.entries / each)));
     starts.insert(starts.begin(), "");
     for (std::string& start : starts) {
       if (passed >= each * shares.size() && shares.size() < most) {
         if (scan.step->uses_stripes && each > kEntriesOfManyStripes) {
-          const auto stripe = txn::Stripes(state.view(), scan.step->tree()).at(start);
+          const auto stripe = txn::Stripes(state.view().of(scan.step->tree())).at(start);
           start = stripe ? stripe->lower : start;
         }
         if (Share& last = shares.back(); number > last.first_scan || start > last.lower) {

@@ -225,9 +225,9 @@ void Stage::cut_scan(const plan::TableScan& scan, std::size_t pieces) {
   const txn::KeyRange range = ranges.range();
   const std::size_t first = pieces_.size();
   std::string lower(range.lower);
-  std::vector<std::string> cuts = team_.owner.view().cut_range(scan.tree(), range, pieces);
+  std::vector<std::string> cuts = team_.owner.view().of(scan.tree()).cut_range(range, pieces);
   if (scan.uses_stripes) {
-    move_to_stripes({team_.owner.view(), scan.tree()}, lower, cuts);
+    move_to_stripes(txn::Stripes(team_.owner.view().of(scan.tree())), lower, cuts);
   }
   for (std::string& cut : cuts) {
     pieces_.push_back({scan.source, std::exchange(lower, cut), std::move(cut)});

@@ -59,7 +59,7 @@ StripeReader::StripeReader(const plan::TableScan& scan, Layout output,
                           [&](const Column& column) {
                             return types::Storage(table.columns[column.position].type).width() == 0;
                           }) &&
-      state.view().estimate_entries(table.large_value_tree, {}) > 0;
+      state.view().of(table.large_value_tree).estimate_entries() > 0;
 }
 
 void StripeReader::Column::gather(std::span<const StripeRow> rows, Value* out) const {
@@ -281,7 +281,7 @@ bool StripeReader::make(const txn::SteadyStripe& stripe, std::span<Column* const
   catalog::RowReader reader(*table_.table, positions);
   tree::Wanted wanted;
   tree::ColumnRun run;
-  txn::Scan scan(view, table_.table->tree, stripe.range(), txn::Direction::kForward);
+  txn::Scan scan(view.of(table_.table->tree), stripe.range(), txn::Direction::kForward);
   reader.add_wanted(wanted);
   scan.want(wanted);
   scan.accept(run);

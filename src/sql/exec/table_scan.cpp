@@ -194,7 +194,7 @@ class TableScan final : public Operator {
   }
 
   bool uses_stripes() const { return step_.uses_stripes && is_narrow_ && !tokens_; }
-  txn::Stripes stripes() const { return {state_.view(), step_.tree()}; }
+  txn::Stripes stripes() const { return txn::Stripes(state_.view().of(step_.tree())); }
 
   // For the keys from `lower_` to the end of their stripe. A reader of a few rows may well stop
   // within a leaf, and so is asked again after that.
@@ -264,7 +264,7 @@ class TableScan final : public Operator {
     if (scan_) {
       scan_->restart(range);
     } else {
-      scan_.emplace(state_.view(), step_.tree(), range, step_.direction);
+      scan_.emplace(state_.view().of(step_.tree()), range, step_.direction);
       if (is_narrow_) {
         scan_->want(wanted_);
         scan_->accept(run_);

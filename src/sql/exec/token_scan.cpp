@@ -16,7 +16,8 @@ std::optional<std::string_view> TokenScan::List::seek(const txn::View& view,
     std::string upper = token;
     const txn::KeyRange range{
         lower, catalog::skip_past(upper) ? std::optional<std::string_view>(upper) : std::nullopt};
-    scan ? scan->restart(range) : void(scan.emplace(view, tree, range, txn::Direction::kForward));
+    scan ? scan->restart(range)
+         : void(scan.emplace(view.of(tree), range, txn::Direction::kForward));
     entries = scan->next(kEntriesAtOnce);
     has_ended = entries.empty();
   }

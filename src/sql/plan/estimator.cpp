@@ -172,7 +172,7 @@ double Estimator::measured_rows(const catalog::Table& table) {
   const auto found = std::ranges::find(sizes, table.tree, &TableSize::tree);
   return found != sizes.end()
              ? found->rows
-             : sizes.emplace_back(table.tree, view_.estimate_entries(table.tree, {})).rows;
+             : sizes.emplace_back(table.tree, view_.of(table.tree).estimate_entries()).rows;
 }
 
 double Estimator::steady_share(const catalog::Table& table) {
@@ -183,7 +183,7 @@ double Estimator::steady_share(const catalog::Table& table) {
   }
   TableSize& size = *std::ranges::find(plan_.assumed_sizes, table.tree, &TableSize::tree);
   if (!size.steady_share) {
-    size.steady_share = txn::Stripes(view_, table.tree).steady_share(size.rows);
+    size.steady_share = txn::Stripes(view_.of(table.tree)).steady_share(size.rows);
   }
   return *size.steady_share;
 }

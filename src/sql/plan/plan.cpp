@@ -120,12 +120,12 @@ bool is_outgrown(const Plan& plan, const txn::View& view) {
   constexpr double kTolerance = 4;
   constexpr double kSmallTableRows = 100;
   return std::ranges::any_of(plan.assumed_sizes, [&](const TableSize& assumed) {
-    const double now = std::max(view.estimate_entries(assumed.tree, {}), kSmallTableRows);
+    const double now = std::max(view.of(assumed.tree).estimate_entries(), kSmallTableRows);
     const double then = std::max(assumed.rows, kSmallTableRows);
     return now > then * kTolerance || then > now * kTolerance ||
            (assumed.steady_share && plan.root->estimate.total > cost::kWorthASecondLook &&
-            std::abs(txn::Stripes(view, assumed.tree).steady_share(now) - *assumed.steady_share) >
-                0.3);
+            std::abs(txn::Stripes(view.of(assumed.tree)).steady_share(now) -
+                     *assumed.steady_share) > 0.3);
   });
 }
 

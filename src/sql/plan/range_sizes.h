@@ -15,7 +15,7 @@ class RangeSizes {
   double of(TreeId tree, const txn::KeyRange& range, const txn::View& view) {
     std::optional<double>& entries =
         known_[{tree, std::string(range.lower), std::optional<std::string>(range.upper)}];
-    return entries ? *entries : entries.emplace(view.estimate_entries(tree, range));
+    return entries ? *entries : entries.emplace(view.of(tree).estimate_entries(range));
   }
 
  private:

@@ -33,19 +33,19 @@ constexpr int kRestFactor = 50;
 // row after.
 void visit_sample(const catalog::Table& table, double table_rows, const txn::View& view,
                   absl::FunctionRef<bool(std::span<const txn::Entry>)> visit) {
-  txn::Scan scan(view, table.tree, {}, txn::Direction::kForward);
+  txn::Scan scan(view.of(table.tree), {}, txn::Direction::kForward);
   const bool whole = table_rows <= 2 * kSampleRows;
   const double golden_step = (std::sqrt(5.0) - 1) / 2;
   std::vector<double> places;
   for (std::size_t i = 0; !whole && i < kSampleRows; ++i) {
     places.push_back(std::fmod(static_cast<double>(i) * golden_step, 1));
   }
-  view.fetch_near(table.tree, places);
+  view.of(table.tree).fetch_near(places);
   for (std::size_t i = 0; i < (whole ? 2 : 1) * kSampleRows; ++i) {
     if (!whole) {
       const double place = places[i];
-      scan.restart({view.key_near(table.tree, place),
-                    view.key_near(table.tree, place + kProbeEntries / table_rows)});
+      scan.restart({view.of(table.tree).key_near(place),
+                    view.of(table.tree).key_near(place + kProbeEntries / table_rows)});
     }
     bool is_done = whole;  // A damaged page ends a walk, and only costs a probe.
     log::is_undamaged([&] {
@@ -129,7 +129,7 @@ void ColumnSample::measure_distinct(const catalog::Index& index, const txn::View
   double probes = 0;
   for (std::size_t i = 0; i < values_.size(); i += kRowsForEachIndexProbe, ++probes) {
     const txn::KeyRange range = builder.build(index, {&values_[i], 1}, {}, {});
-    shares += 1 / std::max(1.0, view.estimate_entries(index.tree, range));
+    shares += 1 / std::max(1.0, view.of(index.tree).estimate_entries(range));
   }
   distinct_values_ = std::max(1.0, table_rows_ * (1 - null_fraction()) * shares / probes);
 }

@@ -8,7 +8,7 @@ namespace {
 
 TreeSize estimate_from_one_end(const txn::View& view, TreeId tree, txn::Direction direction) {
   constexpr std::size_t kSampledEntries = 64;
-  txn::Scan scan(view, tree, {}, direction);
+  txn::Scan scan(view.of(tree), {}, direction);
   const std::span<const txn::Entry> sample = scan.next(kSampledEntries);
   if (sample.empty()) {
     return {};
@@ -17,7 +17,7 @@ TreeSize estimate_from_one_end(const txn::View& view, TreeId tree, txn::Directio
   for (const txn::Entry& entry : sample) {
     sampled_bytes += entry.key.size() + entry.value.size();
   }
-  const double entries = view.estimate_entries(tree, {});
+  const double entries = view.of(tree).estimate_entries();
   return {entries, entries * sampled_bytes / sample.size()};
 }
 

@@ -203,7 +203,7 @@ TEST_F(Interleavings, ACounterLeavesNoRowOnceNothingCanReachIt) {
     server_.store->clean_up();
     txn::Transaction reader(*server_.store);
     const txn::View view = reader.begin_statement(txn::Transaction::Intent::kRead);
-    return txn::Scan(view, txn::kCounterTree, {"", "\xff"}, txn::Direction::kForward)
+    return txn::Scan(view.of(txn::kCounterTree), {"", "\xff"}, txn::Direction::kForward)
         .next(100)
         .size();
   };

@@ -7,8 +7,8 @@
 #include "sql/check/table_check.h"
 #include "sql/exec/row_expression.h"
 #include "sql/session/environment.h"
-#include "txn/core.h"
 #include "txn/graveyard.h"
+#include "txn/store.h"
 #include "txn/token.h"
 #include "types/array.h"
 
@@ -99,7 +99,7 @@ std::int64_t digest_relation(const Call& call, types::Oid oid) {
 bool disown_data(const Call& call) {
   Environment& env = env_of(call);
   env.require_superuser("replace a node's data");
-  const std::function<void()>& disown = env.engine.store.core().options.disown_data;
+  const std::function<void()>& disown = env.engine.store.options().disown_data;
   if (!disown) {
     throw unsupported("replacing the data of a standalone node, or of one that stores no pages");
   }

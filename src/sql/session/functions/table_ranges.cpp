@@ -44,10 +44,11 @@ Value split(const Call& call, types::Oid oid, std::int64_t rows, std::int32_t mo
   require_no_policies(env, *table);
   const txn::View& view = view_of(call);
   const double wanted =
-      std::ceil(view.estimate_entries(table->tree, {}) / static_cast<double>(rows));
+      std::ceil(view.of(table->tree).estimate_entries() / static_cast<double>(rows));
   auto pieces =
       static_cast<std::size_t>(std::clamp<double>(wanted, 1, std::min(most_pieces, kMostPieces)));
-  const std::vector<std::string> cuts = view.cut_range(table->tree, {}, pieces * kSliversInPiece);
+  const std::vector<std::string> cuts =
+      view.of(table->tree).cut_range({}, pieces * kSliversInPiece);
   pieces = std::min(pieces, cuts.size() + 1);
   std::vector<Value> bounds;
   for (std::size_t piece = 1; piece < pieces; ++piece) {
@@ -96,7 +97,7 @@ RangeReader::RangeReader(const txn::View& view, const copy::Target& target,
   require_stored(target.table);
   const std::string lower = options.key_from.value_or("");
   if (!options.key_below || lower < *options.key_below) {
-    scan_.emplace(view, target.table->tree, txn::KeyRange{lower, options.key_below},
+    scan_.emplace(view.of(target.table->tree), txn::KeyRange{lower, options.key_below},
                   txn::Direction::kForward);
   }
 }

@@ -6,9 +6,10 @@
 #include "sql/session/environment.h"
 #include "sql/session/functions/functions.h"
 #include "stream/logical_message.h"
-#include "txn/core.h"
+#include "txn/commit_order.h"
 #include "txn/id_jumps.h"
 #include "txn/outcomes.h"
+#include "txn/store.h"
 #include "types/id_snapshot.h"
 
 namespace baton::sql {
@@ -61,7 +62,7 @@ types::Value skip_ids(const Call& call, TxnId last) {
                    raw(highest))
         .with_detail("The limit goes by this machine's clock.");
   }
-  txn::CommitOrder& order = env.engine.store.core().order;
+  txn::CommitOrder& order = env.engine.store.order();
   if (order.published()->xmax <= last) {
     env.transaction.depend_on(order.skip_ids_through(last));
   }

@@ -69,7 +69,7 @@ bool has_all_entries(Edit& edit, const Table& table, const Index& index,
     for (RowCursor rows(view, table, index.uses); has_all && rows.next();) {
       entries.for_each_entry(
           rows.decode(), rows.entry().key, rows.arena(), buffer,
-          [&](const txn::Entry& entry) { has_all &= view.read(index.tree, entry.key, stored); });
+          [&](const txn::Entry& entry) { has_all &= view.of(index.tree).read(entry.key, stored); });
     }
   });
   return has_worked && has_all;

@@ -4,7 +4,8 @@
 
 #include "base/schedule_point.h"
 #include "sql/session/environment.h"
-#include "txn/core.h"
+#include "txn/read_lease.h"
+#include "txn/store.h"
 
 namespace baton::sql {
 namespace {
@@ -21,7 +22,7 @@ SqlError unsaved_holder_timed_out() {
 }  // namespace
 
 HeldReplies::HeldReplies(Environment& env, Client& client)
-    : env_(env), client_(client), lease_(env.engine.store.core().read_lease) {}
+    : env_(env), client_(client), lease_(env.engine.store.read_lease()) {}
 
 void HeldReplies::complete(std::string_view tag) {
   require_not_withdrawn();

@@ -207,7 +207,7 @@ class SubscriptionComparison {
         });
       }
       for (const catalog::Table* member : catalog::family_of(*catalog_, *each.table)) {
-        const std::vector<std::string> cuts = view_.cut_range(member->tree, {}, kMostOwnRanges);
+        const std::vector<std::string> cuts = view_.of(member->tree).cut_range({}, kMostOwnRanges);
         for (std::size_t i = 0; i <= cuts.size(); ++i) {
           jobs.emplace_back([this, &each, member, lower = i > 0 ? cuts[i - 1] : "",
                              upper = i < cuts.size() ? std::optional(cuts[i]) : std::nullopt](
@@ -275,7 +275,7 @@ class SubscriptionComparison {
     RowHasher hasher(each, session.env().functions, each.ours);
     std::vector<types::Value> row(each.positions.size());
     Arena arena;
-    txn::Scan scan(view_, member.tree, range, txn::Direction::kForward);
+    txn::Scan scan(view_.of(member.tree), range, txn::Direction::kForward);
     for (auto entries = scan.next(exec::kBatchRows); !entries.empty();
          entries = scan.next(exec::kBatchRows)) {
       for (const txn::Entry& entry : entries) {

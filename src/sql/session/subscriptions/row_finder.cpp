@@ -100,17 +100,17 @@ bool RowFinder::find_in_leaf(const catalog::WriteContext& context, const catalog
   if (has_rows && member.index != nullptr && member.is_whole_key) [[likely]] {
     key_.clear();
     catalog::append_key(*member.index, values_, key_);
-    return context.view.read(table.tree, key_, value_) && take_candidate(table);
+    return context.view.of(table.tree).read(key_, value_) && take_candidate(table);
   }
   txn::Scan scan(
-      context.view, has_rows ? table.tree : member.index->tree,
+      context.view.of(has_rows ? table.tree : member.index->tree),
       member.index != nullptr ? ranges_.build(*member.index, values_, {}, {}) : txn::KeyRange(),
       txn::Direction::kForward);
   for (auto entries = scan.next(kBatch); !entries.empty(); entries = scan.next(kBatch)) {
     for (const txn::Entry& entry : entries) {
       key_ = has_rows ? entry.key : catalog::row_key_of(*member.index, entry);
       value_ = entry.value;
-      if ((has_rows || context.view.read(table.tree, key_, value_)) &&
+      if ((has_rows || context.view.of(table.tree).read(key_, value_)) &&
           ((member.is_whole_key && !has_null) || matches(context, member, row)) &&
           take_candidate(table)) {
         return true;

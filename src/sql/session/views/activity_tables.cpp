@@ -8,7 +8,8 @@
 #include "sql/session/environment.h"
 #include "sql/system/row_builder.h"
 #include "sql/system/system_tables.h"
-#include "txn/core.h"
+#include "txn/pins.h"
+#include "txn/store.h"
 
 namespace baton::sql {
 namespace {
@@ -161,11 +162,9 @@ void activity_rows(const VirtualContext& context, RowSink& sink) {
       awaited[lock.pid] = lock_type(context.catalog, lock);
     }
   }
-  txn::Core& core = context.session.transaction().store().core();
-  std::vector<txn::PinRegistry::Holder> writing;
-  core.participants.list_holders(writing);
-  const HeldIds writers(std::move(writing));
-  const HeldIds snapshots(core.pins.holders());
+  txn::Store& store = context.session.transaction().store();
+  const HeldIds writers(store.open_writers());
+  const HeldIds snapshots(store.snapshot_holders());
   for (const ActivityReport& session : activities_of(context).list()) {
     const Settings& settings = session.settings ? *session.settings : *Settings::defaults();
     rows.start({{"datid", catalog::kDatabase},

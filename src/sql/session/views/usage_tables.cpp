@@ -180,7 +180,7 @@ void table_rows(const VirtualContext& context, RowSink& sink) {
               {"n_tup_ins", own[Usage::kInserted]},
               {"n_tup_upd", own[Usage::kUpdated]},
               {"n_tup_del", own[Usage::kDeleted]},
-              {"n_live_tup", std::llround(context.view.estimate_entries(table.tree, {}))},
+              {"n_live_tup", std::llround(context.view.of(table.tree).estimate_entries())},
               {"vacuum_count", 0},
               {"autovacuum_count", 0},
               {"autoanalyze_count", 0}})
