@@ -93,6 +93,23 @@ TEST_F(Confirmation, ARoundServesOnlyTheRequestsThatCameBeforeIt) {
   EXPECT_EQ(replies_without_voters(query("SELECT n FROM a")), "E(57P01) (closed)");
 }
 
+TEST_F(Confirmation, TheRowsOfACopyAreARequestOfTheirOwn) {
+  EXPECT_EQ(client.exchange(query("BEGIN")), "C(BEGIN) Z(T)");
+  client.send(query("COPY a FROM STDIN"));
+  lease.confirm(last = lease.begin_round(last, after(60s)));
+  EXPECT_EQ(client.receive('G'), "G");
+  EXPECT_EQ(replies_without_voters(message('d', "2\t0\n") + message('c')), "E(57P01) (closed)");
+}
+
+TEST_F(Confirmation, SoIsASyncThatChecksADeferredKey) {
+  client.exchange(query(
+      "CREATE TABLE d (n int UNIQUE DEFERRABLE INITIALLY DEFERRED); INSERT INTO d VALUES (1)"));
+  client.send(pipelined("INSERT INTO d VALUES (1)") + message('H'));
+  lease.confirm(last = lease.begin_round(last, after(60s)));
+  EXPECT_EQ(client.receive('C'), "1 2 C(INSERT 0 1)");
+  EXPECT_EQ(replies_without_voters(sync()), "E(57P01) (closed)");
+}
+
 TEST_F(Confirmation, APaymentInOnePieceNeedsNoneBesideItsCommit) {
   const char* change = "UPDATE a SET n = 1 WHERE id = 1";
   EXPECT_EQ(client.exchange(query(fmt::format("BEGIN; {}; COMMIT", change))),

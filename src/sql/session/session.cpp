@@ -553,6 +553,8 @@ void Session::close_portal(std::string_view name) { env_.portals.close(name); }
 void Session::sync() {
   if (status() != TransactionStatus::kIdle || env_.transaction.id() == TxnId{}) {
     env_.replies.await_while_withdrawable();
+  } else {
+    env_.replies.note_request();  // The commit's own checks may tell of data.
   }
   env_.block.commit_if_implicit();
   env_.replies.finalize();

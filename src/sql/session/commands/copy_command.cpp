@@ -54,8 +54,11 @@ std::uint64_t copy_from(Environment& env, const ast::Copy& statement,
       columns.back().type.typmod = types::json::kUnlimited;
     }
   }
-  copy::Loader loader(target.table->name, std::move(columns), options, env.functions,
-                      [&] { return env.replies.client().read_copy_data(); });
+  copy::Loader loader(target.table->name, std::move(columns), options, env.functions, [&] {
+    const std::string_view data = env.replies.client().read_copy_data();
+    env.replies.note_request();  // The client may have learned of a successor's commits since.
+    return data;
+  });
   exec::Context context = env.execution_context(view, {});
   context.external_rows = &loader;
   context.keeps_generated = options.keep_generated;
