@@ -45,7 +45,8 @@ It then ran against drafts of the fingerprint, and found holes in those:
 - After a crash of PostgreSQL, every partition seemed to have left. Only the second mode could see that, since the first takes any stop.
 - The hint's command was refused for a table that had left the publication since, and named the wrong table after a swap of names.
 
-What is still open is in `tests/known_issues`, and a long run meets it now and then: `test_generated_histories.py` has three cases, and `test_streams.py` the `TRUNCATE` of a partition after its root's.
+With the fingerprint, 235 of 240 fresh seeds of the first mode pass, and 116 of 120 of the second, from Baton and PostgreSQL 15 and 18. The nine failures are stops whose cure is refused, or that are needless.
+What is still open is in `tests/known_issues`, and a long run meets it now and then: `test_generated_histories.py` has five cases, and `test_streams.py` the `TRUNCATE` of a partition after its root's.
 The second mode leaves out two steps that it found to stop the subscription, since the manual now says that they do: a new generated column, and from Baton a default that is a composite value with an enum in it.
 
 ## Wrong guesses

@@ -10,6 +10,7 @@ PARTITIONED = f"""
     both: CREATE TABLE a.t1 ({COLUMNS}) PARTITION BY RANGE (id)
     both: CREATE TABLE a.t2 PARTITION OF a.t1 DEFAULT"""
 AS_ROOT = "WITH (publish_via_partition_root)"
+ATTACH = "ALTER TABLE a.t1 ATTACH PARTITION a.t2 DEFAULT"
 
 
 @pytest.fixture
@@ -70,3 +71,30 @@ def test_the_hint_names_the_table_as_it_is_called_here(play):
         both: ALTER TABLE a.t1 RENAME TO t2
         both: ALTER TABLE a.t0 RENAME TO t1
         check:""")
+
+
+@known_issue("A stop's hint names a table that cannot be copied again, if a partition was "
+             "detached, written and attached again under FOR ALL TABLES")
+def test_the_hint_cures_a_partition_that_was_away(play):
+    play("baton", "its cure is refused", f"""{PARTITIONED}
+        there: INSERT INTO a.t1 VALUES (1, 1)
+        there: CREATE PUBLICATION p1 FOR ALL TABLES {AS_ROOT}
+        subscribe: p1
+        check:
+        behind: disabled
+        both: ALTER TABLE a.t1 DETACH PARTITION a.t2; DELETE FROM a.t2; {ATTACH}
+        check:""")
+
+
+@known_issue("A subscriber of Baton stops at a new column whose default is a constant composite "
+             "value, though it has the same default")
+def test_a_constant_composite_default_flows(play):
+    reason = "ALTER TABLE has changed values in _ on the publisher"
+    play("baton", f"it has stopped needlessly, since {reason}", f"""
+        both: CREATE TYPE a.pair AS (x int, y int); CREATE TABLE a.t1 ({COLUMNS})
+        there: INSERT INTO a.t1 VALUES (1, 1)
+        there: CREATE PUBLICATION p1 FOR ALL TABLES
+        subscribe: p1
+        flows:
+        ahead: ALTER TABLE a.t1 ADD c1 a.pair DEFAULT '(1,2)'
+        flows:""")
