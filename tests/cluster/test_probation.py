@@ -1,6 +1,7 @@
 """An upgraded node finds out by itself whether 0.4.0 has left its pages without some log."""
 
 import contextlib
+import json
 import shutil
 import time
 
@@ -129,6 +130,19 @@ def test_one_that_is_elected_does_not_open_while_a_voter_differs(old, build):
     replace_folder(old, 2)
     assert [first_total(old, node) for node in (2, 1, 0)] == [2, 2, 2]
     assert not set_aside(old)
+
+
+def test_an_operator_can_read_a_copy_of_a_node_that_waits(old, build, start_cluster, tmp_path):
+    """As the runbook says."""
+    skip_without_proof(old, 2)
+    upgrade(old, build, 0, 1, 2)
+    assert verdict(old, 2) == "waits"
+    old.kill(2)
+    copy = shutil.copytree(old.folder / "node2", tmp_path / "cluster1/node0")
+    (copy / "identity.copy").unlink()
+    identity = json.loads((copy / "identity").read_text())
+    (copy / "identity").write_text(json.dumps(identity | {"cluster": ""}))
+    assert start_cluster(replicas=0).rows("SELECT sum(n) FROM t") == [(1,)]
 
 
 def leave_node2_behind_log_that_does_not_fit(cluster):
