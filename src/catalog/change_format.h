@@ -25,7 +25,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/release.h"
 #include "catalog/catalog.h"
 #include "txn/change_log.h"
 #include "types/storage.h"
@@ -38,8 +37,6 @@ enum CellTag : std::uint8_t {
   kBytesCell,      // Plus the number of bytes.
 };
 
-// From this version on, the log may have the next four kinds, and enums inside composite values.
-inline constexpr ClusterVersion kVersionOfDdlChanges{5};
 // These stand in the place of a ChangeKind.
 inline constexpr std::uint8_t kRewriteChange = 17;  // ALTER TABLE has changed values.
 inline constexpr std::uint8_t kNamingChange = 18;   // A publication is made, altered or dropped.

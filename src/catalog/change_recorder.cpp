@@ -32,7 +32,7 @@ Cell cell_outside_key(const Slot& slot, std::string_view row) {
 
 void record_alteration(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
                        std::uint8_t kind, std::string_view rest) {
-  if (published_kinds(table) != 0 && can_record_ddl(transaction)) {
+  if (published_kinds(table) != 0) {
     const txn::ChangeShapePtr shape = StreamShape::describe(catalog, table);
     std::string change;
     ByteWriter(change).fixed(kind).fixed(shape->id).bytes(rest);
@@ -235,10 +235,6 @@ Lsn end_of_log(txn::Transaction& transaction) {
   return log.numbering().number_of(log.appended());
 }
 
-bool can_record_ddl(txn::Transaction& transaction) {
-  return transaction.store().log().version() >= kVersionOfDdlChanges;
-}
-
 void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const Table& table) {
   record_alteration(transaction, catalog, table, kRewriteChange, "");
 }
@@ -249,17 +245,16 @@ void record_column_name(txn::Transaction& transaction, const Catalog& catalog, c
 }
 
 void record_naming(Session& session, const Publication& publication, Naming naming) {
-  if (txn::Transaction& transaction = session.transaction(); can_record_ddl(transaction)) {
-    std::string change;
-    ByteWriter(change)
-        .fixed(kNamingChange)
-        .sized(publication.name)
-        .varint(publication.oid)
-        .varint(naming == Naming::kDropped)
-        .varint(end_of_log(transaction))
-        .varint(session.log_writes());
-    transaction.log_message(change);
-  }
+  txn::Transaction& transaction = session.transaction();
+  std::string change;
+  ByteWriter(change)
+      .fixed(kNamingChange)
+      .sized(publication.name)
+      .varint(publication.oid)
+      .varint(naming == Naming::kDropped)
+      .varint(end_of_log(transaction))
+      .varint(session.log_writes());
+  transaction.log_message(change);
 }
 
 }  // namespace baton::catalog

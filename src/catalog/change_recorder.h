@@ -57,8 +57,6 @@ void record_truncation(txn::Transaction& transaction, const Catalog& catalog,
 // As clients number it.
 Lsn end_of_log(txn::Transaction& transaction);
 
-bool can_record_ddl(txn::Transaction& transaction);
-// These do nothing unless it can.
 void record_rewrite(txn::Transaction& transaction, const Catalog& catalog, const Table& table);
 void record_column_name(txn::Transaction& transaction, const Catalog& catalog, const Table& table,
                         const std::string& name, const std::string& old_name = "");

@@ -152,13 +152,4 @@ Lsn FollowedPublications::dropped_at() const {
   return found;
 }
 
-void FollowedPublications::require_in(const catalog::Catalog& newest) const {
-  for (const Followed& followed : all_) {
-    if (std::ranges::count(newest.publications(), followed.publication.oid,
-                           &catalog::Publication::oid) == 0) {
-      throw no_such_publication(followed.publication);
-    }
-  }
-}
-
 }  // namespace baton::stream

@@ -46,9 +46,6 @@ class FollowedPublications {
   // next stream would not know. Zero if there is none.
   Lsn dropped_at() const;
 
-  // For a log that has no kNamingChange. Throws if one has been dropped.
-  void require_in(const catalog::Catalog& newest) const;
-
  private:
   using Logged = catalog::StreamShape::Publication;
 

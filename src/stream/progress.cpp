@@ -126,11 +126,6 @@ bool TableSource::is_same_as(const TableSource& later) const {
   return remote == later.remote && (own == numbers.end() || other == later.numbers.end());
 }
 
-bool can_store_history(txn::Transaction& transaction) {
-  constexpr ClusterVersion kVersionOfHistory{5};
-  return transaction.store().log().version() >= kVersionOfHistory;
-}
-
 bool can_store_fingerprints(txn::Transaction& transaction) {
   constexpr ClusterVersion kVersionOfFingerprints{6};
   return transaction.store().log().version() >= kVersionOfFingerprints;
@@ -220,11 +215,9 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
   ByteWriter out(value);
   out.varint(progress.applied).varint(progress.applied_time).varint(progress.passed);
   out.varint(progress.listed).sized(progress.system).varint(progress.timeline);
-  if (can_store_history(transaction)) {
-    out.varint(progress.resend_from)
-        .varint(progress.slot_named_at)
-        .varint(progress.passed_in_lost_log);
-  }
+  out.varint(progress.resend_from)
+      .varint(progress.slot_named_at)
+      .varint(progress.passed_in_lost_log);
   replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kPosition), value);
 }
 
@@ -241,7 +234,7 @@ void write_table_start(txn::Transaction& transaction, const catalog::Subscriptio
 void write_source(txn::Transaction& transaction, const catalog::Subscription& subscription,
                   catalog::Oid table, const std::optional<TableSource>& source) {
   std::string value;
-  if (source && can_store_history(transaction)) {
+  if (source) {
     ByteWriter out(value);
     out.varint(source->remote).varint(source->since).varint(source->basis);
     for (std::size_t position = 0; position < source->names.size(); ++position) {

@@ -18,7 +18,7 @@
 namespace baton::stream {
 
 struct Progress {
-  // No publisher is on it, so release 0.4.0 stays stopped too.
+  // No publisher is on it.
   static constexpr std::uint64_t kPartedTimeline = UINT64_MAX;
 
   bool operator==(const Progress&) const = default;
@@ -112,9 +112,7 @@ using TableSources = std::map<catalog::Oid, TableSource>;
 // The tables that may differ from the publisher's, each with the reason.
 using Doubts = std::map<catalog::Oid, std::string>;
 
-// Whether the cluster's version allows more than a Progress and TableStarts.
-bool can_store_history(txn::Transaction& transaction);
-// Whether it allows fingerprints, and the reasons for doubts.
+// Whether the cluster's version allows fingerprints, and the reasons for doubts.
 bool can_store_fingerprints(txn::Transaction& transaction);
 
 Progress read_progress(const txn::View& view, const catalog::Subscription& subscription);
@@ -131,7 +129,6 @@ void write_progress(txn::Transaction& transaction, const catalog::Subscription& 
                     const Progress& progress);
 void write_table_start(txn::Transaction& transaction, const catalog::Subscription& subscription,
                        catalog::Oid table, std::optional<Lsn> start);
-// Does nothing unless can_store_history(), which the next one requires.
 void write_source(txn::Transaction& transaction, const catalog::Subscription& subscription,
                   catalog::Oid table, const std::optional<TableSource>& source);
 void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,

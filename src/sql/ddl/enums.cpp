@@ -176,14 +176,7 @@ void require_fit_for_column(Edit& edit, const catalog::Catalog& catalog, const T
     throw unsupported("a table's column of another table's row type");
   }
   for (const ColumnPosition position : rows->live_columns()) {
-    const types::Type field = rows->columns[position].type;
-    const types::TypeId scalar = types::is_array(field.id) ? types::element_of(field.id) : field.id;
-    if (!table.listings.empty() && (types::is_enum(scalar) || types::is_object_id(scalar)) &&
-        !catalog::can_record_ddl(edit.transaction())) {
-      throw unsupported("publishing a column of a composite type that has an enum or an OID")
-          .with_hint("Raise the cluster's version first.");
-    }
-    require_fit_for_column(edit, catalog, table, field);
+    require_fit_for_column(edit, catalog, table, rows->columns[position].type);
   }
 }
 

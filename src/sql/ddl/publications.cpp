@@ -70,14 +70,10 @@ void save(Edit& edit, const Publication& publication) {
   catalog::record_naming(edit.context().session, publication, catalog::Naming::kTaken);
 }
 
-// Call once its tables' writers have been waited for. Returns whether it needs saving.
-bool note_growth(Edit& edit, Publication& publication) {
-  if (!catalog::can_record_ddl(edit.transaction())) {
-    return false;
-  }
+// Call once its tables' writers have been waited for.
+void note_growth(Edit& edit, Publication& publication) {
   publication.grown_at = catalog::end_of_log(edit.transaction());
   publication.whole_from = std::max(publication.whole_from, Lsn{1});
-  return true;
 }
 
 bool is_listed(const Table& table, const Publication& publication) {
@@ -163,8 +159,8 @@ void change_tables(Edit& edit, Publication publication, const ast::AlterPublicat
   } else {
     relist(edit, publication, resolve_tables(edit, statement.tables, publication), before);
   }
-  if (!std::ranges::includes(before, members_of(edit, publication)) &&
-      note_growth(edit, publication)) {
+  if (!std::ranges::includes(before, members_of(edit, publication))) {
+    note_growth(edit, publication);
     save(edit, publication);
   }
 }

@@ -1,7 +1,5 @@
 #include "sql/session/commands/replication.h"
 
-#include "catalog/change_recorder.h"
-
 namespace baton::sql {
 namespace {
 
@@ -97,13 +95,8 @@ void start_streaming(Environment& env, const ast::ReplicationCommand& command) {
       types::from_text(command.position, TypeId::kLsn, env.functions).as_int())};
   const stream::StreamRequest request = make_request(env, command.slot, start, command.options);
   env.block.commit_if_implicit();
-  const bool meets_drops = catalog::can_record_ddl(env.transaction);
-  env.replies.client().send_changes(env.slots, request, env.functions, [&] {
-    env.require_replication("stream changes");
-    if (!meets_drops) {
-      request.publications.require_in(*env.catalogs.newest_catalog());
-    }
-  });
+  env.replies.client().send_changes(env.slots, request, env.functions,
+                                    [&] { env.require_replication("stream changes"); });
   env.replies.client().complete("COPY 0");
 }
 

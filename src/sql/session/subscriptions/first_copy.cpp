@@ -227,8 +227,7 @@ void record_missing_sources(SubscriberSession& session, stream::Publisher& publi
     return starts.contains(table) && !sources.contains(table) &&
            catalog->find_table(table) != nullptr;
   };
-  if (!stream::can_store_history(env.transaction) ||
-      std::ranges::none_of(starts, lacks_one, &stream::TableStarts::value_type::first)) {
+  if (std::ranges::none_of(starts, lacks_one, &stream::TableStarts::value_type::first)) {
     return;
   }
   const auto tables = match_tables(publisher, session.subscription(), *catalog, lacks_one);

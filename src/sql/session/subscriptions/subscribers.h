@@ -35,7 +35,6 @@ struct Status {
   Lsn failed_commit{};            // Zero if no transaction was to blame.
   Lsn refused_after{};  // Where the publisher last ended a stream for a missing publication.
   bool is_backlog_refused = false;              // The last error was that one.
-  std::optional<stream::TableHistory> history;  // While it cannot be stored.
   std::string witnessed_start;  // Of the publisher that was last found to have the copies.
   std::int64_t failed_at = 0;
   int failures_in_a_row = 0;
