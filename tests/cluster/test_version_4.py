@@ -88,10 +88,11 @@ def test_it_lands_on_version_6_and_is_mended_once(start_cluster, build, program,
     await_versions(cluster, "cluster_version", 6)
     cluster.psql("UPDATE parted SET v = v; UPDATE people SET name = name")  # The rows move.
     change_program(cluster, build / "baton")
+    assert_all_mended(cluster)  # A login waits until the primary has seen that they fit.
     mends = in_logs(cluster, MENDING)
     change_program(cluster, build / "baton")
-    assert in_logs(cluster, MENDING) == mends
     assert_all_mended(cluster)
+    assert in_logs(cluster, MENDING) == mends
 
     cluster.kill(2)
     assert cluster.start_node(2, build / program).wait(PATIENCE_SECONDS) == 1
