@@ -32,8 +32,12 @@ nothing to compare takes the newest format with its next change, and at version 
 
 ## When a value differs
 
-Computing it again is right if a correction caused the difference. But a falsely `IMMUTABLE` function may have read a table or the clock, and then the stored value is the only copy. So a column is computed again
-only if its functions name neither, and otherwise waits with 55000. `DROP EXPRESSION` keeps the values.
+Computing it again is right if a correction caused the difference. But a falsely `IMMUTABLE` function may have read a table or the clock, and then the stored value is the only copy. The first rule was to compute again unless
+the functions named either. A review (by a model) showed two losses in that. A replaced function or a widened column rightly leaves old values, and those were overwritten in silence. And a column that waited at version 5 was overwritten after going back,
+since 0.5.0 takes that mark for "compute again".
+
+So values are now overwritten only if the expression or a body shows something that was corrected, and no function has been replaced or reads more than its arguments. A column that reaches neither a function nor a correction is not compared.
+Any other that differs waits with 55000, from version 6 on. `DROP EXPRESSION` keeps the values. A check is tried again on the same terms.
 
 The first version made a column wait whenever it depended on a time zone that no role had stored. An existing test showed how common that is: `v::date`, written from Tokyo. Now every zone and order of dates is
 tried, each only as far as its first wrong row, and values that one of them explains are kept. Search paths are not guessed, since what they find would run with the owner's rights.

@@ -25,6 +25,7 @@ UNACCENTED = """CREATE EXTENSION unaccent;
 MISFITS = r"""CREATE TABLE tags (name text UNIQUE); INSERT INTO tags VALUES ('s'), ('a');
     CREATE UNIQUE INDEX ON tags ((name ~* '\x17f'));"""
 VALID = "SELECT indisvalid FROM pg_index WHERE indrelid = 'tags'::regclass ORDER BY indexrelid"
+WAITING = "SELECT relname FROM pg_class WHERE baton_upgrade_state(oid) IS NOT NULL ORDER BY 1"
 MENDING = "working out again what an earlier release derived"
 
 
@@ -213,3 +214,27 @@ def test_a_tables_writers_wait_for_its_mend_in_the_roll(start_cluster, build):
         wait_until(lambda: cluster.rows("SELECT s FROM slugs") == [("sam",)], "all is mended")
         with pytest.raises(psycopg.errors.UniqueViolation):
             session.execute("INSERT INTO slugs VALUES ('sam', 'b')")
+
+
+def test_going_back_finds_what_is_in_doubt_as_it_was(start_cluster, build, baton):
+    cluster = start_at_version_4(start_cluster, build, "baton-0.5.0", """
+        CREATE TABLE rates AS SELECT 2 AS r; CREATE SCHEMA app;
+        CREATE FUNCTION fee(a int) RETURNS int IMMUTABLE LANGUAGE sql
+          AS 'SELECT a * r FROM public.rates';
+        CREATE TABLE pay (a int, fee int GENERATED ALWAYS AS (fee(a)) STORED);
+        INSERT INTO pay VALUES (100); UPDATE rates SET r = 3;
+        CREATE FUNCTION app.norm(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+        CREATE FUNCTION public.norm(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)';
+        CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT norm($1)';
+        CREATE TABLE t AS SELECT 'Ab' AS v;
+        SET search_path = app, public; CREATE UNIQUE INDEX by_f ON t (f(v))""")
+    cluster.run(cluster.program, "raise-version", "--dir", cluster.folder)
+    await_versions(cluster, "cluster_version", 5)
+    for program in "baton", "baton-0.5.0", "baton":
+        change_program(cluster, build / program)
+        assert cluster.rows("TABLE pay") == [(100, 200)]
+        assert cluster.rows(WAITING) == []
+        with cluster.connect() as session, pytest.raises(psycopg.errors.UniqueViolation):
+            session.execute("SET search_path = app, public; INSERT INTO t VALUES ('aB')")
+    raise_version(cluster, baton, 6)
+    wait_until(lambda: cluster.rows(WAITING) == [("by_f",), ("pay",)], "both wait")

@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from harness import wait_until
 from test_definitions_across_releases import change_program
 
 STRAIGHT = ["baton"]
@@ -72,6 +73,41 @@ def test_values_that_cannot_be_had_again_are_not_overwritten(start_cluster, buil
     assert_waits(node, "SELECT derived FROM t")
     node.psql("ALTER TABLE t ALTER derived DROP EXPRESSION")
     assert node.rows("SELECT derived FROM t") == before
+
+
+@each_route
+@pytest.mark.parametrize("change", [
+    "CREATE OR REPLACE FUNCTION g(v text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT v'",
+    "DROP FUNCTION g; CREATE FUNCTION g(v text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT v'"],
+    ids=["replaced", "made again"])
+def test_what_a_former_function_gave_is_not_overwritten(start_cluster, build, route, change):
+    node, before = upgraded(start_cluster, build, """
+        CREATE FUNCTION g(v text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper(v)';
+        CREATE FUNCTION f(v text) RETURNS text IMMUTABLE LANGUAGE sql
+          AS $$SELECT regexp_replace(public.g(v), ' ', '')$$;
+        CREATE TABLE t (v text, derived text GENERATED ALWAYS AS (f(v)) STORED);
+        CREATE TABLE renewed (LIKE t INCLUDING ALL);
+        INSERT INTO t VALUES ('a'); INSERT INTO renewed VALUES ('a');""" + change, route)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="UPDATE.*DROP EXPR"):
+        node.rows("SELECT derived FROM t")
+    node.psql("ALTER TABLE t ALTER derived DROP EXPRESSION; UPDATE renewed SET v = v")
+    assert node.rows("SELECT derived FROM t") == before == [("A",)]
+    change_program(node, build / "baton")
+    wait_until(lambda: node.rows("SELECT baton_upgrade_state('renewed'::regclass)") == [(None,)],
+               "the primary has looked again")
+    assert node.rows("SELECT derived FROM renewed") == [("a",)]
+
+
+def test_what_no_correction_concerns_is_not_touched(start_cluster, build):
+    node, before = upgraded(start_cluster, build, """
+        CREATE TABLE t (v numeric, derived numeric(10, 1) GENERATED ALWAYS AS (v / 3) STORED);
+        INSERT INTO t VALUES (100); ALTER TABLE t ALTER derived TYPE numeric(10, 4);
+        CREATE FUNCTION is_own(v text) RETURNS bool STABLE LANGUAGE sql
+          AS $$SELECT v ~* current_setting('app.x')$$;
+        CREATE TABLE own (v text CHECK (is_own(v)) CHECK (v = current_setting('app.x')));
+        SET app.x = 'a'; INSERT INTO own VALUES ('a')""")
+    assert node.rows("SELECT derived FROM t") == before
+    assert node.rows("SELECT conname FROM pg_constraint WHERE NOT convalidated") == []
 
 
 @each_route

@@ -212,12 +212,6 @@ bool has_corrections(const catalog::Table& table, const catalog::Index& index,
          is_corrected_since(table.format, up_to, table, index, catalog);
 }
 
-bool has_corrections(const catalog::Table& table, const catalog::Check& check,
-                     const catalog::Catalog& catalog, std::uint32_t up_to) {
-  return check.validated &&
-         is_corrected_since(table.format, up_to, table, check.sql, TypeId::kBool, catalog);
-}
-
 bool has_own_rows(const catalog::Table& table) {
   return table.kind == catalog::TableKind::kTable && !table.partitioning;
 }
@@ -231,14 +225,29 @@ bool is_outdated(const catalog::Table& table, const catalog::Index& index,
           catalog::calls_routines(index));
 }
 
-// Any expression, since earlier upgrades left no mark on the values that they could not change.
-bool is_outdated(const catalog::Table& table, const catalog::Column& column) {
-  return !column.dropped && column.is_generated() && may_be_from_before_version_5(table);
+bool has_a_correction(const catalog::Table& table, const catalog::Column& column,
+                      const catalog::Catalog& catalog) {
+  // Release 0.5.0 left no mark on the values that it could not change.
+  return is_corrected_since(std::min(table.format, catalog::kLeastShapeFormat),
+                            catalog::kShapeFormat, table, column.generated_sql, column.type,
+                            catalog);
+}
+
+bool has_a_correction(const catalog::Table& table, const catalog::Check& check,
+                      const catalog::Catalog& catalog) {
+  return check.validated && is_corrected_since(table.format, catalog::kShapeFormat, table,
+                                               check.sql, TypeId::kBool, catalog);
+}
+
+bool is_outdated(const catalog::Table& table, const catalog::Column& column,
+                 const catalog::Catalog& catalog) {
+  return !column.dropped && may_be_from_before_version_5(table) &&
+         (catalog::names_routine(column.generated_sql) || has_a_correction(table, column, catalog));
 }
 
 bool is_outdated(const catalog::Table& table, const catalog::Check& check,
                  const catalog::Catalog& catalog) {
-  return has_corrections(table, check, catalog, catalog::kShapeFormat) ||
+  return has_a_correction(table, check, catalog) ||
          (may_be_from_before_version_5(table) && check.validated &&
           catalog::names_routine(check.sql));
 }
@@ -248,8 +257,7 @@ bool is_outdated(const catalog::Table& table, const catalog::Catalog& catalog) {
     return !has_rows_in_place(table, catalog);
   }
   const auto is_such = [&](const auto& part) { return is_outdated(table, part, catalog); };
-  return std::ranges::any_of(table.columns,
-                             [&](const auto& each) { return is_outdated(table, each); }) ||
+  return std::ranges::any_of(table.columns, is_such) ||
          std::ranges::any_of(table.indexes, is_such) || std::ranges::any_of(table.checks, is_such);
 }
 

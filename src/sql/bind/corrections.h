@@ -10,11 +10,18 @@ namespace baton::sql {
 
 // Each counts the corrections after the table's own format.
 
+// Whether the expression itself has something that was corrected, the bodies of functions aside.
+bool has_a_correction(const catalog::Table& table, const catalog::Column& column,
+                      const catalog::Catalog& catalog);
+bool has_a_correction(const catalog::Table& table, const catalog::Check& check,
+                      const catalog::Catalog& catalog);
+
 // Whether its keys may differ from this release's. It may be a partition key.
 bool is_outdated(const catalog::Table& table, const catalog::Index& index,
                  const catalog::Catalog& catalog);
 // Whether it is generated, and its values may differ from this release's.
-bool is_outdated(const catalog::Table& table, const catalog::Column& column);
+bool is_outdated(const catalog::Table& table, const catalog::Column& column,
+                 const catalog::Catalog& catalog);
 // Whether it is validated, and a row may fail it now.
 bool is_outdated(const catalog::Table& table, const catalog::Check& check,
                  const catalog::Catalog& catalog);

@@ -36,6 +36,12 @@ bool may_pass(const SqlError& error) {
                              [&](const char* kind) { return state.starts_with(kind); });
 }
 
+// Before that, release 0.5.0 may lead again. It takes whatever is postponed for something to
+// compute again, and does not know of stray rows.
+bool can_mark_doubts(Edit& edit) {
+  return catalog::newest_shape_format(edit.transaction().store()) == catalog::kShapeFormat;
+}
+
 class TableUpgrade {
  public:
   TableUpgrade(Edit& edit, Table table)
@@ -59,8 +65,9 @@ class TableUpgrade {
       }
     }
     for (catalog::Check& check : table_.checks) {
-      if (check.postponed || (check.validated && regenerated) ||
-          is_outdated(old_, check, *catalog_)) {
+      if (check.postponed || (check.validated && catalog::overlap(check.uses, regenerated_)) ||
+          (is_outdated(old_, check, *catalog_) &&
+           may_fail_by_a_correction(old_, check, *catalog_))) {
         const Outcome outcome = attempt(fmt::format("check constraint \"{}\"", check.name),
                                         "is now NOT VALID", [&] { validate(check); });
         check.validated = outcome == Outcome::kDone;
@@ -147,7 +154,7 @@ class TableUpgrade {
     KeySettings settings;
     for (const ColumnPosition at : old_.live_columns()) {
       const Column& column = old_.columns[at];
-      if (!(column.postponed && column.is_generated()) && !is_outdated(old_, column)) {
+      if (!(column.postponed && column.is_generated()) && !is_outdated(old_, column, *catalog_)) {
         continue;
       }
       std::optional<KeySettings> needed;
@@ -155,6 +162,10 @@ class TableUpgrade {
           attempt(fmt::format("generated column \"{}\"", column.name), kMustWait,
                   [&] { needed = settings_to_regenerate(edit_, old_, at); });
       const bool reads_settings = catalog::names_routine(column.generated_sql);
+      if (outcome != Outcome::kDone && reads_settings && !column.postponed &&
+          !can_mark_doubts(edit_)) {
+        continue;
+      }
       if (outcome != Outcome::kDone ||
           (needed && reads_settings && settings != KeySettings{} && *needed != settings)) {
         postponed_.push_back(at);  // One copy has one set of settings.
@@ -197,6 +208,7 @@ class TableUpgrade {
     without_checks.checks.clear();
     revalidate_constraints(edit_, without_checks, columns, /*all_keys=*/true);
     table_ = std::move(table);
+    regenerated_ = columns;
   }
 
   bool changes_a_key(const Index& key) {
@@ -312,6 +324,7 @@ class TableUpgrade {
   const Table old_;
   Table table_;
   std::vector<ColumnPosition> postponed_;
+  std::vector<ColumnPosition> regenerated_;
 };
 
 // Moving a row would fire its triggers and change what subscribers have, so that is left to users.
@@ -328,6 +341,22 @@ bool confirm_partitions(Edit& edit, const Table& table) {
       R"(in table "{}"."{}", some rows no longer fit their partitions, so queries read them all)",
       edit.catalog()->schema_name(table.schema), table.name));
   return false;
+}
+
+// While no doubt can be marked, a table that would need such a mark stays as 0.5.0 has it.
+void upgrade_rows(Edit& edit, const Table& table) {
+  const bool may_postpone = can_mark_doubts(edit) || catalog::has_postponed_parts(table) ||
+                            is_outdated_for_previous_release(table, *edit.catalog());
+  const txn::Savepoint before = edit.transaction().savepoint();
+  TableUpgrade(edit, table).run();
+  if (!may_postpone && catalog::has_postponed_parts(edit.catalog()->table(table.oid))) {
+    edit.transaction().rollback_to(before);
+    edit.context().session.rolled_back_to_savepoint();
+    edit.context().warning(
+        SqlError(sqlstate::kWarning,
+                 R"(table "{}"."{}" stays as it is until the cluster's version is raised)",
+                 edit.catalog()->schema_name(table.schema), table.name));
+  }
 }
 
 }  // namespace
@@ -353,8 +382,7 @@ void upgrade_table(Oid table, const Context& context) {
       const bool fits =
           (has_rows_in_place(*locked, *edit.catalog()) && !catalog::has_stray_rows(*locked)) ||
           confirm_partitions(edit, *locked);
-      const bool can_mark =
-          catalog::newest_shape_format(edit.transaction().store()) == catalog::kShapeFormat;
+      const bool can_mark = can_mark_doubts(edit);
       if (locked->partitioning && can_mark) {
         locked->partitioning->key.readable = fits;
       }
@@ -367,7 +395,7 @@ void upgrade_table(Oid table, const Context& context) {
     if (std::ranges::any_of(locked->columns, &Column::postponed)) {
       locked = TableUpgrade(edit, *std::move(locked)).rebuild_postponed_indexes();
     }
-    TableUpgrade(edit, *std::move(locked)).run();
+    upgrade_rows(edit, *locked);
   }
 }
 

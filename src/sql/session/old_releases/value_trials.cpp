@@ -1,5 +1,7 @@
 #include "sql/session/old_releases/value_trials.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -7,9 +9,11 @@
 #include <map>
 #include <set>
 
+#include "catalog/extensions.h"
 #include "catalog/index_entries.h"
 #include "catalog/named_objects.h"
 #include "catalog/routine_reach.h"
+#include "sql/bind/corrections.h"
 #include "sql/ddl/row_cursor.h"
 #include "types/datetime/zone_names.h"
 #include "types/registry.h"
@@ -123,7 +127,47 @@ bool may_read_more_than_its_arguments(const catalog::Routine& routine,
              mentions);
 }
 
+// By its text and its types. Where that does not tell, the values wait for the operator.
+bool may_meet_a_correction(const catalog::Routine& routine, const Table& table) {
+  const auto has = [&](const char* part) {
+    return absl::StrContains(absl::AsciiStrToLower(routine.body), part);
+  };
+  const auto is_row = [](const auto& parameter) { return types::is_record(parameter.type.id); };
+  const auto is_sized_domain = [](const Column& column) {
+    return column.type.has_domain() && column.type.typmod >= 0;
+  };
+  return std::ranges::any_of(std::array{"~*", "(?", "regexp_", "make_timestamptz"}, has) ||
+         routine.body == catalog::kUnaccentBody || catalog::mentions(routine, "row") ||
+         std::ranges::any_of(routine.parameters, is_row) ||
+         (types::is_polymorphic(routine.result.id) &&
+          std::ranges::any_of(table.columns, is_sized_domain));
+}
+
+// Whether, of all that is known, only a correction can have changed what `key` gives. `made` is the
+// OID that the expression got, so a function with a later one has taken another's name.
+bool only_a_correction_explains(const Table& table, const Index& key, Oid made, bool has_its_own,
+                                const catalog::Catalog& catalog) {
+  const std::vector<const catalog::Routine*> routines = routines_of(key, catalog);
+  const auto may_have_changed = [&](const catalog::Routine* routine) {
+    return (routine->extension == catalog::kNoOid &&
+            (routine->revision > 1 || routine->oid > made)) ||
+           may_read_more_than_its_arguments(*routine, catalog);
+  };
+  const auto meets_one = [&](const auto* routine) {
+    return may_meet_a_correction(*routine, table);
+  };
+  return (has_its_own || std::ranges::any_of(routines, meets_one)) &&
+         std::ranges::none_of(routines, may_have_changed) &&
+         !may_depend_on_the_path(table, key, catalog);
+}
+
 }  // namespace
+
+bool may_fail_by_a_correction(const Table& table, const catalog::Check& check,
+                              const catalog::Catalog& catalog) {
+  return only_a_correction_explains(table, {.predicate_sql = check.sql}, check.oid,
+                                    has_a_correction(table, check, catalog), catalog);
+}
 
 bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,
                            const KeyTrial& closest) {
@@ -174,9 +218,6 @@ std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table
     const std::optional<ValueTrial> second = try_values(edit, table, column, other);
     return !second || second->digest != closest->digest;
   };
-  const auto reads_more = [&](const catalog::Routine* routine) {
-    return may_read_more_than_its_arguments(*routine, *newest);
-  };
   const auto fits = [&](const KeySettings& other) {
     const auto trial = try_values(edit, table, column, other, Extent::kToFirstDifference);
     return trial && trial->differing == 0;
@@ -187,9 +228,15 @@ std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table
   if (depends_on_dates && fits_in_some_zone(closest->settings, fits)) {
     return std::nullopt;
   }
-  if (depends_on_dates || may_depend_on_the_path(table, as_key, *newest) ||
-      std::ranges::any_of(routines_of(as_key, *newest), reads_more)) {
-    throw in_doubt("its function gives other values now, and depends on more than its arguments");
+  // One that calls no function is only ever compared, or made to wait, for a correction.
+  const Column& generated = table.columns[column];
+  if (catalog::calls_routines(as_key) &&
+      (depends_on_dates ||
+       !only_a_correction_explains(table, as_key, generated.default_oid,
+                                   has_a_correction(table, generated, *newest), *newest))) {
+    throw in_doubt(
+        "its function gives other values now, and may have changed or read more than its "
+        "arguments");
   }
   return closest->settings;
 }

@@ -1,8 +1,7 @@
 // Compares stored values and keys with those that this release computes.
 //
-// A user's function can give other values for reasons that no correction explains: its writers'
-// settings, the rows that it reads, or the time. Those values cannot be had again, so they are
-// never overwritten.
+// Values can differ for reasons that no correction explains: a function was replaced, or reads a
+// table, a setting or the time. Those cannot be had again, so they are never overwritten.
 #pragma once
 
 #include <optional>
@@ -16,6 +15,10 @@ namespace baton::sql::ddl {
 // The caller holds the table's exclusive lock.
 std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table,
                                                   ColumnPosition column);
+
+// Whether its rows may fail it now because of a correction, and for no other reason that is known.
+bool may_fail_by_a_correction(const Table& table, const catalog::Check& check,
+                              const catalog::Catalog& catalog);
 
 // Whether some time zone and order of dates, with the trial's path, give just the index's entries.
 bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,

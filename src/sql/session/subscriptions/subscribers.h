@@ -34,8 +34,8 @@ struct Status {
   std::optional<SqlError> error;  // Until it has got past what failed.
   Lsn failed_commit{};            // Zero if no transaction was to blame.
   Lsn refused_after{};  // Where the publisher last ended a stream for a missing publication.
-  bool is_backlog_refused = false;              // The last error was that one.
-  std::string witnessed_start;  // Of the publisher that was last found to have the copies.
+  bool is_backlog_refused = false;  // The last error was that one.
+  std::string witnessed_start;      // Of the publisher that was last found to have the copies.
   std::int64_t failed_at = 0;
   int failures_in_a_row = 0;
   std::size_t hosts_passed_over = 0;  // One that takes connections may still be unable to serve.
