@@ -10,7 +10,6 @@
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/list_change.h"
 #include "sql/session/subscriptions/receiver.h"
-#include "sql/session/subscriptions/table_history.h"
 #include "stream/remote_slot.h"
 #include "stream/resent.h"
 #include "stream/witness.h"
@@ -147,7 +146,7 @@ class FollowingAttempt {
       progress_ = stream::read_progress(view, subscription_);
       starts_ = stream::read_table_starts(view, subscription_);
       sources_ = stream::read_sources(view, subscription_);
-      history_ = find_history(env_, subscription_);
+      history_ = stream::read_history(env_.transaction.newest_view(), subscription_);
       env_.transaction.depend_on(view.position());
     });
     const log::Numbering& numbering = env_.engine.store.log().numbering();
@@ -164,7 +163,7 @@ class FollowingAttempt {
       // The operator has vouched for the copies, or else the timeline's history has.
       if (stored.passed == Lsn{} || stored.timeline != progress_.timeline) {
         history_.witness = {};
-        keep_history(env_, subscription_, history_);
+        stream::write_history(env_.transaction, subscription_, history_);
       }
       for (const auto& [table, start] : starts_) {
         if (start != stored_starts.at(table)) {
@@ -219,7 +218,7 @@ class FollowingAttempt {
         }
       }
       history_.fingerprint = stream::fingerprint_of_start(started);
-      keep_history(env_, subscription_, history_);
+      stream::write_history(env_.transaction, subscription_, history_);
     });
   }
 

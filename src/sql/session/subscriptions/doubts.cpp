@@ -7,7 +7,6 @@
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/subscriptions/subscriber_session.h"
-#include "sql/session/subscriptions/table_history.h"
 #include "stream/pgoutput.h"
 #include "types/io.h"
 
@@ -114,7 +113,7 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
   ddl::Edit edit(context);
   const catalog::CatalogPtr newest = edit.catalog();
   const auto starts = stream::read_table_starts(env.transaction.newest_view(), subscription);
-  stream::TableHistory history = find_history(env, subscription);
+  stream::TableHistory history = stream::read_history(env.transaction.newest_view(), subscription);
   const auto give_up = [&](Oid table) {
     stream::write_table_start(env.transaction, subscription, table, {});
     stream::write_doubt(env.transaction, subscription, table, "");
@@ -150,7 +149,7 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
       give_up(table);
     }
   }
-  keep_history(env, subscription, history);
+  stream::write_history(env.transaction, subscription, history);
 }
 
 }  // namespace baton::sql::subscriptions

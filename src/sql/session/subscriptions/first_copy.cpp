@@ -9,7 +9,6 @@
 #include "sql/session/queries/query_run.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
-#include "sql/session/subscriptions/table_history.h"
 #include "sql/session/subscriptions/target_table.h"
 #include "stream/witness.h"
 
@@ -141,10 +140,11 @@ void keep_witness(SubscriberSession& session, stream::Publisher& publisher, Lsn 
   }
   session.update_status([&](Status& status) { status.witnessed_start = started; });
   session.commit([&] {
-    stream::TableHistory history = find_history(session.env(), session.subscription());
+    stream::TableHistory history =
+        stream::read_history(session.env().transaction.newest_view(), session.subscription());
     history.witness = fingerprint != 0 ? copied : witness;
     history.fingerprint = fingerprint;
-    keep_history(session.env(), session.subscription(), history);
+    stream::write_history(session.env().transaction, session.subscription(), history);
   });
 }
 
@@ -281,14 +281,15 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
   stream::drop_remote_slot(publisher, slot.name);
   require_none_renamed(session, publisher, tables, sources);
   session.commit([&] {
-    stream::TableHistory history = find_history(session.env(), session.subscription());
+    stream::TableHistory history =
+        stream::read_history(session.env().transaction.newest_view(), session.subscription());
     for (const auto& [oid, table] : tables) {
       if (table.oid == catalog::kNoOid) {  // It has been dropped, or is no longer published.
         stream::write_table_start(session.env().transaction, session.subscription(), oid, {});
         history.departures.erase(oid);
       }
     }
-    keep_history(session.env(), session.subscription(), history);
+    stream::write_history(session.env().transaction, session.subscription(), history);
   });
   for (const auto& [oid, table] : tables) {
     if (table.was_rewritten) {

@@ -4,7 +4,6 @@
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/subscriptions/doubts.h"
-#include "sql/session/subscriptions/table_history.h"
 #include "stream/remote_hosts.h"
 #include "stream/remote_tables.h"
 
@@ -162,10 +161,11 @@ void ListChange::finish(const stream::TableStarts& earlier, const Wishes& wishes
 
 // A change from after the last refresh then stops the subscription, as one to any new table does.
 void ListChange::take_out(Oid table, Lsn start) {
-  stream::TableHistory history = find_history(env_, subscription_);
+  stream::TableHistory history =
+      stream::read_history(env_.transaction.newest_view(), subscription_);
   history.departures[table] = {
       start, stream::read_progress(env_.transaction.newest_view(), subscription_).listed};
-  keep_history(env_, subscription_, history);
+  stream::write_history(env_.transaction, subscription_, history);
   stream::write_table_start(env_.transaction, subscription_, table, {});
 }
 
@@ -188,7 +188,7 @@ void judge_unawaited_change(SubscriberSession& session, stream::Publisher& publi
         doubt_table(env, subscription, table, kGivenUpTooEarly);
       }
     }
-    keep_history(env, subscription, history);
+    stream::write_history(env.transaction, subscription, history);
   });
 }
 

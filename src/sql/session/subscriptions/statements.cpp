@@ -12,7 +12,6 @@
 #include "sql/session/subscriptions/list_change.h"
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/subscriber_session.h"
-#include "sql/session/subscriptions/table_history.h"
 #include "stream/remote_hosts.h"
 #include "stream/remote_tables.h"
 
@@ -173,7 +172,8 @@ class SubscriptionEditor {
   }
 
   void record(Listing listing, stream::Progress progress, bool copies) {
-    stream::TableHistory history = find_history(env_, subscription_);
+    stream::TableHistory history =
+        stream::read_history(env_.transaction.newest_view(), subscription_);
     history.known_from = std::min(history.known_from, progress.listed);
     // All of its changes have come, or were of another history.
     std::erase_if(history.departures, [&](const auto& left) {
@@ -195,7 +195,7 @@ class SubscriptionEditor {
                                 : left != history.departures.end() ? left->second.start
                                                                    : stream::kWithoutCopy);
     }
-    keep_history(env_, subscription_, history);
+    stream::write_history(env_.transaction, subscription_, history);
     progress.listed = listing.position;
     stream::write_progress(env_.transaction, subscription_, progress);
     if (publisher_) {
@@ -302,9 +302,10 @@ class SubscriptionEditor {
       trusting.passed = {};
       trusting.slot_named_at = catalog::end_of_log(env_.transaction);
       stream::write_progress(env_.transaction, subscription_, trusting);
-      stream::TableHistory history = find_history(env_, subscription_);
+      stream::TableHistory history =
+          stream::read_history(env_.transaction.newest_view(), subscription_);
       history.known_from = {};
-      keep_history(env_, subscription_, history);
+      stream::write_history(env_.transaction, subscription_, history);
       // It may be on another server, where the same tables have other OIDs.
       for (const auto& [table, source] :
            stream::read_sources(env_.transaction.newest_view(), subscription_)) {
