@@ -26,9 +26,9 @@ nothing to compare takes the newest format with its next change, and at version 
 
 | For folders that 0.5.0 has upgraded | Outcome |
 |---|---|
-| Compare only once the version is raised | Rejected. Stale values would stay for as long as the operator waits |
 | A mark at version 5 in bytes that 0.5.0 skips | It would work, but no new form may be stored before version 6 |
-| **Each new primary compares, until version 6 stores it** | Chosen. Tables that 0.5.0 made itself are told by their OIDs, and left alone |
+| Each new primary compares, until version 6 stores it | Built first, to end stale values early. Every failover then held up writers, and going back to 0.5.0 overwrote the values that had been marked |
+| **Compare once, when the version is raised** | Chosen. Until then such a table answers as under 0.5.0. Tables that 0.5.0 made itself are told by their OIDs, and left alone |
 
 ## When a value differs
 
@@ -37,7 +37,7 @@ the functions named either. A review (by a model) showed two losses in that. A r
 since 0.5.0 takes that mark for "compute again".
 
 So values are now overwritten only if the expression or a body shows something that was corrected, and no function has been replaced or reads more than its arguments. A column that reaches neither a function nor a correction is not compared.
-Any other that differs waits with 55000, from version 6 on. `DROP EXPRESSION` keeps the values. A check is tried again on the same terms.
+Any other that differs waits with 55000, from version 6 on. `DROP EXPRESSION` keeps the values. A check is tried again, and an index rebuilt, on the same terms: the review also had a sound index on a function of `current_setting` rebuilt with other keys.
 
 The first version made a column wait whenever it depended on a time zone that no role had stored. An existing test showed how common that is: `v::date`, written from Tokyo. Now every zone and order of dates is
 tried, each only as far as its first wrong row, and values that one of them explains are kept. Search paths are not guessed, since what they find would run with the owner's rights.

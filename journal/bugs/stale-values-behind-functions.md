@@ -11,4 +11,4 @@ that "keep their stored values" were still read.
 
 **Test.** `tests/e2e/test_generated_through_a_function.py`, straight from 0.4.0 and through 0.5.0.
 
-**Cost.** One more scan of each such table, and one at each failover until the version is 6.
+**Cost.** One more scan of each such table.

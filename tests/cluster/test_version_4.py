@@ -137,7 +137,7 @@ def login(cluster, node):
             "password": found["PGPASSWORD"], "dbname": found["PGDATABASE"]}
 
 
-def test_what_the_previous_release_missed_is_mended_in_the_roll(start_cluster, build, baton):
+def test_what_the_previous_release_missed_is_mended_at_version_6(start_cluster, build, baton):
     cluster = start_at_version_4(start_cluster, build, "baton-0.5.0",
                                  BY_ARGUMENT + "CREATE TABLE plain (v text)")
     wait_until(lambda: cluster.run(cluster.program, "raise-version", "--dir", cluster.folder),
@@ -150,14 +150,13 @@ def test_what_the_previous_release_missed_is_mended_in_the_roll(start_cluster, b
     for node in sorted(range(3), key=lambda node: node == cluster.primary()):
         install(cluster, node, build / "baton")
         assert cluster.rows("SELECT v FROM parted WHERE f(v, p) = false", node) == [("s",)]
-    wait_until(lambda: not cluster.rows("SELECT convalidated FROM pg_constraint "
-                                        "WHERE conname = 'matches'")[0][0], "the mend has ended")
-    assert_mended(cluster)
-    change_program(cluster, build / "baton-0.5.0")
-    assert cluster.rows("SELECT derived FROM t") == [(False,)]
+    cluster.psql(r"CREATE INDEX ON checked ((v ~* '\x17f'))")  # Nor for this one.
+    install(cluster, (cluster.primary() + 1) % 3, build / "baton")
+    assert cluster.rows("SELECT count(*) FROM checked", (cluster.primary() + 1) % 3) == [(1,)]
 
-    change_program(cluster, build / "baton")
     raise_version(cluster, baton, 6)
+    wait_until(lambda: not cluster.rows("SELECT convalidated FROM pg_constraint "
+                                        "WHERE conname = 'matches'")[0][0], "the mend is under way")
     cluster.psql("CREATE TABLE later (v text); CREATE INDEX ON plain (f(v, v))")
     for node in range(3):
         install(cluster, node, build / "baton")

@@ -151,3 +151,21 @@ def test_other_functions_values_are_kept(start_cluster, build):
         CREATE TABLE t (v timestamptz, derived date GENERATED ALWAYS AS (f(v)) STORED);
         INSERT INTO t VALUES ('2020-01-01 01:00')""")
     assert node.rows("SELECT derived FROM t") == before != node.rows("SELECT f(v) FROM t")
+
+
+def test_a_sound_index_on_a_setting_is_not_rebuilt_with_other_keys(start_cluster, build):
+    node, _ = upgraded(start_cluster, build, """SET app.pepper = 'secret';
+        CREATE FUNCTION blind(e text) RETURNS text IMMUTABLE LANGUAGE sql
+          AS $$SELECT regexp_replace(concat(e, current_setting('app.pepper', true)), ' ', '')$$;
+        CREATE TABLE t AS SELECT n || '@x' AS v, 0 AS derived FROM generate_series(1, 3000) n;
+        CREATE UNIQUE INDEX ON t (blind(v))""")
+    change_program(node, build / "baton")  # Nor by a later try.
+    with node.connect() as session:
+        session.execute("SET app.pepper = 'secret'")
+        assert session.execute("SELECT v FROM t WHERE blind(v) = '7@xsecret'").fetchall() == [
+            ("7@x",)]
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            session.execute("INSERT INTO t VALUES ('7@x')")
+        session.execute("REINDEX TABLE t")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            session.execute("INSERT INTO t VALUES ('7@x')")

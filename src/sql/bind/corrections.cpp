@@ -233,6 +233,12 @@ bool has_a_correction(const catalog::Table& table, const catalog::Column& column
                             catalog);
 }
 
+bool has_a_correction(const catalog::Table& table, const catalog::Index& index,
+                      const catalog::Catalog& catalog) {
+  return is_corrected_since(std::min(table.format, catalog::kLeastShapeFormat),
+                            catalog::kShapeFormat, table, index, catalog);
+}
+
 bool has_a_correction(const catalog::Table& table, const catalog::Check& check,
                       const catalog::Catalog& catalog) {
   return check.validated && is_corrected_since(table.format, catalog::kShapeFormat, table,

@@ -13,6 +13,8 @@ namespace baton::sql {
 // Whether the expression itself has something that was corrected, the bodies of functions aside.
 bool has_a_correction(const catalog::Table& table, const catalog::Column& column,
                       const catalog::Catalog& catalog);
+bool has_a_correction(const catalog::Table& table, const catalog::Index& index,
+                      const catalog::Catalog& catalog);
 bool has_a_correction(const catalog::Table& table, const catalog::Check& check,
                       const catalog::Catalog& catalog);
 

@@ -60,14 +60,13 @@ class TableUpgrade {
       }
       const bool follows_copy = rewritten && !(regenerated && outlasts_regeneration(index));
       if (index.fault == IndexFault::kPostponed ||
-          (follows_copy ? is_computed(index) : is_outdated(old_, old_.indexes[i], *catalog_))) {
-        rebuild(index);
+          (follows_copy ? is_computed(index) : is_due(old_.indexes[i]))) {
+        rebuild(index, follows_copy);
       }
     }
     for (catalog::Check& check : table_.checks) {
       if (check.postponed || (check.validated && catalog::overlap(check.uses, regenerated_)) ||
-          (is_outdated(old_, check, *catalog_) &&
-           may_fail_by_a_correction(old_, check, *catalog_))) {
+          (is_due(check) && may_fail_by_a_correction(old_, check, *catalog_))) {
         const Outcome outcome = attempt(fmt::format("check constraint \"{}\"", check.name),
                                         "is now NOT VALID", [&] { validate(check); });
         check.validated = outcome == Outcome::kDone;
@@ -92,6 +91,12 @@ class TableUpgrade {
  private:
   enum class Outcome { kDone, kRefused, kPostponed };
   static constexpr std::string_view kMustWait = "must wait for a later try";
+
+  // Before cluster version 6, only what 0.5.0 would upgrade too.
+  bool is_due(const auto& part) const {
+    return is_outdated(old_, part, *catalog_) &&
+           (can_mark_doubts(edit_) || has_a_correction(old_, part, *catalog_));
+  }
 
   static bool is_computed(const Index& index) {
     return index.is_partial() ||
@@ -154,7 +159,7 @@ class TableUpgrade {
     KeySettings settings;
     for (const ColumnPosition at : old_.live_columns()) {
       const Column& column = old_.columns[at];
-      if (!(column.postponed && column.is_generated()) && !is_outdated(old_, column, *catalog_)) {
+      if (!(column.postponed && column.is_generated()) && !is_due(column)) {
         continue;
       }
       std::optional<KeySettings> needed;
@@ -272,7 +277,7 @@ class TableUpgrade {
   }
 
   // A correction seldom changes what an index holds, and finding that out takes no room.
-  void rebuild(Index& index) {
+  void rebuild(Index& index, bool follows_copy = false) {
     const TreeId old_tree = index.tree;
     const std::string subject = fmt::format("index \"{}\"", index.name);
     Index built = index;
@@ -280,25 +285,27 @@ class TableUpgrade {
     KeySettings settings = trials.candidates().front();
     Outcome outcome = attempt(subject, "is no longer valid", [&] {
       const bool is_whole = index.fault == IndexFault::kNone;
-      if (const auto best =
-              is_whole || catalog::calls_routines(index) ? trials.best() : std::vector<KeyTrial>();
-          !best.empty()) {
-        if (best.front().is_exact && is_whole) {
+      const bool calls_routines = catalog::calls_routines(index);
+      const auto best = is_whole || calls_routines ? trials.best() : std::vector<KeyTrial>();
+      const bool is_exact = !best.empty() && best.front().is_exact;
+      if (is_exact && is_whole) {
+        return;
+      }
+      if (!is_exact && !best.empty() && trials.depends_on_dates(best.front())) {
+        if (is_whole && is_right_in_some_zone(edit_, table_, index, best.front())) {
           return;
         }
-        if (!best.front().is_exact && trials.depends_on_dates(best.front())) {
-          if (is_whole && is_right_in_some_zone(edit_, table_, index, best.front())) {
-            return;
-          }
-          throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                         "it needs REINDEX under the TimeZone and DateStyle of its writers");
-        }
-        if (!best.front().is_exact && may_depend_on_the_path(table_, index, *catalog_)) {
-          throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                         "it needs REINDEX under the search_path of its writers");
-        }
-        settings = best.front().settings;
+        throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                       "it needs REINDEX under the TimeZone and DateStyle of its writers");
       }
+      // A copy of the rows explains any difference.
+      if (!is_exact && calls_routines &&
+          !(follows_copy ? depends_only_on_its_rows : may_differ_by_a_correction)(table_, index,
+                                                                                  *catalog_)) {
+        throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                       "it needs REINDEX with the role and settings of its writers");
+      }
+      settings = best.empty() ? settings : best.front().settings;
       build_under(settings, built);
     });
     if (outcome == Outcome::kRefused) {
@@ -343,22 +350,6 @@ bool confirm_partitions(Edit& edit, const Table& table) {
   return false;
 }
 
-// While no doubt can be marked, a table that would need such a mark stays as 0.5.0 has it.
-void upgrade_rows(Edit& edit, const Table& table) {
-  const bool may_postpone = can_mark_doubts(edit) || catalog::has_postponed_parts(table) ||
-                            is_outdated_for_previous_release(table, *edit.catalog());
-  const txn::Savepoint before = edit.transaction().savepoint();
-  TableUpgrade(edit, table).run();
-  if (!may_postpone && catalog::has_postponed_parts(edit.catalog()->table(table.oid))) {
-    edit.transaction().rollback_to(before);
-    edit.context().session.rolled_back_to_savepoint();
-    edit.context().warning(
-        SqlError(sqlstate::kWarning,
-                 R"(table "{}"."{}" stays as it is until the cluster's version is raised)",
-                 edit.catalog()->schema_name(table.schema), table.name));
-  }
-}
-
 }  // namespace
 
 std::vector<Oid> awaited_tables(const catalog::Catalog& catalog, txn::Store& store) {
@@ -395,7 +386,7 @@ void upgrade_table(Oid table, const Context& context) {
     if (std::ranges::any_of(locked->columns, &Column::postponed)) {
       locked = TableUpgrade(edit, *std::move(locked)).rebuild_postponed_indexes();
     }
-    upgrade_rows(edit, *locked);
+    TableUpgrade(edit, *std::move(locked)).run();
   }
 }
 

@@ -5,7 +5,6 @@
 #include "catalog/partitions.h"
 #include "catalog/postponed.h"
 #include "io/waiting_disk.h"
-#include "sql/bind/corrections.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
@@ -85,22 +84,27 @@ void upgrade_extensions(Environment& env) {
   }
 }
 
-// Once for each node that comes to lead. At cluster version 6 the next one finds nothing to do.
+// Once for each node that comes to lead.
 void upgrade_outdated(Engine& engine) {
   if (engine.has_upgraded_tables) {
     return;
   }
   in_one_transaction(engine, upgrade_extensions);
-  // No replica waits for the first kind, so it must not come last.
-  for (const bool has_rows_to_read : {false, true}) {
+  const auto upgrade_where = [&](auto is_due) {
     const catalog::CatalogPtr catalog = published_catalog(engine);
-    upgrade(engine, *catalog, ddl::relations_where(*catalog, [&](const catalog::Table& table) {
-              return has_rows_to_read
-                         ? is_outdated(table, *catalog) || catalog::has_stray_rows(table)
-                         : ddl::differs_in_domains(table, *catalog) ||
-                               ddl::with_all_uses(table, *catalog).has_value();
-            }));
-  }
+    upgrade(engine, *catalog,
+            ddl::relations_where(*catalog, std::bind_front(is_due, std::cref(*catalog))));
+  };
+  // No replica waits for these two kinds, so they must not come last.
+  upgrade_where([](const catalog::Catalog& catalog, const catalog::Table& table) {
+    return ddl::differs_in_domains(table, catalog) ||
+           ddl::with_all_uses(table, catalog).has_value();
+  });
+  upgrade_where([](const catalog::Catalog& /*catalog*/, const catalog::Table& table) {
+    return catalog::has_stray_rows(table);
+  });
+  const catalog::CatalogPtr catalog = published_catalog(engine);
+  upgrade(engine, *catalog, ddl::awaited_tables(*catalog, engine.store));
   engine.has_upgraded_tables = true;
 }
 

@@ -6,7 +6,7 @@
 namespace baton::sql {
 
 // Returns once new snapshots have no table that is awaited (table_upgrade.h). No session may start
-// before that. A primary upgrades all that are outdated, a table to a transaction, and a replica
+// before that. A primary upgrades them, a table to a transaction, and a replica
 // waits for it. Call it from a task.
 void finish_upgrade(Engine& engine);
 

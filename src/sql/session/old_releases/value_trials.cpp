@@ -127,6 +127,23 @@ bool may_read_more_than_its_arguments(const catalog::Routine& routine,
              mentions);
 }
 
+// Whether a body has a name that several schemas have. A table outside the public schema is taken
+// to mean its own schema's, if that has one.
+bool may_depend_on_the_path(const Table& table, const Index& index,
+                            const catalog::Catalog& catalog) {
+  std::map<std::string, std::set<Oid>> schemas;
+  for (const catalog::Routine* routine : routines_of(index, catalog)) {
+    schemas[routine->name + "()"].insert(routine->schema);
+    for (const Table* source : sources_of(*routine, catalog)) {
+      schemas[source->name].insert(source->schema);
+    }
+  }
+  return std::ranges::any_of(schemas, [&](const auto& named) {
+    return named.second.size() > 1 &&
+           (table.schema == catalog::kPublicSchema || !named.second.contains(table.schema));
+  });
+}
+
 // By its text and its types. Where that does not tell, the values wait for the operator.
 bool may_meet_a_correction(const catalog::Routine& routine, const Table& table) {
   const auto has = [&](const char* part) {
@@ -143,30 +160,56 @@ bool may_meet_a_correction(const catalog::Routine& routine, const Table& table) 
           std::ranges::any_of(table.columns, is_sized_domain));
 }
 
-// Whether, of all that is known, only a correction can have changed what `key` gives. `made` is the
-// OID that the expression got, so a function with a later one has taken another's name.
-bool only_a_correction_explains(const Table& table, const Index& key, Oid made, bool has_its_own,
+// The one rule for overwriting what a user's function gave: of all that is known, only a correction
+// can have changed it. `has_its_own` is whether the expression has one outside any body.
+bool only_a_correction_explains(const Table& table, const Index& key, bool has_its_own,
                                 const catalog::Catalog& catalog) {
-  const std::vector<const catalog::Routine*> routines = routines_of(key, catalog);
-  const auto may_have_changed = [&](const catalog::Routine* routine) {
-    return (routine->extension == catalog::kNoOid &&
-            (routine->revision > 1 || routine->oid > made)) ||
-           may_read_more_than_its_arguments(*routine, catalog);
-  };
   const auto meets_one = [&](const auto* routine) {
     return may_meet_a_correction(*routine, table);
   };
-  return (has_its_own || std::ranges::any_of(routines, meets_one)) &&
-         std::ranges::none_of(routines, may_have_changed) &&
-         !may_depend_on_the_path(table, key, catalog);
+  return (has_its_own || std::ranges::any_of(routines_of(key, catalog), meets_one)) &&
+         depends_only_on_its_rows(table, key, catalog);
+}
+
+// That rebuilds an index, but leaves values and checks as they are. `made` is the OID that the
+// expression got, so a function with a later one may have taken another's name.
+bool may_have_been_replaced(const Index& key, Oid made, const catalog::Catalog& catalog) {
+  return std::ranges::any_of(routines_of(key, catalog), [&](const catalog::Routine* routine) {
+    return routine->extension == catalog::kNoOid && (routine->revision > 1 || routine->oid > made);
+  });
 }
 
 }  // namespace
 
+bool depends_only_on_its_rows(const Table& table, const Index& index,
+                              const catalog::Catalog& catalog) {
+  const auto reads_more = [&](const catalog::Routine* routine) {
+    return may_read_more_than_its_arguments(*routine, catalog);
+  };
+  return std::ranges::none_of(routines_of(index, catalog), reads_more) &&
+         !may_depend_on_the_path(table, index, catalog);
+}
+
+bool may_differ_by_a_correction(const Table& table, const Index& index,
+                                const catalog::Catalog& catalog) {
+  // Functions once wrote these in keys as each writer's session did.
+  const auto is_float_or_date = [&](ColumnPosition at) {
+    using enum types::TypeId;
+    return std::ranges::count(std::array{kFloat4, kFloat8, kDate, kTimestamp, kTimestampTz},
+                              table.columns[at].type.id) != 0;
+  };
+  return only_a_correction_explains(
+      table, index,
+      has_a_correction(table, index, catalog) || std::ranges::any_of(index.uses, is_float_or_date),
+      catalog);
+}
+
 bool may_fail_by_a_correction(const Table& table, const catalog::Check& check,
                               const catalog::Catalog& catalog) {
-  return only_a_correction_explains(table, {.predicate_sql = check.sql}, check.oid,
-                                    has_a_correction(table, check, catalog), catalog);
+  const Index as_key{.predicate_sql = check.sql};
+  return only_a_correction_explains(table, as_key, has_a_correction(table, check, catalog),
+                                    catalog) &&
+         !may_have_been_replaced(as_key, check.oid, catalog);
 }
 
 bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,
@@ -176,21 +219,6 @@ bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,
     const std::optional<KeyTrial> trial =
         has_all_entries(edit, table, index, settings) ? trials.run(settings) : std::nullopt;
     return trial && trial->is_exact;
-  });
-}
-
-bool may_depend_on_the_path(const Table& table, const Index& index,
-                            const catalog::Catalog& catalog) {
-  std::map<std::string, std::set<Oid>> schemas;
-  for (const catalog::Routine* routine : routines_of(index, catalog)) {
-    schemas[routine->name + "()"].insert(routine->schema);
-    for (const Table* source : sources_of(*routine, catalog)) {
-      schemas[source->name].insert(source->schema);
-    }
-  }
-  return std::ranges::any_of(schemas, [&](const auto& named) {
-    return named.second.size() > 1 &&
-           (table.schema == catalog::kPublicSchema || !named.second.contains(table.schema));
   });
 }
 
@@ -231,9 +259,9 @@ std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table
   // One that calls no function is only ever compared, or made to wait, for a correction.
   const Column& generated = table.columns[column];
   if (catalog::calls_routines(as_key) &&
-      (depends_on_dates ||
-       !only_a_correction_explains(table, as_key, generated.default_oid,
-                                   has_a_correction(table, generated, *newest), *newest))) {
+      (depends_on_dates || may_have_been_replaced(as_key, generated.default_oid, *newest) ||
+       !only_a_correction_explains(table, as_key, has_a_correction(table, generated, *newest),
+                                   *newest))) {
     throw in_doubt(
         "its function gives other values now, and may have changed or read more than its "
         "arguments");

@@ -24,9 +24,11 @@ bool may_fail_by_a_correction(const Table& table, const catalog::Check& check,
 bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,
                            const KeyTrial& closest);
 
-// Whether a function that the index can reach has a name in its body that several schemas have.
-// A table outside the public schema is taken to mean its own schema's, if that has one.
-bool may_depend_on_the_path(const Table& table, const Index& index,
-                            const catalog::Catalog& catalog);
+// Whether the functions that it can reach give the same under any settings but the time zone.
+bool depends_only_on_its_rows(const Table& table, const Index& index,
+                              const catalog::Catalog& catalog);
+// Whether that holds, and a correction can have changed its keys.
+bool may_differ_by_a_correction(const Table& table, const Index& index,
+                                const catalog::Catalog& catalog);
 
 }  // namespace baton::sql::ddl
