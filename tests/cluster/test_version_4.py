@@ -179,7 +179,7 @@ def test_an_index_that_was_mended_and_then_left_behind_is_mended_again(start_clu
             [("sam",)], [], [("s2",)]]
 
 
-def test_a_tables_writers_wait_for_its_mend_in_the_roll(start_cluster, build):
+def raise_with_the_mend_held_up(start_cluster, build, baton):
     """Tables are mended in the order of their creation, and `slow` takes until it is told."""
     cluster = start_at_version_4(start_cluster, build, "baton-0.5.0", r"""CREATE TABLE hold_up ();
         CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql
@@ -195,15 +195,20 @@ def test_a_tables_writers_wait_for_its_mend_in_the_roll(start_cluster, build):
                "the version is raised")
     await_versions(cluster, "cluster_version", 5)
     change_program(cluster, build / "baton-0.5.0")
-    wait_until(lambda: cluster.switch_over(0), "node0 leads")
     assert cluster.rows("SELECT s FROM slugs") == [("SAM",)]
-    for node in 2, 1:
-        install(cluster, node, build / "baton")
+    change_program(cluster, build / "baton")
     cluster.psql("INSERT INTO hold_up DEFAULT VALUES")
+    for node in range(3):
+        cluster.psql("SELECT", node)  # From here on it would not hold logins back as the primary.
     mends = in_logs(cluster, 'rows of "slow"')
-    wait_until(lambda: cluster.switch_over(1), "node1 leads")
+    raise_version(cluster, baton, 6)
     wait_until(lambda: in_logs(cluster, 'rows of "slow"') > mends, "it compares that table")
-    with cluster.connect(1) as session:
+    return cluster
+
+
+def test_a_tables_writers_wait_for_its_mend_in_the_roll(start_cluster, build, baton):
+    cluster = raise_with_the_mend_held_up(start_cluster, build, baton)
+    with cluster.connect() as session:
         session.execute("SET lock_timeout = '50ms'")
         with pytest.raises(psycopg.errors.LockNotAvailable):
             session.execute("DELETE FROM slow")
