@@ -23,8 +23,14 @@ class UntoldEffects : public testing::Test {
   // The cancel comes while the reply waits for a voter, and before one answers.
   void cancel_while_held(const std::string& text) {
     lease.require_confirmations();
+    const auto is_held = std::make_shared<std::atomic<bool>>();
+    const ScheduleHook hook("reply.before_confirmation", [is_held] {
+      *is_held = true;
+      is_held->notify_all();
+    });
     client.send(query(text));
-    lease.begin_round({}, after(60s));
+    lease.begin_round({}, after(60s));  // In a block, that is asked for before the statement runs.
+    is_held->wait(false);
     cancel(client);
   }
 

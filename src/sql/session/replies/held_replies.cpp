@@ -166,6 +166,7 @@ bool HeldReplies::lacks_confirmation() const {
 
 void HeldReplies::await_confirmation() {
   if (lacks_confirmation()) {
+    schedule_point("reply.before_confirmation");
     lease_.await_confirmation(round_);
   }
 }
