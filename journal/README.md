@@ -64,6 +64,10 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [failover-protocol](failover-protocol.md) | The voter with the best log takes the epoch, so nobody fetches log in an election |
 | [cluster-version](cluster-version.md) | It rises with an epoch, so raising it is a switchover |
 | [deposed-primary](deposed-primary.md) | It keeps its cache, and replays only the pages that had unsaved changes |
+| [confirming-every-reply](confirming-every-reply.md) | Every reply that tells of data waits for a confirmation, which is asked for as the request arrives |
+| [ids-behind-the-calendar](ids-behind-the-calendar.md) | A jump of transaction IDs stops at the calendar, so that a restore with no witness can pass them |
+| [proof-before-erasing](proof-before-erasing.md) | One pure function decides whether a node erases, keeps or sets aside its data, and it erases only on proof |
+| [leaving-version-4](leaving-version-4.md) | A cluster from before version 5 stops every node, and its tables are mended once |
 | [slow-machines](slow-machines.md) | The quickest sync, the traffic and a short trial tell a slow primary from an overloaded one |
 | [zones](zones.md) | Zones guide the choice of voters, and no rule of safety rests on them |
 | [leases-and-firewalls](leases-and-firewalls.md) | A new primary always waits out the old one's lease, which is short |
@@ -85,6 +89,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [parsing](parsing.md) | Statements come from libpg_query's raw structs, and their size is checked first |
 | [values](values.md) | A value is two words, with no type tag |
 | [executor](executor.md) | One batch executor serves both payments and reports |
+| [shown-expressions](shown-expressions.md) | Definitions are stored as written, and shown as PostgreSQL shows them |
 | [order-of-evaluation](order-of-evaluation.md) | The planner adds one-row steps only where volatile calls can affect each other |
 | [parallel-queries](parallel-queries.md) | Parallel stages store their rows, so no operator needed a concurrent form |
 | [report-cpu](report-cpu.md) | Nodes are searched by interpolation, and lookups descend in batches |
@@ -133,6 +138,9 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [point-in-time](point-in-time.md) | A slot keeps the log for the archive |
 | [stream-leads](stream-leads.md) | Suspected faults of streams that were left as they are, and why |
 | [subscriptions](subscriptions.md) | A subscription is a session in the primary, which applies many transactions as one |
+| [source-fingerprints](source-fingerprints.md) | A subscriber keeps a fingerprint of each table's source, and stops at what it cannot prove harmless |
+| [changing-publications](changing-publications.md) | A stream has one list of publications, and a change of the list waits for it or stops the table |
+| [settings-of-the-database](settings-of-the-database.md) | The database has settings of its own, and a move from PostgreSQL carries them or stops |
 | [incremental-backups](incremental-backups.md) | A backup is one node's log, and layers of pages from any nodes |
 | [backups-to-object-storage](backups-to-object-storage.md) | A backup is the chunks of a copy, in an envelope that compresses and encrypts, in a folder or a bucket |
 | [change-stream](change-stream.md) | Published changes get log records of their own, which name their shape by its hash |
@@ -143,6 +151,7 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 |---|---|
 | [fault-campaigns](fault-campaigns.md) | The history checker's runs, and the bugs that they found |
 | [fault-audit](fault-audit.md) | With tiny caches, through faults and an upgrade, nothing was lost or wrong |
+| [subscription-generator](subscription-generator.md) | Generated changes of a subscription's sources, and what they found |
 | [cost-of-fixes](cost-of-fixes.md) | The fixes of 0.2.0 add a few loads and 7 bytes of log to a payment, and half a second to a failover |
 | [protections-removed](protections-removed.md) | The tests of races fail when each protection is taken out |
 | [handoff-stress](handoff-stress.md) | Imports and scans stay right under stress, and what had made scans slow |

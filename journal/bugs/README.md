@@ -1,16 +1,52 @@
 # Bugs
 
 One page for each bug that was fixed after 0.2.0: who found it, how it showed, its cause, its fix, its test and its cost.
-The testers were models. Those that are still open are in [the README](../../README.md#known-issues).
+The testers were models. Those that are still open are among the [known issues](../../docs/known-issues.md).
 
 An earlier attempt at some of these never reached the main branch, and its commits are lost. So the fixes here were written afresh.
 
 - [`(SELECT ... LIMIT n) OFFSET m` was a syntax error](split-limit-and-offset.md)
+- [`backup restore` aborted on a full disk](backup-restore-aborted-on-a-full-disk.md)
+- [`backup take` copied a replica that was cut off](backup-of-a-cut-off-replica.md)
+- [`baton check` disowned two voters at once](check-disowns-two-voters.md)
+- [`baton check` failed a sound cluster in the middle of its upgrade](check-failed-during-an-upgrade.md)
+- [`baton check` hung on a full disk](check-hung-on-a-full-disk.md)
+- [`baton check` passed a node whose sequence was behind](check-passes-a-sequence-that-is-behind.md)
+- [`baton check` ran a user's function as the superuser](check-runs-a-users-function-as-superuser.md)
+- [`baton init` and `baton up` overwrote the only key or password](init-and-up-overwrote-only-copies.md)
+- [`baton init` gave an added node a path on the operator's machine](init-names-the-operators-files.md)
+- [`baton raise-version` left commits in one zone](raise-version-crowded-a-zone.md)
+- [`baton recover` failed, and still took effect](recover-called-an-old-address.md)
+- [`baton recover` failed, and the cluster opened all the same](recover-failed-and-the-cluster-opened.md)
+- [`baton recover` gave up commits that a running node had](recover-ignored-running-replicas.md)
+- [`baton recover` used a lost epoch's number again](recover-reused-an-epoch.md)
+- [`baton up` killed a node during its last checkpoint](up-cut-the-last-checkpoint-short.md)
+- [`baton verifier` kept a carriage return](verifier-keeps-a-carriage-return.md)
+- [`DROP TYPE ... CASCADE` let an orphan past a deferred foreign key](drop-type-let-orphans-commit.md)
+- [`LOCK TABLE` on a view left its tables unlocked](lock-of-a-view-locked-nothing.md)
+- [`pg_blocking_pids` froze a worker](blocking-pids-freezes-a-worker.md)
+- [`pg_blocking_pids` named one session twice](blocker-listed-twice.md)
+- [`recover` dropped commits that a replica had, if that had crashed too](recover-drops-a-crashed-replicas-commits.md)
+- [`recover` ended the replica that had the commits](recover-ends-the-replica-that-has-the-commits.md)
+- [`recover` refused log that it could take](recover-refuses-log-that-it-could-take.md)
+- [`recover` took a slow node for down](recover-takes-a-slow-node-for-down.md)
+- [`repeat` built a large result without a pause](repeat-held-its-worker.md)
+- [`SET (a, b) = ROW(t.*)` was a syntax error](set-from-row-star.md)
+- [`SET plpgsql.extra_errors = 'NONE'` got 0A000](extra-errors-refused-none.md)
+- [`take` left the key out if the node's folder was spelt otherwise](own-folder-spelt-otherwise-is-not-encrypted.md)
+- [`take` wrote under an empty mount point](backup-goes-under-an-empty-mount-point.md)
+- [`to_char` printed an offset for a zone that has a name](fixed-zone-loses-its-name.md)
+- [`verify` beside a prune reported damage](verify-beside-a-prune-reports-damage.md)
+- [`verify` missed the loss of the oldest manifest in a bucket](verify-missed-a-lost-oldest-manifest.md)
+- [`WAIT FOR LSN` took a position of a history that nobody had met](position-of-an-unmet-history.md)
 - [A %ROWTYPE variable shifted after a migration](rowtype-variable-shifts-after-a-migration.md)
+- [A `CREATE SUBSCRIPTION` that failed left its slot](failed-subscription-leaves-its-slot.md)
+- [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
 - [A backup ended just before its new archive began](backup-came-before-its-new-archive.md)
 - [A backup of release 0.3.0 could not be restored for page servers](old-backup-not-restored-for-page-servers.md)
 - [A backup that was taken after a shard copy could not be restored](backup-after-a-shard-copy.md)
 - [A binary subscription refused domains](binary-refuses-domains.md)
+- [A built-in domain stopped a binary subscription](built-in-domain-stops-a-binary-subscription.md)
 - [A bulk insert streamed in an order that broke a unique key](bulk-insert-stream-order.md)
 - [A busy primary's hung disk took 20 s to fail over](hung-primary-was-replaced-late.md)
 - [A CALL after a SELECT was refused](call-after-a-select-is-refused.md)
@@ -21,10 +57,12 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A cancelled setval took effect](cancelled-setval-takes-effect.md)
 - [A cancelled slot function on a replica left the slot in use](cancelled-release-keeps-slot-busy.md)
 - [A cancelled slot function took effect](cancelled-slot-function-takes-effect.md)
+- [A candidate without the operator's word said nothing](candidate-without-the-word-said-nothing.md)
 - [A cascade ignored a DO INSTEAD NOTHING rule](cascade-ignores-a-do-nothing-rule.md)
 - [A cascade left the children that a trigger had touched](cascade-leaves-orphans-after-a-trigger.md)
 - [A cascade looked like a direct change](cascade-looks-like-a-direct-change.md)
 - [A cascade needed no privilege](cascade-needs-no-privilege.md)
+- [A cascade passed a child that was deleted while it waited](cascade-passes-a-deleted-child.md)
 - [A cascade ran a table's code as its partition's owner](cascade-lends-a-partitions-owner.md)
 - [A cascade that waited missed renumbered children](cascade-misses-children.md)
 - [A cast of an indexed array of dates reported damage](cast-of-an-indexed-array.md)
@@ -36,6 +74,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A chosen partition could not be restored](chosen-partition-cannot-be-restored.md)
 - [A chosen table came without its domain's sequence](chosen-table-lacked-its-domains-sequence.md)
 - [A chosen table lacked its types](chosen-table-lacks-its-types.md)
+- [A clash did not wait for the row's writer](clash-does-not-wait-for-the-row.md)
 - [A closed schema's aggregate could be called](closed-schemas-aggregate-can-be-called.md)
 - [A closed schema's types could be used](no-usage-check-on-a-types-schema.md)
 - [A cluster that could not fail over was called protected](cluster-was-wrongly-called-protected.md)
@@ -62,7 +101,6 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A copy vouched for its source, and the sound voter gave its data up](copy-vouched-for-its-source.md)
 - [A copy waited for a frozen publisher for ever](first-copy-waits-for-a-frozen-publisher.md)
 - [A crash during `recover` made kept commits look given up](restart-during-recover-refuses-kept-positions.md)
-- [A `CREATE SUBSCRIPTION` that failed left its slot](failed-subscription-leaves-its-slot.md)
 - [A cursor called its functions for rows that were never fetched](cursor-pays-rows-that-are-never-fetched.md)
 - [A cursor kept what its functions had read](cursor-keeps-what-its-functions-read.md)
 - [A cursor outlived the revocation of a policy's role](cursor-outlives-a-revoked-policy-role.md)
@@ -77,7 +115,9 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A deferred check failed over an older orphan](deferred-check-older-orphan.md)
 - [A definer ran the caller's domain check](definer-runs-the-callers-domain-check.md)
 - [A DELETE could not meet a temporary row twice](temporary-row-met-twice.md)
+- [A deposed primary answered a COPY's rows, and a Sync](deposed-primary-answered-a-copy.md)
 - [A deposed primary answered statements that take no snapshot](deposed-primary-answered-without-a-snapshot.md)
+- [A deposed primary counted a row that was gone](deposed-primary-counted-a-row.md)
 - [A disowned node set its half copy aside too](disowned-copy-starts-over.md)
 - [A distant replica sent copies to the main site](distant-replica-sends-copies.md)
 - [A DO block took newer types than its snapshot](do-block-takes-newer-types-than-its-snapshot.md)
@@ -109,10 +149,12 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A dump taken beside a restore could not be restored](dump-beside-a-restore-cannot-be-restored.md)
 - [A dump that was restored again after a recovery gave lost transactions' IDs again](dump-restored-again-repeated-ids.md)
 - [A dump without rows filled materialized views](schema-only-fills-materialized-views.md)
+- [A dump's workers never returned to a replica](dump-workers-stay-on-the-primary.md)
 - [A failed commit stored the position without the changes](failed-save-stores-the-position.md)
 - [A failed cursor could not be closed](failed-cursor-cannot-be-closed.md)
 - [A failed spill gave a wrong row](failed-spill-gave-a-wrong-row.md)
 - [A failure that a function handled still consumed a slot](handled-failure-consumes-changes.md)
+- [A far-behind replica was copied over though it had another history](far-behind-replica-was-copied-over.md)
 - [A filter brought back rows that EXCEPT had removed](filter-goes-below-except.md)
 - [A finished portal repeated its row count](finished-portal-repeats-count.md)
 - [A flipped bit in the last write dropped acknowledged commits](flipped-bit-in-last-write.md)
@@ -147,6 +189,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A grouped subquery was refused when it was used again](grouped-subquery-used-again.md)
 - [A handled error reached the client when its block could not be undone](handled-error-escapes-when-undo-fails.md)
 - [A handled timeout dropped rows of a result](handled-timeout-drops-rows-of-a-result.md)
+- [A handover forgot that the record had been made again](handover-forgot-a-remade-record.md)
 - [A hashed EXISTS failed on other rows](hashed-exists-fails-on-other-rows.md)
 - [A held reply to anything but a query still ignored cancels and timeouts](held-reply-to-set-ignores-cancel.md)
 - [A held reply's timeout counted the client's pause, and missed a Flush](held-reply-timed-out-wrongly.md)
@@ -158,8 +201,10 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A kept relpartbound showed a later bound](kept-bound-shows-a-later-one.md)
 - [A key in an error showed its function's OID](key-shows-a-functions-oid.md)
 - [A key in two spellings counted as two](one-key-in-two-spellings.md)
+- [A key that was already gone failed a backup](missing-key-failed-a-bulk-delete.md)
 - [A key's order was taken to cover a value computed from a set](order-over-a-set-returning-call.md)
 - [A killed `baton recover` left its word with the voters](killed-recover-left-its-word.md)
+- [A killed `baton recover` still opened the cluster](late-proposal-opened-the-cluster.md)
 - [A large date failed in a list of timestamps](large-date-in-a-list-of-timestamps-fails.md)
 - [A large delete or load under a foreign key got 54000](many-waiting-keys.md)
 - [A large locker was handed rows that another had locked](large-locker-passes-a-lock.md)
@@ -185,6 +230,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A loop's query kept an earlier round's setting](loop-keeps-an-earlier-rounds-setting.md)
 - [A lost connection in a copy disabled the subscription](lost-connection-in-a-first-copy-disables-the-subscription.md)
 - [A lost first copy went unnoticed if a replica had given it](lost-copy-from-a-replica.md)
+- [A lost first copy went unnoticed if the publisher gave no witness](copy-with-no-witness.md)
 - [A lost voter's place went to the primary's own zone](vote-goes-to-the-primarys-zone.md)
 - [A manifest that came after its backup's prune made `verify` fail](late-manifest-of-a-pruned-backup.md)
 - [A manifest that the store applied late ruined the backup that had replaced it](late-manifest-ruins-the-backup.md)
@@ -259,19 +305,21 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A procedure's commit changed its timeout](procedures-commit-changes-its-timeout.md)
 - [A proxy variable sent a backup for loopback to another machine](proxy-variable-sends-a-local-backup-in-the-clear.md)
 - [A prune failed on a full disk](prune-failed-on-a-full-disk.md)
+- [A publication that took another's name sent that one's deletes](name-brings-unpublished-deletes.md)
 - [A query over 1,500 levels of partitions ended the node](nested-partitions-kill-the-node.md)
 - [A range in JSON ignored DateStyle](json-range-ignores-the-date-style.md)
 - [A read error that passed destroyed the last copy of a page](passing-read-error-destroys-page.md)
 - [A rebuild took its maker's search path](new-view-spoils-an-index.md)
 - [A record refused an outer join's NULL](outer-join-null-in-a-domain.md)
 - [A record shifted under a migration](record-shifts-under-a-migration.md)
+- [A record that was made again took no version for an old one](remade-record-took-no-version-for-an-old-one.md)
 - [A refresh dropped the waiting changes of a table that had left](refresh-drops-waiting-changes.md)
+- [A refresh from a lagging standby left out a table's changes](refresh-from-a-lagging-standby.md)
 - [A refresh stored part of an address](refresh-stores-garbage-after-a-type-change.md)
 - [A refresh took its tables from a replica that was behind](refresh-asked-a-stale-replica.md)
 - [A refused restore rewound the live database's sequences](refused-restore-rewound-sequences.md)
 - [A regclass could not start with the database](regclass-refuses-the-databases-name.md)
 - [A regclass in a domain stopped a restore](regclass-in-a-domain-stops-the-restore.md)
-- [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
 - [A reload ended a node that had just been started](reload-ended-a-starting-node.md)
 - [A renamed label changed a stored ROW](renamed-label-changes-a-stored-row.md)
 - [A repeated unlock removed the next holder's lock](repeated-unlock-removes-the-next-lock.md)
@@ -293,15 +341,18 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A reply that waited for another session's commit ignored cancels and timeouts](held-reply-ignores-cancel.md)
 - [A reply that was withdrawn had still moved its slot](withdrawn-reply-still-consumes.md)
 - [A reported setting showed a value that was not saved](setting-shows-unsaved-value.md)
+- [A request that was sent twice undid a later one](repeated-request-undid-a-later-one.md)
 - [A restart after `baton recover`'s fetch hid a loss](restart-after-a-fetch-hid-a-loss.md)
 - [A restart after SET PUBLICATION stopped a subscription](postgres-restart-after-set-publication-stops-for-good.md)
 - [A restart forgot the pages that a slice had lost](restart-forgets-lost-pages.md)
+- [A restore by time took the later of two moments](time-named-the-later-moment.md)
 - [A restore did not say that it had skipped no transaction IDs](restore-kept-quiet-about-ids.md)
 - [A restore failed when its backup was pruned](restore-failed-beside-a-prune.md)
 - [A restore filled a materialized view through a policy that had not bound it](restorer-refreshes-under-policies.md)
 - [A restore gave a partition its index twice](restore-doubled-a-partitions-index.md)
 - [A restore lent the superuser to any caller](restore-lends-the-superuser-to-any-caller.md)
 - [A restore lost a domain's inherited default](restore-loses-a-domains-inherited-default.md)
+- [A restore made a partition's own index a part of its table's](restore-adopts-the-wrong-twin.md)
 - [A restore made a partitioned table's unfinished key valid](restore-validates-an-unfinished-key.md)
 - [A restore merged a partition's own foreign key with its table's](partitions-own-key-was-merged.md)
 - [A restore opened a new public schema to everyone, and refused definitions that name relations](restore-opened-public-and-missed-names.md)
@@ -324,6 +375,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A restored etcd hid newer page servers](restored-etcd-hides-newer-page-servers.md)
 - [A restored etcd made page servers erase their shards](restored-etcd-makes-servers-drop-their-shards.md)
 - [A restored index's function found a partitioned table empty](restored-index-found-a-partitioned-table-empty.md)
+- [A restored partition hid its rows](restored-partition-hides-rows.md)
 - [A restored subscriber skipped what its slot had given since the backup](restored-subscriber-skips.md)
 - [A restored table got the target's default privileges](restored-table-takes-default-grants.md)
 - [A restored view still called another overload](restored-view-still-calls-another-overload.md)
@@ -332,6 +384,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A rollback that needed a damaged page never ended](damaged-page-stopped-a-rollback.md)
 - [A rollback to a savepoint let a schema change past an open writer](savepoint-drops-table-lock.md)
 - [A rolling upgrade needed `CHECKPOINT` by hand](clean-stop-took-no-checkpoint.md)
+- [A row of unknown origin got a new column's default](row-of-unknown-origin-gets-a-default.md)
 - [A row that was kept across a migration ended the node](row-kept-across-a-migration-kills-the-node.md)
 - [A row variable could not be read after an undone change](row-variable-after-an-undone-change.md)
 - [A row's queue stopped for good, with no holder](free-row-never-granted.md)
@@ -344,6 +397,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A schema change's error showed a hidden row](schema-changes-error-shows-a-hidden-row.md)
 - [A second loss gave the same sequence values as the first](second-loss-repeated-sequence-values.md)
 - [A second loss of etcd dropped a member that was down](second-loss-of-etcd-dropped-a-member.md)
+- [A second power cut left a log that did not open](second-power-cut-left-a-log-that-did-not-open.md)
 - [A second start on a disk with no room waited for room](second-start-without-a-reserve.md)
 - [A session kept a domain's old check](session-keeps-an-old-domain-check.md)
 - [A session with no search path shared another's declarations](empty-search-path-shares-declarations.md)
@@ -353,6 +407,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A shard's copy missed the new page of a split](shard-copy-missed-a-splits-page.md)
 - [A short burst of resets stopped commits for 20 s](lost-answer-stalled-a-follower.md)
 - [A short or missing log file was taken for the log's end](missing-log-taken-for-its-end.md)
+- [A shown definition changed its meaning](shown-definition-changed-its-meaning.md)
 - [A shrinking file called sound pages damaged](shrinking-called-a-sound-page-damaged.md)
 - [A shrinking file made a passing read fault permanent](shrinking-copied-a-wrong-read.md)
 - [A silent machine failed a dump at its end](silent-machine-fails-the-dump-at-its-end.md)
@@ -387,12 +442,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A statement trigger could not empty a partition](trigger-cannot-empty-another-partition.md)
 - [A statement trigger in a cascade ended the node](statement-trigger-in-a-cascade-kills-the-node.md)
 - [A statement wrote to a partition that its own function had truncated](statement-writes-to-a-partitions-old-shape.md)
-- [A stopped command stopped the schedule, with no alarm](stopped-command-stops-backups-unnoticed.md)
 - [A stopped `recover` spoilt a later failover](stopped-recover-spoils-a-later-failover.md)
+- [A stopped command stopped the schedule, with no alarm](stopped-command-stops-backups-unnoticed.md)
 - [A stored composite literal followed its reader](stored-composite-literal-follows-the-reader.md)
 - [A stream followed both of two publications that had swapped names](swapped-publication-purges-an-archive.md)
 - [A stream missed what was written while its publication was made again](write-while-a-publication-is-remade.md)
 - [A stream missed writes before an older publication got the table and the name](older-publication-takes-over.md)
+- [A subquery could not read a grouped tableoid](grouped-tableoid-in-a-subquery.md)
 - [A subquery tested only the first branch of a set operation](subquery-test-over-a-union.md)
 - [A subscriber deleted another row than its publisher](subscriber-deleted-another-row.md)
 - [A subscriber kept copied rows that its publisher had lost](lost-first-copy-goes-unnoticed.md)
@@ -404,6 +460,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A subscriber of PostgreSQL kept the values of a column that had been replaced](column-replaced-on-postgresql.md)
 - [A subscriber stayed on a replica that was cut off](subscriber-stays-on-a-cut-off-replica.md)
 - [A subscriber stayed on a replica whose disk was full or hung](subscriber-stays-on-a-stuck-replica.md)
+- [A subscriber went on after its source had changed in a way that no stream carries](source-changed-unnoticed.md)
 - [A subscription jammed on its own confirmation](subscription-jams-on-its-own-feedback-after-recover.md)
 - [A subscription never got past its first host](subscription-never-gets-past-a-cut-off-first-host.md)
 - [A subscription stayed on a standby that could not serve it](subscription-stays-on-a-listed-standby.md)
@@ -422,6 +479,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A table's size in a body ended the node](table-size-in-a-body-kills-the-node.md)
 - [A temporary partition's stale index was used](stale-index-of-a-temporary-partition.md)
 - [A temporary slot confirmed a lasting one of the same name](temporary-slot-eats-lasting-slot.md)
+- [A temporary table skipped a domain's newer rule](temporary-table-skips-a-domains-rule.md)
 - [A temporary table without its domain ended the node](temporary-table-without-its-domain-kills-the-node.md)
 - [A test of partial rollbacks ran out of time under ThreadSanitizer](partial-rollbacks-undo-the-same-changes-again.md)
 - [A test of queued changes failed about once in a hundred loaded runs](queue-test-needed-a-running-sweeper.md)
@@ -455,6 +513,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [ADD COLUMN broke a view with the star of a row](view-breaks-on-add-column.md)
 - [Advancing the archive's slot stopped archiving for good](advanced-slot-stopped-the-archive.md)
 - [Advancing the slots after a recovery stopped the archive, with no alarm](advanced-slot-stops-the-archive-unnoticed.md)
+- [After `baton recover` from an old primary, lost payments were called committed](lost-payment-called-committed.md)
+- [After `baton recover` with a remade record, archiving never began again](archive-never-resumed-after-recover.md)
+- [After `baton recover`, `pg_xact_status` called lost payments committed](ids-were-given-again-after-a-loss.md)
+- [After `baton recover`, `WAIT FOR LSN` succeeded for a lost commit](wait-for-a-lost-commit-succeeded.md)
+- [After `baton recover`, sequences gave values again](sequences-repeated-after-a-loss.md)
 - [After a column's rename, the hint led to NULLs](hint-after-a-rename-left-nulls.md)
 - [After a dump and a restore, an outbox skipped rows](restored-dump-gave-old-ids-again.md)
 - [After a failed undo a session could never roll back](rollback-refused-for-good.md)
@@ -462,11 +525,6 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [After a handled timeout, replies showed an unsaved commit](handled-timeout-shows-an-unsaved-commit.md)
 - [After a lock wait, LATERAL with UNION ALL kept the old row](lateral-union-recheck.md)
 - [After a restore, nobody could read a table whose policy reads a materialized view of it](policy-reads-its-own-view.md)
-- [After `baton recover` from an old primary, lost payments were called committed](lost-payment-called-committed.md)
-- [After `baton recover` with a remade record, archiving never began again](archive-never-resumed-after-recover.md)
-- [After `baton recover`, `pg_xact_status` called lost payments committed](ids-were-given-again-after-a-loss.md)
-- [After `baton recover`, sequences gave values again](sequences-repeated-after-a-loss.md)
-- [After `baton recover`, `WAIT FOR LSN` succeeded for a lost commit](wait-for-a-lost-commit-succeeded.md)
 - [After five restores, `CREATE TYPE` failed for good](restores-used-up-type-oids.md)
 - [After going back to a node's history, `WAIT FOR LSN` confirmed a commit of the other one](other-historys-position-passed.md)
 - [AFTER triggers waited for all foreign keys](after-triggers-wait-for-all-foreign-keys.md)
@@ -498,6 +556,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An extension's comment was not dumped](extensions-comment-was-not-dumped.md)
 - [An idle cursor kept a lost slot's log](idle-cursor-keeps-log.md)
 - [An importer saw other columns than its exporter](export-after-newer-shape.md)
+- [An incremental backup built on another history](incremental-backup-of-another-history.md)
 - [An index answered for a revoked function](index-answers-for-a-revoked-function.md)
 - [An index on a float's text made a row undeletable](float-text-index.md)
 - [An index that a foreign key used could be made deferrable](referenced-index-became-deferrable.md)
@@ -539,24 +598,8 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [asyncpg could not send a nested composite](asyncpg-cannot-send-a-nested-composite.md)
 - [ATTACH below the top level stopped writers while it checked](attach-stops-writers-while-it-checks.md)
 - [ATTACH ignored its own snapshot](attach-ignores-its-own-snapshot.md)
-- [`backup restore` aborted on a full disk](backup-restore-aborted-on-a-full-disk.md)
-- [`backup take` copied a replica that was cut off](backup-of-a-cut-off-replica.md)
 - [Backups in a second folder could be neither verified nor pruned](second-folder-cannot-be-verified.md)
 - [Backups stalled with no alarm](stalled-backups-raised-no-alarm.md)
-- [`baton check` disowned two voters at once](check-disowns-two-voters.md)
-- [`baton check` failed a sound cluster in the middle of its upgrade](check-failed-during-an-upgrade.md)
-- [`baton check` hung on a full disk](check-hung-on-a-full-disk.md)
-- [`baton check` passed a node whose sequence was behind](check-passes-a-sequence-that-is-behind.md)
-- [`baton check` ran a user's function as the superuser](check-runs-a-users-function-as-superuser.md)
-- [`baton init` and `baton up` overwrote the only key or password](init-and-up-overwrote-only-copies.md)
-- [`baton init` gave an added node a path on the operator's machine](init-names-the-operators-files.md)
-- [`baton raise-version` left commits in one zone](raise-version-crowded-a-zone.md)
-- [`baton recover` failed, and still took effect](recover-called-an-old-address.md)
-- [`baton recover` failed, and the cluster opened all the same](recover-failed-and-the-cluster-opened.md)
-- [`baton recover` gave up commits that a running node had](recover-ignored-running-replicas.md)
-- [`baton recover` used a lost epoch's number again](recover-reused-an-epoch.md)
-- [`baton up` killed a node during its last checkpoint](up-cut-the-last-checkpoint-short.md)
-- [`baton verifier` kept a carriage return](verifier-keeps-a-carriage-return.md)
 - [Baton's own data filled a disk for good](own-data-fills-the-disk.md)
 - [baton_split showed keys past privileges](split-shows-keys-past-privileges.md)
 - [BEGIN and SAVEPOINT waited, and a timeout then failed them](begin-and-savepoint-time-out.md)
@@ -591,7 +634,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [DO NOTHING ignored a partition's exclusion constraint](do-nothing-ignores-a-partitions-exclusion.md)
 - [DROP CASCADE stopped in a long chain](drop-stops-in-a-long-chain.md)
 - [DROP OWNED forgot policies](drop-owned-forgets-policies.md)
-- [`DROP TYPE ... CASCADE` let an orphan past a deferred foreign key](drop-type-let-orphans-commit.md)
+- [DROP SUBSCRIPTION at a standby left the slot](drop-subscription-at-a-standby.md)
 - [Dropping a damaged table did not always let backups go on](drop-does-not-free-backups-of-damage.md)
 - [Dropping a long chain of objects ended the node](long-chain-of-objects-kills-the-node.md)
 - [Dropping a plain index deadlocked with writers](drop-index-deadlocks.md)
@@ -606,12 +649,14 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Every node ended when etcd started empty and was then restored](empty-then-restored-etcd-ended-nodes.md)
 - [EXECUTE dropped a procedure's outputs](execute-of-call-drops-its-outputs.md)
 - [Execute on a SCROLL cursor gave no rows](execute-of-scroll-cursor.md)
+- [EXISTS with a LIMIT called its select list](exists-with-a-limit-calls-its-select-list.md)
 - [FATAL followed a saved commit before ReadyForQuery](fatal-follows-a-saved-commit.md)
 - [FETCH inside a loop over its cursor got 34000](fetch-inside-its-loop.md)
 - [FILTER did not guard an argument that is a subquery](filter-and-subquery-argument.md)
 - [FOR KEY SHARE did not protect a unique column](key-share-unique-column.md)
 - [FOR KEY SHARE gave the old row after a wait, or called a sound value damaged](key-share-old-row.md)
 - [FOR UPDATE locked a partition's old rows](for-update-locks-a-partitions-old-rows.md)
+- [Four dumps that did not restore](last-obstacles-to-restores.md)
 - [Free rows looked locked beside a large locker](free-rows-look-locked.md)
 - [Full page servers refused no write, and then stopped reads](full-page-servers.md)
 - [Functions that yielded took a node past its memory limit](functions-yielded-past-the-memory-limit.md)
@@ -639,7 +684,6 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [LOCK on a view locked tables that it only names](view-lock-takes-named-tables.md)
 - [LOCK TABLE gave other modes than those asked for](lock-table-modes.md)
 - [LOCK TABLE missed a new partition](lock-table-misses-a-new-partition.md)
-- [`LOCK TABLE` on a view left its tables unlocked](lock-of-a-view-locked-nothing.md)
 - [Making a slot waited outside the lock table](slot-creation-outside-lock-table.md)
 - [Making or dropping a slot failed and took effect](failed-slot-command-takes-effect.md)
 - [Many small batches under a foreign key got 53200](small-batches-exhaust-locks.md)
@@ -683,8 +727,6 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Partitions lost their domains](partitions-lose-their-domains.md)
 - [Partitions that refer to their own table stalled a DELETE](self-referring-partitions-stall-a-delete.md)
 - [Payments to a busy account starved under a foreign key](payers-starve.md)
-- [`pg_blocking_pids` froze a worker](blocking-pids-freezes-a-worker.md)
-- [`pg_blocking_pids` named one session twice](blocker-listed-twice.md)
 - [pg_dump put a domain before its sequence](pg-dump-puts-a-domain-before-its-sequence.md)
 - [Planning sorted values that had no order](planning-sorts-values-that-have-no-order.md)
 - [PostgreSQL got its own changes back despite origin = none](origin-none-is-lost-on-postgresql.md)
@@ -693,14 +735,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Publications and subscriptions stored new forms at cluster version 4](stream-forms-did-not-wait-for-the-version.md)
 - [Queries that began together were refused, though each fitted](queries-that-began-together-were-refused.md)
 - [Queries that escaped the memory limit, or failed to spill](query-memory.md)
+- [Rails lost quoted defaults](rails-loses-quoted-defaults.md)
 - [RANGE frames were wrong for infinite offsets over infinite keys](infinite-range-offsets.md)
 - [Reading ahead swallowed a cancel](look-ahead-swallows-a-cancel.md)
 - [Reads starved while sessions took turns at LOCK TABLE](reads-starve-behind-lock-table.md)
 - [Records escaped some of PostgreSQL's rules](records-escape-the-rules-of-types.md)
-- [`recover` dropped commits that a replica had, if that had crashed too](recover-drops-a-crashed-replicas-commits.md)
-- [`recover` ended the replica that had the commits](recover-ends-the-replica-that-has-the-commits.md)
-- [`recover` refused log that it could take](recover-refuses-log-that-it-could-take.md)
-- [`recover` took a slow node for down](recover-takes-a-slow-node-for-down.md)
 - [Regular expressions knew only the classes of ASCII](regular-expression-classes.md)
 - [Regular expressions misread characters given by number](regex-character-codes.md)
 - [Regular expressions took a newline for [^x], and a final sigma for a sigma](regex-lines-and-cases.md)
@@ -708,7 +747,6 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Reinstalled machines founded an empty cluster beside the real one](empty-cluster-founded-beside-the-real-one.md)
 - [Renaming a publication made its streams skip commits](renamed-publication-skips-commits.md)
 - [Renaming a publication skipped a backlog that 0.2.0 wrote](rename-skips-old-backlog.md)
-- [`repeat` built a large result without a pause](repeat-held-its-worker.md)
 - [Replacing a procedure got XX000](replacing-a-procedure-gets-an-internal-error.md)
 - [Restore and COPY dropped a leading U+FEFF from a value](leading-byte-order-mark-was-dropped.md)
 - [Restored definitions called another overload](restored-definitions-call-another-overload.md)
@@ -723,12 +761,10 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Savepoints restarted a waiter's `lock_timeout`](savepoints-restart-a-waiters-lock-timeout.md)
 - [Scans of a growing table never ended on a replica that was short of CPU](scans-chase-new-rows.md)
 - [Schema changes that waited acted on the table that used to have the name](ddl-acts-on-a-name-that-has-moved.md)
-- [`SET (a, b) = ROW(t.*)` was a syntax error](set-from-row-star.md)
 - [SET (slot_name) did not go on after the publisher's recovery](naming-a-slot-does-not-go-on-after-publishers-recover.md)
 - [SET DEFAULT refused a parent that the statement had put back](set-default-refused-a-returned-parent.md)
 - [SET DEFAULT took the partition's default](set-default-action-takes-the-partitions-default.md)
 - [SET in a body showed an unsaved value](set-shows-an-unsaved-value.md)
-- [`SET plpgsql.extra_errors = 'NONE'` got 0A000](extra-errors-refused-none.md)
 - [Setting transaction_timeout inside a transaction did nothing to it](transaction-timeout-set-inside.md)
 - [Settings escaped the memory limit](settings-escape-memory-limit.md)
 - [Settings whose `SET LOCAL` had ended filled a session](ended-settings-filled-a-session.md)
@@ -749,9 +785,8 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Stored text followed no field of a row type](stored-text-follows-no-field.md)
 - [System views answered with nothing, zero or a wrong value](system-views-answer-with-nothing.md)
 - [tableoid in an outer join ended the node](tableoid-in-an-outer-join-kills-the-node.md)
-- [`take` left the key out if the node's folder was spelt otherwise](own-folder-spelt-otherwise-is-not-encrypted.md)
-- [`take` wrote under an empty mount point](backup-goes-under-an-empty-mount-point.md)
 - [Taking one job locked the whole queue](taking-one-job-locks-the-whole-queue.md)
+- [The advice in place of SERIALIZABLE broke a limit](serializable-hint-breaks-a-limit.md)
 - [The alarm stayed off while no archiver ran](no-alarm-without-an-archiver.md)
 - [The archive continued a backup of another history](archive-continues-a-backup-of-another-history.md)
 - [The archive's slot could not be dropped](archives-slot-cannot-be-dropped.md)
@@ -782,11 +817,13 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The stop for lost commits lifted itself](stop-for-a-lost-commit-lifts-itself.md)
 - [The stream printed a regclass value with the consumer's newest catalog](stream-gives-newer-object-name.md)
 - [The stream sent an enum's old label, or one that it could not decode](stream-enum-labels.md)
+- [The stronger upgrade overwrote values that were rightly old](upgrade-overwrote-generated-values.md)
 - [The test of a voter that is deposed during its replay hung now and then](test-of-a-deposed-voter-hung.md)
 - [The two releases disagreed about accents](releases-disagreed-about-accents.md)
 - [The upgrade copied a table in which no value changed](upgrade-copies-unchanged-table.md)
 - [The upgrade gave composite types and domains other OIDs](regtype-renumbering.md)
 - [The upgrade left rows in the wrong partition](upgrade-leaves-rows-in-the-wrong-partition.md)
+- [The upgrade left stale values and keys in use](stale-values-behind-functions.md)
 - [The upgrade missed corrections in functions' bodies](upgrade-missed-corrections-in-bodies.md)
 - [The upgrade missed make_timestamptz](upgrade-misses-make-timestamptz.md)
 - [The upgrade missed mixed IN lists](upgrade-misses-mixed-in-lists.md)
@@ -800,10 +837,11 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The wrong listener was disconnected](wrong-listener-is-disconnected.md)
 - [ThreadSanitizer ended a node that archived its log](archiver-thread-exit-race.md)
 - [Three more routes round the stops of a stream](small-stream-finds.md)
+- [Throttling counted as damage](throttling-counted-as-damage.md)
 - [Through pgbouncer, a saved commit was answered with an error](pooler-answers-a-saved-commit-with-an-error.md)
 - [Time zones that clients made up were kept for good](made-up-time-zones-are-kept.md)
-- [`to_char` printed an offset for a zone that has a name](fixed-zone-loses-its-name.md)
 - [Transaction IDs leapt by billions when etcd's record was made again](ids-leapt-with-a-new-record.md)
+- [Transaction IDs went back though the clock was right](ids-went-back-with-a-right-clock.md)
 - [Trial restores used up the margin between two restores' sequences](trials-used-up-the-sequence-margin.md)
 - [Triggers saw many transactions as one](batched-transactions-fold-notifications.md)
 - [TRUNCATE got into a split copy](truncate-gets-into-a-first-copy.md)
@@ -815,6 +853,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Two kinds of test could fail with nothing wrong](tests-that-depended-on-time.md)
 - [Two loaders of partitions deadlocked](like-then-attach-deadlocks.md)
 - [Two ordinary queries never ended](queries-that-never-end.md)
+- [Two voters that lacked the same log opened without the third](two-voters-lacked-the-same-log.md)
 - [Two voters with the same damaged record shut the cluster](two-damaged-voters-shut-the-cluster.md)
 - [Two voters with the same skipped log outvoted the sound third](two-damaged-voters-outvote-a-sound-one.md)
 - [unaccent left accents](unaccent-leaves-accents.md)
@@ -826,18 +865,16 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [USING could not read a partition's dropped column](using-cannot-read-a-partitions-dropped-column.md)
 - [Valid statements got false errors](valid-statements-get-false-errors.md)
 - [Values sent for a generated column were dropped](generated-column-dropped-sent-values.md)
-- [`verify` beside a prune reported damage](verify-beside-a-prune-reports-damage.md)
-- [`verify` missed the loss of the oldest manifest in a bucket](verify-missed-a-lost-oldest-manifest.md)
 - [Volatile calls that PostgreSQL repeats were made once](repeated-volatile-calls.md)
 - [Volatile calls were made that PostgreSQL skips](volatile-calls-that-postgresql-skips.md)
 - [Voters that were put back with their memory went on as if nothing had happened](voters-put-back-with-their-memory.md)
 - [Waiters for a row were served out of order](waiters-out-of-order.md)
 - [What 0.4.0 or its upgrade had left stopped a restore](upgrades-leftovers-stopped-the-restore.md)
 - [While etcd was down, a voter stayed uncounted and a damaged primary kept stalling](voter-uncounted-while-etcd-was-down.md)
-- [With a parameter, a volatile function ran for a batch before any row was written](parameters-batch-a-volatile-function.md)
 - [With `binary`, a domain's bytes were read as another type](binary-misread-a-domain.md)
 - [With `hostaddr`, `baton check` checked one machine under every name](hostaddr-stood-for-every-node.md)
 - [With `log_dir`, a voter's other device set the retention limit](small-log-device-ends-snapshots.md)
+- [With a parameter, a volatile function ran for a batch before any row was written](parameters-batch-a-volatile-function.md)
 - [With many memberships, each schema change stopped every session](memberships-freeze-each-schema-change.md)
 - [With no room at all, a drop freed nothing and a start could hang](no-room-at-all.md)
 - [With no room at all, one schema change stopped every login and read](unsaved-schema-change-stops-reads.md)

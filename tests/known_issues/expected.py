@@ -10,7 +10,7 @@ class BugShowed(Exception):
 
 
 def known_issue(description):
-    """`description` is the bug's line in the README. The test fails once the bug is gone."""
+    """`description` is the bug's line in the manual. The test fails once the bug is gone."""
     return pytest.mark.xfail(strict=True, raises=BugShowed, reason=description)
 
 
