@@ -6,6 +6,7 @@
 #include "cluster/peers/call.h"
 #include "replication/messages.h"
 #include "server/admin_calls.h"
+#include "server/confirmed_primary.h"
 
 namespace baton::server {
 namespace {
@@ -24,14 +25,19 @@ Member member_of(const Config& config) {
 }
 
 // A distant replica may be all that is left, and its own settings say where it is.
-std::vector<Member> members_or_own(const Config& config, const std::string& wanted) try {
-  return config.cluster ? members_of(read_registry(config, Need::kMembers))
-                        : std::vector{member_of(config)};
-} catch (const cluster::RegistryError&) {
-  if (wanted != config.name) {
-    throw;
+cluster::RegistryContents registry_or_own(const Config& config, const std::string& wanted) {
+  try {
+    if (config.cluster) {
+      return read_registry(config, Need::kMembers);
+    }
+  } catch (const cluster::RegistryError&) {
+    if (wanted != config.name) {
+      throw;
+    }
   }
-  return {member_of(config)};
+  cluster::RegistryContents alone;
+  alone.members.emplace(config.name, member_of(config));
+  return alone;
 }
 
 }  // namespace
@@ -49,8 +55,11 @@ std::vector<NodeStatus> query_cluster(const Config& config, const std::string& w
   if (!config.cluster) {
     return {query_node(config)};
   }
-  return cluster::ask_each(members_or_own(config, wanted),
-                           [&](const Member& member) { return status_of(config, member); });
+  const cluster::RegistryContents contents = registry_or_own(config, wanted);
+  std::vector<NodeStatus> nodes = cluster::ask_each(
+      members_of(contents), [&](const Member& member) { return status_of(config, member); });
+  doubt_unconfirmed_primaries(contents.state.record, nodes);
+  return nodes;
 }
 
 std::string switchover(const Config& config, const std::string& target) {
@@ -98,7 +107,7 @@ ClusterVersion raise_version(const Config& config) {
 void found_cluster(const Config& config) { registry_of(config).create(); }
 
 replication::Channel call_for_backup(const Config& config, const std::string& node) {
-  const std::vector<Member> members = members_or_own(config, node);
+  const std::vector<Member> members = members_of(registry_or_own(config, node));
   const auto found = std::ranges::find(members, node, &Member::name);
   if (found == members.end()) {
     throw refusal("the cluster has no node called {}", node);

@@ -15,7 +15,8 @@ namespace baton::server {
 // second is reported as down.
 cluster::NodeStatus query_node(const Config& config);
 
-// Asks every node that etcd knows of, and sorts them by name.
+// Asks every node that etcd knows of, and sorts them by name. A primary that is shown as serving
+// had every commit from before the call (confirmed_primary.h).
 // If only the node of these settings is `wanted`, that one will do while etcd is away.
 std::vector<cluster::NodeStatus> query_cluster(const Config& config,
                                                const std::string& wanted = "");
