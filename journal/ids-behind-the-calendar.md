@@ -26,4 +26,15 @@ is made or replayed. Deriving it from each ID would be simpler, but a cluster th
 **Cost.** Two restores that know of each other are 2^32 apart at least, not 2^40, and the second waits for that if it comes within 2 s. If the first lives on, it reaches the second's IDs
 after running 20,000 times as long as lay between them, at 100,000 transactions a second. A wrong clock that happens to show a time just after the last known jump is believed.
 
-At cluster version 5 the record has no mark, so a recovery still goes by eras. IDs that 0.5.0 has taken ahead stay there until the calendar passes them.
+## Version 5
+
+The record has no mark there, and a [new record's step showed](bugs/ids-went-back-at-version-5.md) in the IDs. In its first epoch the lead now stands in for the mark.
+`recover` makes it an era that is behind the calendar, or, if what the nodes remember allows IDs ahead of that, one that passes them all. 0.5.0 reads it as a lead, and goes further.
+
+In any other recovery two pasts look alike. In one, the lost epochs were led by this release, and their IDs are behind the calendar. In the other, a node of 0.5.0 led one of them after
+a loss, and jumped by eras. That leaves the record as it was, and its log is gone. Stopping at the calendar would repeat IDs with etcd whole, so those recoveries still go by eras,
+and the manual says so. For the same reason `Record::spent` alone would not do as the sign of a new record: it stays set long after the cluster has opened.
+
+A record that 0.5.0's `recover` made has no such lead. If this release opens on it, with a log from before a jump of 0.5.0 that is still ahead, it stops at the calendar, below that jump.
+
+IDs that 0.5.0 has taken ahead stay there until the calendar passes them.

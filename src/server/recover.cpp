@@ -62,11 +62,12 @@ cluster::Record record_after(const cluster::Record& in_etcd, const std::vector<K
   }
   // A cluster's first record has no version yet, and a node may remember none at all.
   version = version < kThisRelease.oldest ? kThisRelease.newest : version;
-  const TxnId by_calendar = txn::calendar_id(std::chrono::system_clock::now());
+  const txn::WallTime now = txn::WallTime::clock::now();
+  const bool has_mark = version >= txn::kVersionOfIdMark;
   std::random_device random;
   next.spent = Epoch{raw(last) + std::uniform_int_distribution(1000U, 3000U)(random)};
-  next.id_lead = std::max(lead, txn::lead_to_pass(by_calendar, last));
-  next.id_mark = version >= txn::kVersionOfIdMark ? std::max(mark, by_calendar) : mark;
+  next.id_lead = txn::lead_of_new_record(lead, last, txn::HasMark{has_mark}, now);
+  next.id_mark = has_mark ? std::max(mark, txn::calendar_id(now)) : mark;
   // Then they may have opened on any log since the other nodes last heard from them.
   if (!a_voter_remembers && version >= cluster::kVersionOfUnprovenStarts) {
     add_unproven_start(next.unproven, {.epoch = next.spent});

@@ -66,6 +66,15 @@ std::uint64_t lead_to_pass(TxnId id, Epoch last_loss) {
   return eras_ahead(raw(id) + kIdsInEra / 2, last_loss);
 }
 
+std::uint64_t lead_of_new_record(std::uint64_t lead, Epoch last, HasMark has_mark, WallTime now) {
+  const std::uint64_t past_known = raw(last) + lead + 1;
+  return has_mark == HasMark::kNo && mark_of_new_record(past_known) > calendar_id(now)
+             ? past_known
+             : std::max(lead, lead_to_pass(calendar_id(now), last));
+}
+
+TxnId mark_of_new_record(std::uint64_t lead) { return TxnId{lead << kEraBits}; }
+
 // A long skip is whole turns of the ring of outcomes, and a longer one whole turns of the 32 bits
 // that a change stream has, so that neither comes to its recent IDs again.
 TxnId end_of_skip(TxnId next, TxnId least) {

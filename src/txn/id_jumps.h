@@ -51,6 +51,14 @@ std::uint64_t lead_to_pass(TxnId id, Epoch last_loss);
 // The mark that etcd should have when IDs have got to `id`. Zero below the calendar.
 TxnId mark_to_pass(TxnId id);
 
+// The lead for a record that is made again, where nodes remember `lead`, and epochs up to `last`.
+// If it is to have no mark, the lead alone tells whether those say that IDs are ahead of the clock.
+enum class HasMark : bool { kNo, kYes };
+std::uint64_t lead_of_new_record(std::uint64_t lead, Epoch last, HasMark has_mark, WallTime now);
+// What stands in for the mark of such a record. It holds only in the first epoch, since a primary
+// of an earlier release may have jumped by eras in any other.
+TxnId mark_of_new_record(std::uint64_t lead);
+
 // Each gives the last ID to leave out, where `next` would have been given next.
 TxnId end_of_skip(TxnId next, TxnId least);
 TxnId end_of_recovery_jump(TxnId next, Epoch previous_loss, Epoch loss, std::uint64_t noted_lead);

@@ -9,9 +9,8 @@ from test_definitions_across_releases import change_program
 DRAW = "SELECT txid_current()"
 
 
-@pytest.mark.parametrize("founder, bits", [("baton", 32), ("baton-0.5.0", 40)],
-                         ids=["to the calendar", "by eras, at version 5"])
-def test_ids_do_not_follow_the_epochs_jump(start_cluster, build, baton, founder, bits):
+@pytest.mark.parametrize("founder", ["baton", "baton-0.5.0"])
+def test_ids_do_not_follow_the_epochs_jump(start_cluster, build, baton, founder):
     cluster = start_cluster(program=founder)
     change_program(cluster, build / "baton")
     (before,), = cluster.rows(DRAW)
@@ -26,7 +25,7 @@ def test_ids_do_not_follow_the_epochs_jump(start_cluster, build, baton, founder,
     wait_until(lambda: baton(*recover).returncode == 0, "the record is made again")
     cluster.wait_until_all_serve()
     (after,), = cluster.rows(DRAW)
-    assert after > before and (after - before) % (1 << bits) < 100_000_000
+    assert after > before and (after - before) % (1 << 32) < 100_000_000
 
 
 def test_ids_go_by_the_calendar_though_nothing_was_lost(cluster):

@@ -5,6 +5,7 @@ import test_backup
 from etcd_faults import Etcd, says
 from harness import wait_until
 from lost_disks import recover, start, wipe
+from test_definitions_across_releases import change_program
 
 restore, vault = test_backup.restore, test_backup.vault
 DRAW = "SELECT txid_current()"
@@ -44,5 +45,19 @@ def test_it_passes_quick_recoveries_of_a_restored_cluster(standalone, vault, res
         drawn += cluster.rows(DRAW)
     for note in vault.folder.glob("forks/*"):
         note.unlink()
+    drawn += restore().rows(DRAW)
+    assert drawn == sorted(set(drawn))
+
+
+def test_it_passes_a_new_record_at_version_5(start_cluster, build, vault, restore):
+    cluster = start_cluster(program="baton-0.5.0")
+    change_program(cluster, build / "baton")
+    cluster.wait_until_all_serve()
+    vault.run("take", "--dir", cluster.folder)
+    drawn = cluster.rows(DRAW)
+    cluster.wait_for_replicas()
+    lose_etcd(cluster)
+    cluster.wait_until_all_serve()
+    drawn += cluster.rows(DRAW)
     drawn += restore().rows(DRAW)
     assert drawn == sorted(set(drawn))

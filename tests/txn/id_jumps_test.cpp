@@ -84,6 +84,24 @@ TEST(IdJumps, WithARightClockNoIdIsShownAheadOfItAndEveryLossPassesThemAll) {
   }
 }
 
+TEST(IdJumps, ANewRecordWithNoMarkStopsAtTheCalendarUnlessKnownIdsAreAhead) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    const WallTime time = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1) + 1s * seed * seed;
+    const Epoch last{1 + random() % 4000};
+    const bool is_ahead = seed % 2 == 0;
+    const std::uint64_t apart = (2 + random() % 3000) * kIdsInEra;
+    const TxnId lost{is_ahead ? raw(calendar_id(time)) + apart : raw(calendar_id(time)) - apart};
+    const std::uint64_t lead =
+        lead_of_new_record(lead_to_pass(lost, last), last, HasMark::kNo, time);
+    const Epoch first{raw(last) + 1001 + random() % 2000};
+    const TxnId end = held_to_calendar(end_of_recovery_jump(TxnId{7}, Epoch{}, first, lead),
+                                       TxnId{7}, mark_of_new_record(lead), time + 1s);
+    ASSERT_GT(end, std::max(lost, calendar_id(time))) << seed;
+    ASSERT_EQ(end > calendar_id(time + 4s), is_ahead) << seed;
+  }
+}
+
 TEST(IdJumps, AClockThatIsBehindWhatIsKnownIsNotBelieved) {
   const WallTime time = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1);
   const TxnId known = calendar_id(time);

@@ -14,11 +14,21 @@ namespace baton::cluster {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+TxnId mark_of(const Record& record) {
+  const bool is_first_epoch = record.spent != Epoch{} && record.epoch == successor(record.spent);
+  return record.id_mark == TxnId{} && is_first_epoch ? txn::mark_of_new_record(record.id_lead)
+                                                     : record.id_mark;
+}
+
+}  // namespace
+
 void Leading::note_record(const Record& record) {
   vouched_epoch_ = record.vouched.empty() ? vouched_epoch_ : record.epoch;
   record_ = record;
   if (txn::Store* store = keeper_.store()) {
-    store->order().set_noted(record.id_lead, record.id_mark);
+    store->order().set_noted(record.id_lead, mark_of(record));
   }
 }
 
@@ -58,7 +68,7 @@ void Leading::lead(const Duty& duty) {
     feed->set_replacing_damaged(role_state_.orders->replace_damaged);
     feed->set_voters(role_state_.orders->counted, role_state_.orders->fed, role_state_.voters);
     keeper_.set_feed(feed);
-    keeper_.store()->order().set_noted(record_.id_lead, record_.id_mark);
+    keeper_.store()->order().set_noted(record_.id_lead, mark_of(record_));
     role_state_.duty = duty;
     role_state_.trusted = true;
   });
