@@ -169,3 +169,23 @@ def test_a_sound_index_on_a_setting_is_not_rebuilt_with_other_keys(start_cluster
         session.execute("REINDEX TABLE t")
         with pytest.raises(psycopg.errors.UniqueViolation):
             session.execute("INSERT INTO t VALUES ('7@x')")
+
+
+@pytest.mark.parametrize("body, change", [
+    ("SELECT a FROM public.known", "REFRESH MATERIALIZED VIEW known WITH NO DATA"),
+    ("SELECT public.fetch_once(a)", "INSERT INTO switch VALUES ('gone')")],
+    ids=["55000", "34000"])
+def test_no_error_of_a_function_keeps_logins_out(start_cluster, build, body, change):
+    node, _ = upgraded(start_cluster, build, f"""CREATE MATERIALIZED VIEW known AS SELECT 1 AS a;
+        CREATE TABLE switch (name text);
+        CREATE FUNCTION fetch_once(a int) RETURNS int LANGUAGE plpgsql AS $$
+          DECLARE c refcursor := (SELECT name FROM public.switch);
+          BEGIN IF c IS NOT NULL THEN CLOSE c; END IF; RETURN a; END$$;
+        CREATE FUNCTION f(a int) RETURNS int IMMUTABLE LANGUAGE sql AS '{body}';
+        CREATE TABLE t (v int CHECK (f(v) > 0), derived int GENERATED ALWAYS AS (f(v)) STORED);
+        CREATE INDEX ON t (f(v));
+        CREATE TABLE parted (v int) PARTITION BY LIST (f(v));
+        CREATE TABLE one PARTITION OF parted FOR VALUES IN (1);
+        INSERT INTO t VALUES (1); INSERT INTO parted VALUES (1); {change}""")
+    assert node.rows("SELECT t.v FROM t JOIN parted USING (v)") == [(1,)]
+    assert_waits(node, "SELECT derived FROM t")

@@ -1,7 +1,6 @@
 #include "sql/session/old_releases/table_upgrade.h"
 
 #include <algorithm>
-#include <array>
 
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
@@ -27,13 +26,39 @@ namespace {
 
 using catalog::IndexFault;
 
-// Too little room, contents that are in doubt, a parent whose own upgrade waits, or a page that is
-// damaged or out of reach.
-bool may_pass(const SqlError& error) {
+enum class Outcome { kDone, kRefused, kPostponed };
+constexpr std::string_view kMustWait = "must wait for a later try";
+
+// The node stops or no longer leads, or a session was in the way. Any other error could come at
+// every try, and so must not keep the table from being saved.
+bool ends_this_try(const SqlError& error) {
   const std::string_view state = error.state.code;
-  return !error.ends_session && !error.is_raised &&
-         std::ranges::any_of(std::array{"53", "55000", "58", "XX"},
-                             [&](const char* kind) { return state.starts_with(kind); });
+  return error.ends_session ||
+         (!error.is_raised && (state.starts_with("40") || state.starts_with("57")));
+}
+
+// Whatever reads rows or calls a function runs under this. It undoes a step that fails, and warns
+// of it. `if_refused` is what follows if the rows do not allow it.
+Outcome attempt_in(Edit& edit, const Table& table, std::string_view subject,
+                   std::string_view if_refused, absl::FunctionRef<void()> step) {
+  const txn::Savepoint before = edit.transaction().savepoint();
+  std::optional<SqlError> failure;  // A fiber must not wait inside a catch block.
+  try {
+    step();
+    return Outcome::kDone;
+  } catch (const SqlError& error) {
+    if (ends_this_try(error)) {
+      throw;
+    }
+    failure = error;
+  }
+  edit.transaction().rollback_to(before);
+  edit.context().session.rolled_back_to_savepoint();
+  const bool is_refused = catalog::is_about_data(*failure);
+  edit.context().warning(SqlError(sqlstate::kWarning, R"(in table "{}"."{}", {} {}: {})",
+                                  edit.catalog()->schema_name(table.schema), table.name, subject,
+                                  is_refused ? if_refused : kMustWait, failure->message));
+  return is_refused ? Outcome::kRefused : Outcome::kPostponed;
 }
 
 // Before that, release 0.5.0 may lead again. It takes whatever is postponed for something to
@@ -89,9 +114,6 @@ class TableUpgrade {
   }
 
  private:
-  enum class Outcome { kDone, kRefused, kPostponed };
-  static constexpr std::string_view kMustWait = "must wait for a later try";
-
   // Before cluster version 6, only what 0.5.0 would upgrade too.
   bool is_due(const auto& part) const {
     return is_outdated(old_, part, *catalog_) &&
@@ -103,27 +125,9 @@ class TableUpgrade {
            std::ranges::any_of(index.parts, [](const auto& part) { return !part.column; });
   }
 
-  // Undoes a step that fails, and warns of it. `if_refused` is what follows if the rows do not
-  // allow it.
   Outcome attempt(std::string_view subject, std::string_view if_refused,
                   absl::FunctionRef<void()> step) {
-    const txn::Savepoint before = edit_.transaction().savepoint();
-    std::optional<SqlError> failure;  // A fiber must not wait inside a catch block.
-    try {
-      step();
-      return Outcome::kDone;
-    } catch (const SqlError& error) {
-      if (!catalog::is_about_data(error) && !may_pass(error)) {
-        throw;
-      }
-      failure = error;
-    }
-    edit_.transaction().rollback_to(before);
-    edit_.context().session.rolled_back_to_savepoint();
-    edit_.context().warning(SqlError(
-        sqlstate::kWarning, "in table \"{}\".\"{}\", {} {}: {}", catalog_->schema_name(old_.schema),
-        old_.name, subject, may_pass(*failure) ? kMustWait : if_refused, failure->message));
-    return may_pass(*failure) ? Outcome::kPostponed : Outcome::kRefused;
+    return attempt_in(edit_, old_, subject, if_refused, step);
   }
 
   // Leaves the computed indexes to rebuild(), so that one of those cannot hold up the rest.
@@ -336,18 +340,17 @@ class TableUpgrade {
 
 // Moving a row would fire its triggers and change what subscribers have, so that is left to users.
 bool confirm_partitions(Edit& edit, const Table& table) {
-  if (std::ranges::any_of(KeyTrials(edit, table, table.partitioning->key).candidates(),
-                          [&](const KeySettings& each) {
-                            return works_under(edit, each,
-                                               [&] { validate_partitions(edit, table); });
-                          })) {
-    return true;
-  }
-  edit.context().warning(SqlError(
-      sqlstate::kWarning,
-      R"(in table "{}"."{}", some rows no longer fit their partitions, so queries read them all)",
-      edit.catalog()->schema_name(table.schema), table.name));
-  return false;
+  const auto fits_under = [&](const KeySettings& settings) {
+    return works_under(edit, settings, [&] { validate_partitions(edit, table); });
+  };
+  const auto confirm = [&] {
+    if (std::ranges::none_of(KeyTrials(edit, table, table.partitioning->key).candidates(),
+                             fits_under)) {
+      throw SqlError(sqlstate::kCheckViolation, "some rows no longer fit their partitions");
+    }
+  };
+  return attempt_in(edit, table, "queries read all partitions, since their check", "has failed",
+                    confirm) == Outcome::kDone;
 }
 
 }  // namespace
