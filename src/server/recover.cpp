@@ -167,6 +167,11 @@ class Recovery {
   Recovery(const Config& config, RegistryContents contents)
       : config_(config), contents_(std::move(contents)), hearing_(config, contents_.cluster_id) {
     hear();
+    // One that has just started on an empty disk counts only once it has enrolled.
+    for (const Deadline end = after(kEnrolmentLimit); voters_.size() < 2 && Clock::now() < end;
+         hear()) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
   }
 
   void require_enough(const Names& vouched) const {
