@@ -36,8 +36,12 @@ Computing it again is right if a correction caused the difference. But a falsely
 the functions named either. A review (by a model) showed two losses in that. A replaced function or a widened column rightly leaves old values, and those were overwritten in silence. And a column that waited at version 5 was overwritten after going back,
 since 0.5.0 takes that mark for "compute again".
 
-So values are now overwritten only if the expression or a body shows something that was corrected, and no function has been replaced or reads more than its arguments. A column that reaches neither a function nor a correction is not compared.
-Any other that differs waits with 55000, from version 6 on. `DROP EXPRESSION` keeps the values. A check is tried again, and an index rebuilt, on the same terms: the review also had a sound index on a function of `current_setting` rebuilt with other keys.
+The second rule overwrote them only if a body showed something that was corrected, and no function had been replaced or read more than its arguments. The same tester broke that with any `regexp_replace`,
+beside a renamed label, a widened column or the keyword `user`. Nothing records the first two, so no longer list could be right.
+
+So a column that calls a function is never overwritten. If it differs it waits with 55000, from version 6 on, and the operator keeps the values or has them computed. The price is that a slug made with `unaccent` needs that step too.
+Only a column of built-in functions, which follows from its row, is computed again unasked. One that reaches neither a function nor a correction is not compared.
+Indexes and checks hold nothing that cannot be had again, so the second rule still decides for them: the review also had a sound index on a function of `current_setting` rebuilt with other keys.
 
 The first version made a column wait whenever it depended on a time zone that no role had stored. An existing test showed how common that is: `v::date`, written from Tokyo. Now every zone and order of dates is
 tried, each only as far as its first wrong row, and values that one of them explains are kept. Search paths are not guessed, since what they find would run with the owner's rights.

@@ -38,9 +38,9 @@ void require_upgraded(const Table& table, ColumnPosition column) {
     SqlError error = awaits_upgrade(table, "column", table.columns[column].name);
     if (table.columns[column].is_generated()) {
       error.detail =
-          "Its stored values are not what its expression gives now. To compute them again, UPDATE "
-          "the columns that it is computed from, and have a new primary look at them, as by a "
-          "switchover. To keep them, use ALTER COLUMN ... DROP EXPRESSION.";
+          "Its stored values are not what its expression gives now. To compute them again, drop "
+          "the column and add it again, or UPDATE the columns that it is computed from and switch "
+          "over. To keep them, use ALTER COLUMN ... DROP EXPRESSION.";
     }
     throw SqlError(error);
   }

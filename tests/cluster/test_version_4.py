@@ -8,7 +8,7 @@ from etcd_faults import Etcd
 from harness import PATIENCE_SECONDS, wait_until
 from lost_disks import start, wipe
 from test_definitions_across_releases import change_program
-from test_generated_through_a_function import BY_ARGUMENT, assert_mended
+from test_generated_through_a_function import BY_ARGUMENT, assert_mended, compute_again
 from test_rolling_upgrade import await_versions, install, raise_version
 
 each_old_program = pytest.mark.parametrize("program", ["baton-0.4.0", "baton-0.5.0"])
@@ -40,6 +40,11 @@ def start_at_version_4(start_cluster, build, program, sql, options=()):
 
 def in_logs(cluster, text):
     return sum(log.read_text().count(text) for log in cluster.folder.glob("node*.log"))
+
+
+def compute_all_again(cluster):
+    compute_again(cluster, nodes=range(3))
+    compute_again(cluster, "slugs", "slug", "text", "plain(name)", "UNIQUE", range(3))
 
 
 def assert_all_mended(cluster):
@@ -85,6 +90,7 @@ def test_it_lands_on_version_6_and_is_mended_once(start_cluster, build, program,
     cluster = start_at_version_4(start_cluster, build, program, BY_ARGUMENT + UNACCENTED + MISFITS,
                                  options)
     change_program(cluster, build / "baton")
+    compute_all_again(cluster)
     assert_all_mended(cluster)
     await_versions(cluster, "cluster_version", 6)
     cluster.psql("UPDATE parted SET v = v; UPDATE people SET name = name")  # The rows move.
@@ -128,6 +134,7 @@ def test_kills_in_the_middle_of_the_mend_let_no_client_in(start_cluster, build):
         file.write_text(text)
     start(cluster, 0, 1, 2)
     cluster.wait_until_all_serve()
+    compute_all_again(cluster)
     assert_all_mended(cluster)
 
 
@@ -160,6 +167,8 @@ def test_what_the_previous_release_missed_is_mended_at_version_6(start_cluster, 
     cluster.psql("CREATE TABLE later (v text); CREATE INDEX ON plain (f(v, v))")
     for node in range(3):
         install(cluster, node, build / "baton")
+        if node == 0:
+            compute_again(cluster, nodes=[0])
         assert_mended(cluster, node)
 
 
@@ -215,7 +224,9 @@ def test_a_tables_writers_wait_for_its_mend_in_the_roll(start_cluster, build, ba
         session.execute("""RESET lock_timeout; CREATE TABLE fresh (LIKE slugs INCLUDING ALL);
                            INSERT INTO fresh VALUES ('a', 'b')""")
         session.execute("DELETE FROM hold_up")
-        wait_until(lambda: cluster.rows("SELECT s FROM slugs") == [("sam",)], "all is mended")
+        wait_until(lambda: cluster.rows(WAITING) == [("slugs",)], "all is compared")
+        compute_again(cluster, "slugs", "s", "text", "cut(v, p)", "UNIQUE")
+        assert cluster.rows("SELECT s FROM slugs") == [("sam",)]
         with pytest.raises(psycopg.errors.UniqueViolation):
             session.execute("INSERT INTO slugs VALUES ('sam', 'b')")
 

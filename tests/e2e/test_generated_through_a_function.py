@@ -39,15 +39,25 @@ def assert_mended(cluster, node=None):
                         node) == [(False,)]
 
 
-def assert_waits(node, sql):
+def assert_waits(cluster, sql, node=None):
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="awaits its upgrade"):
-        node.rows(sql)
+        cluster.rows(sql, node)
+
+
+def compute_again(cluster, table="t", column="derived", kind="bool", expression="f(v, p)", key="",
+                  nodes=(None,)):
+    """As the operator does, since what a function gave is never overwritten for them."""
+    for node in nodes:
+        assert_waits(cluster, f"SELECT {column} FROM {table}", node)
+    cluster.psql(f"""ALTER TABLE {table} DROP {column},
+                     ADD {column} {kind} GENERATED ALWAYS AS ({expression}) STORED {key}""")
 
 
 @each_route
 def test_a_pattern_may_come_from_a_column(start_cluster, build, route):
     node, before = upgraded(start_cluster, build, BY_ARGUMENT, route)
     assert before == [(True,)]
+    compute_again(node)
     assert_mended(node)
 
 
@@ -98,6 +108,21 @@ def test_what_a_former_function_gave_is_not_overwritten(start_cluster, build, ro
     assert node.rows("SELECT derived FROM renewed") == [("a",)]
 
 
+@pytest.mark.parametrize("body, change", [
+    ("regexp_replace(v::text, '-', '_')", "ALTER TYPE state RENAME VALUE 'in-work' TO 'open'"),
+    ("regexp_replace(v::text, '-', '_') || user", ""),
+    ("(v::text ~* '-')::text", "ALTER TYPE state RENAME VALUE 'in-work' TO 'open'")],
+    ids=["label", "user", "match"])
+def test_no_text_of_a_body_lets_values_be_overwritten(start_cluster, build, body, change):
+    node, before = upgraded(start_cluster, build, f"""CREATE TYPE state AS ENUM ('in-work');
+        CREATE FUNCTION f(v state) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT {body}$$;
+        CREATE TABLE t (v state, derived text GENERATED ALWAYS AS (f(v)) STORED);
+        CREATE ROLE app SUPERUSER; SET ROLE app; INSERT INTO t VALUES ('in-work'); {change}""")
+    assert_waits(node, "SELECT derived FROM t")
+    node.psql("ALTER TABLE t ALTER derived DROP EXPRESSION")
+    assert node.rows("SELECT derived FROM t") == before
+
+
 def test_what_no_correction_concerns_is_not_touched(start_cluster, build):
     node, before = upgraded(start_cluster, build, """
         CREATE TABLE t (v numeric, derived numeric(10, 1) GENERATED ALWAYS AS (v / 3) STORED);
@@ -141,6 +166,7 @@ def test_all_that_it_derived_is_mended(start_cluster, build, kind, body, value):
         INSERT INTO parted VALUES ({value})""")
     now = node.rows("SELECT f(v) FROM t")
     assert now != before
+    compute_again(node, expression="f(v)")
     for table, key in ("t", "derived"), ("indexed", "f(v)"), ("parted", "f(v)"):
         assert node.rows(f"SELECT count(*) FROM {table} WHERE {key} = {now[0][0]}") == [(1,)], table
 

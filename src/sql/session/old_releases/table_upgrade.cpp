@@ -160,35 +160,26 @@ class TableUpgrade {
   // column that is not computed again is postponed, whatever the reason.
   bool regenerate() {
     std::vector<ColumnPosition> stale;
-    KeySettings settings;
     for (const ColumnPosition at : old_.live_columns()) {
       const Column& column = old_.columns[at];
       if (!(column.postponed && column.is_generated()) && !is_due(column)) {
         continue;
       }
-      std::optional<KeySettings> needed;
+      bool is_stale = false;
       const Outcome outcome =
           attempt(fmt::format("generated column \"{}\"", column.name), kMustWait,
-                  [&] { needed = settings_to_regenerate(edit_, old_, at); });
-      const bool reads_settings = catalog::names_routine(column.generated_sql);
-      if (outcome != Outcome::kDone && reads_settings && !column.postponed &&
-          !can_mark_doubts(edit_)) {
-        continue;
-      }
-      if (outcome != Outcome::kDone ||
-          (needed && reads_settings && settings != KeySettings{} && *needed != settings)) {
-        postponed_.push_back(at);  // One copy has one set of settings.
-      } else if (needed) {
+                  [&] { is_stale = must_regenerate(edit_, old_, at); });
+      if (is_stale) {
         stale.push_back(at);
-        settings = reads_settings ? *needed : settings;
+      } else if (outcome != Outcome::kDone && (column.postponed || can_mark_doubts(edit_) ||
+                                               !catalog::names_routine(column.generated_sql))) {
+        postponed_.push_back(at);
       }
     }
     if (stale.empty()) {
       return false;
     }
-    if (settings == KeySettings{}) {
-      settings = KeyTrials(edit_, old_, Index{}).candidates().front();
-    }
+    const KeySettings settings = KeyTrials(edit_, old_, Index{}).candidates().front();
     if (attempt("generated columns", kMustWait, [&] {
           run_under(edit_, settings, [&] { compute_again(stale); });
         }) == Outcome::kDone) {

@@ -123,7 +123,8 @@ bool may_read_more_than_its_arguments(const catalog::Routine& routine,
          std::ranges::any_of(
              std::array{"execute", "current_setting", "current_date", "current_time",
                         "current_timestamp", "localtime", "localtimestamp", "current_user",
-                        "current_role", "session_user"},
+                        "current_role", "session_user", "user", "system_user", "current_schema",
+                        "current_catalog"},
              mentions);
 }
 
@@ -144,7 +145,7 @@ bool may_depend_on_the_path(const Table& table, const Index& index,
   });
 }
 
-// By its text and its types. Where that does not tell, the values wait for the operator.
+// By its text and its types. It is a guess, so no stored value may depend on it.
 bool may_meet_a_correction(const catalog::Routine& routine, const Table& table) {
   const auto has = [&](const char* part) {
     return absl::StrContains(absl::AsciiStrToLower(routine.body), part);
@@ -160,8 +161,8 @@ bool may_meet_a_correction(const catalog::Routine& routine, const Table& table) 
           std::ranges::any_of(table.columns, is_sized_domain));
 }
 
-// The one rule for overwriting what a user's function gave: of all that is known, only a correction
-// can have changed it. `has_its_own` is whether the expression has one outside any body.
+// Of all that is known, only a correction can have changed what its functions give. `has_its_own`
+// is whether the expression has one outside any body.
 bool only_a_correction_explains(const Table& table, const Index& key, bool has_its_own,
                                 const catalog::Catalog& catalog) {
   const auto meets_one = [&](const auto* routine) {
@@ -171,7 +172,7 @@ bool only_a_correction_explains(const Table& table, const Index& key, bool has_i
          depends_only_on_its_rows(table, key, catalog);
 }
 
-// That rebuilds an index, but leaves values and checks as they are. `made` is the OID that the
+// That rebuilds an index, but leaves checks as they are. `made` is the OID that the
 // expression got, so a function with a later one may have taken another's name.
 bool may_have_been_replaced(const Index& key, Oid made, const catalog::Catalog& catalog) {
   return std::ranges::any_of(routines_of(key, catalog), [&](const catalog::Routine* routine) {
@@ -222,15 +223,13 @@ bool is_right_in_some_zone(Edit& edit, const Table& table, const Index& index,
   });
 }
 
-std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table,
-                                                  ColumnPosition column) {
-  const CatalogPtr newest = edit.catalog();
+bool must_regenerate(Edit& edit, const Table& table, ColumnPosition column) {
   const Index as_key{.parts = {{.expression_sql = table.columns[column].generated_sql}}};
   std::optional<ValueTrial> closest;
   for (const KeySettings& settings : KeyTrials(edit, table, as_key).candidates()) {
     const std::optional<ValueTrial> trial = try_values(edit, table, column, settings);
     if (trial && trial->differing == 0) {
-      return std::nullopt;
+      return false;
     }
     if (trial && (!closest || trial->differing < closest->differing)) {
       closest = trial;
@@ -242,6 +241,9 @@ std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table
   if (!closest) {
     throw in_doubt("its expression fails under all the settings that are known");
   }
+  if (!catalog::calls_routines(as_key)) {
+    return true;
+  }
   const auto changes_with = [&](const KeySettings& other) {
     const std::optional<ValueTrial> second = try_values(edit, table, column, other);
     return !second || second->digest != closest->digest;
@@ -250,23 +252,11 @@ std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table
     const auto trial = try_values(edit, table, column, other, Extent::kToFirstDifference);
     return trial && trial->differing == 0;
   };
-  const bool depends_on_dates =
-      catalog::calls_routines(as_key) &&
-      std::ranges::any_of(under_other_dates(closest->settings), changes_with);
-  if (depends_on_dates && fits_in_some_zone(closest->settings, fits)) {
-    return std::nullopt;
+  if (std::ranges::any_of(under_other_dates(closest->settings), changes_with) &&
+      fits_in_some_zone(closest->settings, fits)) {
+    return false;
   }
-  // One that calls no function is only ever compared, or made to wait, for a correction.
-  const Column& generated = table.columns[column];
-  if (catalog::calls_routines(as_key) &&
-      (depends_on_dates || may_have_been_replaced(as_key, generated.default_oid, *newest) ||
-       !only_a_correction_explains(table, as_key, has_a_correction(table, generated, *newest),
-                                   *newest))) {
-    throw in_doubt(
-        "its function gives other values now, and may have changed or read more than its "
-        "arguments");
-  }
-  return closest->settings;
+  throw in_doubt("its function gives other values now, and the stored ones may be the only copy");
 }
 
 }  // namespace baton::sql::ddl

@@ -1,7 +1,8 @@
 // Compares stored values and keys with those that this release computes.
 //
-// Values can differ for reasons that no correction explains: a function was replaced, or reads a
-// table, a setting or the time. Those cannot be had again, so they are never overwritten.
+// What a user's function gave is never overwritten. It may have been replaced, or have read a
+// table, a setting or the time, and no text shows that for certain. Only indexes and the validity
+// of checks, which can be had again, are worked out anew on such evidence.
 #pragma once
 
 #include <optional>
@@ -10,11 +11,10 @@
 
 namespace baton::sql::ddl {
 
-// Nothing if the stored values are right, under some settings that their writers may have.
-// Otherwise the settings to compute them again with. Throws 55000 if the right values are in doubt.
+// False if the stored values are right, under some settings that their writers may have. True if
+// they are not, and follow from their rows alone. Throws 55000 if the right values are in doubt.
 // The caller holds the table's exclusive lock.
-std::optional<KeySettings> settings_to_regenerate(Edit& edit, const Table& table,
-                                                  ColumnPosition column);
+bool must_regenerate(Edit& edit, const Table& table, ColumnPosition column);
 
 // Whether its rows may fail it now because of a correction, and for no other reason that is known.
 bool may_fail_by_a_correction(const Table& table, const catalog::Check& check,
