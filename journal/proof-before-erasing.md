@@ -40,10 +40,16 @@ From cluster version 6 a copy inherits its source's marks, so a new voter can ju
 | They agree only up to a point before its oldest log | Is set aside whole, and without room the node waits |
 
 The last row takes a primary that has no near mark. That is one of 0.5.0, or one that took over after the replica left and has since written some 64 GB.
+For a replica that left just after its copy, and so has only a segment of log, it is 8 GB. Sending the pinned marks to every voter would mend that, and is not built.
 To erase there would be right nearly always, but nothing shows when it is not.
+
+Under 0.5.0 that is for good. Take two pasts. In one, the replica's log is a prefix of the cluster's. In the other, the voters went back and wrote another commit in place of
+one of the replica's, and its rows have been changed since. The replica's folder is the same in both. So is the primary's, once it has recycled that log and kept no checksum of it.
+Comparing pages cannot tell them apart either. So the upgrade asks that replicas catch up first.
 
 ## Wrong guesses
 
+- That a replica's log always reaches back to a segment's mark. [After a copy it did not](bugs/copied-replica-could-not-prove-its-history.md).
 - That the checksum was known wherever the log was kept. A hold in the middle of a segment let the mark at its start go, and that is how a primary keeps log for an absent replica.
 - That two histories part where their epochs do. The seeded test of `fate_of` found a primary that was put back with its memory and began another epoch later. A stranded node now
   asks for the checksum there, and without proof takes the start of that epoch.

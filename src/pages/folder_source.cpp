@@ -18,6 +18,20 @@ constexpr std::size_t kMostPagesInChunk = 1024;
 // The sink waits for 30 s, and this may be waited twice.
 constexpr Duration kCopyWaitLimit = std::chrono::seconds(10);
 
+// The first mark in the position's segment, which every node has. The position itself if this log
+// does not reach back so far.
+Lsn common_mark_before(log::Log& log, Lsn position, std::uint64_t segment_bytes) {
+  const Lsn least = std::max(Lsn{raw(position) / segment_bytes * segment_bytes}, log.oldest());
+  while (position > least) {
+    const std::vector<log::Mark> earlier = log.last_marks_up_to(Lsn{raw(position) - 1});
+    if (earlier.empty() || earlier.front().position < least) {
+      break;
+    }
+    position = earlier.front().position;
+  }
+  return position;
+}
+
 }  // namespace
 
 FolderSource::FolderSource(Storage& storage, Hear hear)
@@ -27,13 +41,13 @@ FolderSource::FolderSource(Storage& storage, Hear hear)
   CopyOffer offer = hear_ ? CopyOffer::decode(this->hear()) : CopyOffer{};
   offered_ = std::move(offer.slices);
   if (!offer.unfinished || !try_resume(*offer.unfinished)) {
-    start(storage.store_.keeping() == Keeping::kEverything);
+    start(storage.store_.keeping() == Keeping::kEverything, LogFrom::kCommonMark);
   }
 }
 
 FolderSource::FolderSource(Storage& storage, OnlyLog /*only_log*/)
     : storage_(storage), reading_(0, nullptr) {
-  start(false);
+  start(false, LogFrom::kWhatIsNeeded);
 }
 
 // An empty message says that the sink is still at work.
@@ -67,7 +81,7 @@ bool FolderSource::try_resume(const CopyOffer::Unfinished& copy) {
   return true;
 }
 
-void FolderSource::start(bool has_pages) {
+void FolderSource::start(bool has_pages, LogFrom from) {
   log::Log& log = storage_.log();
   Checkpoint checkpoint;
   // A newer checkpoint may release the log between these steps.
@@ -81,8 +95,10 @@ void FolderSource::start(bool has_pages) {
       log::throw_damaged_log(oldest);
     }
     // While it replays, a node knows the slots as they were, and they may ask for more than it has.
-    const Lsn wanted =
-        std::min(checkpoint.redo, log.kept_for_consumers().value_or(checkpoint.redo));
+    Lsn wanted = std::min(checkpoint.redo, log.kept_for_consumers().value_or(checkpoint.redo));
+    if (from == LogFrom::kCommonMark) {
+      wanted = common_mark_before(log, wanted, storage_.folder_.log_options().segment_bytes);
+    }
     hold_ = log.hold(std::max(wanted, oldest));
     next_position_ = hold_ && wanted < oldest ? log.boundary_from(oldest, checkpoint.redo) : wanted;
   }

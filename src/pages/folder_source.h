@@ -46,7 +46,10 @@ class FolderSource {
 
   std::string_view hear();
   bool try_resume(const CopyOffer::Unfinished& copy);
-  void start(bool has_pages);
+  // A node's log starts at a mark (log/checksums.h) that any later primary has, or else it could
+  // not show that the commits in its pages are that primary's too.
+  enum class LogFrom : bool { kWhatIsNeeded, kCommonMark };
+  void start(bool has_pages, LogFrom from);
   ByteWriter add_chunk(CopyChunk kind);
   void add_more();
   void begin_slice();

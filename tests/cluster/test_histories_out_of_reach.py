@@ -8,6 +8,7 @@ import test_backup
 from etcd_faults import Etcd, says
 from harness import paused, wait_until
 from test_backup import filler
+from test_definitions_across_releases import change_program
 from test_restored_memory import HEADER_BYTES, LOG_START, frame
 
 restore, vault = test_backup.restore, test_backup.vault
@@ -145,3 +146,49 @@ def test_a_folder_that_does_not_open_is_compared_too(start_cluster, work):
     assert "does not open" in log.read_text()
     assert has(folder, FIRST_SEGMENT, b"first history") == bool(work)
     assert not list(folder.glob("uncompared-*"))
+
+
+def outrun(cluster, node):
+    """Has every voter recycle all the log that a stopped replica has."""
+    last = max(file.name for file in (cluster.folder / f"node{node}/log").glob("0" * 8 + "?" * 8))
+    Etcd(cluster).control(["del"], f"members/node{node}")
+    while any(min((cluster.folder / f"node{voter}/log").glob("0" * 8 + "?" * 8)).name <= last
+              for voter in range(3)):
+        recycle_first_segment(cluster, 0, 1, 2)
+
+
+@pytest.mark.long
+def test_a_replica_that_left_just_after_its_copy_is_proved_by_a_later_primary(start_cluster):
+    cluster = start_cluster(replicas=3)
+    cluster.kill(3)
+    shutil.rmtree(cluster.folder / "node3")
+    Etcd(cluster).control(["del"], "members/node3")
+    recycle_first_segment(cluster, 0, 1, 2)
+    end = cluster.status()[0]["saved"]
+    for voter in range(3):  # So that the copy needs only the newest segment.
+        wait_until(lambda: cluster.status()[voter]["published"] >= end, "it has replayed")
+        cluster.psql("CHECKPOINT", voter)
+    cluster.start_node(3)
+    folder = leave_behind(cluster)
+    cluster.psql("CREATE TABLE later ()")
+    cluster.kill(0, 1, 2)  # Now none of them knows where it left.
+    for voter in range(3):
+        cluster.start_node(voter)
+    wait_until(lambda: all(node["serving"] for node in cluster.status()[:3]), "the voters serve")
+    outrun(cluster, 3)
+    cluster.start_node(3)
+    cluster.wait_until_all_serve()
+    assert cluster.rows("TABLE marks", 3) == []
+    assert not list(folder.glob("given-up-*")), "that takes twice the room"
+
+
+@pytest.mark.long
+def test_a_replica_that_fell_behind_a_release_without_marks_keeps_its_data(start_cluster, build):
+    cluster = start_cluster(replicas=3, program="baton-0.5.0")
+    recycle_first_segment(cluster, 0, 1, 2, 3)
+    folder = leave_behind(cluster)
+    outrun(cluster, 3)
+    change_program(cluster, build / "baton")
+    cluster.wait_until_all_serve()
+    assert cluster.rows("TABLE marks", 3) == []
+    assert list(folder.glob("given-up-*"))

@@ -383,20 +383,26 @@ TEST_F(Copy, OverAnOldFolderIsFinishedAfterAnyPowerCut) {
 // Until it has replayed its log, a new copy believes that a slot needs more than it was given.
 TEST_F(Copy, OfACopyHasTheLogThatConsumersNeed) {
   log::Log& log = source->storage.log();
+  SimDisk first;
+  const std::size_t segment_bytes = tiny_storage(first).log_segment_bytes;
   const Lsn was_needed = log.appended();
-  workloads[0].add(*source);
+  while (log.appended() < was_needed + segment_bytes) {
+    workloads[0].add(*source);
+  }
   const Lsn needed = log.appended();
   log.keep_for_consumers(needed);
   workloads[0].add(*source);
   ASSERT_TRUE(source->storage.checkpoint_now(kNever));
-  SimDisk first;
   copy_to(first);
 
   source.emplace(tiny_storage(first));
+  const Lsn start = source->storage.log().oldest();
+  EXPECT_TRUE(was_needed < start && start <= needed);
+  EXPECT_EQ(raw(start) / segment_bytes, raw(needed) / segment_bytes);
   source->storage.log().keep_for_consumers(was_needed);
   SimDisk second;
   copy_to(second);
-  EXPECT_EQ(Storage(tiny_storage(second)).log().oldest(), needed);
+  EXPECT_EQ(Storage(tiny_storage(second)).log().oldest(), start);
   source.reset();
 }
 
