@@ -4,6 +4,7 @@ import psycopg
 import publishers
 import pytest
 import test_subscriptions
+from harness import wait_until
 from publishers import await_error, catch_up, subscribe
 from test_changing_subscriptions import REFRESH
 from test_subscriptions import IDS, PUBLISH, TABLE, assert_same, follow
@@ -45,3 +46,64 @@ def test_it_does_not_empty_a_publisher_that_follows_back(standalone, start_clust
     catch_up(standalone, other)
     catch_up(other, standalone)
     assert standalone.rows(IDS) == other.rows(IDS) == [([1],)]
+
+
+def assert_refused(subscriber, code, name="s"):
+    before = subscriber.rows("TABLE t ORDER BY id")
+    with pytest.raises(psycopg.Error) as refusal:
+        subscriber.rows(f"ALTER SUBSCRIPTION {name} REFRESH PUBLICATION WITH (copy_again = 't')")
+    assert refusal.value.sqlstate == code
+    assert subscriber.rows("TABLE t ORDER BY id") == before != []
+
+
+def test_rows_written_here_stay_until_the_other_side_has_them(standalone, start_cluster):
+    other = start_cluster(replicas=0)
+    for server in standalone, other:
+        server.psql(TABLE + PUBLISH)
+    subscribe(standalone, other, "origin = none, copy_data = false")
+    subscribe(other, standalone, "origin = none, copy_data = false, enabled = false")
+    standalone.psql("INSERT INTO t VALUES (1)")
+    assert_refused(standalone, "55000")
+
+
+def test_a_table_is_kept_while_no_copy_could_follow(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    follow(standalone, source, first="INSERT INTO t VALUES (1);")
+    source.psql("ALTER TABLE t ADD extra int")
+    assert_refused(standalone, "55000")
+    standalone.psql("ALTER TABLE t ADD extra int; ALTER SUBSCRIPTION s DISABLE")
+    active = "SELECT FROM pg_replication_slots WHERE active"
+    wait_until(lambda: not source.rows(active), "the slot is free")
+    source.psql("SELECT pg_drop_replication_slot('s')")
+    standalone.psql("ALTER SUBSCRIPTION s ENABLE")
+    assert_refused(standalone, "42704")
+
+
+def test_partitions_that_are_subscribed_by_name_are_copied_too(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    source.psql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE part (id int PRIMARY KEY);"
+                "INSERT INTO t VALUES (1); INSERT INTO part VALUES (2);" + PUBLISH)
+    standalone.psql("CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);"
+                    "CREATE TABLE part PARTITION OF t DEFAULT")
+    subscribe(standalone, source)
+    for named in "t", "part":
+        catch_up(standalone, source)
+        standalone.psql(f"{REFRESH} WITH (copy_again = '{named}')")
+        catch_up(standalone, source)
+        assert standalone.rows("TABLE t ORDER BY id") == [(1,), (2,)]
+
+
+def test_another_subscriptions_backlog_cannot_overwrite_the_copy(standalone, start_cluster):
+    source = start_cluster(replicas=0)
+    for server in standalone, source:
+        server.psql(TABLE + "CREATE TABLE u (n int)")
+    source.psql("INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t;"
+                "CREATE PUBLICATION q FOR TABLE u")
+    subscribe(standalone, source)
+    subscribe(standalone, source, name="second", publications="q")
+    catch_up(standalone, source)
+    standalone.psql("ALTER SUBSCRIPTION s DISABLE")
+    source.psql("UPDATE t SET note = 'old'; ALTER PUBLICATION p DROP TABLE t;"
+                "ALTER PUBLICATION q ADD TABLE t; UPDATE t SET note = 'new'")
+    standalone.psql(REFRESH)
+    assert_refused(standalone, "55006", name="second")

@@ -7,6 +7,7 @@
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/routines/event_triggers.h"
+#include "sql/session/subscriptions/copy_guard.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/list_change.h"
@@ -276,7 +277,7 @@ class SubscriptionEditor {
     using enum Command::Kind;
     const catalog::Subscription before = subscription_;
     subscription_.enabled = subscription_.is_enabled_in(cluster_);
-    const Wishes wishes = read_options(command_, subscription_);
+    Wishes wishes = read_options(command_, subscription_);
     subscription_.cluster = subscription_.enabled ? cluster_ : subscription_.cluster;
     if (command_.kind == kSetConnection) {
       stream::Publisher::check_syntax(subscription_.connection = command_.connection);
@@ -330,7 +331,13 @@ class SubscriptionEditor {
     if (wishes.refresh) {
       env_.block.require_alone(kRefreshing);
       Listing listing = list_tables(progress());
+      if (!wishes.copy_again.empty()) {
+        prepare_to_copy_again(env_, subscription_, *publisher_, listing.tables, wishes);
+      }
       settle_doubts(env_, subscription_, wishes, listing.tables);
+      if (!wishes.copy_again.empty()) {
+        await_own_rows_delivered(env_, subscription_);
+      }
       record(std::move(listing), progress(), wishes.copy_data);
     }
     if (list_change_) {

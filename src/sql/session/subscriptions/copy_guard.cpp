@@ -1,0 +1,121 @@
+#include "sql/session/subscriptions/copy_guard.h"
+
+#include <set>
+
+#include "catalog/partitions.h"
+#include "runtime/task.h"
+#include "sql/ddl/edit.h"
+#include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/subscriber_session.h"
+#include "stream/remote_slot.h"
+#include "stream/remote_tables.h"
+#include "txn/archive_slot.h"
+#include "txn/slots.h"
+#include "txn/store.h"
+
+namespace baton::sql::subscriptions {
+namespace {
+
+// PostgreSQL's subscribers report every ten seconds at least.
+constexpr Duration kLongestWaitForFollowers = std::chrono::seconds(15);
+
+// A row that is sent under the name of any of these may lie in the table, or is emptied with it.
+std::vector<const catalog::Table*> relatives_of(const catalog::Catalog& catalog,
+                                                const catalog::Table& table) {
+  std::vector<const catalog::Table*> relatives = catalog::family_of(catalog, table);
+  std::ranges::copy(catalog::lineage_of(catalog, table), std::back_inserter(relatives));
+  return relatives;
+}
+
+// Its waiting changes are older than the copy, and would overwrite that.
+void require_no_backlog_elsewhere(Environment& env, const catalog::Catalog& catalog,
+                                  const catalog::Subscription& subscription,
+                                  const catalog::Table& table) {
+  const txn::View view = env.transaction.newest_view();
+  for (const catalog::Subscription& other : catalog.subscriptions()) {
+    const stream::TableHistory history = stream::read_history(view, other);
+    const auto departure = history.departures.find(table.oid);
+    if (other.oid != subscription.oid && departure != history.departures.end() &&
+        stream::read_progress(view, other).passed < departure->second.noticed_at) {
+      throw SqlError(sqlstate::kObjectInUse,
+                     R"(subscription "{}" may still have changes for table "{}")", other.name,
+                     table.name)
+          .with_hint("Let it catch up first, or drop it.");
+    }
+  }
+}
+
+void require_copy_can_follow(const catalog::Catalog& catalog,
+                             const catalog::Subscription& subscription,
+                             stream::Publisher& publisher, const std::set<Oid>& tables) {
+  stream::confirmed_position(publisher, subscription.slot);  // Throws if the slot is gone.
+  for (const stream::RemoteTable& remote :
+       stream::list_remote_tables(publisher, subscription.publications)) {
+    const catalog::Table& table =
+        SubscriberSession::find_target(catalog, remote.schema, remote.name);
+    for (const std::string& column : remote.columns) {
+      if (tables.contains(table.oid) && !table.find_column(column)) {
+        throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                       R"(table "{}" cannot be copied, since it lacks the column "{}")", table.name,
+                       column);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void prepare_to_copy_again(Environment& env, const catalog::Subscription& subscription,
+                           stream::Publisher& publisher, const stream::TableSources& listed,
+                           Wishes& wishes) {
+  const ddl::Context context = ddl_context(env);
+  ddl::Edit edit(context);
+  const catalog::CatalogPtr newest = edit.catalog();
+  std::set<Oid> copied;
+  for (const ast::QualifiedName& name : wishes.copy_again) {
+    copied.insert(edit.resolve_table(*newest, name).oid);
+  }
+  for (std::size_t next = 0; next < wishes.copy_again.size(); ++next) {
+    const catalog::Table& table = edit.resolve_table(*newest, wishes.copy_again[next]);
+    if (!listed.contains(table.oid)) {
+      continue;
+    }
+    for (const catalog::Table* relative : relatives_of(*newest, table)) {
+      require_no_backlog_elsewhere(env, *newest, subscription, *relative);
+      if (listed.contains(relative->oid) && copied.insert(relative->oid).second) {
+        wishes.copy_again.push_back(
+            {.schema = newest->schema_name(relative->schema), .name = relative->name});
+        edit.notice(R"(table "{}" shares rows with "{}", and is copied again too)", relative->name,
+                    table.name);
+      }
+    }
+  }
+  require_copy_can_follow(*newest, subscription, publisher, copied);
+}
+
+void await_own_rows_delivered(Environment& env, const catalog::Subscription& subscription) {
+  if (subscription.any_origin || !env.catalogs.newest_catalog()->has_publications()) {
+    return;
+  }
+  txn::Store& store = env.engine.store;
+  const Lsn last_commit = env.transaction.newest_view().position();
+  for (const Deadline end = after(kLongestWaitForFollowers);;
+       runtime::sleep_for(std::chrono::milliseconds(20), runtime::Interruptible::kYes)) {
+    const auto slots = store.slots().list();
+    const auto behind = std::ranges::find_if(slots, [&](const auto& each) {
+      return each.slot.name != txn::kArchiveSlot && each.slot.confirmed < last_commit;
+    });
+    if (behind == slots.end()) {
+      return;
+    }
+    if (Clock::now() > end) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     R"(slot "{}" has yet to deliver rows that were written here)",
+                     behind->slot.name)
+          .with_detail("With origin = none, they would be emptied here and never come back.")
+          .with_hint("Let its consumer catch up first.");
+    }
+  }
+}
+
+}  // namespace baton::sql::subscriptions
