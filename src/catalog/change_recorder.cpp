@@ -52,16 +52,16 @@ ChangeRecorder::ChangeRecorder(const Catalog& catalog, const Table& table)
       layouts_(table) {}
 
 void ChangeRecorder::insert(const WriteContext& context, const txn::Entry& row,
-                            std::span<const LargeValue> added) {
+                            const LargeValueChanges& large_values) {
   if (start(context, kInsertChange)) {
-    add_new_row(context, row, added);
+    add_new_row(context, row, large_values);
     finish(context);
   }
 }
 
 void ChangeRecorder::update(const WriteContext& context, const txn::Entry& old,
                             LargeValueSource source, const txn::Entry& row,
-                            std::span<const LargeValue> added) {
+                            const LargeValueChanges& large_values) {
   if (!start(context, kUpdateChange)) {
     return;
   }
@@ -70,7 +70,7 @@ void ChangeRecorder::update(const WriteContext& context, const txn::Entry& old,
   if (with_old_row) {
     add_old_row(context, old, source);
   }
-  add_new_row(context, row, added);
+  add_new_row(context, row, large_values);
   finish(context);
 }
 
@@ -123,22 +123,21 @@ void ChangeRecorder::add_old_row(const WriteContext& context, const txn::Entry& 
   const RowLayout& layout = layouts_.of(old.value);
   for (const ColumnPosition position : identity_) {
     const std::size_t start = change_.size();
-    if (const auto pointer = add_unless_large(layout.slots[position], old, context.arena)) {
-      add_bytes(source.read(table_.large_value_tree, *pointer, context.arena));
+    if (const auto large = add_unless_large(layout.slots[position], old, context.arena)) {
+      add_bytes(source.read(table_.large_value_tree, *large, context.arena));
     }
     add_labels(context, position, start);
   }
 }
 
 void ChangeRecorder::add_new_row(const WriteContext& context, const txn::Entry& row,
-                                 std::span<const LargeValue> added) {
+                                 const LargeValueChanges& large_values) {
   const RowLayout& layout = layouts_.of(row.value);
   for (const ColumnPosition position : columns_) {
     const std::size_t start = change_.size();
-    if (const auto pointer = add_unless_large(layout.slots[position], row, context.arena)) {
-      const auto value = std::ranges::find(
-          added, pointer->number, [](const LargeValue& each) { return each.pointer.number; });
-      value != added.end() ? add_bytes(value->bytes) : change_.push_back(kUnchangedCell);
+    if (const auto large = add_unless_large(layout.slots[position], row, context.arena)) {
+      const std::optional<std::string_view> bytes = large_values.find_added(*large);
+      bytes ? add_bytes(*bytes) : change_.push_back(kUnchangedCell);
     }
     add_labels(context, position, start);
   }
@@ -172,9 +171,9 @@ void ChangeRecorder::add_labels(const WriteContext& context, ColumnPosition posi
   }
 }
 
-std::optional<LargePointer> ChangeRecorder::add_unless_large(const Slot& slot,
-                                                             const txn::Entry& entry,
-                                                             Arena& arena) {
+std::optional<std::string_view> ChangeRecorder::add_unless_large(const Slot& slot,
+                                                                 const txn::Entry& entry,
+                                                                 Arena& arena) {
   const char* row = entry.value.data();
   if (slot.place == Slot::Place::kKey) {
     add_value(slot.load_key(entry.key.data()), slot.storage, arena);
@@ -185,7 +184,7 @@ std::optional<LargePointer> ChangeRecorder::add_unless_large(const Slot& slot,
   } else if (slot.place == Slot::Place::kFixed) {
     add_fixed({row + slot.offset, slot.storage.width()});
   } else if (const Cell cell = slot.load_variable(row); cell.large) {
-    return LargePointer::decode(cell.value.as_bytes());
+    return cell.value.as_bytes();
   } else {
     add_bytes(cell.value.as_bytes());
   }

@@ -19,12 +19,12 @@ class ChangeRecorder {
  public:
   ChangeRecorder(const Catalog& catalog, const Table& table);
 
-  // `added` are the large values that the new row brings.
+  // `large_values` has those that the new row brings.
   void insert(const WriteContext& context, const txn::Entry& row,
-              std::span<const LargeValue> added);
+              const LargeValueChanges& large_values);
   // These two throw 55000 if consumers could not tell which row is meant.
   void update(const WriteContext& context, const txn::Entry& old, LargeValueSource source,
-              const txn::Entry& row, std::span<const LargeValue> added);
+              const txn::Entry& row, const LargeValueChanges& large_values);
   void erase(const WriteContext& context, const txn::Entry& old, LargeValueSource source);
 
  private:
@@ -32,9 +32,10 @@ class ChangeRecorder {
   bool needs_old_row(const txn::Entry& old, const txn::Entry& row);
   void add_old_row(const WriteContext& context, const txn::Entry& old, LargeValueSource source);
   void add_new_row(const WriteContext& context, const txn::Entry& row,
-                   std::span<const LargeValue> added);
-  std::optional<LargePointer> add_unless_large(const Slot& slot, const txn::Entry& entry,
-                                               Arena& arena);
+                   const LargeValueChanges& large_values);
+  // Gives a large cell instead of adding it.
+  std::optional<std::string_view> add_unless_large(const Slot& slot, const txn::Entry& entry,
+                                                   Arena& arena);
   void add_labels(const WriteContext& context, ColumnPosition position, std::size_t cell_start);
   void add_value(types::Value value, const types::Storage& storage, Arena& arena);
   void add_fixed(std::string_view bytes);

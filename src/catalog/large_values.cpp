@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "catalog/keys.h"
+#include "catalog/shape.h"
 #include "runtime/heap.h"
 #include "runtime/task.h"
 
@@ -19,9 +20,27 @@ constexpr std::size_t kBlockBytes = 64 << 10;
 constexpr std::size_t kChunkBytes = txn::kValuePieceBytes;
 using BlockLength = std::uint32_t;
 
-std::string chunk_key(LargePointer pointer, std::uint64_t chunk) {
+struct LargePointer {
+  static LargePointer decode(std::string_view cell) {
+    ByteReader in(cell);
+    return {in.fixed<std::uint64_t>(), in.fixed<std::uint32_t>()};
+  }
+
+  std::string_view encode(Arena& arena) const {
+    static_assert(kLargeCellBytes == sizeof number + sizeof length);
+    char* const cell = arena.allocate(kLargeCellBytes);
+    store(cell, number);
+    store(cell + sizeof number, length);
+    return {cell, kLargeCellBytes};
+  }
+
+  std::uint64_t number;
+  std::uint32_t length;
+};
+
+std::string chunk_key(std::uint64_t number, std::uint64_t chunk) {
   std::string key;
-  append_number(pointer.number, key);
+  append_number(number, key);
   append_number(chunk, key);
   return key;
 }
@@ -53,7 +72,7 @@ std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer po
   std::uint64_t chunks = 0;
   const auto fill = [&](std::size_t wanted) {
     while (unread.size() < wanted) {
-      if (!view.of(tree).read(chunk_key(pointer, chunks++), chunk)) {
+      if (!view.of(tree).read(chunk_key(pointer.number, chunks++), chunk)) {
         throw_damaged(pointer);
       }
       unread += chunk;
@@ -74,22 +93,8 @@ std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer po
   return {bytes, pointer.length};
 }
 
-}  // namespace
-
-LargePointer LargePointer::decode(std::string_view stored) {
-  ByteReader in(stored);
-  return {in.fixed<std::uint64_t>(), in.fixed<std::uint32_t>()};
-}
-
-std::string_view LargePointer::encode(Arena& arena) const {
-  char* const stored = arena.allocate(kBytes);
-  store(stored, number);
-  store(stored + sizeof number, length);
-  return {stored, kBytes};
-}
-
-void write_large_value(txn::Transaction& transaction, const txn::View& view, TreeId tree,
-                       LargePointer pointer, std::string_view bytes) {
+void write_chunks(txn::Transaction& transaction, const txn::View& view, TreeId tree,
+                  std::uint64_t number, std::string_view bytes) {
   std::string unwritten;
   std::uint64_t chunks = 0;
   while (!bytes.empty()) {
@@ -99,8 +104,8 @@ void write_large_value(txn::Transaction& transaction, const txn::View& view, Tre
     std::string_view rest = unwritten;
     while (rest.size() >= (bytes.empty() ? 1 : kChunkBytes)) {
       const std::string_view chunk = rest.substr(0, kChunkBytes);
-      const bool inserted = transaction.insert(view, tree, chunk_key(pointer, chunks++), chunk);
-      CHECK(inserted, "large value number {} was given twice", pointer.number);
+      const bool inserted = transaction.insert(view, tree, chunk_key(number, chunks++), chunk);
+      CHECK(inserted, "large value number {} was given twice", number);
       rest.remove_prefix(chunk.size());
     }
     unwritten.erase(0, unwritten.size() - rest.size());
@@ -108,22 +113,55 @@ void write_large_value(txn::Transaction& transaction, const txn::View& view, Tre
   }
 }
 
-void erase_large_value(txn::Transaction& transaction, const txn::View& view, TreeId tree,
-                       LargePointer pointer) {
+void erase_chunks(txn::Transaction& transaction, const txn::View& view, TreeId tree,
+                  std::uint64_t number) {
   std::string unused;
   for (std::uint64_t chunk = 0;
-       transaction.erase(view, tree, chunk_key(pointer, chunk), txn::Basis::kNewest, unused) ==
+       transaction.erase(view, tree, chunk_key(number, chunk), txn::Basis::kNewest, unused) ==
        txn::Outcome::kDone;
        ++chunk) {
     runtime::yield_point();
   }
 }
 
-std::string_view LargeValueSource::read(TreeId tree, LargePointer pointer, Arena& arena) const {
+}  // namespace
+
+bool may_have_large_values(const txn::View& view, const Table& table) {
+  return table.large_value_tree != TreeId{} &&
+         view.of(table.large_value_tree).estimate_entries() > 0;
+}
+
+std::string_view LargeValueSource::read(TreeId tree, std::string_view cell, Arena& arena) const {
+  const LargePointer pointer = LargePointer::decode(cell);
   if (view_ != nullptr) {
     return read_chunks(*view_, tree, pointer, arena);
   }
   return read_chunks(transaction_->newest_view(), tree, pointer, arena);
+}
+
+std::string_view LargeValueChanges::add(std::uint64_t number, std::string_view bytes,
+                                        Arena& arena) {
+  added_.push_back({number, bytes});
+  return LargePointer{number, static_cast<std::uint32_t>(bytes.size())}.encode(arena);
+}
+
+void LargeValueChanges::remove(std::string_view cell) {
+  removed_.push_back(LargePointer::decode(cell).number);
+}
+
+std::optional<std::string_view> LargeValueChanges::find_added(std::string_view cell) const {
+  const auto found = std::ranges::find(added_, LargePointer::decode(cell).number, &Added::number);
+  return found != added_.end() ? std::optional(found->bytes) : std::nullopt;
+}
+
+void LargeValueChanges::write(txn::Transaction& transaction, const txn::View& view,
+                              TreeId tree) const {
+  for (const std::uint64_t number : removed_) {
+    erase_chunks(transaction, view, tree, number);
+  }
+  for (const Added& value : added_) {
+    write_chunks(transaction, view, tree, value.number, value.bytes);
+  }
 }
 
 }  // namespace baton::catalog

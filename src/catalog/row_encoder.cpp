@@ -51,7 +51,7 @@ std::string_view RowEncoder::key(const WriteContext& context, std::span<const Va
 }
 
 std::string_view RowEncoder::encode(const WriteContext& context, std::span<const Value> row) {
-  start();
+  large_values_.clear();
   const RowLayout& layout = layouts_.newest();
   for (const ColumnPosition position : layout.fixed) {
     cells_[position].value = row[position];
@@ -65,7 +65,7 @@ std::string_view RowEncoder::encode(const WriteContext& context, std::span<const
 std::string_view RowEncoder::encode_changed(const WriteContext& context, const txn::Entry& old,
                                             std::span<const ColumnPosition> columns,
                                             std::span<const Value> values) {
-  start();
+  large_values_.clear();
   const RowLayout& layout = layouts_.newest();
   const auto is_fixed = [&](ColumnPosition position) {
     return layout.slots[position].place == Slot::Place::kFixed;
@@ -86,16 +86,11 @@ std::string_view RowEncoder::encode_changed(const WriteContext& context, const t
 }
 
 void RowEncoder::discard(std::string_view stored) {
-  start();
+  large_values_.clear();
   const RowLayout& layout = layouts_.of(stored);
   for (const ColumnPosition position : layout.variable) {
     remove_if_large(layout.slots[position].load_variable(stored.data()));
   }
-}
-
-void RowEncoder::start() {
-  added_.clear();
-  removed_.clear();
 }
 
 Cell RowEncoder::cell_of(ColumnPosition position, Value value, Arena& arena) const {
@@ -126,7 +121,7 @@ void RowEncoder::load_cells(const txn::Entry& old, Arena& arena) {
 
 void RowEncoder::remove_if_large(const Cell& cell) {
   if (cell.large) {
-    removed_.push_back(LargePointer::decode(cell.value.as_bytes()));
+    large_values_.remove(cell.value.as_bytes());
   }
 }
 
@@ -167,13 +162,12 @@ std::size_t RowEncoder::move_out_large_values(const WriteContext& context,
     Cell& largest = cells_[std::ranges::max(variable, {}, size_of)];
     const std::string_view bytes = largest.value.as_bytes();
     const bool fits = row_bytes <= txn::kMaxValueBytes;
-    if (bytes.size() <= (fits ? kWorthMovingBytes : LargePointer::kBytes)) {
+    if (bytes.size() <= (fits ? kWorthMovingBytes : kLargeCellBytes)) {
       break;
     }
-    const LargePointer pointer{next_number(context), static_cast<std::uint32_t>(bytes.size())};
-    added_.push_back({pointer, bytes});
-    largest = {Value::of_bytes(pointer.encode(context.arena)), true};
-    row_bytes -= bytes.size() - LargePointer::kBytes;
+    largest = {Value::of_bytes(large_values_.add(next_number(context), bytes, context.arena)),
+               true};
+    row_bytes -= bytes.size() - kLargeCellBytes;
   }
   if (row_bytes > txn::kMaxValueBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
@@ -186,7 +180,7 @@ std::string_view RowEncoder::pack_cells(const WriteContext& context) {
   const RowLayout* chosen = &layouts_.newest();
   std::size_t row_bytes = bytes_in(*chosen);
   if (row_bytes > kComfortableRowBytes) [[unlikely]] {
-    if (bytes_in(*chosen, LargePointer::kBytes) > txn::kMaxValueBytes) {
+    if (bytes_in(*chosen, kLargeCellBytes) > txn::kMaxValueBytes) {
       chosen = &oldest_possible_layout(context.arena);
     }
     row_bytes = move_out_large_values(context, *chosen);
@@ -205,16 +199,6 @@ std::string_view RowEncoder::pack_cells(const WriteContext& context) {
     end = layout.slots[position].store_variable(cells_[position], row, end);
   }
   return row_;
-}
-
-void RowEncoder::change_side_tree(const WriteContext& context) {
-  const TreeId tree = table_.large_value_tree;
-  for (const LargePointer& pointer : removed_) {
-    erase_large_value(context.transaction(), context.view, tree, pointer);
-  }
-  for (const LargeValue& value : added_) {
-    write_large_value(context.transaction(), context.view, tree, value.pointer, value.bytes);
-  }
 }
 
 std::uint64_t RowEncoder::next_number(const WriteContext& context) {

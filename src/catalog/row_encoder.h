@@ -33,21 +33,20 @@ class RowEncoder {
                                   std::span<const ColumnPosition> columns,
                                   std::span<const types::Value> values);
 
-  // The values that the last of those moved out of the row.
-  std::span<const LargeValue> added() const { return added_; }
+  // What the last of those, or discard(), leaves to do in the side tree.
+  const LargeValueChanges& large_values() const { return large_values_; }
 
   // Notes that the stored row is being deleted.
   void discard(std::string_view stored);
 
   // Finishes the last encode(), encode_changed() or discard().
   void write_large_values(const WriteContext& context) {
-    if (!added_.empty() || !removed_.empty()) [[unlikely]] {
-      change_side_tree(context);
+    if (!large_values_.empty()) [[unlikely]] {
+      large_values_.write(context.transaction(), context.view, table_.large_value_tree);
     }
   }
 
  private:
-  void start();
   Cell cell_of(ColumnPosition position, types::Value value, Arena& arena) const;
   void load_cells(const txn::Entry& old, Arena& arena);
   void remove_if_large(const Cell& cell);
@@ -55,7 +54,6 @@ class RowEncoder {
   const RowLayout& oldest_possible_layout(Arena& arena);
   std::size_t move_out_large_values(const WriteContext& context, const RowLayout& layout);
   std::string_view pack_cells(const WriteContext& context);
-  void change_side_tree(const WriteContext& context);
   std::uint64_t next_number(const WriteContext& context);
 
   const Table& table_;
@@ -64,8 +62,7 @@ class RowEncoder {
   RowLayouts layouts_;
   Counter* row_counter_ = nullptr;
   std::vector<Cell> cells_;
-  std::vector<LargeValue> added_;
-  std::vector<LargePointer> removed_;
+  LargeValueChanges large_values_;
   std::string key_;
   std::string row_;
 };

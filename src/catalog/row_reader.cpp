@@ -41,7 +41,7 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
                                                       LargeValueSource source, Arena& arena) const {
   std::string_view bytes = cell.value.as_bytes();
   if (cell.large) [[unlikely]] {
-    bytes = source.read(large_value_tree_, LargePointer::decode(bytes), arena);
+    bytes = source.read(large_value_tree_, bytes, arena);
   }
   return cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
 }

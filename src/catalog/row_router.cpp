@@ -152,9 +152,7 @@ txn::Outcome RowRouter::update(const WriteContext& context, const txn::Entry& ol
     }
     return move_row(context, old, partition_for(context, moved_), basis, newest);
   }
-  whole_rows_->read_row(current_->table, old,
-                        basis == txn::Basis::kView ? LargeValueSource(context.view)
-                                                   : LargeValueSource(context.transaction()),
+  whole_rows_->read_row(current_->table, old, {basis, context.view, context.transaction()},
                         context.arena, moved_);
   for (std::size_t i = 0; i < assigned_.size(); ++i) {
     moved_[assigned_[i]] = values[i];

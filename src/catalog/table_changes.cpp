@@ -196,7 +196,7 @@ Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::En
   const Outcome outcome = write_update(context, old, changed, basis, newest);
   if (outcome == Outcome::kDone) {
     if (recorder_) {
-      recorder_->update(context, old, source_for(context, basis), changed, encoder_.added());
+      recorder_->update(context, old, source_for(context, basis), changed, encoder_.large_values());
     }
     encoder_.write_large_values(context);
     follow_update(context, old.key, changed.key, moves_own_row);

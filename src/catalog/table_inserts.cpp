@@ -96,7 +96,7 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
 void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
                                       const txn::Entry& stored) {
   if (recorder_) {
-    recorder_->insert(context, stored, encoder_.added());
+    recorder_->insert(context, stored, encoder_.large_values());
   }
   encoder_.write_large_values(context);
   for (ParentCheck& parent : parents_) {
@@ -166,7 +166,7 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
   }
   row = prepare_new_row(context, row);
   const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
-  if (!may_hold_back() || !encoder_.added().empty()) [[unlikely]] {
+  if (!may_hold_back() || !encoder_.large_values().empty()) [[unlikely]] {
     return write_row(context, row, stored);
   }
   later.add(0, stored);

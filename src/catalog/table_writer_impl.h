@@ -109,8 +109,7 @@ class TableWriter::Impl {
   Duties plan_erase();
 
   static LargeValueSource source_for(const WriteContext& context, txn::Basis basis) {
-    return basis == txn::Basis::kView ? LargeValueSource(context.view)
-                                      : LargeValueSource(context.transaction());
+    return {basis, context.view, context.transaction()};
   }
   txn::Outcome update_row(const WriteContext& context, const txn::Entry& old, Row values,
                           txn::Basis basis, std::string& newest);

@@ -27,7 +27,7 @@ namespace {
 
 bool rows_always_fit(const Table& table) {
   const catalog::RowLayout layout(table, table.layout_version);
-  return layout.head_bytes + layout.variable.size() * catalog::LargePointer::kBytes <=
+  return layout.head_bytes + layout.variable.size() * catalog::kLargeCellBytes <=
          txn::kMaxValueBytes;
 }
 
@@ -385,7 +385,7 @@ void leave_room_for_defaults(Edit& edit, Table& table) {
       const std::size_t whole = column.is_generated() ? SIZE_MAX
                                 : value.is_null()     ? 0
                                                       : slot.storage.encode(value, arena).size();
-      bytes = sizeof(std::uint16_t) + std::min(whole, catalog::LargePointer::kBytes);
+      bytes = sizeof(std::uint16_t) + std::min(whole, catalog::kLargeCellBytes);
     }
     bits += 1 + 8 * bytes;
     if (bits > 8 * txn::kMaxValueBytes) {

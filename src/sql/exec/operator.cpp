@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/large_values.h"
 #include "runtime/heap.h"
 #include "runtime/heap_sizes.h"
 #include "runtime/task.h"
@@ -49,8 +50,7 @@ void Operator::open() {
 }
 
 void Operator::expect_rows_of(const catalog::Table& table) {
-  if (table.large_value_tree != TreeId{} &&
-      state_.view().of(table.large_value_tree).estimate_entries() > 0) {
+  if (catalog::may_have_large_values(state_.view(), table)) {
     affordable_rows_ = 1;
   }
 }

@@ -54,12 +54,11 @@ StripeReader::StripeReader(const plan::TableScan& scan, Layout output,
   tested_.emplace(columns_.size());
   const catalog::Table& table = *table_.table;
   may_be_large_ =
-      table.large_value_tree != TreeId{} &&
       std::ranges::any_of(columns_,
                           [&](const Column& column) {
                             return types::Storage(table.columns[column.position].type).width() == 0;
                           }) &&
-      state.view().of(table.large_value_tree).estimate_entries() > 0;
+      catalog::may_have_large_values(state.view(), table);
 }
 
 void StripeReader::Column::gather(std::span<const StripeRow> rows, Value* out) const {

@@ -85,11 +85,8 @@ class UpdateOrDelete final : public Modify {
       if (basis == txn::Basis::kNewest && writer_.is_overtaken(state_.view(), old.key)) {
         return Outcome::kSelfModified;
       }
-      reader_->read_row(writer_.holder(), old,
-                        basis == txn::Basis::kView
-                            ? catalog::LargeValueSource(state_.view())
-                            : catalog::LargeValueSource(state_.transaction()),
-                        arena_, table_row_);
+      reader_->read_row(writer_.holder(), old, {basis, state_.view(), state_.transaction()}, arena_,
+                        table_row_);
       assignments.apply(row, table_row_);
     }
     return deletes_
