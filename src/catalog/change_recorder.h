@@ -1,7 +1,7 @@
 // Logs the changes to one published table for change streams. Not thread-safe.
 //
-// Call each method once the row has been written and so is locked, and before the large values that
-// it replaced are erased.
+// RowWriter calls each method once the row has been written and so is locked, and before the large
+// values that it replaced are erased.
 #pragma once
 
 #include <span>

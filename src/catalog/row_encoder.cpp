@@ -85,6 +85,12 @@ std::string_view RowEncoder::encode_changed(const WriteContext& context, const t
   return pack_cells(context);
 }
 
+txn::Entry RowEncoder::encode_for_build(const WriteContext& context, std::span<const Value> row) {
+  const txn::Entry entry{key(context, row), encode(context, row)};
+  write_large_values(context);
+  return entry;
+}
+
 void RowEncoder::discard(std::string_view stored) {
   large_values_.clear();
   const RowLayout& layout = layouts_.of(stored);

@@ -1,7 +1,7 @@
 // Makes a table's stored rows, in its newest layout. Not thread-safe.
 //
 // Encoding writes nothing to the store, because the row's own write may yet be refused. Once that
-// has succeeded, write_large_values() brings the side tree up to date.
+// has succeeded, RowWriter brings the side tree up to date.
 #pragma once
 
 #include <span>
@@ -33,8 +33,15 @@ class RowEncoder {
                                   std::span<const ColumnPosition> columns,
                                   std::span<const types::Value> values);
 
-  // What the last of those, or discard(), leaves to do in the side tree.
+  // What the last of those leaves to do in the side tree.
   const LargeValueChanges& large_values() const { return large_values_; }
+
+  // A new row for a tree that is being built, where no write is refused: its large values are
+  // written at once. Valid, and throws, as key() and encode().
+  txn::Entry encode_for_build(const WriteContext& context, std::span<const types::Value> row);
+
+ private:
+  friend class RowWriter;
 
   // Notes that the stored row is being deleted.
   void discard(std::string_view stored);
@@ -46,7 +53,6 @@ class RowEncoder {
     }
   }
 
- private:
   Cell cell_of(ColumnPosition position, types::Value value, Arena& arena) const;
   void load_cells(const txn::Entry& old, Arena& arena);
   void remove_if_large(const Cell& cell);

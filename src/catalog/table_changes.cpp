@@ -185,20 +185,16 @@ Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::En
     assign(values);
   }
   check_update(context, old, values, basis);
-  const txn::Entry changed{update_->may_move ? encoder_.key(context, after_) : old.key,
+  const txn::Entry changed{update_->may_move ? rows_.encoder().key(context, after_) : old.key,
                            has_triggered_row_
                                ? encode_differences(context, old, values)
-                               : encoder_.encode_changed(context, old, assigned_, values)};
+                               : rows_.encoder().encode_changed(context, old, assigned_, values)};
   const bool moves_own_row = update_->may_move && changed.key != old.key &&
                              std::ranges::any_of(update_->parents, &ParentCheck::follows_rows) &&
                              context.view.of(table_.tree).has_written(old.key);
   require_no_later_change(context.view, old.key);
   const Outcome outcome = write_update(context, old, changed, basis, newest);
   if (outcome == Outcome::kDone) {
-    if (recorder_) {
-      recorder_->update(context, old, source_for(context, basis), changed, encoder_.large_values());
-    }
-    encoder_.write_large_values(context);
     follow_update(context, old.key, changed.key, moves_own_row);
   }
   return outcome;
@@ -207,19 +203,17 @@ Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::En
 Outcome TableWriter::Impl::write_update(const WriteContext& context, const txn::Entry& old,
                                         const txn::Entry& changed, Basis basis,
                                         std::string& newest) {
-  txn::Transaction& transaction = context.transaction();
   if (update_->may_move && changed.key != old.key) {
-    const Outcome outcome =
-        transaction.erase(context.view, table_.tree, old.key, basis, newest, changed.key);
-    if (outcome == Outcome::kDone) {
-      insert_row(context, after_, changed);
+    const std::optional<Outcome> outcome = rows_.move(context, old, changed, basis, newest);
+    if (!outcome) {
+      throw duplicate_row(context, after_);
     }
-    return outcome;
+    return *outcome;
   }
   // Changing a key has to wait for the transactions that rely on it.
-  return transaction.update(context.view, table_.tree, old.key, changed.value, basis, newest,
-                            differ(update_->keys, before_, after_) ? txn::LockMode::kUpdate
-                                                                   : txn::LockMode::kNoKeyUpdate);
+  return rows_.update(context, old, changed, basis, newest,
+                      differ(update_->keys, before_, after_) ? txn::LockMode::kUpdate
+                                                             : txn::LockMode::kNoKeyUpdate);
 }
 
 // Writes only the difference, unless the row has moved.
@@ -290,17 +284,12 @@ Outcome TableWriter::Impl::erase_row(const WriteContext& context, const txn::Ent
     erase_->reader->read_row(old, source_for(context, basis), context.arena, before_);
   }
   require_no_later_change(context.view, old.key);
-  const Outcome outcome = context.transaction().erase(
-      context.view, table_.tree, old.key, basis, newest,
-      move != nullptr ? std::optional(kMovedToOtherPartition) : std::nullopt);
+  const Outcome outcome =
+      rows_.erase(context, old, basis, newest,
+                  move != nullptr ? std::optional(kMovedToOtherPartition) : std::nullopt);
   if (outcome != Outcome::kDone) {
     return outcome;
   }
-  if (recorder_) {
-    recorder_->erase(context, old, source_for(context, basis));
-  }
-  encoder_.discard(old.value);
-  encoder_.write_large_values(context);
   const bool holds_back = later != nullptr && may_hold_back();
   for (std::size_t i = 0; i < indexes_.size(); ++i) {
     context.session.erasing_from = &indexes_[i].index();

@@ -50,13 +50,16 @@ TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& co
   return row;
 }
 
-void TableWriter::Impl::insert_row(const WriteContext& context, Row row, const txn::Entry& entry) {
-  if (context.transaction().insert(context.view, table_.tree, entry.key, entry.value)) [[likely]] {
-    return;
-  }
+SqlError TableWriter::Impl::duplicate_row(const WriteContext& context, Row row) {
   CHECK(primary_key_ != nullptr, "table {} was given a row number twice", table_.oid);
   IndexEntries primary(table_, *primary_key_, compiler_);
-  throw violations(context).duplicate(*primary_key_, primary.parts_of(row, context.arena));
+  return violations(context).duplicate(*primary_key_, primary.parts_of(row, context.arena));
+}
+
+void TableWriter::Impl::insert_row(const WriteContext& context, Row row, const txn::Entry& entry) {
+  if (!rows_.start_insert(context, entry)) [[unlikely]] {
+    throw duplicate_row(context, row);
+  }
 }
 
 void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& index, Row row,
@@ -95,10 +98,7 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
 
 void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
                                       const txn::Entry& stored) {
-  if (recorder_) {
-    recorder_->insert(context, stored, encoder_.large_values());
-  }
-  encoder_.write_large_values(context);
+  rows_.finish_insert(context, stored);
   for (ParentCheck& parent : parents_) {
     parent.check(context, turn_, row, stored.key);
   }
@@ -115,7 +115,7 @@ void TableWriter::Impl::insert(const WriteContext& context, Row row) {
     return;
   }
   row = prepare_new_row(context, row);
-  const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
+  const txn::Entry stored = encode_new(context, row);
   write_row(context, row, stored);
 }
 
@@ -141,7 +141,7 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
 bool TableWriter::Impl::try_append(const WriteContext& context, BatchEncoder& encoder,
                                    std::span<const types::Argument> columns, std::size_t rows) {
   if (!may_hold_back() || !table_.indexes.empty() || !generated_.empty() || !checks_.empty() ||
-      !parents_.empty() || bounds_ || recorder_ || context.admission != nullptr) {
+      !parents_.empty() || bounds_ || rows_.is_published() || context.admission != nullptr) {
     return false;
   }
   for (const ColumnPosition column : required_) {
@@ -153,7 +153,7 @@ bool TableWriter::Impl::try_append(const WriteContext& context, BatchEncoder& en
   }
   const std::span<const txn::Entry> entries = encoder.encode(context, columns, rows);
   for (std::span<const txn::Entry> left = entries; !left.empty();) {
-    const std::size_t written = context.transaction().insert_run(context.view, table_.tree, left);
+    const std::size_t written = rows_.insert_run(context, left);
     CHECK(written != 0, "table {} was given a row number twice", table_.oid);
     left = left.subspan(written);
   }
@@ -165,8 +165,8 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
     return insert(context, row);
   }
   row = prepare_new_row(context, row);
-  const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
-  if (!may_hold_back() || !encoder_.large_values().empty()) [[unlikely]] {
+  const txn::Entry stored = encode_new(context, row);
+  if (!may_hold_back() || !rows_.encoder().large_values().empty()) [[unlikely]] {
     return write_row(context, row, stored);
   }
   later.add(0, stored);
@@ -181,18 +181,16 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
 
 void TableWriter::Impl::write_entries(const WriteContext& context, std::size_t tree,
                                       std::span<const txn::Entry> entries, std::size_t& written) {
-  const TreeId id = tree == 0 ? table_.tree : indexes_[tree - 1].index().tree;
   while (!entries.empty()) {
-    std::size_t count = context.transaction().insert_run(context.view, id, entries);
+    std::size_t count = tree == 0 ? rows_.insert_run(context, entries)
+                                  : context.transaction().insert_run(
+                                        context.view, indexes_[tree - 1].index().tree, entries);
     if (count == 0) {
       if (tree == 0 ||
           !insert_after_holder(context, table_, indexes_[tree - 1].index(), entries.front())) {
         throw duplicate(context, tree, entries.front());
       }
       count = 1;
-    }
-    for (std::size_t i = 0; tree == 0 && recorder_ && i < count; ++i) {
-      recorder_->insert(context, entries[i], {});
     }
     entries = entries.subspan(count);
     written += count;
@@ -251,7 +249,7 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
     return true;
   }
   row = prepare_new_row(context, row);
-  const txn::Entry stored{encoder_.key(context, row), encoder_.encode(context, row)};
+  const txn::Entry stored = encode_new(context, row);
   const txn::Savepoint start = context.transaction().savepoint();
   for (const Index* arbiter : arbiters) {
     if (arbiter->is_deferrable()) {

@@ -95,7 +95,7 @@ std::string_view TableWriter::Impl::encode_differences(const WriteContext& conte
       changed.push_back(values[i]);
     }
   }
-  return encoder_.encode_changed(context, old, columns, changed);
+  return rows_.encoder().encode_changed(context, old, columns, changed);
 }
 
 txn::Outcome TableWriter::Impl::erase_with_triggers(const WriteContext& context,

@@ -35,10 +35,8 @@ TableWriter::Impl::Impl(const Catalog& catalog, const Table& table, ExpressionCo
       assigned_(changeable_columns(table, assigned)),
       primary_key_(table.primary_key()),
       can_hold_back_(can_hold_back(table)),
-      encoder_(table),
+      rows_(catalog, table),
       generated_(table, compiler),
-      recorder_(table.listings.empty() ? nullptr
-                                       : std::make_unique<ChangeRecorder>(catalog, table)),
       triggers_(table.triggers.empty() && target.triggers.empty()
                     ? nullptr
                     : std::make_unique<RowTriggers>(table, target, assigned)),

@@ -7,15 +7,14 @@
 #include <optional>
 #include <vector>
 
-#include "catalog/change_recorder.h"
 #include "catalog/child_action.h"
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
 #include "catalog/index_entries.h"
 #include "catalog/parent_check.h"
 #include "catalog/partitions.h"
-#include "catalog/row_encoder.h"
 #include "catalog/row_reader.h"
+#include "catalog/row_writer.h"
 #include "catalog/table_writer.h"
 #include "catalog/triggers.h"
 #include "catalog/violations.h"
@@ -149,6 +148,10 @@ class TableWriter::Impl {
 
   void write_row(const WriteContext& context, Row row, const txn::Entry& stored);
   SqlError duplicate(const WriteContext& context, std::size_t tree, const txn::Entry& entry);
+  SqlError duplicate_row(const WriteContext& context, Row row);
+  txn::Entry encode_new(const WriteContext& context, Row row) {
+    return {rows_.encoder().key(context, row), rows_.encoder().encode(context, row)};
+  }
   void insert_row(const WriteContext& context, Row row, const txn::Entry& entry);
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                     std::string_view row_key);
@@ -176,10 +179,9 @@ class TableWriter::Impl {
   const std::vector<ColumnPosition> assigned_;
   const Index* primary_key_;
   const bool can_hold_back_;
-  RowEncoder encoder_;
+  RowWriter rows_;
   GeneratedColumns generated_;
-  std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
-  std::unique_ptr<RowTriggers> triggers_;     // Null unless it has any.
+  std::unique_ptr<RowTriggers> triggers_;  // Null unless it has any.
   bool skipped_ = false;
   bool allows_moves_ = false;
   bool must_move_ = false;

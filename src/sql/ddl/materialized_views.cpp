@@ -42,8 +42,7 @@ class ResultEntries {
     }
     ++next_;
     arena_.reset();
-    lone_ = {by_row_.key(context_, row_), by_row_.encode(context_, row_)};
-    by_row_.write_large_values(context_);
+    lone_ = by_row_.encode_for_build(context_, row_);
     return {&lone_, 1};
   }
 

@@ -335,9 +335,7 @@ class NewRows {
         throw Violations(*edit_.catalog(), table_, context_.printing).existing_null(position);
       }
     }
-    const txn::Entry entry{encoder_.key(context_, row), encoder_.encode(context_, row)};
-    encoder_.write_large_values(context_);
-    return entry;
+    return encoder_.encode_for_build(context_, row);
   }
 
  private:

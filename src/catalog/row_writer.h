@@ -1,0 +1,117 @@
+// Writes a table's stored rows: the entry in its own tree, the record for change streams, and the
+// large values in its side tree. Indexes, constraints and triggers are TableWriter's. Not
+// thread-safe.
+//
+// The order is always the same:
+//
+//   1. The row is written, which locks it. If that is refused, nothing else has been touched.
+//   2. The change is recorded, which is the last read of the old row's large values.
+//   3. The side tree is changed.
+//
+// No other code can take the third step for a row that exists. So whoever needs old values decodes
+// them before calling update(), move() or erase(), and uses only the old row's key afterwards. Were
+// the row newer than the statement's view, its large values would by then be gone.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "catalog/change_recorder.h"
+#include "catalog/row_encoder.h"
+
+namespace baton::catalog {
+
+class RowWriter {
+ public:
+  // The table must outlive the writer.
+  RowWriter(const Catalog& catalog, const Table& table)
+      : table_(table),
+        encoder_(table),
+        recorder_(table.listings.empty() ? nullptr
+                                         : std::make_unique<ChangeRecorder>(catalog, table)) {}
+
+  // Each `row` below must be the last that this has encoded.
+  RowEncoder& encoder() { return encoder_; }
+  bool is_published() const { return recorder_ != nullptr; }
+
+  // The first step for a new row. Returns false if its key is taken.
+  bool start_insert(const WriteContext& context, const txn::Entry& row) {
+    return context.transaction().insert(context.view, table_.tree, row.key, row.value);
+  }
+  // The other two, once the row is sure to stay: an upsert may yet take its entry back.
+  void finish_insert(const WriteContext& context, const txn::Entry& row) {
+    if (recorder_) {
+      recorder_->insert(context, row, encoder_.large_values());
+    }
+    encoder_.write_large_values(context);
+  }
+
+  // Inserts the first of some new rows, which have rising keys and no large values. Returns how
+  // many, or zero if the very first key is taken.
+  std::size_t insert_run(const WriteContext& context, std::span<const txn::Entry> rows) {
+    const std::size_t count = context.transaction().insert_run(context.view, table_.tree, rows);
+    for (std::size_t i = 0; recorder_ && i < count; ++i) {
+      recorder_->insert(context, rows[i], {});
+    }
+    return count;
+  }
+
+  // Replaces `old` by `row`, which has the same key. The rest is as for Transaction::update().
+  txn::Outcome update(const WriteContext& context, const txn::Entry& old, const txn::Entry& row,
+                      txn::Basis basis, std::string& newest, txn::LockMode mode) {
+    const txn::Outcome outcome = context.transaction().update(context.view, table_.tree, old.key,
+                                                              row.value, basis, newest, mode);
+    if (outcome == txn::Outcome::kDone) {
+      finish_update(context, old, row, basis);
+    }
+    return outcome;
+  }
+
+  // Replaces `old` by `row`, which has another key. Gives nothing if that key is taken: the old row
+  // is then gone, and the caller must fail the statement.
+  std::optional<txn::Outcome> move(const WriteContext& context, const txn::Entry& old,
+                                   const txn::Entry& row, txn::Basis basis, std::string& newest) {
+    const txn::Outcome outcome =
+        context.transaction().erase(context.view, table_.tree, old.key, basis, newest, row.key);
+    if (outcome == txn::Outcome::kDone) {
+      if (!start_insert(context, row)) {
+        return std::nullopt;
+      }
+      finish_update(context, old, row, basis);
+    }
+    return outcome;
+  }
+
+  // Deletes `old`. The rest is as for Transaction::erase().
+  txn::Outcome erase(const WriteContext& context, const txn::Entry& old, txn::Basis basis,
+                     std::string& newest, std::optional<std::string_view> moved_to) {
+    const txn::Outcome outcome =
+        context.transaction().erase(context.view, table_.tree, old.key, basis, newest, moved_to);
+    if (outcome == txn::Outcome::kDone) {
+      if (recorder_) {
+        recorder_->erase(context, old, {basis, context.view, context.transaction()});
+      }
+      encoder_.discard(old.value);
+      encoder_.write_large_values(context);
+    }
+    return outcome;
+  }
+
+ private:
+  void finish_update(const WriteContext& context, const txn::Entry& old, const txn::Entry& row,
+                     txn::Basis basis) {
+    if (recorder_) {
+      recorder_->update(context, old, {basis, context.view, context.transaction()}, row,
+                        encoder_.large_values());
+    }
+    encoder_.write_large_values(context);
+  }
+
+  const Table& table_;
+  RowEncoder encoder_;
+  std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
+};
+
+}  // namespace baton::catalog
