@@ -47,6 +47,9 @@ looks like one in which it did not. Letting it through would have kept one more 
 
 ## What is left
 
+Within one transaction, `xmin` cannot tell a `TRUNCATE`'s file from a later one. A load into a table that was unlogged meanwhile is found by counting that transaction's rows there.
+A second `TRUNCATE`, of one partition, is done in place and leaves no trace in the catalog. Too few rows would show it, but any later delete looks the same.
+
 `ATTACH PARTITION` gets its transaction ID before it waits for its lock. A statement that holds that table and gets its own ID later writes rows that look newer than the attach.
 
 A Baton publisher at version 5 has neither markers nor stamps, so a change that is made and undone between two looks leaves the same catalog as none.

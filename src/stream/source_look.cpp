@@ -358,6 +358,22 @@ bool were_made_as_partitions(Publisher& publisher, const std::set<Oid>& parts, b
              .size() == parts.size();
 }
 
+// Nothing if the role may not read the table, or it has been dropped or renamed since.
+std::optional<bool> has_row(Publisher& publisher, const TableLook::Part& table,
+                            const std::string& condition) try {
+  return !publisher
+              .query(fmt::format("SELECT FROM {}{}.{} WHERE {} LIMIT 1",
+                                 table.file != 0 ? "ONLY " : "", in_quotes(table.schema),
+                                 in_quotes(table.name), condition))
+              .empty();
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kObjectNotInPrerequisiteState &&
+      error.state != sqlstate::kInsufficientPrivilege) {
+    throw;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 catalog::ChangeKinds TableLook::kinds() const {
@@ -395,7 +411,7 @@ SourceLook read_look(Publisher& publisher, std::span<const std::string> publicat
 }
 
 bool was_attached_empty(Publisher& publisher, const TableLook& table, Oid partition,
-                        bool was_replayed) try {
+                        bool was_replayed) {
   std::set<Oid> parts{partition};
   for (std::size_t known = 0; std::exchange(known, parts.size()) != parts.size();) {
     for (const auto& [oid, part] : table.parts) {
@@ -412,16 +428,12 @@ bool was_attached_empty(Publisher& publisher, const TableLook& table, Oid partit
       part.attached.is_first_command && parts.size() == 1
           ? fmt::format("age(xmin) NOT BETWEEN 0 AND age('{}'::xid) - 1", part.attached.writer)
           : "true";
-  return publisher
-      .query(fmt::format("SELECT FROM {}.{} WHERE {} LIMIT 1", in_quotes(part.schema),
-                         in_quotes(part.name), is_older))
-      .empty();
-} catch (const SqlError& error) {
-  if (error.state != sqlstate::kObjectNotInPrerequisiteState &&  // As if it has been dropped since.
-      error.state != sqlstate::kInsufficientPrivilege) {
-    throw;
-  }
-  return false;
+  return has_row(publisher, part, is_older) == false;
+}
+
+bool has_more_rows_of(Publisher& publisher, const TableLook::Part& table, Xid writer,
+                      std::uint64_t rows) {
+  return has_row(publisher, table, fmt::format("xmin = '{}' OFFSET {}", writer, rows)) == true;
 }
 
 }  // namespace baton::stream

@@ -109,4 +109,9 @@ SourceLook read_look(Publisher& publisher, std::span<const std::string> publicat
 bool was_attached_empty(Publisher& publisher, const TableLook& table, catalog::Oid partition,
                         bool was_replayed);
 
+// Whether more of the table's rows than that were written by PostgreSQL's transaction. False if the
+// table cannot be read.
+bool has_more_rows_of(Publisher& publisher, const TableLook::Part& table, Xid writer,
+                      std::uint64_t rows);
+
 }  // namespace baton::stream

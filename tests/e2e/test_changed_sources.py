@@ -118,7 +118,8 @@ def test_ordinary_migrations_stop_nothing(standalone, source):
             "ALTER TABLE t DROP d", "ALTER TYPE state ADD VALUE 'late'", REUSE, DETACH,
             "CREATE TABLE next PARTITION OF t FOR VALUES FROM (100) TO (200)",
             "ALTER TABLE t ATTACH PARTITION loose FOR VALUES FROM (200) TO (300)",
-            "TRUNCATE t", "CREATE INDEX ON t (n)", "DROP TABLE next"], 30):
+            "TRUNCATE t", "BEGIN; TRUNCATE t; INSERT INTO t (id) VALUES (99); COMMIT",
+            "CREATE INDEX ON t (n)", "DROP TABLE next"], 30):
         standalone.psql(change)
         write = f"INSERT INTO t (id, v) VALUES ({row}, 'paid')"
         write += "".join(f", ({key}, 'new')" for key in re.findall(r"FROM \((\d+)", change))
@@ -180,10 +181,12 @@ def test_a_side_that_comes_from_the_previous_release_notices_too(start_cluster, 
 
 @pytest.mark.parametrize("change", [
     "ALTER TABLE s.u SET UNLOGGED; INSERT INTO s.u VALUES (2); ALTER TABLE s.u SET LOGGED",
+    """TRUNCATE s.u; INSERT INTO s.u VALUES (3); ALTER TABLE s.u SET UNLOGGED;
+       INSERT INTO s.u VALUES (2); ALTER TABLE s.u SET LOGGED""",
     "ALTER TABLE s.u SET SCHEMA public; INSERT INTO u VALUES (2); ALTER TABLE u SET SCHEMA s",
     "ALTER PUBLICATION p SET TABLE s.u WHERE (id > 1)",
     "ALTER TYPE pair DROP ATTRIBUTE b; ALTER TYPE pair ADD ATTRIBUTE b int"],
-    ids=["unlogged", "schema", "filter", "composite"])
+    ids=["unlogged", "reloaded unlogged", "schema", "filter", "composite"])
 def test_what_only_postgresql_can_do_stops_it(standalone, start_postgres, change):
     postgres = start_postgres()
     schema = """CREATE SCHEMA s; CREATE TYPE pair AS (a int, b int);

@@ -84,8 +84,8 @@ void Applier::take(const input::End& end) {
   if (!env_.catalogs.deferred().empty() || env_.triggers.has_deferred()) {
     run_deferred_checks(env_, catalog::DeferredChecks::Which::kAll);
   }
-  open_.reset();
   sources_.end_transaction();
+  open_.reset();
   if (end.position > progress_.applied) {
     progress_.applied = end.position;
     progress_.applied_time = end.time;
@@ -268,6 +268,7 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
       });
     });
     if (is_done) {
+      sources_.note_change(relation.table.front());
       return;
     }
   }

@@ -316,6 +316,17 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
   throw Doubt("it has changed there in a way that this release does not know");
 }
 
+// It may have loaded the table while that was unlogged, and its TRUNCATE would excuse the new file.
+void judge_reload(const Fingerprint& fingerprint, Oid remote, std::uint64_t changes,
+                  stream::Lookout& lookout) {
+  const TableLook& look = fingerprint.look;
+  if (is_within({.kinds = catalog::kInsertChange | catalog::kUpdateChange}, look.memberships) &&
+      stream::has_more_rows_of(lookout.connection(), look.parts.at(remote),
+                               fingerprint.truncated_by, changes)) {
+    throw Doubt("a transaction there has emptied it, and written rows that were not sent");
+  }
+}
+
 void judge_window(Fingerprint& fingerprint) {
   if (!fingerprint.window.doubt.empty()) {
     throw Doubt(fingerprint.window.doubt);

@@ -20,6 +20,11 @@ void take_other_list(Fingerprint& fingerprint, const stream::TableLook& before,
 bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& marker, Lsn commit,
                  const catalog::Catalog& catalog);
 
+// Call at the end of a PostgreSQL transaction that has truncated the table, and then sent that many
+// changes of it.
+void judge_reload(const Fingerprint& fingerprint, Oid remote, std::uint64_t changes,
+                  stream::Lookout& lookout);
+
 // Call when the stream has reached the window's end.
 void judge_window(Fingerprint& fingerprint);
 

@@ -227,7 +227,15 @@ void SourceWatch::begin_transaction(const stream::input::Begin& begin) {
   end_transaction();
 }
 
-void SourceWatch::end_transaction() { move_origins(open_, unsaved_); }
+void SourceWatch::end_transaction() {
+  for (const auto& reload : std::exchange(reloads_, {})) {
+    const Origin& origin = *find(reload.first);
+    judge(reload.first, [&] {
+      judge_reload(*origin.fingerprint, origin.source.remote, reload.second, *lookout_);
+    });
+  }
+  move_origins(open_, unsaved_);
+}
 
 const catalog::Table* SourceWatch::trace(const catalog::Catalog& catalog,
                                          const stream::input::Relation& remote) const {
@@ -376,6 +384,9 @@ void SourceWatch::note_truncation(Oid table) {
       known != nullptr && known->fingerprint && !known->fingerprint->is_marked) {
     update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
       origin.fingerprint->truncated_by = transaction_.id;
+      if (goes_by_number_) {
+        reloads_[table] = 0;
+      }
     });
   }
 }

@@ -39,7 +39,7 @@ class SourceWatch {
   void reach(Lsn position);
   // Call before anything of it is applied.
   void begin_transaction(const stream::input::Begin& begin);
-  // One that does not end leaves nothing to save.
+  // Call before it is taken for whole. One that does not end leaves nothing to save.
   void end_transaction();
 
   // For a change from before the tables were last listed, whose name may have moved since. Gives
@@ -68,6 +68,11 @@ class SourceWatch {
             const stream::input::ColumnName& column);
   void take(const stream::input::SourceMarker& marker);
   void note_truncation(Oid table);
+  void note_change(Oid table) {
+    if (const auto found = reloads_.find(table); found != reloads_.end()) [[unlikely]] {
+      ++found->second;
+    }
+  }
 
   stream::Xid transaction() const { return transaction_.id; }
   std::uint64_t version() const { return version_; }
@@ -105,6 +110,8 @@ class SourceWatch {
   std::optional<Lsn> next_window_end_;
   std::set<Lsn> starts_of_judging_;
   stream::input::Begin transaction_;
+  std::map<Oid, std::uint64_t>
+      reloads_;  // The tables that it has truncated, and their changes since.
   stream::Xid awaited_ = 0;
   std::uint64_t version_ = 0;
 };
