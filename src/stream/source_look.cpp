@@ -79,6 +79,7 @@ class LookReader {
   struct PublicationRow {
     TableLook::Membership membership;
     bool has_all_tables = false;
+    bool goes_via_root = false;
     std::map<Oid, Publisher::Row> tables;
     std::map<Oid, std::string> schemas;
   };
@@ -141,7 +142,9 @@ class LookReader {
         }
         followed->second = parse_oid(row[0]);
         publications_[followed->second] = {
-            {row[1], fmt::format("{} {} {}", row[0], row[7], row[8]), kinds}, row[2] == "t"};
+            {row[1], fmt::format("{} {} {}", row[0], row[7], row[8]), kinds},
+            row[2] == "t",
+            row[7] == "t"};
       }
     }
     for (Publisher::Row& row : publisher_.query(
@@ -181,6 +184,9 @@ class LookReader {
   std::set<std::string> add_memberships(Oid oid, TableLook& table) const {
     std::set<std::string> listed_columns;
     for (const auto& [unused, publication] : publications_) {
+      if (relations_.at(oid).is_partitioned && !publication.goes_via_root) {
+        continue;  // It has only the partitions.
+      }
       const auto add = [&, common = publication.membership](const std::string& terms,
                                                             const std::string& selection = "") {
         table.memberships.insert(

@@ -282,7 +282,9 @@ void Applier::explain(SqlError& error, const Relation& relation, catalog::Change
                                : updates ? "UPDATE"
                                          : "DELETE",
                                relation.remote.schema, relation.remote.name);
-  if (relation.start && !relation.table.empty() && !may_pass_by_itself(error) && !error.is_raised) {
+  if (!relation.table.empty() &&
+      (relation.is_listed || history_.departures.contains(relation.table.front())) &&
+      !may_pass_by_itself(error) && !error.is_raised) {
     offer_copy(error, *catalog_, session_.subscription(), relation.table.front());
   }
   session_.update_status([&](Status& status) {
