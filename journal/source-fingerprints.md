@@ -45,10 +45,17 @@ The subscriber's own side needs no position. Each label and partition here remem
 A PostgreSQL publication that is dropped and made again stops its tables. The old one's rows are gone from the catalog, so a past in which it lost a table for a while
 looks like one in which it did not. Letting it through would have kept one more silent loss. A comparison lifts both stops without a copy.
 
-## What is left
+## After a TRUNCATE
 
-Within one transaction, `xmin` cannot tell a `TRUNCATE`'s file from a later one. A load into a table that was unlogged meanwhile is found by counting that transaction's rows there.
-A second `TRUNCATE`, of one partition, is done in place and leaves no trace in the catalog. Too few rows would show it, but any later delete looks the same.
+Within one transaction, `xmin` cannot tell a `TRUNCATE`'s file from a later one, and a second `TRUNCATE` of one partition is done in place with no trace in the catalog.
+
+| Option | |
+|---|---|
+| No excuse for a transaction that also wrote | Stops every reload |
+| Count the rows that have its `xmin` | Built first. It finds a load while the table was unlogged, but too few rows look like any later delete |
+| **Count all the rows, with the snapshot of that count** | All must have come by the stream. So the inserts less the deletes of the transactions in that snapshot must be the same number. It costs one scan there |
+
+## What is left
 
 `ATTACH PARTITION` gets its transaction ID before it waits for its lock. A statement that holds that table and gets its own ID later writes rows that look newer than the attach.
 

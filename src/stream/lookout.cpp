@@ -1,7 +1,6 @@
 #include "stream/lookout.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 
 #include "base/error.h"
 #include "runtime/task.h"
@@ -102,14 +101,8 @@ bool Lookout::has_changed() {
           digest_of("pg_publication"), digest_of("pg_publication_rel"),
           digest_of("pg_publication_namespace")),
       9);
-  const std::vector<std::string> ids =
-      absl::StrSplit(row.back(), absl::ByAnyChar(":,"), absl::SkipEmpty());
+  sight_ = Sight::parse(row.back());
   row.pop_back();
-  first_unseen_ = static_cast<Xid>(parse_count(ids.at(1)));
-  running_.clear();
-  for (std::size_t i = 2; i < ids.size(); ++i) {
-    running_.insert(static_cast<Xid>(parse_count(ids[i])));
-  }
   return std::exchange(digest_, row) != row;
 }
 
@@ -126,8 +119,7 @@ Lsn Lookout::end_of_visible_commits() {
 }
 
 bool Lookout::has_seen(Xid transaction) const {
-  return first_.is_baton() ||
-         (precedes(transaction, first_unseen_) && !running_.contains(transaction));
+  return first_.is_baton() || sight_.has(transaction);
 }
 
 bool Lookout::is_due() const {

@@ -47,8 +47,7 @@ class Lookout {
   std::optional<bool> is_marked_;
   std::set<catalog::Oid> relations_;
   Publisher::Row digest_;
-  Xid first_unseen_ = 0;
-  std::set<Xid> running_;
+  Sight sight_;
   Lsn covered_{};
   Deadline rested_at_{};
 };

@@ -365,13 +365,13 @@ bool were_made_as_partitions(Publisher& publisher, const std::set<Oid>& parts, b
 }
 
 // Nothing if the role may not read the table, or it has been dropped or renamed since.
-std::optional<bool> has_row(Publisher& publisher, const TableLook::Part& table,
-                            const std::string& condition) try {
-  return !publisher
-              .query(fmt::format("SELECT FROM {}{}.{} WHERE {} LIMIT 1",
-                                 table.file != 0 ? "ONLY " : "", in_quotes(table.schema),
-                                 in_quotes(table.name), condition))
-              .empty();
+std::optional<std::vector<Publisher::Row>> select_from(Publisher& publisher,
+                                                       const TableLook::Part& table,
+                                                       std::string_view columns,
+                                                       std::string_view rest = "") try {
+  return publisher.query(fmt::format("SELECT {} FROM {}{}.{} {}", columns,
+                                     table.file != 0 ? "ONLY " : "", in_quotes(table.schema),
+                                     in_quotes(table.name), rest));
 } catch (const SqlError& error) {
   if (error.state != sqlstate::kObjectNotInPrerequisiteState &&
       error.state != sqlstate::kInsufficientPrivilege) {
@@ -381,6 +381,16 @@ std::optional<bool> has_row(Publisher& publisher, const TableLook::Part& table,
 }
 
 }  // namespace
+
+Sight Sight::parse(const std::string& text) {
+  const std::vector<std::string> ids =
+      absl::StrSplit(text, absl::ByAnyChar(":,"), absl::SkipEmpty());
+  Sight sight{static_cast<Xid>(parse_count(ids.at(1)))};
+  for (std::size_t i = 2; i < ids.size(); ++i) {
+    sight.running.insert(static_cast<Xid>(parse_count(ids[i])));
+  }
+  return sight;
+}
 
 catalog::ChangeKinds TableLook::kinds() const {
   catalog::ChangeKinds all = 0;
@@ -434,12 +444,17 @@ bool was_attached_empty(Publisher& publisher, const TableLook& table, Oid partit
       part.attached.is_first_command && parts.size() == 1
           ? fmt::format("age(xmin) NOT BETWEEN 0 AND age('{}'::xid) - 1", part.attached.writer)
           : "true";
-  return has_row(publisher, part, is_older) == false;
+  const auto older = select_from(publisher, part, "", "WHERE " + is_older + " LIMIT 1");
+  return older && older->empty();
 }
 
-bool has_more_rows_of(Publisher& publisher, const TableLook::Part& table, Xid writer,
-                      std::uint64_t rows) {
-  return has_row(publisher, table, fmt::format("xmin = '{}' OFFSET {}", writer, rows)) == true;
+std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table) {
+  const auto rows = select_from(publisher, table, "count(*), pg_current_snapshot()");
+  if (!rows) {
+    return std::nullopt;
+  }
+  return RowCount{static_cast<std::int64_t>(parse_count(rows->at(0).at(0))),
+                  Sight::parse(rows->at(0).at(1))};
 }
 
 }  // namespace baton::stream

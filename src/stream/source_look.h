@@ -20,6 +20,20 @@ namespace baton::stream {
 using Xid = std::uint32_t;  // Of one of the publisher's transactions. They wrap.
 inline bool precedes(Xid left, Xid right) { return static_cast<std::int32_t>(left - right) < 0; }
 
+// A snapshot of PostgreSQL's.
+struct Sight {
+  // From pg_current_snapshot().
+  static Sight parse(const std::string& text);
+
+  bool operator==(const Sight&) const = default;
+  bool has(Xid transaction) const {
+    return precedes(transaction, first_unseen) && !running.contains(transaction);
+  }
+
+  Xid first_unseen = 0;
+  std::set<Xid> running;
+};
+
 struct Stamp {
   bool operator==(const Stamp& other) const { return writer == other.writer; }
   // Whether that transaction surely began after all that this row's writer had to wait for.
@@ -109,9 +123,14 @@ SourceLook read_look(Publisher& publisher, std::span<const std::string> publicat
 bool was_attached_empty(Publisher& publisher, const TableLook& table, catalog::Oid partition,
                         bool was_replayed);
 
-// Whether more of the table's rows than that were written by PostgreSQL's transaction. False if the
-// table cannot be read.
-bool has_more_rows_of(Publisher& publisher, const TableLook::Part& table, Xid writer,
-                      std::uint64_t rows);
+struct RowCount {
+  bool operator==(const RowCount&) const = default;
+
+  std::int64_t rows = 0;
+  Sight sight;
+};
+// In PostgreSQL. Nothing if the role may not read the table, or it has been dropped or renamed
+// since.
+std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table);
 
 }  // namespace baton::stream

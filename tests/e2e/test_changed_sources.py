@@ -45,6 +45,7 @@ LOSSES = {
         INSERT INTO t (id) VALUES (25); DROP TABLE brief""", ""),
     "partition dropped": ("DROP TABLE low", ""),
     "partition truncated": ("TRUNCATE low", ""),
+    "the same after its root": (f"BEGIN; TRUNCATE t; {INSERT} TRUNCATE low; COMMIT", ""),
     "detached with a waiting row": (INSERT + DETACH, DETACH),
     "label reused with a waiting row": (INSERT + REUSE, REUSE),
     "the same in an array": ("INSERT INTO t (id, all_v) VALUES (2, '{paid}');" + REUSE, REUSE),
@@ -127,6 +128,15 @@ def test_ordinary_migrations_stop_nothing(standalone, source):
         assert stop_of(standalone, source) is None, change
         assert standalone.rows(ROWS) == source.rows(ROWS)
     assert standalone.rows("SELECT apply_error_count FROM pg_stat_subscription_stats") == [(0,)]
+
+
+def test_writes_after_a_reload_stop_nothing(standalone, source):
+    standalone.psql(DISABLE)
+    source.psql("""BEGIN; TRUNCATE t; INSERT INTO t (id) SELECT generate_series(1, 20); COMMIT;
+        DELETE FROM t WHERE id < 4; UPDATE t SET id = 30 WHERE id = 5; INSERT INTO t VALUES (1)""")
+    standalone.psql(ENABLE)
+    assert stop_of(standalone, source) is None
+    assert standalone.rows(ROWS) == source.rows(ROWS)
 
 
 def test_a_row_from_after_a_detach_goes_to_the_default_partition(standalone, source):

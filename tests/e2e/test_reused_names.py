@@ -111,10 +111,12 @@ def test_columns_that_are_changed_on_both_sides_stop_nothing(standalone, publish
 
 @pytest.mark.parametrize("column", [
     "float8 DEFAULT random()", "timestamptz DEFAULT now()", "timestamptz DEFAULT 'now'",
-    "time DEFAULT 'now'", "date[] DEFAULT '{today}'", "int DEFAULT date 'today' - date 'epoch'"])
+    "time DEFAULT 'now'", "date[] DEFAULT '{today}'", "int DEFAULT date 'today' - date 'epoch'",
+    "moment DEFAULT '(now)'"])
 def test_new_values_that_cannot_be_computed_again_stop_it(standalone, start_cluster, column):
     source = start_cluster(replicas=0)
-    follow(standalone, source, TABLE + "CREATE TABLE empty (); CREATE TYPE e AS ENUM ('a');", FIRST)
+    follow(standalone, source, TABLE + """CREATE TABLE empty (); CREATE TYPE e AS ENUM ('a');
+                                          CREATE TYPE moment AS (at timestamptz);""", FIRST)
     for server in standalone, source:
         server.psql(f"""ALTER TABLE empty ADD c {column};
             ALTER TABLE t ADD d timestamptz DEFAULT '2020-01-01 00:00+00', ADD e e DEFAULT 'a',

@@ -2,21 +2,10 @@
 
 import publishers
 from expected import bug, known_issue
-from test_changed_sources import INSERT, ROWS, follow_root, stop_of
+from test_changed_sources import ROWS, stop_of
 from test_subscriptions import PUBLISH
 
 start_postgres = publishers.start_postgres
-
-
-@known_issue("A subscriber keeps the rows of a partition that PostgreSQL truncates in the same "
-             "transaction as it has truncated and filled the published root")
-def test_a_partition_that_is_truncated_after_its_root_is_noticed(standalone, start_postgres):
-    source = start_postgres()
-    follow_root(standalone, source)
-    source.psql(f"BEGIN; TRUNCATE t; {INSERT} TRUNCATE low; COMMIT")
-    if stop_of(standalone, source) is None:
-        with bug():
-            assert standalone.rows(ROWS) == source.rows(ROWS)
 
 
 @known_issue("A first copy does not notice that a generated column has another formula here")

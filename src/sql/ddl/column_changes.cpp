@@ -127,6 +127,12 @@ class WatchedConversion final : public catalog::RowExpression {
   bool& has_changed_;
 };
 
+// A composite value counts as stable, though its text settles it.
+bool is_one_literal(const ast::ExprPtr& value) {
+  const ast::Cast* cast = value ? value->as<ast::Cast>() : nullptr;
+  return value && (cast != nullptr ? cast->argument : value)->as<ast::Literal>() != nullptr;
+}
+
 // Such as 'now' or 'today', whose value is fixed as the default is defined.
 bool has_literal_of_the_clock(Edit& edit, const ast::Expr& value, const Table& table,
                               const Column& column) {
@@ -264,7 +270,7 @@ void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& defini
       edit_.define(*parse_expression(value), ExpressionUse::kDefault, table, &column).volatility;
   rewrites_ |= volatility == types::Volatility::kVolatile;
   adds_unrepeatable_values_ |=
-      volatility != types::Volatility::kImmutable ||
+      (volatility != types::Volatility::kImmutable && !is_one_literal(definition.default_value)) ||
       (definition.default_value &&
        has_literal_of_the_clock(edit_, *definition.default_value, table, column));
 }

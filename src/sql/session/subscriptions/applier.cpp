@@ -268,10 +268,22 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
       });
     });
     if (is_done) {
-      sources_.note_change(relation.table.front());
+      sources_.note_change(relation.table.front(), change.kind);
       return;
     }
   }
+}
+
+// A partition's rows are in its subscribed ancestor's copy. No OID if no copy has them.
+Oid Applier::copied_with(Oid table) const {
+  if (const catalog::Table* own = catalog_->find_table(table)) {
+    for (const catalog::Table* above : catalog::lineage_of(*catalog_, *own)) {
+      if (starts_.contains(above->oid)) {
+        return above->oid;
+      }
+    }
+  }
+  return history_.departures.contains(table) ? table : catalog::kNoOid;
 }
 
 void Applier::explain(SqlError& error, const Relation& relation, catalog::ChangeKind kind) {
@@ -282,10 +294,8 @@ void Applier::explain(SqlError& error, const Relation& relation, catalog::Change
                                : updates ? "UPDATE"
                                          : "DELETE",
                                relation.remote.schema, relation.remote.name);
-  if (!relation.table.empty() &&
-      (relation.is_listed || history_.departures.contains(relation.table.front())) &&
-      !may_pass_by_itself(error) && !error.is_raised) {
-    offer_copy(error, *catalog_, session_.subscription(), relation.table.front());
+  if (!relation.table.empty() && !may_pass_by_itself(error) && !error.is_raised) {
+    offer_copy(error, *catalog_, session_.subscription(), copied_with(relation.table.front()));
   }
   session_.update_status([&](Status& status) {
     if (error.state == sqlstate::kUniqueViolation) {

@@ -86,6 +86,7 @@ class Applier {
   std::optional<Lsn> start_of(const catalog::Table& table) const;
   bool wants_changes(Relation& relation, const catalog::CatalogPtr& catalog);
   void apply(Relation& relation, const stream::input::RowChange& change);
+  Oid copied_with(Oid table) const;
   void explain(SqlError& error, const Relation& relation, catalog::ChangeKind kind);
 
   SubscriberSession& session_;

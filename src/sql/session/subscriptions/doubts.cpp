@@ -79,7 +79,7 @@ stream::Doubts find_doubts(const txn::View& view, const catalog::Catalog& catalo
     const stream::TableStarts starts = stream::read_table_starts(view, subscription);
     std::erase_if(doubts, [&](const auto& doubt) {
       const auto start = starts.find(doubt.first);
-      return start == starts.end() || start->second == stream::kAwaitsCopy ||
+      return (start != starts.end() && start->second == stream::kAwaitsCopy) ||
              catalog.find_table(doubt.first) == nullptr;
     });
   }
@@ -114,11 +114,7 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
   const catalog::CatalogPtr newest = edit.catalog();
   const auto starts = stream::read_table_starts(env.transaction.newest_view(), subscription);
   stream::TableHistory history = stream::read_history(env.transaction.newest_view(), subscription);
-  const auto give_up = [&](Oid table) {
-    stream::write_table_start(env.transaction, subscription, table, {});
-    stream::write_doubt(env.transaction, subscription, table, "");
-    history.departures.erase(table);
-  };
+  const stream::Doubts doubts = stream::read_doubts(env.transaction.newest_view(), subscription);
   // Returns those that are still published.
   const auto adopt = [&](const std::vector<ast::QualifiedName>& names) {
     std::vector<Oid> tables;
@@ -128,8 +124,12 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
         stream::TableSource source = listed.at(table);
         source.basis = stream::TableSource::Basis::kKnown;
         adopt_source(env, subscription, tables.emplace_back(table), {source});
-      } else if (starts.contains(table) || history.departures.contains(table)) {
-        give_up(table);
+      } else if (starts.contains(table) || history.departures.contains(table) ||
+                 doubts.contains(table)) {
+        stream::write_table_start(env.transaction, subscription, table, {});
+        stream::write_source(env.transaction, subscription, table, {});
+        stream::write_doubt(env.transaction, subscription, table, "");
+        history.departures.erase(table);
         edit.notice(R"(table "{}" is no longer published, and stays as it is)", name.name);
       } else {
         throw SqlError(sqlstate::kUndefinedObject, R"(table "{}" is not part of subscription "{}")",
@@ -142,12 +142,6 @@ void settle_doubts(Environment& env, const catalog::Subscription& subscription,
   const std::vector<Oid> copied = adopt(wishes.copy_again);
   if (!copied.empty()) {
     copy_again(env, subscription, copied);
-  }
-  for (const auto& [table, reason] :
-       stream::read_doubts(env.transaction.newest_view(), subscription)) {
-    if (!listed.contains(table)) {
-      give_up(table);
-    }
   }
   stream::write_history(env.transaction, subscription, history);
 }

@@ -23,7 +23,8 @@ void doubt_table(Environment& env, const catalog::Subscription& subscription, ca
 void adopt_source(Environment& env, const catalog::Subscription& subscription, catalog::Oid table,
                   const Origin& origin);
 
-// Leaves out tables that are gone, or that await a copy.
+// Leaves out tables that have been dropped here, or that await a copy. One that has left the
+// subscription stays in doubt, since it may lack changes from before.
 stream::Doubts find_doubts(const txn::View& view, const catalog::Catalog& catalog,
                            const catalog::Subscription& subscription);
 
@@ -37,8 +38,8 @@ bool is_stop_for_doubts(const SqlError& error);
 void offer_copy(SqlError& error, const catalog::Catalog& catalog,
                 const catalog::Subscription& subscription, catalog::Oid table);
 
-// Carries out a refresh's copy_again and keep_rows, and gives up the named and the doubted tables
-// that are not `listed` any more, with their waiting changes.
+// Carries out a refresh's copy_again and keep_rows. A named table that is not `listed` any more is
+// given up, with its waiting changes.
 void settle_doubts(Environment& env, const catalog::Subscription& subscription,
                    const Wishes& wishes, const stream::TableSources& listed);
 

@@ -51,6 +51,8 @@ struct Fingerprint {
     std::uint16_t last_column_before = 0;
     std::vector<UnsureLabel> unsure_labels;
     std::set<std::string> former_labels;
+    // After a TRUNCATE: the rows there, less those that the stream has given as of that sight.
+    std::optional<stream::RowCount> unsent;
     std::set<Oid> departed;   // The publisher's partitions that have left.
     std::set<Oid> rewritten;  // The parts with new files, which only a TRUNCATE excuses.
     std::string doubt;        // For the end, unless the stream has a better error before it.

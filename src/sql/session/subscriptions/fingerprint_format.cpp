@@ -8,6 +8,7 @@ namespace {
 using stream::TableLook;
 
 auto stored(stream::Stamp& s) { return std::tie(s.writer, s.is_first_command); }
+auto stored(stream::RowCount& c) { return std::tie(c.rows, c.sight.first_unseen, c.sight.running); }
 auto stored(TableLook::Membership& m) {
   return std::tie(m.publication, m.terms, m.kinds, m.selection);
 }
@@ -29,7 +30,7 @@ auto stored(Fingerprint::Partition& p) {
 auto stored(Fingerprint::UnsureLabel& l) { return std::tie(l.type, l.text, l.is_reused, l.stamp); }
 auto stored(Fingerprint::Window& w) {
   return std::tie(w.end, w.was_replayed, w.columns_before, w.last_column_before, w.unsure_labels,
-                  w.former_labels, w.departed, w.rewritten, w.doubt);
+                  w.former_labels, w.unsent, w.departed, w.rewritten, w.doubt);
 }
 auto stored(Fingerprint& f) {
   return std::tie(f.since, f.is_marked, f.look, f.window, f.last_known_column, f.awaited_columns,
@@ -59,8 +60,11 @@ void put_field(ByteWriter& out, Field& field) {
     out.varint(field);
   } else if constexpr (std::is_same_v<Field, std::string>) {
     out.sized(field);
-  } else if constexpr (std::is_same_v<Field, std::optional<std::string>>) {
-    out.varint(field.has_value()).sized(field.value_or(""));
+  } else if constexpr (requires { field.has_value(); }) {
+    out.varint(field.has_value());
+    if (field) {
+      put_field(out, *field);
+    }
   } else if constexpr (std::ranges::range<Field>) {
     out.varint(field.size());
     for (typename ItemOf<Field>::Type item : field) {
@@ -77,10 +81,10 @@ void take_field(ByteReader& in, Field& field) {
     field = in.varint<Field>();
   } else if constexpr (std::is_same_v<Field, std::string>) {
     field = in.sized();
-  } else if constexpr (std::is_same_v<Field, std::optional<std::string>>) {
-    const bool is_present = in.varint<bool>();
-    const std::string text(in.sized());
-    field = is_present ? std::optional(text) : std::nullopt;
+  } else if constexpr (requires { field.has_value(); }) {
+    if (in.varint<bool>()) {
+      take_field(in, field.emplace());
+    }
   } else if constexpr (std::ranges::range<Field>) {
     for (std::uint64_t left = in.varint(); left > 0; --left) {
       auto item = ItemOf<Field>::make();

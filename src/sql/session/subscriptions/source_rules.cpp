@@ -245,10 +245,6 @@ bool require_no_forerunner(const Fingerprint& fingerprint, const Numbers& number
 
 void take_look(Fingerprint& fingerprint, TableLook look, const catalog::Catalog& catalog,
                stream::Lookout& lookout) {
-  if (!fingerprint.is_pending()) {
-    fingerprint.window.columns_before = fingerprint.look.columns;
-    fingerprint.window.last_column_before = fingerprint.look.last_column;
-  }
   fingerprint.window.was_replayed |= look.life.empty() || look.life != fingerprint.look.life;
   if (fingerprint.window.was_replayed) {
     look.forget_commands();
@@ -316,18 +312,35 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
   throw Doubt("it has changed there in a way that this release does not know");
 }
 
-// It may have loaded the table while that was unlogged, and its TRUNCATE would excuse the new file.
-void judge_reload(const Fingerprint& fingerprint, Oid remote, std::uint64_t changes,
-                  stream::Lookout& lookout) {
+// The catalog does not show what else that transaction did to the new files: it may have truncated
+// a partition again, or loaded the table while it was unlogged. But all the rows there must now
+// have come by the stream.
+bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added,
+                     stream::Lookout& lookout) {
   const TableLook& look = fingerprint.look;
-  if (is_within({.kinds = catalog::kInsertChange | catalog::kUpdateChange}, look.memberships) &&
-      stream::has_more_rows_of(lookout.connection(), look.parts.at(remote),
-                               fingerprint.truncated_by, changes)) {
-    throw Doubt("a transaction there has emptied it, and written rows that were not sent");
+  const stream::Xid truncator = fingerprint.truncated_by;
+  fingerprint.window.unsent.reset();
+  const bool is_the_last = std::ranges::any_of(
+      look.parts, [&](const auto& part) { return part.second.file_writers.contains(truncator); });
+  if (!is_the_last || !lookout.has_seen(truncator)) {  // Unseen, it still has the table locked.
+    return false;
   }
+  constexpr catalog::ChangeKinds kCounted = catalog::kInsertChange | catalog::kDeleteChange;
+  if (is_within({.kinds = kCounted}, look.memberships)) {
+    fingerprint.window.unsent = stream::count_rows(lookout.connection(), look.parts.at(remote));
+  }
+  if (fingerprint.window.unsent) {
+    fingerprint.window.unsent->rows -= added;
+  } else if (look.is_partitioned && added != 0 && (look.kinds() & kCounted) == kCounted) {
+    throw Doubt("a transaction there has emptied and filled it, and its rows cannot be counted");
+  }
+  return fingerprint.window.unsent.has_value();
 }
 
 void judge_window(Fingerprint& fingerprint) {
+  if (fingerprint.window.unsent && fingerprint.window.unsent->rows != 0) {
+    throw Doubt("since its TRUNCATE there, it has other rows than were sent");
+  }
   if (!fingerprint.window.doubt.empty()) {
     throw Doubt(fingerprint.window.doubt);
   }

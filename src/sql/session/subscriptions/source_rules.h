@@ -8,7 +8,7 @@
 
 namespace baton::sql::subscriptions {
 
-// Takes a later look, which differs from the fingerprint's. The caller ends the window.
+// Takes a later look, which differs from the fingerprint's. The caller has opened a window.
 void take_look(Fingerprint& fingerprint, stream::TableLook look, const catalog::Catalog& catalog,
                stream::Lookout& lookout);
 
@@ -20,10 +20,10 @@ void take_other_list(Fingerprint& fingerprint, const stream::TableLook& before,
 bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& marker, Lsn commit,
                  const catalog::Catalog& catalog);
 
-// Call at the end of a PostgreSQL transaction that has truncated the table, and then sent that many
-// changes of it.
-void judge_reload(const Fingerprint& fingerprint, Oid remote, std::uint64_t changes,
-                  stream::Lookout& lookout);
+// Call at the end of a PostgreSQL transaction that has truncated the table, and then `added` rows.
+// Returns whether it has counted the rows there, which needs a window.
+bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added,
+                     stream::Lookout& lookout);
 
 // Call when the stream has reached the window's end.
 void judge_window(Fingerprint& fingerprint);

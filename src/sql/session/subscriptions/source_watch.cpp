@@ -31,6 +31,7 @@ SourceWatch::SourceWatch(SubscriberSession& session, stream::TableSources source
     if (fingerprints.contains(table) && !doubted_.contains(table)) {
       origin.fingerprint = std::move(fingerprints.at(table));
       by_remote_[origin.source.remote] = table;
+      tallies_[table] = {};
       starts_of_judging_.insert(origin.fingerprint->since);
     }
     starts_of_judging_.insert(origin.source.since);
@@ -119,6 +120,10 @@ void SourceWatch::follow_catalog(const catalog::CatalogPtr& catalog) {
 }
 
 void SourceWatch::open_window(Fingerprint& fingerprint, Lsn end) {
+  if (!fingerprint.is_pending()) {
+    fingerprint.window.columns_before = fingerprint.look.columns;
+    fingerprint.window.last_column_before = fingerprint.look.last_column;
+  }
   fingerprint.window.end = std::max(fingerprint.window.end, end);
   next_window_end_ = std::min(next_window_end_.value_or(end), end);
 }
@@ -164,10 +169,10 @@ void SourceWatch::look(Lsn position) {
     const auto found = seen->tables.find(origin.source.remote);
     const stream::TableLook& now = found != seen->tables.end() ? found->second : fingerprint.look;
     if (now != fingerprint.look || taken_name != fingerprint.taken_name) {
-      take_look(fingerprint, now, *catalog_, *lookout_);
-      fingerprint.taken_name = std::move(taken_name);
       end = end ? end : lookout_->end_of_visible_commits();
       open_window(fingerprint, *end);
+      take_look(fingerprint, now, *catalog_, *lookout_);
+      fingerprint.taken_name = std::move(taken_name);
     }
     if (seen->is_marked && !fingerprint.is_pending()) {
       fingerprint.is_marked = true;
@@ -227,13 +232,30 @@ void SourceWatch::begin_transaction(const stream::input::Begin& begin) {
   end_transaction();
 }
 
-void SourceWatch::end_transaction() {
-  for (const auto& reload : std::exchange(reloads_, {})) {
-    const Origin& origin = *find(reload.first);
-    judge(reload.first, [&] {
-      judge_reload(*origin.fingerprint, origin.source.remote, reload.second, *lookout_);
+void SourceWatch::take_tallies() {
+  for (auto& [table, each] : tallies_) {
+    const Tally tally = std::exchange(each, {});
+    if (!tally.is_truncated && tally.added == 0) {
+      continue;
+    }
+    update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
+      Fingerprint& fingerprint = *origin.fingerprint;
+      if (std::optional<stream::RowCount>& unsent = fingerprint.window.unsent;
+          !tally.is_truncated) {
+        if (unsent && unsent->sight.has(transaction_.id)) {
+          unsent->rows -= tally.added;
+        }
+      } else if (take_truncation(fingerprint, origin.source.remote, tally.added, *lookout_)) {
+        open_window(fingerprint, lookout_->end_of_visible_commits());
+      }
     });
   }
+  std::erase_if(tallies_,
+                [&](const auto& each) { return !find(each.first)->fingerprint->window.unsent; });
+}
+
+void SourceWatch::end_transaction() {
+  take_tallies();
   move_origins(open_, unsaved_);
 }
 
@@ -384,8 +406,8 @@ void SourceWatch::note_truncation(Oid table) {
       known != nullptr && known->fingerprint && !known->fingerprint->is_marked) {
     update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
       origin.fingerprint->truncated_by = transaction_.id;
-      if (goes_by_number_) {
-        reloads_[table] = 0;
+      if (goes_by_number_ && session_.subscription().any_origin) {  // Or not all rows are sent.
+        tallies_[table] = {.is_truncated = true};
       }
     });
   }

@@ -68,9 +68,10 @@ class SourceWatch {
             const stream::input::ColumnName& column);
   void take(const stream::input::SourceMarker& marker);
   void note_truncation(Oid table);
-  void note_change(Oid table) {
-    if (const auto found = reloads_.find(table); found != reloads_.end()) [[unlikely]] {
-      ++found->second;
+  void note_change(Oid table, catalog::ChangeKind kind) {
+    if (const auto found = tallies_.find(table); found != tallies_.end()) [[unlikely]] {
+      found->second.added +=
+          int{kind == catalog::kInsertChange} - int{kind == catalog::kDeleteChange};
     }
   }
 
@@ -83,6 +84,11 @@ class SourceWatch {
   void save();
 
  private:
+  // What the open transaction has done to a table.
+  struct Tally {
+    bool is_truncated = false;
+    std::int64_t added = 0;  // Since then.
+  };
   using Origins = std::map<Oid, Origin>;
 
   const Origin* find(Oid table) const;
@@ -92,6 +98,7 @@ class SourceWatch {
                    absl::FunctionRef<void(Origin&, const catalog::Table&)> change);
   ColumnSources columns_of(Origin& origin, const catalog::Table& table);
   void follow_catalog(const catalog::CatalogPtr& catalog);
+  void take_tallies();
   void look(Lsn position);
   void settle(Lsn position);
   void close_window(Origin& origin, const catalog::Table& table);
@@ -110,8 +117,7 @@ class SourceWatch {
   std::optional<Lsn> next_window_end_;
   std::set<Lsn> starts_of_judging_;
   stream::input::Begin transaction_;
-  std::map<Oid, std::uint64_t>
-      reloads_;  // The tables that it has truncated, and their changes since.
+  std::map<Oid, Tally> tallies_;  // For the tables whose rows have been counted there.
   stream::Xid awaited_ = 0;
   std::uint64_t version_ = 0;
 };

@@ -1,9 +1,13 @@
 """Subscriptions: histories that tests/differential/following has drawn, cut down."""
 
+from collections.abc import Callable
+from pathlib import Path
+
 import pytest
-from expected import bug, known_issue
 from following.runs import started_pair
 from following.steps import read_script
+
+Play = Callable[[str, str], None]
 
 COLUMNS = "id int, u int, PRIMARY KEY (id, u)"
 PARTITIONED = f"""
@@ -14,22 +18,16 @@ ATTACH = "ALTER TABLE a.t1 ATTACH PARTITION a.t2 DEFAULT"
 
 
 @pytest.fixture
-def play(build, tmp_path):
-    def play(publisher, kind, script):
-        """Only a failure of that kind, at the last step, is the bug."""
-        steps = read_script(script)
+def play(build: Path, tmp_path: Path) -> Play:
+    def play(publisher: str, script: str) -> None:
         with started_pair(build / "baton", tmp_path, publisher) as pair:
-            find = pair.replay(steps)
-        assert not find or (find.failure.kind, find.steps) == (kind, steps), find
-        with bug():
-            assert not find
+            find = pair.replay(read_script(script))
+        assert not find, find
     return play
 
 
-@known_issue("A subscriber of PostgreSQL misses old rows when a new publication lifts a root's row "
-             "filter, if another one publishes its partitions under their own names")
-def test_a_lifted_filter_of_a_root_is_noticed(play):
-    play("postgres", "it is following, and differs", f"""{PARTITIONED}
+def test_a_lifted_filter_of_a_root_is_noticed(play: Play) -> None:
+    play("postgres", f"""{PARTITIONED}
         there: INSERT INTO a.t1 VALUES (1, 2)
         there: CREATE PUBLICATION p1 FOR ALL TABLES
         there: CREATE PUBLICATION p2 FOR TABLE a.t1 WHERE (u > 5) {AS_ROOT}
@@ -40,10 +38,8 @@ def test_a_lifted_filter_of_a_root_is_noticed(play):
         check:""")
 
 
-@known_issue("A table that is stopped by a change of publications, and then leaves, loses its stop "
-             "and the changes that were waiting")
-def test_a_stopped_table_that_leaves_gets_its_changes(play):
-    play("postgres", "a table that has left lacks changes", f"""
+def test_a_stopped_table_that_leaves_stays_stopped(play: Play) -> None:
+    play("postgres", f"""
         both: CREATE TABLE a.t1 ({COLUMNS})
         there: CREATE PUBLICATION p1 FOR TABLE public.gate, a.t1
         there: CREATE PUBLICATION p2 FOR TABLE public.gate
@@ -58,10 +54,8 @@ def test_a_stopped_table_that_leaves_gets_its_changes(play):
         check:""")
 
 
-@known_issue("A stop's hint names the wrong table to copy again after a root and its partition "
-             "have swapped names")
-def test_the_hint_names_the_table_as_it_is_called_here(play):
-    play("baton", "its cure is refused", f"""{PARTITIONED}
+def test_the_hint_names_the_table_as_it_is_called_here(play: Play) -> None:
+    play("baton", f"""{PARTITIONED}
         there: CREATE PUBLICATION p1 FOR TABLE public.gate, a.t1 {AS_ROOT}
         subscribe: p1
         check:
@@ -73,10 +67,8 @@ def test_the_hint_names_the_table_as_it_is_called_here(play):
         check:""")
 
 
-@known_issue("A stop's hint names a table that cannot be copied again, if a partition was "
-             "detached, written and attached again under FOR ALL TABLES")
-def test_the_hint_cures_a_partition_that_was_away(play):
-    play("baton", "its cure is refused", f"""{PARTITIONED}
+def test_the_hint_cures_a_partition_that_was_away(play: Play) -> None:
+    play("baton", f"""{PARTITIONED}
         there: INSERT INTO a.t1 VALUES (1, 1)
         there: CREATE PUBLICATION p1 FOR ALL TABLES {AS_ROOT}
         subscribe: p1
@@ -86,11 +78,8 @@ def test_the_hint_cures_a_partition_that_was_away(play):
         check:""")
 
 
-@known_issue("A subscriber of Baton stops at a new column whose default is a constant composite "
-             "value, though it has the same default")
-def test_a_constant_composite_default_flows(play):
-    reason = "ALTER TABLE has changed values in _ on the publisher"
-    play("baton", f"it has stopped needlessly, since {reason}", f"""
+def test_a_constant_composite_default_flows(play: Play) -> None:
+    play("baton", f"""
         both: CREATE TYPE a.pair AS (x int, y int); CREATE TABLE a.t1 ({COLUMNS})
         there: INSERT INTO a.t1 VALUES (1, 1)
         there: CREATE PUBLICATION p1 FOR ALL TABLES
