@@ -181,6 +181,7 @@ def test_a_slot_outlives_the_replacement_of_a_voter(start_cluster):
 
 
 def test_a_node_that_copied_its_folder_has_the_log_of_an_old_slot(cluster):
+    write_log(cluster, 20)  # A slot keeps all of its segment, and the first would serve for a copy.
     cluster.psql(f"{TABLE}; {CREATE_SLOT}; INSERT INTO t VALUES (1)")
     cluster.kill(2)
     shutil.rmtree(cluster.folder / "node2")

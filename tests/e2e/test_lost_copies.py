@@ -51,6 +51,7 @@ def state_once_the_log_has_grown(subscriber, publisher):
     subscriber.psql("ALTER SUBSCRIPTION s ENABLE")
     return wait_until(lambda: subscriber.rows("""SELECT state FROM baton_subscriptions
         WHERE error_code = '55000' OR error_code IS NULL AND EXISTS (SELECT FROM t WHERE id = 2)
+          AND state <> 'checking'
         """), "it has tried")[0][0]
 
 
