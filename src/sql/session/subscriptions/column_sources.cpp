@@ -1,5 +1,6 @@
 #include "sql/session/subscriptions/column_sources.h"
 
+#include "base/check.h"
 #include "catalog/domains.h"
 #include "catalog/partitions.h"
 #include "sql/ddl/table_data.h"
@@ -103,6 +104,7 @@ void ColumnSources::match_new_columns(bool goes_by_number) {
 }
 
 void ColumnSources::require_same_numbers() const {
+  CHECK(fingerprint_ != nullptr, "a window is closed for a table without a fingerprint");
   for (const auto& [number, column] : fingerprint_->look.columns) {
     const auto position = table_.find_column(column.name);
     const auto was = fingerprint_->window.columns_before.find(number);
