@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "io/sectors.h"
+#include "io/traffic.h"
 
 namespace baton::io {
 namespace {
@@ -80,6 +81,7 @@ class SystemFile final : public File {
                fmt::format("/sys/dev/block/{}:{}", status.stx_dev_major, status.stx_dev_minor));
   }
   void read(std::uint64_t offset, std::span<char> blocks) override {
+    note_traffic(Traffic::kBlockingRead, blocks.size());
     while (!blocks.empty()) {
       const auto count = checked(
           "read", path_, [&] { return pread(descriptor_, blocks.data(), blocks.size(), offset); });
@@ -92,9 +94,11 @@ class SystemFile final : public File {
     }
   }
   void write(std::uint64_t offset, std::span<const char> blocks) override {
+    note_traffic(Traffic::kWrite, blocks.size());
     write_with(0, offset, blocks);
   }
   void write_and_sync(std::uint64_t offset, std::span<const char> blocks) override {
+    note_traffic(Traffic::kSyncedWrite, blocks.size());
     write_with(RWF_DSYNC, offset, blocks);
   }
   void sync() override {

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "io/long_reads.h"
+#include "io/traffic.h"
 #include "runtime/worker.h"
 
 namespace baton::io {
@@ -224,6 +225,10 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch, Deadline now) {
   slot = {slot.buffer, batch, first, batch->started, start, end - start};
 
   const int descriptor = request.file->descriptor();
+  if (device_ || descriptor < 0) {  // Otherwise the file counts it, as a blocking call.
+    constexpr std::array kReads{Traffic::kShortRead, Traffic::kLongRead, Traffic::kBulkRead};
+    note_traffic(writes ? Traffic::kWrite : kReads[raw(batch->asker)], slot.bytes);
+  }
   if (!device_ || descriptor < 0) {
     without_device_.push_back(index);
     return;

@@ -71,8 +71,11 @@ io::Reads Loader::start(std::span<const PageId> pages, io::Need need) {
   return {std::move(requests), need,
           [this, wanted = std::move(wanted)](std::size_t index, std::string_view packed) {
             const auto& [page, place, unused] = wanted[index];
-            Frame* frame =
-                frames_.find_quickly(page) == nullptr ? evictor_.try_take_frame() : nullptr;
+            if (frames_.find_quickly(page) != nullptr) {
+              ++tally_.read_twice;
+              return;
+            }
+            Frame* frame = evictor_.try_take_frame();
             if (frame != nullptr &&
                 install(*frame, page, place.extent, packed, Form::kAny, OnDamage::kGiveUp)) {
               frame->unlatch();
@@ -135,6 +138,7 @@ Frame* Loader::load(PageId page, Form form, runtime::Interruptible interruptible
   }
   schedule_point("pages.load.read");
   if (frames_.find_quickly(page) != nullptr) {
+    tally_.read_twice += packed.empty() ? 0 : 1;
     return nullptr;
   }
   Frame& frame = evictor_.take_frame(interruptible);

@@ -24,6 +24,7 @@ struct Tally {
   std::map<std::string_view, std::uint64_t> by_name() const {
     return {{"page_hits", hits},
             {"page_misses", misses},
+            {"pages_read_twice", read_twice},
             {"page_bytes_read", bytes_read},
             {"page_wait_microseconds", wait_microseconds},
             {"page_evictions", evictions},
@@ -53,6 +54,7 @@ struct Tally {
   Count misses = 0;
   Count unread_changes = 0;
   Count pages_passed = 0;  // Among misses: read for a scan, and not cached.
+  Count read_twice = 0;  // Another task had brought them in by the end of their read.
   Count bytes_read = 0;
   Count wait_microseconds = 0;  // Of tasks that waited for reads.
   Count evictions = 0;

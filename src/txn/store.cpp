@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "io/traffic.h"
 #include "base/check.h"
 #include "runtime/thread.h"
 #include "tree/descent.h"
@@ -335,6 +336,7 @@ std::map<std::string_view, std::uint64_t> Store::counters() const {
   const tree::Forest& forest = core_->forest;
   const PinRegistry::Counters& pins = core_->pins.counters();
   std::map<std::string_view, std::uint64_t> counters = storage_.tally().by_name();
+  counters.merge(io::traffic_by_name());
   counters.insert({{"structure_changes", forest.structure_changes},
                    {"descent_restarts", forest.descent_restarts},
                    {"row_cache_hits", forest.rows.hits},

@@ -9,6 +9,7 @@
 
 #include "io/long_reads.h"
 #include "io/queue.h"
+#include "io/traffic.h"
 #include "runtime/descriptor.h"
 #include "runtime/fiber.h"
 #include "runtime/scheduler.h"
@@ -201,6 +202,32 @@ TEST_P(Batch, ADumpHasItsShareOfABusyDiskBehindAnyLongReports) {
   order.resize(80);
   EXPECT_EQ(std::ranges::count(order, 'b'), 20);
   EXPECT_EQ(std::ranges::count(order, 'l'), 30);
+}
+
+TEST_P(Batch, RequestsAreCountedByKindAsTheDiskGetsThem) {
+  auto before = traffic_by_name();
+  runtime::Scheduler(1).spawn([] {
+    CountingFile file;
+    file.is_open = true;
+    const auto read = [](Duration worked, std::vector<Request> requests) {
+      runtime::Fiber::running()->worked = worked;
+      Reads(std::move(requests), Need::kNow, [](std::size_t, std::string_view) {
+      }).wait(Interruptible::kNo);
+    };
+    read({}, {{&file, 4000, 100}});
+    read(runtime::kLongWork, {{&file, 0, 100}, {&file, 2 * kBlockBytes, 100}});
+    read(runtime::kBulkWork, {{&file, 0, 100}, {&file, 1 << 20, 100}});
+  });
+  const auto added = [&](std::string_view name) {
+    return traffic_by_name().at(name) - before[name];
+  };
+  EXPECT_EQ(added("disk_short_reads"), 1U);
+  EXPECT_EQ(added("disk_short_read_bytes"), 2 * kBlockBytes);
+  EXPECT_EQ(added("disk_long_reads"), 1U);
+  EXPECT_EQ(added("disk_long_read_bytes"), 3 * kBlockBytes);
+  EXPECT_EQ(added("disk_bulk_reads"), 2U);
+  EXPECT_EQ(added("disk_bulk_read_bytes"), 2 * kBlockBytes);
+  EXPECT_EQ(added("disk_writes"), 0U);
 }
 
 TEST_P(Batch, TheReadsOfLockHoldersPassOthersButNotForEver) {
