@@ -76,7 +76,7 @@ bool Borrower::make_room_to_expect() {
 // A pool with room takes whole leaves, but only as fast as they come without a queue.
 bool Borrower::prefers_part(PageId page) {
   constexpr std::size_t kFewArrivals = 8;
-  return (takes_excerpts() || arrivals_.size() > kFewArrivals ||
+  return (frames_.is_nearly_full() || arrivals_.size() > kFewArrivals ||
           evictor_.forms().packing() == Packing::kAlways) &&
          !recent_misses_.note(page);
 }

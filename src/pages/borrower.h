@@ -81,22 +81,6 @@ class Borrower {
   void allow_parts() { takes_parts_ = keeps_nothing_; }
   bool takes_parts() const { return takes_parts_.load(std::memory_order_relaxed); }
 
-  // Once the pool of a node that keeps nothing is nearly full, readers take excerpts
-  // (tree/excerpt.h) of the leaves that are seldom wanted. The second counts a miss of the page.
-  bool takes_excerpts() const {
-    return keeps_nothing_ && frames_.free_count() <= frames_.capacity() / 8;
-  }
-  bool prefers_excerpt(PageId page) { return can_take_excerpt(page) && !recent_misses_.note(page); }
-  bool can_take_excerpt(PageId page);
-  // For loans that have their wish and pages, each of which can_take_excerpt() allowed. They will
-  // reflect all that this node had written or replayed by then. Never waits.
-  void ask_for_excerpts(std::span<const std::shared_ptr<Loan>> loans);
-  // Until the loan is answered, and this node has replayed all that it reflects. Throws as
-  // borrow().
-  void await(Loan& loan, runtime::Interruptible interruptible);
-  // After that, for a loan of one page: whether this node knows of no later change to it.
-  bool is_still_newest(const Loan& loan) const;
-
   // The pool calls these with the page's frame latched. The first returns whether the page now
   // counts as lacking. The second is for a page that enters the pool without being borrowed.
   bool take_over(PageId page, const SqlError& failed_read);
@@ -118,6 +102,14 @@ class Borrower {
   std::uint64_t pages_repaired() const { return repaired_; }
 
  private:
+  // It has the contracts of these five.
+  friend class Bypass;
+  bool prefers_excerpt(PageId page) { return can_take_excerpt(page) && !recent_misses_.note(page); }
+  bool can_take_excerpt(PageId page);
+  void ask_for_excerpts(std::span<const std::shared_ptr<Loan>> loans);
+  void await(Loan& loan, runtime::Interruptible interruptible);
+  bool is_still_newest(const Loan& loan) const;
+
   enum class Need : bool { kSoon, kNow };
 
   using Loans = absl::InlinedVector<std::shared_ptr<Loan>, 2>;

@@ -15,6 +15,7 @@
 #include "base/ids.h"
 #include "io/batch.h"
 #include "pages/borrower.h"
+#include "pages/bypass.h"
 #include "pages/chunk_pool.h"
 #include "pages/evictor.h"
 #include "pages/forms.h"
@@ -31,8 +32,10 @@ class BufferPool {
   BufferPool(Frames& frames, Evictor& evictor, LocalStore& local, ChunkPool& chunks,
              Borrower& borrower, Room& room, Tally& tally);
 
-  Borrower& borrower() const { return borrower_; }
-  Loader& loader() { return loader_; }
+  // Which pages this node keeps.
+  Holdings& holdings() const { return store_; }
+  // For reads that should leave the pool alone.
+  Bypass& bypass() { return bypass_; }
   Room& room() const { return room_; }
   std::size_t capacity() const { return frames_.capacity(); }
   std::size_t spare_frames() const { return frames_.spare_count(); }
@@ -131,7 +134,9 @@ class BufferPool {
   io::Reads start_fetching(std::span<const PageId> pages) {
     return loader_.start(pages, io::Need::kSoon);
   }
-  void wait(io::Reads& reads) { loader_.wait(reads, runtime::Interruptible::kYes); }
+  void wait(io::Reads& reads, runtime::Interruptible interruptible = runtime::Interruptible::kYes) {
+    loader_.wait(reads, interruptible);
+  }
   // For a page that was fetched for one use. It leaves at once, unless it is changed or busy.
   void release(PageId page) {
     if (Frame* frame = frames_.find(page)) {
@@ -157,6 +162,8 @@ class BufferPool {
   void drop_versions_before(PageId end);
 
  private:
+  friend class Redo;
+
   enum class Contents { kKept, kStored, kAny };
 
   bool suits(const ReadGuard& page, Form form, const OnlyKey& key = {}) const {
@@ -199,6 +206,7 @@ class BufferPool {
   Room& room_;
   Tally& tally_;
   Loader loader_;
+  Bypass bypass_{frames_, loader_, borrower_};
   std::atomic<PageId> versions_start_ = kFirstVersionPage;
   alignas(kCacheLineBytes) std::atomic<std::size_t> pages_ahead_ = 0;
 };

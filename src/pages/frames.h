@@ -77,7 +77,10 @@ class Frames {
   std::size_t free_count() const {
     return std::max(free_count_.load(std::memory_order_relaxed), kept_) - kept_;
   }
-  // The same, but less if small pages are about to use up the frames. Then each would take a block.
+  // Then a page that enters soon pushes another out.
+  bool is_nearly_full() const { return free_count() <= capacity() / 8; }
+  // As free_count(), but less if small pages are about to use up the frames. Then each would take a
+  // block.
   std::size_t spare_count() const {
     return std::min(free_count(), pieces_left() / (2 * kMostFramesInBlock));
   }

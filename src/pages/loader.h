@@ -16,27 +16,17 @@
 #include "pages/borrower.h"
 #include "pages/evictor.h"
 #include "pages/local_store.h"
-#include "pages/recent_misses.h"
 
 namespace baton::pages {
 
 class Loader {
  public:
   Loader(Frames& frames, Evictor& evictor, LocalStore& store, Borrower& borrower, Tally& tally)
-      : frames_(frames),
-        evictor_(evictor),
-        store_(store),
-        borrower_(borrower),
-        tally_(tally),
-        recent_misses_(frames.capacity()) {}
+      : frames_(frames), evictor_(evictor), store_(store), borrower_(borrower), tally_(tally) {}
 
   // Starts on those that are absent, each of which enters the pool as its read ends. One that is
   // damaged, or finds no free frame, is left for load(). A peer is asked for one that is lacking.
   io::Reads start(std::span<const PageId> pages, io::Need need);
-  // For a reader that wants only a copy. The first says whether the pool is too full to take every
-  // such page, and the second counts a miss and says whether this one should stay out of it.
-  bool lets_pages_pass() const { return frames_.free_count() <= frames_.capacity() / 8; }
-  bool should_pass(PageId page) { return !lacks(page) && !recent_misses_.note(page); }
   // Gives what the format packed of each page and its queued changes, as they were at one moment
   // since this call. It runs as in io::Reads, and leaves out any that is not easily had.
   using OnPassing = absl::AnyInvocable<void(std::size_t index, std::string_view packed,
@@ -61,7 +51,6 @@ class Loader {
   LocalStore& store_;
   Borrower& borrower_;
   Tally& tally_;
-  RecentMisses recent_misses_;
 };
 
 }  // namespace baton::pages

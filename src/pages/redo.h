@@ -27,7 +27,7 @@ class Redo {
   // `describe` gives the page's part (guards.h) however long it is, in case the page is damaged.
   template <typename Describe>
   std::optional<WriteGuard> latch(PageId page, const Describe& describe, Form form = Form::kWhole) {
-    if (pool_.borrower().holdings().was_kept_with(page, record_.end)) {
+    if (pool_.holdings().was_kept_with(page, record_.end)) {
       return std::nullopt;
     }
     const auto list = [&] {
@@ -39,14 +39,14 @@ class Redo {
       }
       return made;
     };
-    Holdings& holdings = pool_.borrower().holdings();
+    Holdings& holdings = pool_.holdings();
     while (true) {
       try {
         if (holdings.is_lost(page)) [[unlikely]] {
           holdings.make_room_to_miss(page, list().size());
         }
         std::optional<WriteGuard> guard = pool_.write_if_kept(page, form);
-        if (guard || pool_.borrower().skip(page, record_, Borrower::Part::kChange, list, held_))
+        if (guard || pool_.borrower_.skip(page, record_, Borrower::Part::kChange, list, held_))
             [[likely]] {
           return guard;
         }
@@ -65,9 +65,9 @@ class Redo {
   // Every other page of the record that must change with it has to be latched by now.
   template <typename Describe>
   bool defer(PageId page, const Describe& describe) {
-    if (const Holdings& holdings = pool_.borrower().holdings();
-        holdings.keeping() == Keeping::kNothing || holdings.was_kept_with(page, record_.end) ||
-        pool_.is_cached(page)) [[likely]] {
+    if (const Holdings& holdings = pool_.holdings(); holdings.keeping() == Keeping::kNothing ||
+                                                     holdings.was_kept_with(page, record_.end) ||
+                                                     pool_.is_cached(page)) [[likely]] {
       return false;
     }
     thread_local std::string change;
@@ -76,11 +76,11 @@ class Redo {
     return !change.empty() && pool_.defer(page, record_.end, change);
   }
   std::optional<WriteGuard> create(PageId page) {
-    if (pool_.borrower().holdings().was_kept_with(page, record_.end)) {
+    if (pool_.holdings().was_kept_with(page, record_.end)) {
       return std::nullopt;
     }
-    if (!pool_.borrower().holdings().wants_fresh(page) &&
-        pool_.borrower().skip(
+    if (!pool_.holdings().wants_fresh(page) &&
+        pool_.borrower_.skip(
             page, record_, Borrower::Part::kFresh, [] { return std::string(); }, held_)) {
       return std::nullopt;
     }

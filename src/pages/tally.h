@@ -54,7 +54,7 @@ struct Tally {
   Count misses = 0;
   Count unread_changes = 0;
   Count pages_passed = 0;  // Among misses: read for a scan, and not cached.
-  Count read_twice = 0;  // Another task had brought them in by the end of their read.
+  Count read_twice = 0;    // Another task had brought them in by the end of their read.
   Count bytes_read = 0;
   Count wait_microseconds = 0;  // Of tasks that waited for reads.
   Count evictions = 0;

@@ -20,7 +20,7 @@ void Warmer::start() {
 
 // One batch is read while the one before it enters the pool.
 void Warmer::run() {
-  const Holdings& holdings = pool_.borrower().holdings();
+  const Holdings& holdings = pool_.holdings();
   std::optional<PageId> page = local_.first_stored_from({});
   const auto has_more = [&] { return page && !is_version_page(*page); };
   io::Reads reads;

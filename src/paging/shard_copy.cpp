@@ -32,6 +32,7 @@ class Copier {
   Copier(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up)
       : forest_(store.forest()),
         holdings_(store.storage().holdings()),
+        borrower_(store.storage().borrower()),
         shards_(shards),
         give_up_(give_up) {}
 
@@ -113,7 +114,7 @@ class Copier {
   }
 
   void drain(std::size_t left = 0) {
-    forest_.pool.borrower().expect(std::exchange(unasked_, {}));
+    borrower_.expect(std::exchange(unasked_, {}));
     for (; expected_.size() > left; expected_.pop_front()) {
       try {
         if (covers(shards_, expected_.front())) {
@@ -138,6 +139,7 @@ class Copier {
 
   tree::Forest& forest_;
   pages::Holdings& holdings_;
+  pages::Borrower& borrower_;
   pages::ShardSet shards_;
   const std::function<bool()>& give_up_;
   std::deque<PageId> expected_;

@@ -217,7 +217,7 @@ class LeafBatch {
       : pool_(pool), absent_(std::move(pages)) {
     std::erase_if(absent_, [&](PageId page) { return pool.is_cached(page); });
     passed_.resize(absent_.size());
-    reads_ = pool.loader().start_passing(
+    reads_ = pool.bypass().start_reading(
         absent_, [this](std::size_t index, std::string_view packed, std::string_view changes) {
           passed_[index] = {std::string(packed), std::string(changes)};
         });
@@ -232,7 +232,7 @@ class LeafBatch {
                                     : on_read(absent_[index], true);
     }
     pool_.fetch(others);
-    pages::Holdings& store = pool_.borrower().holdings();
+    pages::Holdings& store = pool_.holdings();
     std::erase_if(others, [&](PageId page) { return store.lacks(page); });
     for (const PageId page : others) {
       bool is_sound = pool_.is_cached(page);

@@ -420,7 +420,7 @@ double estimate_between(Forest& forest, TreeId tree, const Target& lower, const 
   // Each run of a statement may measure its range. If that has two ends, and the cache is full,
   // their leaves stand for the rest, since any others would be read one after another.
   const bool ends_will_do = !lower.key.empty() && upper.side != Target::Side::kPastAll &&
-                            forest.pool.loader().lets_pages_pass();
+                            forest.pool.bypass().is_in_use();
   int paths_left = kMostSampledPaths;
   const auto estimate_slots = [&](const Target& target, int level, int first, int end) {
     if (level == 0 || first >= end) {

@@ -237,8 +237,8 @@ void make_excerpt_of_stored(std::string_view packed, std::string_view changes, T
   }
 }
 
-Excerpts await_excerpts(pages::Borrower& borrower, pages::Loan& loan) {
-  borrower.await(loan, runtime::Interruptible::kYes);
+Excerpts await_excerpts(pages::Bypass& bypass, pages::Loan& loan) {
+  bypass.await(loan);
   Excerpts excerpts(1 + loan.more_pages.size());
   ByteReader in(loan.packed);
   for (std::size_t index = 0; index < excerpts.size(); ++index) {

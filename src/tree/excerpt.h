@@ -46,7 +46,7 @@ void make_excerpt_of_stored(std::string_view packed, std::string_view changes, T
 
 // Waits, as a page's read does, and gives an excerpt for each of the loan's pages.
 using Excerpts = absl::InlinedVector<std::string_view, 1>;
-Excerpts await_excerpts(pages::Borrower& borrower, pages::Loan& loan);
+Excerpts await_excerpts(pages::Bypass& bypass, pages::Loan& loan);
 
 // As copy_entry() and copy_needed(). The leaf has changed if it no longer covers the target.
 Lookup copy_entry(std::string_view excerpt, Stamp& stamp, std::string& value);

@@ -5,7 +5,7 @@
 namespace baton::tree {
 
 void InnerWarmer::follow(TreeId tree, std::string_view key) {
-  if (pool_.borrower().holdings().keeping() != pages::Keeping::kEverything) {
+  if (pool_.holdings().keeping() != pages::Keeping::kEverything) {
     return;
   }
   for (PageId id = root_of(tree);;) {
@@ -25,7 +25,7 @@ void InnerWarmer::follow(TreeId tree, std::string_view key) {
     }
   }
   if (writes_ % kWritesInBatch == 0) {
-    pool_.loader().wait(reads_, runtime::Interruptible::kNo);
+    pool_.wait(reads_, runtime::Interruptible::kNo);
     reads_ = pool_.start_fetching(wanted_);
     wanted_.clear();
   }

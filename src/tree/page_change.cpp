@@ -388,7 +388,7 @@ void PageChange::list_needed(Forest& forest, const log::Record& record,
   for (std::size_t index = 0; index < named.size(); ++index) {
     const auto& [id, fresh] = named[index];
     if (index != deferred && !fresh && !forest.pool.is_cached(id) &&
-        !forest.pool.borrower().holdings().lacks(id)) {
+        !forest.pool.holdings().lacks(id)) {
       needed.push_back(id);
     }
   }

@@ -8,7 +8,7 @@
 namespace baton::tree {
 
 bool RowLoans::add(std::size_t number, PageId leaf, std::string_view key) {
-  if (!forest_.pool.borrower().prefers_excerpt(leaf)) {
+  if (!forest_.pool.bypass().suits(leaf)) {
     return false;
   }
   numbers_.push_back(number);
@@ -23,12 +23,12 @@ Lookup RowLoans::take(std::size_t number, std::string_view key, Stamp& stamp, st
   if (found == numbers_.end() || *found != number) {
     return Lookup::kLeafChanged;
   }
-  pages::Borrower& borrower = forest_.pool.borrower();
+  pages::Bypass& bypass = forest_.pool.bypass();
   pages::Loan& loan = *loans_[found - numbers_.begin()];
-  const Lookup lookup = copy_entry(await_excerpts(borrower, loan).front(), stamp, value);
+  const Lookup lookup = copy_entry(await_excerpts(bypass, loan).front(), stamp, value);
   if (lookup == Lookup::kFound) {
     forest_.rows.offer(
-        loan.page, [&] { return borrower.is_still_newest(loan); }, tree_, key, stamp, value);
+        loan.page, [&] { return bypass.is_still_newest(loan); }, tree_, key, stamp, value);
   }
   return lookup;
 }

@@ -19,7 +19,7 @@ class RowLoans {
   // Returns false if the leaf should be read through the pool. Numbers must rise.
   bool add(std::size_t number, PageId leaf, std::string_view key);
   // Call once, after all have been added. Never waits.
-  void ask() { forest_.pool.borrower().ask_for_excerpts(loans_); }
+  void ask() { forest_.pool.bypass().ask(loans_); }
   // As copy_entry(), and it waits as a page's read does. The leaf has changed if it was not added.
   Lookup take(std::size_t number, std::string_view key, Stamp& stamp, std::string& value);
 

@@ -39,7 +39,7 @@ struct ScanLoans::Run {
       return {};  // It may have failed long ago, which says nothing about now.
     }
     if (excerpts.empty()) {
-      excerpts = await_excerpts(pool.borrower(), *loan);
+      excerpts = await_excerpts(pool.bypass(), *loan);
     }
     return excerpts[place];
   }
@@ -154,7 +154,7 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
     if (pool.is_cached(leaf->page)) {
       continue;
     }
-    if (!pool.borrower().prefers_excerpt(leaf->page)) {
+    if (!pool.bypass().suits(leaf->page)) {
       for_pool.push_back(leaf->page);
       continue;
     }
@@ -174,7 +174,7 @@ void ScanLoans::ask(std::size_t first, const Need& need) {
     for (const auto& loan : loans) {
       loan->wish = wish;
     }
-    pool.borrower().ask_for_excerpts(loans);
+    pool.bypass().ask(loans);
   }
   pool.fetch(for_pool);
 }
@@ -189,7 +189,7 @@ void ScanLoans::read(std::size_t first, const Need& need) {
     if (pool.is_cached(leaf->page)) {
       continue;
     }
-    if (pool.loader().should_pass(leaf->page)) {
+    if (pool.bypass().suits(leaf->page)) {
       run = run != nullptr ? run : runs_.emplace_back(std::make_unique<Run>(pool)).get();
       leaf->run = run;
       leaf->place_in_run = run->add_leaf();
@@ -202,7 +202,7 @@ void ScanLoans::read(std::size_t first, const Need& need) {
   run->stored = std::exchange(spare_, {});
   run->stored.resize(passing.size());
   std::ranges::for_each(run->stored, [](std::string& excerpt) { excerpt.clear(); });
-  run->reads = pool.loader().start_passing(
+  run->reads = pool.bypass().start_reading(
       passing, [tree = tree_, parts = Need{.wanted = need.wanted, .seen_below = need.seen_below},
                 &stored = run->stored](std::size_t index, std::string_view packed,
                                        std::string_view changes) {

@@ -50,8 +50,7 @@ class ScanLoans {
   Forest& forest_;
   const TreeId tree_;
   const Way way_;
-  const bool is_from_disk_ =
-      forest_.pool.borrower().holdings().keeping() != pages::Keeping::kNothing;
+  const bool is_from_disk_ = forest_.pool.bypass().is_from_disk();
   std::deque<Leaf> leaves_;
   std::deque<std::unique_ptr<Run>> runs_;  // Of those leaves, in their order.
   std::vector<std::string> spare_;         // What the last run to end had its excerpts in.

@@ -55,7 +55,7 @@ void VersionLoans::fetch() {
     const std::span<const VersionAddress> addresses = take_those_of_page(rest);
     const PageId page = page_with(addresses.front());
     if (addresses.size() >= kVersionsWorthTheirPage || recent_misses_->note(page) ||
-        !pool.borrower().can_take_excerpt(page)) {
+        !pool.bypass().can_borrow(page)) {
       for_pool.push_back(page);
       continue;
     }
@@ -73,7 +73,7 @@ void VersionLoans::fetch() {
   for (std::size_t each = 0; each < loans.size(); ++each) {
     loans[each]->wish = wishes[each].encode();
   }
-  pool.borrower().ask_for_excerpts(loans);
+  pool.bypass().ask(loans);
   pool.fetch(for_pool);
   for (std::size_t each = 0; each < loans.size(); ++each) {
     log::is_undamaged([&] { take(*loans[each], wishes[each].versions); });
@@ -81,7 +81,7 @@ void VersionLoans::fetch() {
 }
 
 void VersionLoans::take(pages::Loan& loan, std::span<const VersionAddress> addresses) {
-  for (const std::string_view excerpt : await_excerpts(forest_.pool.borrower(), loan)) {
+  for (const std::string_view excerpt : await_excerpts(forest_.pool.bypass(), loan)) {
     ByteReader in(versions_in(excerpt));
     for (const VersionAddress address : take_those_of_page(addresses)) {
       fetched_[address] = bytes_.copy(in.done() ? "" : in.sized());

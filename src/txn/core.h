@@ -33,9 +33,7 @@ struct Core {
         slots(*this, start.slots) {}
 
   // On a primary, what is read is often written next, which needs its leaf.
-  bool reads_excerpts() const {
-    return forest.pool.borrower().takes_excerpts() && !order.leading();
-  }
+  bool reads_excerpts() const { return forest.pool.bypass().borrows() && !order.leading(); }
 
   const StoreOptions options;
   log::Log& log;

@@ -52,7 +52,7 @@ void Lookahead::decode(std::size_t index) {
     std::destroy_at(&write);  // Assigning would cost as much as decoding.
     new (&write)
         tree::WriteRecord(tree::WriteRecord::decode(record, buffers_[index % kDecodedRecords]));
-    if (forest_.pool.borrower().holdings().was_kept_with(write.leaf, record.end)) {
+    if (forest_.pool.holdings().was_kept_with(write.leaf, record.end)) {
       return;
     }
     if (const char* page = forest_.pool.guess_address(write.leaf)) {
@@ -66,10 +66,9 @@ void Lookahead::fetch_entry(std::size_t index) {
     return;
   }
   const tree::WriteRecord& write = decoded(index);
-  const char* page =
-      forest_.pool.borrower().holdings().was_kept_with(write.leaf, records_[index].end)
-          ? nullptr
-          : forest_.pool.address_if_cached(write.leaf);
+  const char* page = forest_.pool.holdings().was_kept_with(write.leaf, records_[index].end)
+                         ? nullptr
+                         : forest_.pool.address_if_cached(write.leaf);
   if (page == nullptr) {
     return warmer_.note_absent_leaf(write.version.tree, write.version.key);
   }
@@ -85,7 +84,7 @@ void Lookahead::fetch_pages() {
   for (const log::Record& record : records_) {
     // A page that was dropped is seldom among those of a record that the kept ones have.
     if (record.type == RecordType::kPages &&
-        !forest_.pool.borrower().holdings().was_kept_with(pages::kNoPage, record.end)) {
+        !forest_.pool.holdings().was_kept_with(pages::kNoPage, record.end)) {
       tree::PageChange::list_needed(forest_, record, needed);
     }
   }

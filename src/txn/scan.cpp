@@ -32,7 +32,9 @@ Target end_of(const std::optional<std::string>& upper) {
 }  // namespace
 
 Scan::Scan(const TreeView& tree, const KeyRange& range, Direction direction)
-    : tree_(tree), direction_(direction), read_ahead_(tree.view().core_->forest.pool) {
+    : tree_(tree),
+      direction_(direction),
+      stream_(tree.view().core_->forest, tree.id(), tree::LeafStream::Way{forward()}) {
   if (is_private(tree.id())) [[unlikely]] {
     private_scan_.emplace();
   }
@@ -48,8 +50,7 @@ void Scan::restart(const KeyRange& range) {
   more_leaves_ = true;
   is_cut_short_ = false;
   if (std::exchange(leaves_read_, 0) > 1) {
-    read_ahead_.reset();
-    loans_.reset();
+    stream_.reset();
   }
   notes_dead_leaves_ = true;
   slots_left_ = 0;
@@ -89,7 +90,7 @@ std::span<const Entry> Scan::next(std::size_t limit) {
     if (!walks_.empty()) {
       find_old_versions(limit);
     }
-    if (whole_leaf && entries_.empty() && notes_dead_leaves_ && !is_excerpt_) {
+    if (whole_leaf && entries_.empty() && notes_dead_leaves_ && stream_.original() != nullptr) {
       note_if_dead();
     }
     if (!entries_.empty()) {
@@ -130,18 +131,10 @@ bool Scan::load_next_leaf() {
   }
   const Target end = end_of(upper_);
   const Target next = forward() ? Target{lower_} : end;
-  is_excerpt_ = SeenStoredTree(tree_).copy([&](tree::Forest&, TreeId id) {
-    if (leaves_read_ > 1 && borrow_leaf(next)) {
-      return true;
-    }
-    if (leaves_read_ > 1 && !loans_) {
-      read_ahead_.advance(*path_, forward() ? 1 : -1,
-                          forward() ? std::optional<std::string_view>(upper_) : lower_);
-    }
-    path_ = tree::copy_leaf(forest, id, next, *leaf_, need());
-    return false;
-  });
-  CHECK(path_, "tree {} was freed while a snapshot needs it", raw(tree_.id()));
+  const bool is_copied = SeenStoredTree(tree_).copy(
+      [&](tree::Forest&, TreeId) { return stream_.copy_leaf(next, *leaf_, need(), reach()); });
+  CHECK(is_copied, "tree {} was freed while a snapshot needs it", raw(tree_.id()));
+  is_settled_ = is_settled_ && !stream_.may_be_outdated();
 
   const tree::NodeView leaf(leaf_->bytes);
   const tree::Fences fences = leaf.fences();
@@ -164,19 +157,13 @@ bool Scan::load_next_leaf() {
   return true;
 }
 
-bool Scan::borrow_leaf(const Target& target) {
-  Core& core = *view().core_;
-  pages::BufferPool& pool = core.forest.pool;
-  if (!loans_ && (only_reads_ || wanted_ != nullptr || !core.order.leading()) &&
-      (pool.borrower().takes_excerpts() || pool.loader().lets_pages_pass())) {
-    loans_ =
-        std::make_unique<tree::ScanLoans>(core.forest, tree_.id(), tree::ScanLoans::Way{forward()});
+// On a primary, whole rows are often read in order to be changed.
+tree::LeafStream::Reach Scan::reach() const {
+  using enum tree::LeafStream::Reach;
+  if (leaves_read_ <= 1) {
+    return kThisLeaf;
   }
-  if (!loans_ || !loans_->copy_leaf(target, *leaf_, need())) {
-    return false;
-  }
-  is_settled_ = is_settled_ && !loans_->may_be_outdated();
-  return true;
+  return only_reads_ || wanted_ != nullptr || !view().core_->order.leading() ? kAheadOnce : kAhead;
 }
 
 // Copying a whole leaf would take longer than all else that a scan of a few rows does.
@@ -277,7 +264,7 @@ void Scan::step_walks() {
 
 void Scan::find_old_versions(std::size_t limit) {
   tree::Forest& forest = view().core_->forest;
-  if (!version_loans_ && forest.pool.borrower().takes_excerpts()) {
+  if (!version_loans_ && forest.pool.bypass().borrows()) {
     version_loans_ = std::make_unique<tree::VersionLoans>(forest, tree_.id());
   }
   if (version_loans_) {
@@ -354,7 +341,7 @@ void Scan::note_if_dead() {
     return;
   }
   schedule_point("scan.before_noting_dead_leaf");
-  if (const std::optional<pages::WriteGuard> unchanged = path_->node.try_upgrade()) {
+  if (const std::optional<pages::WriteGuard> unchanged = stream_.original()->try_upgrade()) {
     if (tree::NodeView(unchanged->data()).count() == leaf.count()) {  // The copy may lack some.
       notes_dead_leaves_ = dead.add(tree_.id(), fences.lower, *fences.upper, saved.position);
     }

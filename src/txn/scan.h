@@ -9,8 +9,7 @@
 
 #include "base/arena.h"
 #include "tree/descent.h"
-#include "tree/read_ahead.h"
-#include "tree/scan_loans.h"
+#include "tree/leaf_stream.h"
 #include "tree/version_loans.h"
 #include "txn/private_scan.h"
 #include "txn/types.h"
@@ -78,7 +77,7 @@ class Scan {
   bool is_at_pause() const { return pause_ && lower_ >= *pause_ && !(upper_ && lower_ >= *upper_); }
   tree::Need need() const;
   bool load_next_leaf();
-  bool borrow_leaf(const tree::Target& target);
+  tree::LeafStream::Reach reach() const;
   bool load_short_range();
   void collect(std::size_t limit);
   bool sees(const tree::Stamp& stamp);
@@ -110,10 +109,7 @@ class Scan {
   std::string gap_start_;
 
   std::unique_ptr<tree::PageBuffer> leaf_ = std::make_unique_for_overwrite<tree::PageBuffer>();
-  std::optional<tree::Path> path_;
-  tree::ReadAhead read_ahead_;
-  std::unique_ptr<tree::ScanLoans> loans_;
-  bool is_excerpt_ = false;  // The current leaf is, and so the path is an earlier one's.
+  tree::LeafStream stream_;
   bool only_reads_ = false;
   bool shows_unseen_ = false;
   int slot_ = 0;  // The next to look at.

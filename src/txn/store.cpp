@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "io/traffic.h"
 #include "base/check.h"
+#include "io/traffic.h"
 #include "runtime/thread.h"
 #include "tree/descent.h"
 #include "tree/page_format.h"
@@ -148,7 +148,7 @@ void Store::promote(std::chrono::milliseconds least_lost) {
     core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
     core_->slots.inherit_claims();
-    core_->forest.pool.borrower().allow_parts();
+    storage_.borrower().allow_parts();
     core_->order.lead(state, least_lost);
   }
   replay_->position().advance(UINT64_MAX);  // Its waiters now wait for the saved position.

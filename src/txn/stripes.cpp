@@ -31,7 +31,7 @@ std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
   }
   // In a full pool, most chunks of what is seldom read would be gone before their first use.
   const bool is_popular =
-      note->kind >= kReadsOfAPopularStripe || !view_.core_->forest.pool.loader().lets_pages_pass();
+      note->kind >= kReadsOfAPopularStripe || !view_.core_->forest.pool.bypass().is_in_use();
   return SteadyStripe(cache, stripe, note->numbers[1], is_popular);
 }
 

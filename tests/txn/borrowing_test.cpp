@@ -138,7 +138,7 @@ class Excerpts : public Borrowing {
   }
   void fill_pool() {
     pages::BufferPool& pool = replica().storage().pool();
-    for (std::size_t page = pool.capacity(); !pool.borrower().takes_excerpts(); ++page) {
+    for (std::size_t page = pool.capacity(); !pool.bypass().borrows(); ++page) {
       pool.try_write_scratch(PageId{raw(pages::kFirstScratchPage) + page});
     }
   }

@@ -24,7 +24,7 @@ class PassingLeavesTest : public StoreTest {
   // With blank pages.
   void fill_pool() {
     pages::BufferPool& pool = replica().storage().pool();
-    for (std::uint64_t other = 0; !pool.loader().lets_pages_pass(); ++other) {
+    for (std::uint64_t other = 0; !pool.bypass().is_in_use(); ++other) {
       pool.read(PageId{100000 + other});
     }
   }
