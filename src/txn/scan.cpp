@@ -288,7 +288,7 @@ void Scan::find_old_versions(std::size_t limit) {
 void Scan::end_at_last_key() {
   is_cut_short_ = true;
   const auto last = std::make_unique_for_overwrite<tree::PageBuffer>();
-  const Target end = end_of(upper_);
+  const Target end = forward() ? end_of(upper_) : Target{lower_};
   bool is_copied = false;
   // The scan may never get that far, so damage there is no error yet.
   log::is_undamaged([&] {
@@ -296,15 +296,20 @@ void Scan::end_at_last_key() {
       return tree::copy_leaf(forest, id, end, *last).has_value();
     });
   });
-  if (is_copied) {
-    const tree::NodeView leaf(last->bytes);
-    const int keys = end.slot_in(leaf);
-    upper_ = keys > 0 ? std::string(leaf.key(keys - 1)) + '\0' : std::string(leaf.fences().lower);
+  if (!is_copied) {
+    return;
+  }
+  const tree::NodeView leaf(last->bytes);
+  const int slot = end.slot_in(leaf);
+  if (forward()) {
+    upper_ = slot > 0 ? std::string(leaf.key(slot - 1)) + '\0' : std::string(leaf.fences().lower);
+  } else if (const auto first = slot < leaf.count() ? leaf.key(slot) : leaf.fences().upper) {
+    lower_ = *first;
   }
 }
 
 void Scan::pass_empty_leaf() {
-  if (empty_leaves_ >= kLeavesInGap && forward() && !is_settled_ && !is_cut_short_) {
+  if (empty_leaves_ >= kLeavesInGap && !is_settled_ && !is_cut_short_) {
     end_at_last_key();
   }
   if (!view().is_lasting_snapshot()) {

@@ -68,6 +68,39 @@ TEST_F(OldSnapshotTest, AScanFindsItsLastRowsBeyondManyNewerOnes) {
   }
 }
 
+TEST_F(OldSnapshotTest, ABackwardScanEndsThoughRowsAreAddedBelowIt) {
+  constexpr std::size_t kPadding = 500;
+  std::uint64_t first = 50'000;
+  fill(first, first + 100, kPadding);
+  Client reader(primary(), tree_);
+  const View view = reader.begin_statement(Intent::kRead);
+  const ScheduleHook adds("scan.before_leaf", [&] {
+    if (first > 0) {
+      fill(first - 100, first, kPadding);
+      first -= 100;
+    }
+  });
+  EXPECT_EQ(scan_rows(view, tree_, {}, Direction::kBackward).size(), 100);
+  EXPECT_GT(first, 0);
+}
+
+TEST_F(OldSnapshotTest, ABackwardScanFindsItsLastRowsBeyondManyNewerOnes) {
+  constexpr std::size_t kPadding = 500;
+  fill(0, 40, kPadding);
+  Client reader(primary(), tree_);
+  const View view = reader.begin_statement(Intent::kRead);
+  fill(3000, 5000, kPadding);
+  remove_range(0, 20, kPadding);
+  EXPECT_EQ(scan_rows(view, tree_, {}, Direction::kBackward).size(), 40);
+  for (std::uint64_t skipped = 0; skipped <= 40; ++skipped) {
+    const std::string start = key_of(skipped, kPadding);
+    EXPECT_EQ(scan_rows(view, tree_, {.lower = start}, Direction::kBackward).size(), 40 - skipped);
+    const std::string just_after = start + '\0';
+    EXPECT_EQ(scan_rows(view, tree_, {.lower = just_after}, Direction::kBackward).size(),
+              skipped < 40 ? 39 - skipped : 0);
+  }
+}
+
 TEST_F(OldSnapshotTest, AHotRowIsFoundInLogarithmicSteps) {
   fill(0, 1);
   std::vector<std::unique_ptr<Client>> readers;
