@@ -150,8 +150,10 @@ def test_a_dump_carries_what_the_upgrade_left(open_folder, start_cluster, tmp_pa
     node.run(node.program, "dump", "-f", tmp_path / "dump")
     target = start_cluster(replicas=0)
     target.run(node.program, "restore", "-f", tmp_path / "dump")
-    keep_stale_values(node, "town")
-    target.psql("ALTER TABLE town ALTER code DROP EXPRESSION")
+    for each in node, target:
+        assert_refused(each, "INSERT INTO town (name) VALUES ('Köln')",
+                       psycopg.errors.ObjectNotInPrerequisiteState)
+        keep_stale_values(each, "town")
     assert_same(node, target)
     assert_refused(target, "INSERT INTO tag VALUES (3, 'tea')", psycopg.errors.UniqueViolation)
 

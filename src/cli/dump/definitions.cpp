@@ -14,6 +14,7 @@
 #include "cli/dump/routines.h"
 #include "cli/dump/session.h"
 #include "cli/dump/step_names.h"
+#include "cli/old_releases/waiting_values.h"
 
 namespace baton::cli {
 namespace {
@@ -231,27 +232,10 @@ class SchemaReader {
     }
   }
 
-  // Values that wait for an upgrade are computed anew, unless that could part a row from its
-  // parent.
   bool keeps_generated(Oid oid, const Table& table) {
-    if (!left_by_upgrade_.contains(oid)) {
-      return true;
-    }
-    const bool is_tied =
-        !connection_
-             .query(fmt::format("SELECT FROM pg_catalog.pg_attribute, pg_catalog.pg_constraint "
-                                "WHERE attrelid = {0} AND attgenerated = 's' AND contype = 'f' AND "
-                                "(conrelid = {0} AND attnum = ANY (conkey) OR "
-                                "confrelid = {0} AND attnum = ANY (confkey))",
-                                oid))
-             .empty();
-    if (is_tied) {
-      fmt::print(stderr,
-                 "warning: {} awaits its upgrade. A foreign key has a generated column of it, so "
-                 "its generated values are dumped as they are stored\n",
-                 table.name);
-    }
-    return is_tied;
+    return !left_by_upgrade_.contains(oid) ||
+           carry_generated_values(connection_, std::to_string(oid), table.name, table.object,
+                                  definitions());
   }
 
   void read_view_columns() {

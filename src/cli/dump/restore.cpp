@@ -23,6 +23,7 @@
 #include "cli/old_releases/old_dumps.h"
 #include "cli/old_releases/old_meanings.h"
 #include "cli/old_releases/old_restores.h"
+#include "cli/old_releases/waiting_values.h"
 #include "cli/old_releases/wide_rows.h"
 
 namespace baton::cli {
@@ -138,7 +139,11 @@ class Loader {
                   return has_loaded_from(connection(0), options.folder, manifest, done);
                 }),
         server_(server_of(connection(0))),
-        misfits_(server_, manifest.may_have_misfits()) {}
+        misfits_(server_, manifest.may_have_misfits()) {
+    if (server_ == Server::kPostgres) {
+      refuse_waiting_values(manifest.definitions);
+    }
+  }
 
   std::vector<Part> parts_left() const {
     std::vector<Part> parts = manifest_.parts;

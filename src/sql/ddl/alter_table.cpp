@@ -193,6 +193,9 @@ class Alteration {
   }
 
   void apply(const alter::SetStorage& action) {
+    if (postpone_as_restored(edit_, table_, action)) {
+      return save();
+    }
     std::vector<std::string>& options =
         target_.index != catalog::kNoOid ? index_of(table_, target_.index).options : table_.options;
     (action.reset ? reset_options : set_options)(options, action.options);

@@ -4,6 +4,7 @@
 #include "catalog/named_objects.h"
 #include "catalog/parent_check.h"
 #include "catalog/postponed.h"
+#include "catalog/shape_rows.h"
 
 namespace baton::sql::ddl {
 
@@ -50,6 +51,26 @@ void drop_generation(Edit& edit, Table& table, const ast::alter::DropExpression&
   column.generated_sql.clear();
   column.generated_uses.clear();
   column.default_oid = catalog::kNoOid;
+}
+
+bool postpone_as_restored(Edit& edit, Table& table, const ast::alter::SetStorage& action) {
+  if (!edit.context().is_of_restore || action.reset || action.options.size() != 1 ||
+      action.options.front().name != "baton_postponed") {
+    return false;
+  }
+  Column& column = table.columns[require_column(table, action.options.front().value.value_or(""))];
+  if (!column.is_generated() || table.partitioning || table.is_temporary()) {
+    return false;
+  }
+  // Release 0.5.0 would take the mark for leave to overwrite the values.
+  if (catalog::newest_shape_format(edit.transaction().store()) != catalog::kShapeFormat) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   R"(column "{}" of table "{}" awaits its upgrade, which needs cluster version 6)",
+                   column.name, table.name)
+        .with_hint("Run `baton raise-version`.");
+  }
+  column.postponed = true;
+  return true;
 }
 
 std::vector<ColumnPosition> generated_from(const Table& table, ColumnPosition position) {

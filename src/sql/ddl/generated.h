@@ -12,6 +12,10 @@ namespace baton::sql::ddl {
 void set_generation(Edit& edit, Table& table, ColumnPosition position, const ast::Expr& expr);
 void drop_generation(Edit& edit, Table& table, const ast::alter::DropExpression& action);
 
+// For a restore's `SET (baton_postponed = 'column')`: makes the column wait as it did in the source
+// (catalog/postponed.h). False for any other options.
+bool postpone_as_restored(Edit& edit, Table& table, const ast::alter::SetStorage& action);
+
 // The generated columns that read this one.
 std::vector<ColumnPosition> generated_from(const Table& table, ColumnPosition position);
 

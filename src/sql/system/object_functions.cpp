@@ -192,6 +192,15 @@ std::optional<std::string> upgrade_state(const Call& call, Oid oid) {
   return std::nullopt;
 }
 
+std::optional<std::string> upgrade_state(const Call& call, Oid oid, std::string_view name) {
+  const catalog::Relation relation = host_of(call).catalog_of_names().find_relation(oid);
+  const auto at = relation ? relation.table->find_column(name) : std::nullopt;
+  if (at && relation.table->columns[*at].postponed) {
+    return "postponed";
+  }
+  return std::nullopt;
+}
+
 // A unit is used until the number would reach ten times 1024.
 std::string pretty_size(Value bytes, Arena& arena) {
   namespace numeric = types::numeric;
@@ -221,6 +230,12 @@ void add_object_functions(Registry& registry) {
   registry
       .function("baton_upgrade_state", {kRegClass}, kText,
                 [](const Call& call, Oid oid) { return upgrade_state(call, oid); })
+      .stable();
+  registry
+      .function("baton_upgrade_state", {kRegClass, kText}, kText,
+                [](const Call& call, Oid oid, std::string_view column) {
+                  return upgrade_state(call, oid, column);
+                })
       .stable();
   add_size<kOwnTree>(registry, "pg_relation_size");
   add_size<kOwnTree | kLargeValues>(registry, "pg_table_size");
