@@ -188,7 +188,7 @@ def test_an_index_that_was_mended_and_then_left_behind_is_mended_again(start_clu
             [("sam",)], [], [("s2",)]]
 
 
-def raise_with_the_mend_held_up(start_cluster, build, baton):
+def roll_with_a_stale_key(start_cluster, build):
     """Tables are mended in the order of their creation, and `slow` takes until it is told."""
     cluster = start_at_version_4(start_cluster, build, "baton-0.5.0", r"""CREATE TABLE hold_up ();
         CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql
@@ -206,6 +206,11 @@ def raise_with_the_mend_held_up(start_cluster, build, baton):
     change_program(cluster, build / "baton-0.5.0")
     assert cluster.rows("SELECT s FROM slugs") == [("SAM",)]
     change_program(cluster, build / "baton")
+    return cluster
+
+
+def raise_with_the_mend_held_up(start_cluster, build, baton):
+    cluster = roll_with_a_stale_key(start_cluster, build)
     cluster.psql("INSERT INTO hold_up DEFAULT VALUES")
     for node in range(3):
         cluster.psql("SELECT", node)  # From here on it would not hold logins back as the primary.
@@ -229,6 +234,13 @@ def test_a_tables_writers_wait_for_its_mend_in_the_roll(start_cluster, build, ba
         assert cluster.rows("SELECT s FROM slugs") == [("sam",)]
         with pytest.raises(psycopg.errors.UniqueViolation):
             session.execute("INSERT INTO slugs VALUES ('sam', 'b')")
+
+
+def test_a_stale_key_takes_no_duplicate_before_its_turn(start_cluster, build, baton):
+    cluster = raise_with_the_mend_held_up(start_cluster, build, baton)
+    with pytest.raises(psycopg.errors.SerializationFailure, match="yet to compare"):
+        cluster.rows(r"INSERT INTO slugs VALUES ('sam', '\x17f')")
+    assert cluster.rows("SELECT v FROM slugs") == [("sam",)]
 
 
 def test_going_back_finds_what_is_in_doubt_as_it_was(start_cluster, build, baton):

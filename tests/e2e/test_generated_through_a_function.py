@@ -215,3 +215,15 @@ def test_no_error_of_a_function_keeps_logins_out(start_cluster, build, body, cha
         INSERT INTO t VALUES (1); INSERT INTO parted VALUES (1); {change}""")
     assert node.rows("SELECT t.v FROM t JOIN parted USING (v)") == [(1,)]
     assert_waits(node, "SELECT derived FROM t")
+
+
+def test_a_function_that_writes_to_a_later_table_keeps_no_login_out(start_cluster, build):
+    node, before = upgraded(start_cluster, build, """
+        CREATE FUNCTION note(v int) RETURNS int LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO public.seen VALUES (v) ON CONFLICT DO NOTHING; RETURN v; END';
+        CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.note($1)';
+        CREATE FUNCTION g(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+        CREATE TABLE t (v int, derived int GENERATED ALWAYS AS (f(v)) STORED);
+        CREATE INDEX ON t (f(v));
+        CREATE TABLE seen (v int); CREATE UNIQUE INDEX ON seen (g(v)); INSERT INTO t VALUES (1)""")
+    assert node.rows("SELECT derived FROM t") == before == [(1,)]

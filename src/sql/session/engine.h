@@ -72,7 +72,8 @@ class Engine {
   const EngineOptions options;
   const std::int64_t started;  // A timestamptz.
   catalog::Manager catalogs;
-  bool has_upgraded_tables = false;  // As the primary. Only for old_releases/upgrade.h.
+  std::atomic<bool> has_upgraded_tables =
+      false;  // As the primary. Only for old_releases/upgrade.h.
   exec::Workspace workspace;
   TextMemory texts{workspace};
   plan::Statistics statistics;

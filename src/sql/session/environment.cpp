@@ -10,6 +10,7 @@
 #include "sql/ddl/unfinished_restore.h"
 #include "sql/exec/key_overflow.h"
 #include "sql/session/access/row_security.h"
+#include "sql/session/old_releases/upgrade.h"
 #include "types/scan.h"
 
 namespace baton::sql {
@@ -297,6 +298,9 @@ void Environment::authorize(const plan::Plan& plan, const Actor& actor) {
     if (!takes_data_as_stored() && !(waiting.only_for_policy && identity.is_superuser())) {
       catalog::require_upgraded(*waiting.table, waiting.column);
     }
+  }
+  if (!is_in_upkeep_) {  // The upgrade itself must get through.
+    require_compared_keys(engine, *plan.catalog, plan.written_tables);
   }
   for (const catalog::Oid reached : plan.written_tables) {
     if (catalog::is_temporary(reached) && std::ranges::count(plan.target_tables, reached) == 0)

@@ -4,7 +4,9 @@
 
 #include "catalog/partitions.h"
 #include "catalog/postponed.h"
+#include "catalog/shape_rows.h"
 #include "io/waiting_disk.h"
+#include "sql/bind/corrections.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/environment.h"
@@ -108,7 +110,36 @@ void upgrade_outdated(Engine& engine) {
   engine.has_upgraded_tables = true;
 }
 
+bool has_outdated_key(const catalog::Table& table, const catalog::Catalog& catalog) {
+  const auto is_stale = [&](catalog::ColumnPosition at) {
+    return is_outdated(table, table.columns[at], catalog);
+  };
+  const auto is_such = [&](const catalog::Index& index) {
+    return (index.is_primary() || index.is_declared_unique() || index.is_exclusion()) &&
+           (is_outdated(table, index, catalog) || std::ranges::any_of(index.uses, is_stale));
+  };
+  return table.format != catalog::kShapeFormat && std::ranges::any_of(table.indexes, is_such) &&
+         is_outdated(table, catalog);
+}
+
 }  // namespace
+
+void require_compared_keys(const Engine& engine, const catalog::Catalog& catalog,
+                           std::span<const catalog::Oid> written) {
+  if (written.empty() || engine.has_upgraded_tables || !engine.store.is_primary() ||
+      catalog::newest_shape_format(engine.store) != catalog::kShapeFormat) {
+    return;
+  }
+  for (const catalog::Oid oid : written) {
+    for (const catalog::Table* table : catalog::family_of(catalog, catalog.table(oid))) {
+      if (has_outdated_key(*table, catalog)) {
+        throw SqlError(sqlstate::kSerializationFailure,
+                       "the upgrade has yet to compare the keys of table \"{}\"", table->name)
+            .with_hint("Try again. The primary's log shows which table it is at.");
+      }
+    }
+  }
+}
 
 void finish_upgrade(Engine& engine) {
   for (bool is_first = true; !engine.store.is_primary(); is_first = false) {

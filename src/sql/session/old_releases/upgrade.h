@@ -1,6 +1,8 @@
 // Runs the upgrade of stored indexes (table_upgrade.h), in a session that has no client.
 #pragma once
 
+#include <span>
+
 #include "sql/session/engine.h"
 
 namespace baton::sql {
@@ -14,5 +16,10 @@ void finish_upgrade(Engine& engine);
 // Returns once no table has a postponed part. It tries those again when it has more room, and
 // otherwise ever more seldom.
 void resume_upgrade(Engine& engine);
+
+// Sessions outlive a switchover, so they can come before the upgrade. Throws 40001 if one of the
+// tables has a unique key or an exclusion constraint whose values it has yet to compare.
+void require_compared_keys(const Engine& engine, const catalog::Catalog& catalog,
+                           std::span<const catalog::Oid> written);
 
 }  // namespace baton::sql
