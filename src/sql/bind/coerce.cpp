@@ -54,6 +54,13 @@ bool is_known_to_fit(const Binder& binder, const ExprPtr& value) {
           }));
 }
 
+ExprPtr rechecked_by(std::string_view check, const Binder& binder, const ExprPtr& value,
+                     Type type) {
+  return !catalog::holds_domain(type, binder.catalog) || is_known_to_fit(binder, value)
+             ? value
+             : checked_by(check, binder, value, type);
+}
+
 ExprPtr apply_cast(const types::CastPlan& plan, ExprPtr expr, Type to) {
   for (const types::CastStep& step : plan) {
     expr = make_expr(bound::Call{step.function}, &step == &plan.back() ? to : step.result,
@@ -302,13 +309,15 @@ ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to,
 ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
                          std::string_view what) {
   if (ExprPtr result = try_coerce(binder, expr, column.type, CastContext::kAssignment)) {
-    return !catalog::holds_domain(column.type, binder.catalog) || is_known_to_fit(binder, result)
-               ? result
-               : checked_by("baton_still_in_domains", binder, result, column.type);
+    return rechecked_by("baton_still_in_domains", binder, result, column.type);
   }
   throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but {} is of type {}",
                  column.name, type_name(column.type), what, type_name(expr->type))
       .with_hint("You will need to rewrite or cast the expression.");
+}
+
+ExprPtr recheck_all_but_nulls(const Binder& binder, const ExprPtr& value) {
+  return rechecked_by("baton_null_or_still_in_domains", binder, value, value->type);
 }
 
 bool is_domain_check(const bound::Expr& expr) {

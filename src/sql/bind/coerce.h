@@ -25,6 +25,10 @@ ExprPtr coerce_argument(Binder& binder, const ExprPtr& expr, TypeId to, std::str
 ExprPtr coerce_to_column(Binder& binder, const ExprPtr& expr, const catalog::Column& column,
                          std::string_view what = "expression");
 
+// For a temporary table's column of the value's own type. It checks the same, but lets NULLs pass
+// at any depth, since an outer join gives those to every domain.
+ExprPtr recheck_all_but_nulls(const Binder& binder, const ExprPtr& value);
+
 bool is_domain_check(const bound::Expr& expr);
 
 // Readies two values for being compared. If they are records, a ROW(...) takes the other's types

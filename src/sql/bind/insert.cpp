@@ -218,9 +218,8 @@ class RowBinder {
   void give(const ExprList& values, const std::vector<catalog::ColumnPosition>& positions) {
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const catalog::Column& column = table_.columns[positions[i]];
-      // No validated rule covers a temporary table.
       ExprPtr value = table_.is_temporary() && values[i]->type == column.type
-                          ? values[i]
+                          ? recheck_all_but_nulls(binder_, values[i])
                           : coerce_to_column(binder_, values[i], column);
       if (takes_value(column)) {
         given_.push_back({positions[i], std::move(value)});

@@ -77,13 +77,15 @@ types::Value DomainChecks::fit(Environment& env, types::Value value, types::Type
   return value;
 }
 
-void DomainChecks::fit_again(Environment& env, types::Value value, types::Type type,
+void DomainChecks::fit_again(Environment& env, types::Value value, types::Type type, Nulls nulls,
                              types::Context& context) {
   env.require_stack_for_call();
   const catalog::CatalogPtr catalog = catalog_with(env, types::object_of(type.declared().id));
   catalog::for_each_in_domain(value, type, *catalog,
                               [&](const catalog::Table& domain, types::Value part, types::Type) {
-                                apply_rules(domain, catalog, part, true, context);
+                                if (nulls == Nulls::kChecked || !part.is_null()) {
+                                  apply_rules(domain, catalog, part, true, context);
+                                }
                                 env.step_between_calls();
                               });
 }

@@ -14,10 +14,13 @@ class Environment;
 
 class DomainChecks {
  public:
+  enum class Nulls : std::uint8_t { kChecked, kPassed };
+
   // As types::EnumHost::fit_domain().
   types::Value fit(Environment& env, types::Value value, types::Type type, types::Context& context);
   // For a value that has had its type for a while: only the validated rules, but of its fields too.
-  void fit_again(Environment& env, types::Value value, types::Type type, types::Context& context);
+  void fit_again(Environment& env, types::Value value, types::Type type, Nulls nulls,
+                 types::Context& context);
 
  private:
   struct Compiled;

@@ -194,6 +194,12 @@ std::unique_ptr<types::RowSource> open_set(const types::Call& call) {
   return std::make_unique<ReturnedRows>(call);
 }
 
+Value fit_again(types::Row row, DomainChecks::Nulls nulls) {
+  Environment& env = env_of(row.call);
+  env.domain_checks().fit_again(env, row[0], row.call.result_type, nulls, row.call.context);
+  return row[0];
+}
+
 }  // namespace
 
 void add_functions(types::Registry& registry) {
@@ -217,12 +223,11 @@ void add_functions(types::Registry& registry) {
       .stable();
   registry
       .function("baton_still_in_domains", {TypeId::kAnyElement}, TypeId::kAnyElement,
-                [](types::Row row) {
-                  Environment& env = env_of(row.call);
-                  env.domain_checks().fit_again(env, row[0], row.call.result_type,
-                                                row.call.context);
-                  return row[0];
-                })
+                [](types::Row row) { return fit_again(row, DomainChecks::Nulls::kChecked); })
+      .stable();
+  registry
+      .function("baton_null_or_still_in_domains", {TypeId::kAnyElement}, TypeId::kAnyElement,
+                [](types::Row row) { return fit_again(row, DomainChecks::Nulls::kPassed); })
       .stable();
   registry.function("baton_unlike_record", {TypeId::kAnyElement}, TypeId::kAnyElement,
                     [](types::Row /*row*/) -> Value {
