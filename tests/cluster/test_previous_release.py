@@ -99,3 +99,28 @@ def test_it_is_upgraded_put_back_and_upgraded_under_load(start_cluster, build, b
     vault.wait_for(cluster)
     cluster.stop()
     assert contents(restore()) == expected
+
+
+def test_a_partition_that_was_written_with_other_casts_goes_back(start_cluster, build, tmp_path):
+    def install_everywhere(program):
+        for node in range(3):
+            install(cluster, node, build / program)
+
+    cluster = start_cluster(program="baton-0.5.0")
+    install_everywhere("baton")
+    for table, value, rest in ("whole", "s", "PARTITION BY LIST (k)"), ("part", "s::text", ""):
+        cluster.psql(f"""
+            CREATE TABLE {table} (k int, s varchar(9) CONSTRAINT early CHECK (lower({value}) > ''),
+                                  g text GENERATED ALWAYS AS (lower({value})) STORED) {rest};
+            CREATE INDEX ON {table} (lower({value})) WHERE upper({value}) > ''""")
+    cluster.psql("""ALTER TABLE part ADD CONSTRAINT late CHECK (upper(s::text) > '');
+                    ALTER TABLE whole ATTACH PARTITION part DEFAULT;
+                    ALTER TABLE whole ADD CONSTRAINT late CHECK (upper(s) > '');
+                    INSERT INTO whole VALUES (1, 'A')""")
+    install_everywhere("baton-0.5.0")
+    cluster.psql("CREATE INDEX ON whole (k)")
+    target = start_cluster(replicas=0, program="baton-0.5.0")
+    cluster.run(target.program, "dump", "-f", tmp_path / "dump")
+    target.run(target.program, "restore", "-f", tmp_path / "dump")
+    assert target.rows("TABLE whole") == [(1, "A", "a")]
+    assert target.rows("SELECT count(*) FROM pg_indexes WHERE tablename = 'part'") == [(2,)]

@@ -36,6 +36,29 @@ bool is_copy_of(const Table& table, const Index& index, const Table& parent, con
           index.constraint != catalog::IndexConstraint::kNone);
 }
 
+// A partition stores what it inherits in its table's very words, since 0.5.0 compares those.
+void make_part(Index& copy, const Index& model) {
+  copy.inherits = model.oid;
+  copy.predicate_sql = model.predicate_sql;
+  for (std::size_t i = 0; i < copy.parts.size(); ++i) {
+    copy.parts[i].expression_sql = model.parts[i].expression_sql;
+  }
+}
+
+void inherit_generation(const Table& parent, Table& table) {
+  for (const ColumnPosition position : parent.live_columns()) {
+    const Column& model = parent.columns[position];
+    table.columns[table.find_column(model.name).value()].generated_sql = model.generated_sql;
+  }
+}
+
+std::vector<std::string> words_of_rules(const Table& table) {
+  std::vector<std::string> words;
+  std::ranges::transform(table.checks, std::back_inserter(words), &catalog::Check::sql);
+  std::ranges::transform(table.columns, std::back_inserter(words), &Column::generated_sql);
+  return words;
+}
+
 // As in PostgreSQL, the oldest index adopts the oldest copy. Dumps rely on that to keep twins
 // apart.
 void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& table) {
@@ -64,7 +87,7 @@ void inherit_index(Edit& edit, const Table& parent, const Index& model, Table& t
       return std::ranges::count(before, index.oid, &Index::oid) == 0;
     });
   }
-  copy->inherits = model.oid;
+  make_part(*copy, model);
 }
 
 void inherit_foreign_key(Edit& edit, const Table& parent, const catalog::ForeignKey& model,
@@ -126,11 +149,14 @@ void inherit_all_but_keys(Edit& edit, Oid oid, bool is_new) {
   const Table& parent = newest->table(table.partition_of);
   const auto summary = [&] {
     return std::tuple(
-        table.checks.size(), std::ranges::count(table.checks, true, &catalog::Check::validated),
+        words_of_rules(table), std::ranges::count(table.checks, true, &catalog::Check::validated),
         table.indexes.size(), std::ranges::count(table.indexes, catalog::kNoOid, &Index::inherits),
         table.triggers);
   };
   const auto before = summary();
+  if (is_new) {
+    inherit_generation(parent, table);
+  }
   inherit_checks(edit, parent, table);
   inherit_triggers(edit, parent, table);
   std::map<Oid, const Index*> missing;
@@ -237,6 +263,7 @@ void inherit_checks(Edit& edit, const Table& parent, Table& partition) {
                                               .validated = !has_storage(partition),
                                               .immutable = model.immutable});
     }
+    check->sql = model.sql;
     if (model.validated && !check->validated) {
       check->validated = true;
       validate_check(edit, partition, *check);
@@ -276,7 +303,7 @@ void attach_index(Edit& edit, const Locked& parent, const ast::QualifiedName& na
     if (!is_copy_of(part.table, index, parent.table, model, *edit.catalog())) {
       throw refusal(sqlstate::kInvalidObjectDefinition, "The index definitions do not match.");
     }
-    index.inherits = model.oid;
+    make_part(index, model);
     edit.save(part.table);
   }
   update_validity(edit, model.oid);
