@@ -65,3 +65,29 @@ def test_twins_keep_their_parents_from_postgresql_and_back(standalone: Any, tmp_
         standalone.run(standalone.program, "dump", "-f", tmp_path / "out")
         standalone.run(standalone.program, "restore", "-d", conninfo(back), "-f", tmp_path / "out")
         assert back.execute(PARTS).fetchall() == parts
+
+
+@pytest.mark.parametrize("whole, part", [
+    ("UNIQUE (k)", "UNIQUE (k) DEFERRABLE"),
+    ("PRIMARY KEY (k)", "PRIMARY KEY (k) DEFERRABLE"),
+    ("UNIQUE (k) DEFERRABLE", "UNIQUE (k) DEFERRABLE INITIALLY DEFERRED")])
+def test_a_part_that_postgresql_checks_later_than_its_whole_must_be_named(
+        standalone: Any, baton: Any, tmp_path: Path, whole: str, part: str) -> None:
+    with postgres_session() as source:
+        source.execute(f"""
+            CREATE TABLE top (k int NOT NULL, {whole}) PARTITION BY LIST (k);
+            CREATE TABLE alike PARTITION OF top FOR VALUES IN (1);
+            CREATE TABLE leaf (k int NOT NULL, CONSTRAINT late {part});
+            ALTER TABLE top ATTACH PARTITION leaf DEFAULT""")
+        dump = ["dump", "-d", conninfo(source), "-f"]
+        refused = baton(*dump, tmp_path / "dump")
+        assert refused.returncode == 1
+        assert [line for line in refused.stderr.splitlines() if line.startswith("  ")] == [
+            "  constraint late on public.leaf"]
+        standalone.run(standalone.program, *dump, tmp_path / "alone", "-t", "leaf")
+        assert part in (tmp_path / "alone/manifest.json").read_text()
+        standalone.run(standalone.program, *dump, tmp_path / "dump",
+                       "--leave-out", "constraint late on public.leaf")
+    standalone.run(standalone.program, "restore", "-f", tmp_path / "dump")
+    assert standalone.rows("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE "
+                           "conrelid = 'leaf'::regclass AND contype <> 'n'") == [(whole,)]

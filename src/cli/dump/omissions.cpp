@@ -111,6 +111,20 @@ constexpr std::string_view kWithOwners = R"(
     WHERE c.oid IS NULL OR n.nspname !~ '^pg_' AND n.nspname <> 'information_schema' AND
       (c.relkind IN ('r', 'v', 'p', 'm') OR c.oid::text = f.skipped::text))";
 
+// PostgreSQL lets a table's key adopt a partition's that is checked later. In Baton the table's own
+// timing holds in every partition.
+constexpr const char* kLaterParts = R"(
+    SELECT format('constraint %I on %s', k.conname, k.conrelid::regclass), k.oid, k.conindid,
+      n.nspname, c.relname, m.nspname, root.relname
+    FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid
+      JOIN pg_namespace n ON n.oid = c.relnamespace
+      JOIN pg_index whole ON whole.indexrelid = pg_partition_root(k.conindid)
+      JOIN pg_class root ON root.oid = whole.indrelid
+      JOIN pg_namespace m ON m.oid = root.relnamespace
+    WHERE k.contype <> 'f' AND k.condeferrable AND (whole.indimmediate OR k.condeferred AND
+      NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = whole.indexrelid AND contype <> 'f' AND
+        condeferred)))";
+
 constexpr const char* kExtensionMembers =
     "SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND "
     "objid NOT IN (SELECT unnest(extconfig) FROM pg_extension)";
@@ -125,6 +139,14 @@ Omissions find_omissions(Connection& postgres, const Selection& selection) {
       if (row[1].empty() || selection.has({row[1], row[2]})) {
         omissions.names.try_emplace(row[0]);
       }
+    }
+  }
+  for (const Row& row : postgres.query(kLaterParts)) {
+    if (selection.has({row[3], row[4]}) && selection.has({row[5], row[6]})) {
+      omissions.names.try_emplace(row[0],
+                                  "it is checked later than the partitioned table's key that it is "
+                                  "part of. Without it, the partition gets that key's timing");
+      omissions.oids.insert({"constraint " + row[1], row[2]});
     }
   }
   for (const Row& row :
