@@ -172,6 +172,34 @@ def test_views_and_checks_use_the_restorers_time_zone(standalone, start_cluster,
     assert_same(standalone, target)
 
 
+@pytest.mark.parametrize("restorers_zone, day", [(None, "2026-01-02"), ("UTC", "2026-01-01")])
+def test_functions_run_with_their_tables_owners_settings(standalone, start_cluster, baton, tmp_path,
+                                                         restorers_zone, day):
+    standalone.psql(function("key(timestamptz) RETURNS text", """
+        SELECT coalesce(current_setting('app.tag', true), 'none') || ' ' || $1::date""") + """
+        CREATE ROLE east; ALTER ROLE east SET TimeZone = 'Asia/Tokyo';
+        ALTER ROLE east IN DATABASE baton SET app.tag = 'east';
+        ALTER ROLE east SET statement_timeout = 1; CREATE ROLE west""")
+    for owner, settings in [("west", ""),
+                            ("east", "SET TimeZone = 'Asia/Tokyo'; SET app.tag = 'east';")]:
+        standalone.psql(settings + f"""
+            CREATE TABLE {owner} AS SELECT timestamptz '2026-01-01 18:00+0' AS at;
+            CREATE UNIQUE INDEX ON {owner} (key(at));
+            CREATE MATERIALIZED VIEW of_{owner} AS SELECT key(at) FROM {owner};
+            ALTER TABLE {owner} OWNER TO {owner}; ALTER TABLE of_{owner} OWNER TO {owner}""")
+    standalone.run(standalone.program, "dump", "-f", tmp_path / "dump")
+    target = start_cluster(replicas=0)
+    done = baton("restore", "-f", tmp_path / "dump",
+                 env=target.environment() | ({"PGTZ": restorers_zone} if restorers_zone else {}))
+    assert done.returncode == 0, done.stderr
+    assert target.rows("TABLE of_east UNION ALL TABLE of_west") == [
+        (f"east {day}",), ("none 2026-01-01",)]
+    for table, settings in ("west", ""), ("east", "SET app.tag = 'east';"):
+        assert refusal(target, settings + f"INSERT INTO {table} VALUES ("
+                       f"'{day if table == 'east' else '2026-01-01'} 12:00+0')"
+                       ) is psycopg.errors.UniqueViolation
+
+
 def test_a_dump_without_rows_fills_no_materialized_view(standalone, start_cluster, baton, tmp_path):
     standalone.psql("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW m AS SELECT count(*) FROM t")
     standalone.run(standalone.program, "dump", "--schema-only", "-f", tmp_path / "dump")

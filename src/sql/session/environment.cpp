@@ -1,6 +1,7 @@
 #include "sql/session/environment.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -95,6 +96,13 @@ exec::KeySettings key_settings_in(const Settings& settings) {
   return {text("search_path"), text("TimeZone"), text("DateStyle")};
 }
 
+bool can_change_a_result(std::string_view name) {
+  const SettingDefinition* known = find_setting(name);
+  return known == nullptr ? !absl::StartsWithIgnoreCase(std::string(name), "baton_restore.")
+                          : known->name == "TimeZone" || known->name == "DateStyle" ||
+                                known->name == "extra_float_digits";
+}
+
 std::string on_or_off(bool value) { return value ? "on" : "off"; }
 
 }  // namespace
@@ -121,7 +129,8 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
       takes_replication_commands(login.replication),
       is_postgresql_subscriber(is_of_postgresql_subscriber(login)),
       slots(engine.store, login.pid),
-      replicas_(login.replicas) {
+      replicas_(login.replicas),
+      clients_settings_(login.settings) {
   if (login.replication) {
     require_replication("start WAL sender");
   }
@@ -129,6 +138,24 @@ Environment::Environment(Engine& shared, Client& client, const Login& login)
   catalogs.deferred().make_overflow = exec::overflow_into(engine.workspace);
   catalogs.set_triggers(triggers);
   apply_settings();
+}
+
+SettingsPtr Environment::with_owners_settings(SettingsPtr own, catalog::Oid relation) const {
+  const catalog::Rights& rights = identity.rights();
+  const catalog::Authority* owner = rights.find(rights.access(relation).owner);
+  if (owner == nullptr) {
+    return own;
+  }
+  for (const auto& [name, text] : rights.settings_at_login(owner->role())) {
+    const auto is_it = [&name = name](const auto& chosen) {
+      return absl::EqualsIgnoreCase(chosen.first, std::string(name));
+    };
+    if (can_change_a_result(name) && own->find(name) != text &&
+        std::ranges::none_of(clients_settings_, is_it)) {
+      own = own->with(name, text);
+    }
+  }
+  return own;
 }
 
 // One who replaces a function rebuilds others' indexes, and must not choose what their names mean.
@@ -144,6 +171,9 @@ void Environment::run_as_owner(catalog::Oid relation, absl::FunctionRef<void()> 
   if (const auto path = own->find("baton_restore.search_path");
       path && !path->empty() && catalogs.acting_for() == catalog::kNoOid) {
     own = own->with("search_path", *path);
+  }
+  if (catalogs.acting_for() == catalog::kNoOid && own->find("baton.restoring") == "on") {
+    own = with_owners_settings(own, relation);
   }
   if (!authority().owns(relation)) {
     own = settings_for_others_

@@ -192,6 +192,9 @@ class Environment final : public system::Host,
 
  private:
   void apply_settings();
+  // Adds what the relation's owner logs in with that can change a function's result, but for what
+  // this session's client has chosen.
+  SettingsPtr with_owners_settings(SettingsPtr own, catalog::Oid relation) const;
   void assume(std::string_view name, std::optional<std::string_view> text, bool local);
 
   runtime::Task& task_ = runtime::Task::current();
@@ -199,6 +202,7 @@ class Environment final : public system::Host,
   runtime::Pace call_pace_;
   DomainChecks domain_checks_;
   const exec::OtherReplicas* replicas_ = nullptr;
+  decltype(Login::settings) clients_settings_;
   bool is_in_upkeep_ = false;
   // In run_under(): the settings for upkeep of another role's table, and whether it is a trial.
   SettingsPtr settings_for_others_;
