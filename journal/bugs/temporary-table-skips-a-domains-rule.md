@@ -10,6 +10,8 @@ back as the domain's.
 **Fix.** The exception is gone. Of 19 ways to store a value that were then tried, four still passed: all were `ALTER TABLE` on a temporary table, which goes by the
 snapshot's catalog and does not write through `lock_for_write`. `ColumnChanges::finish`, which every change of columns ends in, now applies the same test.
 
+That went too far: a report on a replica got 40001 for its temporary copy. So the exception stands there (`tests/cluster/test_reports_and_domains.py`).
+
 **Rejected.** Checking each cast against the newest rules would [change what an old snapshot reads](newer-domain-rule-changes-an-old-snapshot.md).
 
 **Test.** `tests/sql/cases/values/newer_domain_rules.case`.

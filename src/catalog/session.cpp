@@ -9,6 +9,7 @@
 #include "catalog/partitions.h"
 #include "catalog/routine_reach.h"
 #include "catalog/shape_rows.h"
+#include "txn/store.h"
 
 namespace baton::catalog {
 namespace {
@@ -131,10 +132,12 @@ bool Session::lock_for_write(const Catalog& catalog, std::span<const Oid> tables
 }
 
 // Its triggers, checks, defaults and indexes run the snapshot's functions and domains. A temporary
-// table is checked each time, since a change to it gives the schema no new version.
+// table is checked each time, since a change to it gives the schema no new version. On a replica it
+// is a report's, which no change may cancel, and none of its values can reach another table.
 void Session::require_same_routines(const Catalog& catalog, const Table& table) {
   const CatalogPtr newest = newest_catalog();
-  if (!table.is_temporary() && routines_checked_[table.oid] == newest_version_) {
+  if (table.is_temporary() ? !transaction_.store().is_primary()
+                           : routines_checked_[table.oid] == newest_version_) {
     return;
   }
   if (!runs_same_routines(table, catalog, *newest)) {

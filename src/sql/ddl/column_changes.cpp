@@ -18,6 +18,7 @@
 #include "sql/ddl/views.h"
 #include "sql/exec/row_expression.h"
 #include "sql/parse/parse.h"
+#include "txn/store.h"
 #include "types/cast.h"
 #include "types/io.h"
 #include "types/likeness.h"
@@ -149,11 +150,12 @@ bool has_literal_of_the_clock(Edit& edit, const ast::Expr& value, const Table& t
 }
 
 // A temporary table's new values are computed and checked by the snapshot's functions and domains.
-// Like any write, that fails unless they are the newest too.
+// Like any write, that fails on the primary unless they are the newest too.
 void require_newest_rules(const Edit& edit, Oid table) {
   const CatalogPtr seen = edit.catalog();
   const CatalogPtr newest = edit.context().session.newest_catalog();
-  if (seen != newest && !catalog::runs_same_routines(seen->table(table), *seen, *newest)) {
+  if (seen != newest && edit.transaction().store().is_primary() &&
+      !catalog::runs_same_routines(seen->table(table), *seen, *newest)) {
     throw catalog::outdated_shape(seen->table(table).name);
   }
 }
