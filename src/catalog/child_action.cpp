@@ -135,14 +135,14 @@ void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_
     }
     require_privileges(round);
     if (const std::vector<std::string>* rows = foreseen_children(round, noted, forecast)) {
-      std::ranges::for_each(*rows, [&](const std::string& row) { act_on(round, row); });
+      std::ranges::for_each(*rows, [&](const std::string& row) { act_on(round, 0, row); });
       continue;
     }
     const bool in_order =
         order_matters(child_, key_) && !std::ranges::all_of(round.changes, &Change::deleted);
     round.children.for_each(
         searched, in_order,
-        [&](std::size_t /*number*/, const std::string& row) { act_on(round, row); }, &compiler_);
+        [&](std::size_t number, const std::string& row) { act_on(round, number, row); }, &compiler_);
   }
 }
 
@@ -212,8 +212,9 @@ const std::vector<std::string>* ChildAction::foreseen_children(
   return forecast->children_of(key, round.searched);
 }
 
-void ChildAction::act_on(Round& round, std::string row_key) {
-  const bool only_refuses = refuses(key_.on_delete) && refuses(key_.on_update);
+void ChildAction::act_on(Round& round, std::size_t found_for, const std::string& found_key) {
+  const bool only_refuses = refuses(round.changes[found_for].action);
+  std::string row_key = found_key;
   txn::Transaction& transaction = round.context.transaction();
   std::string newest;
   const txn::LockMode mode = only_refuses ? txn::LockMode::kKeyShare : txn::LockMode::kNoKeyUpdate;
@@ -230,7 +231,9 @@ void ChildAction::act_on(Round& round, std::string row_key) {
   } else {
     number = round.children.number_of({row_key, newest}, transaction);
   }
-  if (number) {
+  if (number && only_refuses && !refuses(round.changes[*number].action)) {
+    act_on(round, *number, found_key);  // It has moved to a key whose action needs more of a lock.
+  } else if (number) {
     apply(round, {row_key, newest}, round.changes[*number]);
   } else {
     require_as_in_snapshot(round.context, child_, row_key, mode);

@@ -75,7 +75,8 @@ class ChildAction {
   // Null if the round has to search for them.
   const std::vector<std::string>* foreseen_children(const Round& round, KeyQueue& noted,
                                                     std::shared_ptr<ChildForecast>& forecast);
-  void act_on(Round& round, std::string row_key);
+  // Locks the child as the action of the change `found_for` needs, and deals with its newest key.
+  void act_on(Round& round, std::size_t found_for, const std::string& found_key);
   TableWriter& writer();
   void apply(const Round& round, const txn::Entry& child, const Change& change);
   types::Value new_value(const WriteContext& context, const Change& change, std::size_t i);
