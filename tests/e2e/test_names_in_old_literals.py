@@ -51,9 +51,14 @@ def test_a_policy_and_a_check_with_one_come_back(start_cluster, build, baton, tm
 
 def test_pg_dumps_script_keeps_them(start_cluster, build):
     node, target = start_cluster(replicas=0, program="baton-0.4.0"), start_cluster(replicas=0)
-    node.psql(NAMED + DANGLING)
+    node.psql(NAMED + DANGLING + """; CREATE TABLE t (f regproc CHECK (f = 'h'::regproc));
+        CREATE MATERIALIZED VIEW pair AS SELECT '(h,mood)'::names::text AS both_names""")
     change_program(node, build / "baton")
-    script = node.run("pg_dump", "--exclude-table-data=kept")
-    target.psql(script)
+    node.psql("INSERT INTO t VALUES ('h')")
+    target.psql(node.run("pg_dump"))
+    # As in PostgreSQL, the script prints names with no search path.
+    assert target.rows("TABLE kept") == [("h", "{public.mood}")]
     target.psql("REFRESH MATERIALIZED VIEW kept")
     assert_named(target)
+    assert target.rows("SELECT f::text, both_names FROM t, pair") == [
+        ("h", "(public.h,public.mood)")]

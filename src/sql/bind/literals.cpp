@@ -6,12 +6,15 @@
 
 #include <algorithm>
 
+#include "catalog/misfit_index.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/enum_names.h"
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/field_uses.h"
 #include "sql/bind/object_literals.h"
+#include "types/cast_table.h"
 #include "types/io.h"
+#include "types/kernel.h"
 #include "types/range.h"
 #include "types/record.h"
 
@@ -64,15 +67,18 @@ bool is_date_or_time(TypeId type) {
   return types::type_info(type).category == types::Category::kDateTime;
 }
 
+bool is_about_a_name(const SqlError& error) {
+  return std::string_view(error.state.code).starts_with("42") ||
+         error.state == sqlstate::kInvalidSchemaName;
+}
+
 // Nothing if a name in the literal is unknown, and may be. Stored text, such as a policy's, may
 // never be run.
 std::optional<Value> unless_unknown(const Binder& binder, const bound::Constant& literal,
                                     absl::FunctionRef<Value()> read) try {
   return read();
 } catch (const SqlError& error) {
-  const bool is_about_a_name = std::string_view(error.state.code).starts_with("42") ||
-                               error.state == sqlstate::kInvalidSchemaName;
-  if ((!binder.keeps_unknown_names && !literal.is_stored) || !is_about_a_name) {
+  if ((!binder.keeps_unknown_names && !literal.is_stored) || !is_about_a_name(error)) {
     throw;
   }
   return std::nullopt;
@@ -109,24 +115,8 @@ bool record_objects(Binder& binder, const ExprPtr& literal, Value value, Type ty
   return needs_no_session(text);
 }
 
-ExprPtr read_objects(Binder& binder, const ExprPtr& literal, Type type) {
-  const bound::Constant& written = *literal->as<bound::Constant>();
-  const std::optional<Value> value =
-      binder.session.host == nullptr
-          ? read_object_literal(written.value.as_bytes(), type, binder.catalog,
-                                binder.statement.arena)
-          : unless_unknown(binder, written, [&] { return read_in_session(binder, written, type); });
-  if (!value) {  // What is only being stored does not run.
-    return binder.recording != nullptr ? null_constant(type) : read_when_run(literal, type);
-  }
-  if (binder.recording != nullptr && !record_objects(binder, literal, *value, type)) {
-    return read_when_run(literal, type);  // So no index can have it.
-  }
-  return make_expr(bound::Constant{*value}, type);
-}
-
 // The session's names and types, without its checks of domains.
-class UncheckedHost final : public types::EnumHost {
+class UncheckedHost : public types::EnumHost {
  public:
   explicit UncheckedHost(types::EnumHost& session) : session_(session) {}
 
@@ -143,9 +133,69 @@ class UncheckedHost final : public types::EnumHost {
     return session_.find_enum(id, use);
   }
 
- private:
+ protected:
   types::EnumHost& session_;
 };
+
+// Release 0.4.0 stored names without their schemas, and pg_dump's script has no search path to find
+// them by. So what the session's path lacks is looked for in public.
+class OldNamesHost final : public UncheckedHost {
+ public:
+  using UncheckedHost::UncheckedHost;
+
+  types::Oid object_oid(TypeId kind, std::string_view name) override try {
+    return session_.object_oid(kind, name);
+  } catch (const SqlError& unknown) {
+    if (!is_about_a_name(unknown) || unknown.state == sqlstate::kAmbiguousFunction) {
+      throw;
+    }
+    try {
+      return session_.object_oid(kind, fmt::format("public.{}", name));
+    } catch (const SqlError& error) {
+      if (!catalog::is_about_data(error)) {
+        throw;
+      }
+    }
+    throw;
+  }
+  Value fit_domain(Value value, Type type, types::Context& context) override {
+    types::Context own = context;
+    own.host = &session_;
+    return session_.fit_domain(value, type, own);
+  }
+};
+
+ExprPtr look_up_when_run(const ExprPtr& literal, Type type) {
+  static const types::Function function = [] {
+    types::Function cast = types::make_cast_function(
+        types::strict_kernel([](const types::Call& call, std::string_view text) {
+          OldNamesHost host(call.context.host_as<types::EnumHost>());
+          types::Context context = call.context;
+          context.host = &host;
+          return types::from_text(call.arena().copy(text), call.result_type, context);
+        }),
+        types::Volatility::kStable);
+    cast.needs_session = true;
+    return cast;
+  }();
+  return make_expr(bound::Call{&function}, type, {make_expr(literal->node, TypeId::kText)});
+}
+
+ExprPtr read_objects(Binder& binder, const ExprPtr& literal, Type type) {
+  const bound::Constant& written = *literal->as<bound::Constant>();
+  const std::optional<Value> value =
+      binder.session.host == nullptr
+          ? read_object_literal(written.value.as_bytes(), type, binder.catalog,
+                                binder.statement.arena)
+          : unless_unknown(binder, written, [&] { return read_in_session(binder, written, type); });
+  if (!value) {  // What is only being stored does not run.
+    return binder.recording != nullptr ? null_constant(type) : look_up_when_run(literal, type);
+  }
+  if (binder.recording != nullptr && !record_objects(binder, literal, *value, type)) {
+    return read_when_run(literal, type);  // So no index can have it.
+  }
+  return make_expr(bound::Constant{*value}, type);
+}
 
 // A definition is bound again by whoever copies it, as to a new partition, and a domain's functions
 // must not get that role's rights. They run when the literal is used.
@@ -222,7 +272,11 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     if (text.find('(') != text.npos) {  // An array may have no row in it.
       record_filled_row(binder, type.id);
     }
-    return read_when_run(fix_row_literal(binder, literal, type), type);
+    const ExprPtr text = fix_row_literal(binder, literal, type);
+    return text->as<bound::Constant>()->is_stored &&
+                   has_part(type.id, binder.catalog, is_object_name)
+               ? look_up_when_run(text, type)
+               : read_when_run(text, type);
   }
   if (is_object_literal(type.id)) {
     return read_objects(binder, literal, type);
