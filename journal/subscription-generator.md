@@ -47,7 +47,7 @@ It then ran against drafts of the fingerprint, and found holes in those:
 
 With the fingerprint, 235 of 240 fresh seeds of the first mode pass, and 116 of 120 of the second, from Baton and PostgreSQL 15 and 18. The nine failures are stops whose cure is refused, or that are needless.
 What is still open is in `tests/known_issues`, and a long run meets it now and then: `test_generated_histories.py` has five cases, and `test_streams.py` the `TRUNCATE` of a partition after its root's.
-The second mode leaves out two steps that it found to stop the subscription, since the manual now says that they do: a new generated column, and from Baton a default that is a composite value with an enum in it.
+The second mode leaves out two steps that it found to stop the subscription: a new generated column, of which the manual now says so, and from Baton a constant composite default, which is a known issue.
 
 ## Wrong guesses
 

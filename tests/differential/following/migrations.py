@@ -39,7 +39,7 @@ class Migrations(Drawing):
         table, kind = self.root(), self.pick(*TYPES)
         filling = self.pick("", f" DEFAULT {self.value(kind)}")
         if kind == "a.feeling" and not self.is_from_postgres:
-            filling = ""  # To the manual, a composite value with an enum in it is no constant.
+            filling = ""  # A known issue: test_a_constant_composite_default_flows.
         yield from self.here_first(
             table, f"ALTER TABLE {table.name} ADD c{10 + next(self.numbers)} {kind}{filling}")
 
