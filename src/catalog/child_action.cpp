@@ -142,7 +142,8 @@ void ChildAction::act(const WriteContext& context, KeyQueue& noted, std::uint64_
         order_matters(child_, key_) && !std::ranges::all_of(round.changes, &Change::deleted);
     round.children.for_each(
         searched, in_order,
-        [&](std::size_t number, const std::string& row) { act_on(round, number, row); }, &compiler_);
+        [&](std::size_t number, const std::string& row) { act_on(round, number, row); },
+        &compiler_);
   }
 }
 

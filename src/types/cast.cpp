@@ -193,6 +193,29 @@ bool can_cast(TypeId from, TypeId to, CastContext context) {
   return find_conversion(from, to, context).has_value();
 }
 
+bool only_casts_elements(const Function* step, Type result) {
+  const auto is_of = [&](const Conversion& each) {
+    return step == &each.immutable || step == &each.stable;
+  };
+  return (is_of(of_elements<CastContext::kExplicit>()) ||
+          is_of(of_elements<CastContext::kAssignment>())) &&
+         result.typmod < 0 && !is_record(element_of(result.id));
+}
+
+bool work_alike(const Function* one, const Function* other, Type result) {
+  const auto only_rounds = [&](const Function* step) {
+    return (step == typmod_function<true>() || step == typmod_function<false>()) &&
+           !may_have_a_length(result.id);
+  };
+  return one == other || (only_rounds(one) && only_rounds(other)) ||
+         (only_casts_elements(one, result) && only_casts_elements(other, result));
+}
+
+bool may_have_a_length(TypeId type) {
+  const TypeId element = is_array(type) ? element_of(type) : type;
+  return element == kVarchar || element == kBpchar || element == kBit || element == kVarbit;
+}
+
 const Function* find_comparison_cast(TypeId from, TypeId to) {
   static const Conversion widen(strict_kernel(kWidenForComparison));
   static const Conversion widen_elements(strict_kernel(kWidenElements));

@@ -28,6 +28,14 @@ std::optional<CastPlan> find_cast(Type from, Type to, CastContext context);
 
 bool can_cast(TypeId from, TypeId to, CastContext context);
 
+// Whether it is the step that converts each element of an array, in every context alike.
+bool only_casts_elements(const Function* step, Type result);
+// Whether two functions are one, or steps that give such a result alike in two contexts.
+bool work_alike(const Function* one, const Function* other, Type result);
+// Whether its modifier, or its elements', is a length. An explicit cast cuts a value that is
+// longer, and an implied one refuses it.
+bool may_have_a_length(TypeId type);
+
 // For a date or timestamp, or an array of them, that is compared with a wider type: the implicit
 // cast, except that what lies beyond that type's range sorts between its finite values and
 // infinity. Null for other types.

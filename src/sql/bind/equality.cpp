@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "sql/bind/same_value.h"
 #include "sql/bind/scope.h"
 #include "sql/bind/syntax_functions.h"
 #include "sql/bound/walk.h"
@@ -122,9 +123,9 @@ class Comparer {
       return false;
     }
     if (const auto* call = left.as<bound::Call>();
-        call &&
-        (left.type != right.type || (in_subquery_ && groups_ == nullptr &&
-                                     call->function->volatility == types::Volatility::kVolatile))) {
+        call && (left.type != right.type || bound::tells_domains_apart(left, right) ||
+                 (in_subquery_ && groups_ == nullptr &&
+                  call->function->volatility == types::Volatility::kVolatile))) {
       return false;
     }
     const Override inside(in_subquery_, in_subquery_ || left.as<bound::Subquery>() != nullptr);

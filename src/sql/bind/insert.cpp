@@ -13,6 +13,7 @@
 #include "sql/bind/names.h"
 #include "sql/bind/query.h"
 #include "sql/bind/row_security.h"
+#include "sql/bind/same_value.h"
 #include "sql/parse/parse.h"
 
 namespace baton::sql::binding {
@@ -237,7 +238,7 @@ class RowBinder {
 
 bool includes(const ExprList& list, const ExprList& wanted) {
   return std::ranges::all_of(wanted, [&](const ExprPtr& a) {
-    return std::ranges::any_of(list, [&](const ExprPtr& b) { return equal(a, b); });
+    return std::ranges::any_of(list, [&](const ExprPtr& b) { return is_key_expression(*a, *b); });
   });
 }
 

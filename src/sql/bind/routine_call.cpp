@@ -11,6 +11,7 @@
 #include "sql/bind/expr_tools.h"
 #include "sql/bind/expression.h"
 #include "sql/bind/routine_names.h"
+#include "sql/bind/same_value.h"
 #include "sql/bind/syntax_functions.h"
 #include "sql/bound/routine_call.h"
 #include "sql/parse/parse.h"
@@ -217,6 +218,9 @@ ExprList arrange_arguments(Binder& binder, const Overload& overload,
       value = make_expr(value->node, type);
     } else {
       value = coerce(binder, value, type);
+      if (value->type.domain != type.domain) {  // A call is the same with that cast written out.
+        value = coerce(binder, value, value->type.base(), CastContext::kExplicit);
+      }
     }
   }
   return arranged;
@@ -367,8 +371,9 @@ types::Volatility declared_volatility(const bound::Expr& expr, const catalog::Ca
                           : volatility_of({expr.node, expr.type});
   for (const ExprPtr& arg : expr.args) {
     // The check of a parameter's domain counts as a part of the function.
-    const bool is_checked = routine != nullptr && is_domain_check(*arg);
-    result = std::max(result, declared_volatility(is_checked ? *arg->args[0] : *arg, catalog));
+    const bound::Expr& value = bound::unlabeled(*arg);
+    const bool is_checked = routine != nullptr && is_domain_check(value);
+    result = std::max(result, declared_volatility(is_checked ? *value.args[0] : value, catalog));
   }
   return result;
 }

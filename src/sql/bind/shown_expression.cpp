@@ -36,13 +36,6 @@ Type type_for_reading(Type type) {
                                                            : Type(type.id);
 }
 
-// An explicit cast to such a type with a length cuts what an implied one refuses.
-bool may_have_a_length(TypeId type) {
-  const TypeId element = types::is_array(type) ? types::element_of(type) : type;
-  return element == TypeId::kVarchar || element == TypeId::kBpchar || element == TypeId::kBit ||
-         element == TypeId::kVarbit;
-}
-
 // The forms that SQL has for some functions, by the number of arguments.
 struct CallSyntax {
   std::string_view function;
@@ -387,7 +380,7 @@ class ExpressionShower {
       const Type to = declared.value_or(types_.implied_for(expr));
       // Written out, this cast would cut a value that is too long, and not refuse it.
       const bool would_cut =
-          to.has_domain() && may_have_a_length(to.id) && !names_.argument_type(call, at);
+          to.has_domain() && types::may_have_a_length(to.id) && !names_.argument_type(call, at);
       // A user's parameter of any type takes the domain itself.
       const bool keeps_domain =
           !declared && names_.function(call.name.name) && types_.of(expr).id == to.id;

@@ -94,34 +94,6 @@ ExprPtr replace_columns(const ExprPtr& expr, std::span<const NamedExpr> definiti
   return args == expr->args ? expr : make_expr(expr->node, expr->type, std::move(args));
 }
 
-bool same_node(const bound::ExprNode& left, const bound::ExprNode& right) {
-  using namespace bound;
-  return std::visit(
-      [&]<typename Kind>(const Kind& node) {
-        const Kind* other = std::get_if<Kind>(&right);
-        if (other == nullptr) {
-          return false;
-        }
-        if constexpr (std::is_same_v<Kind, Constant>) {
-          return node.value.identical(other->value);
-        } else if constexpr (std::is_same_v<Kind, Parameter>) {
-          return node.index == other->index;
-        } else if constexpr (std::is_same_v<Kind, ColumnRef>) {
-          return node.id == other->id;
-        } else if constexpr (std::is_same_v<Kind, Call>) {
-          return node.function == other->function &&
-                 node.function->volatility != types::Volatility::kVolatile;
-        } else if constexpr (std::is_same_v<Kind, InList>) {
-          return node.equals == other->equals;
-        } else if constexpr (std::is_same_v<Kind, ArrayCompare>) {
-          return node.op == other->op && node.all == other->all;
-        } else {
-          return std::is_empty_v<Kind>;
-        }
-      },
-      left);
-}
-
 bool is_null_with(const Expr& expr, const ColumnSet& columns) {
   const auto is_null = [&](const ExprPtr& arg) { return is_null_with(*arg, columns); };
   if (const auto* column = expr.as<bound::ColumnRef>()) {
@@ -214,17 +186,6 @@ Conditions take_substituted(Conditions& conditions, std::span<const NamedExpr> d
     return true;
   });
   return taken;
-}
-
-bool same_expression(const Expr& left, const Expr& right) {
-  // A record's only numbers its shape within one binding.
-  const bool modifier_matters =
-      left.as<bound::Call>() != nullptr && left.type.id != types::TypeId::kRecord;
-  return (modifier_matters ? left.type == right.type : left.type.id == right.type.id) &&
-         same_node(left.node, right.node) &&
-         std::ranges::equal(left.args, right.args, [](const ExprPtr& one, const ExprPtr& other) {
-           return same_expression(*one, *other);
-         });
 }
 
 bool rejects_nulls(const Expr& condition, const ColumnSet& columns) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "sql/bind/same_value.h"
 #include "sql/bound/walk.h"
 
 namespace baton::sql::plan {
@@ -15,6 +16,7 @@ using bound::Expr;
 using bound::ExprPtr;
 using bound::NamedExpr;
 using bound::RelPtr;
+using bound::same_expression;
 using bound::SortKey;
 
 // All of them must be true.
@@ -39,7 +41,6 @@ ExprPtr is_not_null(ExprPtr operand);
 // leaves those in which that would repeat something volatile or large, or reach inside a subquery.
 Conditions take_substituted(Conditions& conditions, std::span<const NamedExpr> definitions);
 
-bool same_expression(const Expr& left, const Expr& right);
 bool has_parameter(const Expr& expr);
 
 // Whether `condition` cannot be true when all of `columns` are NULL.

@@ -7,7 +7,6 @@
 
 #include "sql/bind/definition.h"
 #include "sql/plan/simplify.h"
-#include "types/array.h"
 #include "types/cast.h"
 #include "types/datetime/calendar.h"
 #include "types/kernel.h"
@@ -18,6 +17,8 @@ namespace baton::sql::plan {
 namespace {
 
 using Op = types::Comparison;
+using bound::Claim;
+using bound::ClaimParts;
 using types::TypeId;
 
 // Stored expressions name columns by position. Null if the expression defines a column of its own.
@@ -81,67 +82,32 @@ bool comparison_implies(const Comparison& known, const Comparison& required) {
   return (possible & ~outcomes(required.op)) == 0;
 }
 
-// That an expression is true, or that it is false. Neither holds of a NULL.
-struct Claim {
-  ExprPtr expr;
-  bool is_true = true;
-};
-
-// A claim as the AND or the OR of others.
-struct ClaimParts {
-  bool needs_all;
-  std::vector<Claim> each;
-};
-
+// Unlike its logical parts, these may be NULL where the whole is false.
 std::optional<ClaimParts> parts_of(const Claim& claim) {
   const Expr& expr = *claim.expr;
-  ClaimParts parts{!claim.is_true};
-  const auto add_test = [&](const types::Function* op, const ExprPtr& item) {
-    parts.each.push_back(
-        {make_expr(bound::Call{op}, TypeId::kBool, {expr.args[0], item}), claim.is_true});
-  };
-  const auto* compare = expr.as<bound::ArrayCompare>();
-  const auto* array = compare != nullptr ? expr.args[1]->as<bound::Constant>() : nullptr;
   const auto* otherwise = expr.as<bound::Coalesce>() != nullptr && expr.args.size() == 2
                               ? expr.args[1]->as<bound::Constant>()
                               : nullptr;
-  if (expr.as<bound::Not>() != nullptr) {
-    parts.each.push_back({expr.args[0], !claim.is_true});
-  } else if (otherwise != nullptr && otherwise->value.is_true() != claim.is_true) {
-    parts.each.push_back({expr.args[0], claim.is_true});
-  } else if (expr.as<bound::And>() != nullptr || expr.as<bound::Or>() != nullptr) {
-    parts.needs_all = (expr.as<bound::And>() != nullptr) == claim.is_true;
-    for (const ExprPtr& arg : expr.args) {
-      parts.each.push_back({arg, claim.is_true});
-    }
-  } else if (const auto* list = expr.as<bound::InList>()) {
-    for (const ExprPtr& item : std::span(expr.args).subspan(1)) {
-      add_test(list->equals, item);
-    }
-  } else if (array != nullptr && !array->value.is_null()) {
-    parts.needs_all = compare->all == claim.is_true;
-    for (const types::Value element : types::Array::unpack(array->value).elements) {
-      add_test(compare->op, constant(element, types::element_of(expr.args[1]->type.id)));
-    }
-  } else {
-    return std::nullopt;
+  if (otherwise != nullptr && otherwise->value.is_true() != claim.is_true) {
+    return ClaimParts{!claim.is_true, {{expr.args[0], claim.is_true}}};
   }
-  return parts;
+  return logical_parts(expr, claim.is_true);
 }
 
 std::optional<Comparison> as_test_of(const Claim& claim, const ColumnSet& columns) {
   std::optional<Comparison> test = as_test_of(*claim.expr, columns);
-  for (const Op opposite : {Op::kEq, Op::kNe, Op::kLt, Op::kLe, Op::kGt, Op::kGe}) {
-    if (test && !claim.is_true &&
-        (outcomes(opposite) ^ outcomes(test->op)) == (kLess | kEqual | kGreater)) {
-      return Comparison{opposite, test->left, test->right};
-    }
+  if (test && !claim.is_true) {
+    test->op = bound::opposite_of(test->op);
   }
   return test;
 }
 
 // Of two claims that have no parts.
 bool follows_directly(const Claim& known, const Claim& required) {
+  if (known.is_true != required.is_true &&
+      same_expression({bound::Not{}, TypeId::kBool, {known.expr}}, *required.expr)) {
+    return true;
+  }
   const ColumnSet columns = free_columns(*required.expr);
   if (!required.is_true && required.expr->as<bound::IsNull>() != nullptr) {
     const Expr& operand = *required.expr->args[0];

@@ -8,6 +8,8 @@
 
 #include "catalog/misfit_index.h"
 #include "runtime/task.h"
+#include "sql/bind/array_items.h"
+#include "sql/bind/coerce.h"
 #include "sql/bind/syntax_functions.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/stack_limit.h"
@@ -43,6 +45,20 @@ bool builds_array(const types::Function& function) {
   return &function == &binding::syntax_functions().array;
 }
 
+// A domain's check rounds for itself. Folded, a step that does so too would hide that the value is
+// the one that a call passes with no cast.
+ExprPtr without_needless_rounding(const ExprPtr& expr) {
+  if (!binding::is_domain_check(*expr) || expr->type.typmod < 0 ||
+      types::may_have_a_length(expr->type.id)) {
+    return expr;
+  }
+  const Expr& value = *expr->args[0];
+  const auto* call = value.as<bound::Call>();
+  const bool rounds = call != nullptr && call->function->kind == types::FunctionKind::kCast &&
+                      value.type == expr->type.base() && value.args[0]->type.id == value.type.id;
+  return rounds ? make_expr(expr->node, expr->type, value.args) : expr;
+}
+
 class Simplifier {
  public:
   Simplifier(const types::Registry& functions, Arena& arena, std::span<const Value> parameters)
@@ -72,7 +88,7 @@ class Simplifier {
       return found->second;
     }
     ExprPtr result = has_value ? constant(parameters_[parameter->index], expr->type)
-                               : reduce(with_new_parts(expr));
+                               : reduce(with_new_parts(without_needless_rounding(expr)));
     if (result != expr) {
       changed_.emplace(expr, result);
       runtime::yield_point();
@@ -183,6 +199,11 @@ class Simplifier {
   ExprPtr reduce_call(const ExprPtr& expr, const types::Function& function) {
     if (std::ranges::all_of(expr->args, [](const ExprPtr& arg) { return constant_value(*arg); })) {
       return folds_calls_ && can_fold(*expr) ? fold(expr, function) : expr;
+    }
+    if (auto items = function.kind == types::FunctionKind::kCast ? bound::array_items(*expr)
+                                                                 : std::nullopt) {
+      return rewrite(make_expr(bound::Call{&binding::syntax_functions().array}, expr->type,
+                               *std::move(items)));
     }
     const std::optional<Comparison> written = as_comparison(*expr);
     if (!written) {
