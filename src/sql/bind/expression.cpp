@@ -155,6 +155,17 @@ ExprPtr bind_node(Scope& scope, const ast::SessionValue& value) {
                                         : call_scalar(binder, keyword, {});
 }
 
+// The text of an array of a domain is read as input of that domain, which refuses what is too long.
+ExprPtr cast_explicitly(Binder& binder, const ExprPtr& value, Type type) {
+  const TypeId from = value->type.id;
+  if (type.has_domain() && types::is_array(type.domain) && types::may_have_a_length(type.id) &&
+      (from == TypeId::kUnknown || types::type_info(from).category == types::Category::kString)) {
+    return coerce(binder, coerce(binder, value, type.id, CastContext::kExplicit), type,
+                  CastContext::kAssignment);
+  }
+  return coerce(binder, value, type, CastContext::kExplicit);
+}
+
 ExprPtr bind_cast(Scope& scope, const ast::Expr& expr) {
   const ast::Cast& cast = *expr.as<ast::Cast>();
   Binder& binder = scope.binder;
@@ -175,7 +186,7 @@ ExprPtr bind_cast(Scope& scope, const ast::Expr& expr) {
     recording->literals[value] = &expr;  // The fixed literal brings its own cast.
   }
   return located(value->type.id == TypeId::kUnknown ? cast.argument->offset : -1,
-                 [&] { return coerce(binder, value, type, CastContext::kExplicit); });
+                 [&] { return cast_explicitly(binder, value, type); });
 }
 
 // The parser lets through only collations that order by bytes, as all text here does.

@@ -352,6 +352,7 @@ class MomentReader {
     if (text.starts_with('-')) {
       read_offset(text);
     } else if (!text.empty()) {
+      require(text != ".");
       set_time(static_cast<std::int64_t>(fraction(text) * kMicrosPerDay));
     }
   }
