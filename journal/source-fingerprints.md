@@ -55,6 +55,11 @@ Within one transaction, `xmin` cannot tell a `TRUNCATE`'s file from a later one,
 | Count the rows that have its `xmin` | Built first. It finds a load while the table was unlogged, but too few rows look like any later delete |
 | **Count all the rows, with the snapshot of that count** | All must have come by the stream. So the inserts less the deletes of the transactions in that snapshot must be the same number. It costs one scan there |
 
+## A new column's old rows
+
+They get no values from the stream. So the value that they have there, from `attmissingval` or a marker, is compared with the one that they have here.
+That alone missed the rows that arrived between the two sides' migrations, which get the default of that moment here. So those defaults are remembered too.
+
 ## What is left
 
 `ATTACH PARTITION` gets its transaction ID before it waits for its lock. A statement that holds that table and gets its own ID later writes rows that look newer than the attach.

@@ -22,6 +22,8 @@ struct SourceChange {
     kRowsDetached,    // The partition `object` has been detached or dropped.
     kNoRowsDetached,  // The same for an empty one.
     kLabelRenamed,    // In the enum `object`.
+    // The column `object`. Old rows have `new_label` in it, or NULL if `old_label` is empty.
+    kColumnAdded,
   };
   // What one publication sends under the table's own name.
   struct Share {

@@ -103,15 +103,17 @@ class LookReader {
 
   void read_relations() {
     for (const Publisher::Row& row : publisher_.query(
-             R"(SELECT c.oid, nspname, relname, relkind, relfilenode, relnamespace
+             R"(SELECT c.oid, nspname, relname, relkind, relfilenode, relnamespace, relpersistence
                 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
                 WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't')",
-             6)) {
+             7)) {
       const bool is_partitioned = row[3] == "p";
-      relations_[parse_oid(row[0])] = {
-          {.schema = row[1], .name = row[2], .file = is_partitioned ? 0 : parse_count(row[4])},
-          is_partitioned,
-          parse_oid(row[5])};
+      relations_[parse_oid(row[0])] = {{.schema = row[1],
+                                        .name = row[2],
+                                        .file = is_partitioned ? 0 : parse_count(row[4]),
+                                        .is_unlogged = !is_partitioned && row[6] == "u"},
+                                       is_partitioned,
+                                       parse_oid(row[5])};
     }
     for (const Publisher::Row& row :
          publisher_.query(fmt::format("SELECT inhrelid, inhparent, {} FROM pg_inherits i WHERE NOT "

@@ -83,6 +83,7 @@ struct TableLook {
     // The writers of its own, its indexes' and its TOAST table's catalog rows. A new file takes
     // all.
     std::set<Xid> file_writers;
+    bool is_unlogged = false;
   };
 
   bool operator==(const TableLook&) const = default;

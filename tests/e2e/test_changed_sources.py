@@ -55,6 +55,10 @@ LOSSES = {
     "values converted": ("ALTER TABLE t ALTER n TYPE int USING n * 100", ""),
     "converted after a truncate": (f"TRUNCATE t; {INSERT} ALTER TABLE t ALTER n TYPE int USING 7",
                                    ""),
+    "converted with a truncate": (f"""BEGIN; TRUNCATE t; {INSERT}
+        ALTER TABLE t ALTER n TYPE int USING 7; COMMIT; ALTER TABLE t ALTER n SET NOT NULL""", ""),
+    "no default there": ("ALTER TABLE t ADD c int", "ALTER TABLE t ADD c int DEFAULT 5"),
+    "another default": ("ALTER TABLE t ADD c int DEFAULT 6", "ALTER TABLE t ADD c int DEFAULT 5"),
     "random default": ("ALTER TABLE t ADD c float8 DEFAULT random()",) * 2,
     "default of the clock": ("ALTER TABLE t ADD c timestamptz DEFAULT now()",) * 2,
 }
@@ -120,7 +124,9 @@ def test_ordinary_migrations_stop_nothing(standalone, source):
             "CREATE TABLE next PARTITION OF t FOR VALUES FROM (100) TO (200)",
             "ALTER TABLE t ATTACH PARTITION loose FOR VALUES FROM (200) TO (300)",
             "TRUNCATE t", "BEGIN; TRUNCATE t; INSERT INTO t (id) VALUES (99); COMMIT",
-            "CREATE INDEX ON t (n)", "DROP TABLE next"], 30):
+            "CREATE INDEX ON t (n)",
+            "BEGIN; TRUNCATE t; ALTER TABLE t ALTER v SET NOT NULL; COMMIT",
+            "DROP TABLE next"], 30):
         standalone.psql(change)
         write = f"INSERT INTO t (id, v) VALUES ({row}, 'paid')"
         write += "".join(f", ({key}, 'new')" for key in re.findall(r"FROM \((\d+)", change))
@@ -128,6 +134,24 @@ def test_ordinary_migrations_stop_nothing(standalone, source):
         assert stop_of(standalone, source) is None, change
         assert standalone.rows(ROWS) == source.rows(ROWS)
     assert standalone.rows("SELECT apply_error_count FROM pg_stat_subscription_stats") == [(0,)]
+
+
+@pytest.mark.parametrize("change", ["ADD c int; ALTER TABLE t ALTER c SET DEFAULT 5",
+                                    "ADD c int DEFAULT 5; ALTER TABLE t ALTER c DROP DEFAULT"])
+def test_a_row_that_got_a_later_default_here_stops_it(standalone, source, change):
+    standalone.psql(f"ALTER TABLE t {change}")
+    source.psql(f"{INSERT} ALTER TABLE t {change}")
+    copy_as_told(standalone, source, stop_of(standalone, source) or "")
+
+
+def test_an_unlogged_partition_stops_it(standalone, start_postgres):
+    postgres = start_postgres()
+    follow_root(standalone, postgres)
+    postgres.psql("""CREATE UNLOGGED TABLE next PARTITION OF t FOR VALUES FROM (100) TO (200);
+                     INSERT INTO t (id) VALUES (100)""")
+    stop = stop_of(standalone, postgres) or ""
+    postgres.psql("ALTER TABLE next SET LOGGED")
+    copy_as_told(standalone, postgres, stop)
 
 
 def test_writes_after_a_reload_stop_nothing(standalone, source):

@@ -14,6 +14,7 @@
 #include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/sequences.h"
+#include "sql/ddl/source_changes.h"
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/views.h"
 #include "sql/exec/row_expression.h"
@@ -316,6 +317,7 @@ void ColumnChanges::finish() {
   for (std::size_t position = original_.columns.size(); position < table.columns.size();
        ++position) {
     catalog::record_column_name(edit_.transaction(), *newest, table, table.columns[position].name);
+    log_added_column(edit_, table, table.columns[position]);
   }
   for (const catalog::Check& check : catalog::checks_of_domains(table, *newest)) {
     if (const ColumnPosition position = check.uses[0];

@@ -1,9 +1,12 @@
 #include "sql/ddl/source_changes.h"
 
 #include "catalog/change_format.h"
+#include "catalog/domains.h"
 #include "catalog/partitions.h"
 #include "catalog/source_change.h"
 #include "sql/ddl/table_data.h"
+#include "types/io.h"
+#include "types/likeness.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -85,6 +88,27 @@ void log_truncated(Edit& edit, Oid partition) {
 void log_detached(Edit& edit, Oid partition) {
   tell_ancestors(edit, partition, SourceChange::Kind::kRowsDetached,
                  SourceChange::Kind::kNoRowsDetached);
+}
+
+void log_added_column(Edit& edit, const Table& table, const catalog::Column& column) {
+  constexpr std::size_t kLongestValue = 64 << 10;
+  const CatalogPtr newest = edit.catalog();
+  if (table.listings.empty()) {
+    return;
+  }
+  SourceChange change{.kind = SourceChange::Kind::kColumnAdded, .object = column.name};
+  if (column.missing_value) {
+    ByteReader packed(*column.missing_value);
+    change.old_label = "=";
+    change.new_label = types::to_text(types::unpack_value(packed), column.type.id,
+                                      types::as_in_a_stream(edit.context().functions));
+  } else if (column.is_generated() || column.identity != catalog::Identity::kNone ||
+             !catalog::default_of(column, *newest).empty()) {
+    return;
+  }
+  if (change.new_label.size() <= kLongestValue) {
+    log_source_change(edit, *newest, table, std::move(change));
+  }
 }
 
 void log_renamed_label(Edit& edit, const Table& table, const types::EnumType& type,

@@ -14,6 +14,9 @@ void log_attached(Edit& edit, Oid partition);
 void log_truncated(Edit& edit, Oid partition);
 void log_detached(Edit& edit, Oid partition);
 
+// Call once it is saved. Does nothing for one whose values were written into the rows.
+void log_added_column(Edit& edit, const Table& table, const catalog::Column& column);
+
 // For one table that has a column of the enum, or of a type that holds it.
 void log_renamed_label(Edit& edit, const Table& table, const types::EnumType& type,
                        const std::string& from, const std::string& to);

@@ -251,6 +251,7 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
       if (!relation.target) {
         relation.target = std::make_unique<TargetTable>(session_, catalog_, relation.table.front(),
                                                         relation.remote);
+        relation.has_inserted = false;
         relation.ends_batch =
             sees_its_transaction(env_, catalog_, relation.table.front(), relation.remote);
       }
@@ -268,6 +269,10 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
       });
     });
     if (is_done) {
+      if (change.kind == catalog::kInsertChange && !std::exchange(relation.has_inserted, true)) {
+        sources_.note_defaults(relation.table.front(), relation.remote,
+                               relation.target->last_row());
+      }
       sources_.note_change(relation.table.front(), change.kind);
       return;
     }
@@ -350,12 +355,14 @@ void Applier::take(const input::ColumnName& column) {
   }
 }
 
-// It tells of what has happened there, so a SKIP does not leave it out.
+// It tells of what has happened there, so a SKIP leaves out only a new column's values.
 void Applier::take(const input::SourceMarker& marker) {
   if (!open_) {
     throw input::violation("a marker outside a transaction");
   }
-  if (commit_ >= progress_.applied) {
+  const bool is_waived =
+      is_skipping_ && marker.change.kind == catalog::SourceChange::Kind::kColumnAdded;
+  if (commit_ >= progress_.applied && !is_waived) {
     sources_.take(marker);
   }
 }

@@ -66,6 +66,7 @@ class Applier {
     std::unique_ptr<RowGuard> guard;
     std::string odd_partition;  // One whose replica identity lacks a part of this one's.
     bool ends_batch = false;
+    bool has_inserted = false;  // By this target.
     std::optional<Lsn> start;
     std::unique_ptr<TargetTable> target;
   };

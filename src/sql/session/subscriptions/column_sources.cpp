@@ -10,17 +10,14 @@
 namespace baton::sql::subscriptions {
 namespace {
 
-// Where no value is kept for them, the rows were written anew with the default, if it has one.
-bool old_rows_have(const std::string& text, const catalog::Column& column,
-                   const catalog::Catalog& catalog, types::Context context) try {
-  if (!column.missing_value) {
-    return column.is_generated() || !catalog::default_of(column, catalog).empty();
-  }
+bool is_packed_form_of(const std::optional<std::string>& text, std::string_view packed,
+                       types::Type type, types::Context context) try {
   Arena arena;
   context.arena = &arena;
-  ByteReader packed(*column.missing_value);
-  return types::are_alike(types::unpack_value(packed), types::from_text(text, column.type, context),
-                          column.type.id, context);
+  ByteReader in(packed);
+  return types::are_alike(types::unpack_value(in),
+                          text ? types::from_text(*text, type, context) : types::Value::null(),
+                          type.id, context);
 } catch (const SqlError& error) {
   if (!error.state.code.starts_with("22")) {
     throw;
@@ -56,7 +53,11 @@ void ColumnSources::admit(const std::string& name, std::uint16_t number, bool go
   }
   source_.feed(table_, name);
   if (number != 0 && known == 0) {
-    require_same_default(*position, number);
+    if (const auto there = fingerprint_->look.columns.find(number);
+        number > fingerprint_->last_known_column && there != fingerprint_->look.columns.end() &&
+        !there->second.is_generated) {
+      require_same_default(*position, there->second.in_old_rows);
+    }
     source_.identify(table_, name, number);
   }
 }
@@ -77,11 +78,33 @@ void ColumnSources::require_rest_computed(const stream::input::Relation& remote)
   });
 }
 
+void ColumnSources::note_defaults(const stream::input::Relation& remote,
+                                  std::span<const types::Value> row) {
+  constexpr std::size_t kEnoughToDiffer = 2;
+  for (const catalog::ColumnPosition position : table_.live_columns()) {
+    const catalog::Column& column = table_.columns[position];
+    if (source_.is_fed(position) || column.is_generated() ||
+        std::ranges::count(remote.columns, column.name, &stream::input::Relation::Column::name) !=
+            0) {
+      continue;
+    }
+    if (std::set<std::string>& given = fingerprint_->given_defaults[position];
+        given.size() < kEnoughToDiffer) {
+      std::string packed;
+      types::pack_value(row[position], packed);
+      given.insert(std::move(packed));
+    }
+  }
+}
+
 void ColumnSources::follow_name(const stream::input::ColumnName& column) {
   if (!source_.rename(table_, column.old_name, column.name)) {
     throw name_was_taken(column.name);
   }
   if (fingerprint_ != nullptr) {
+    if (auto added = fingerprint_->added_columns.extract(column.old_name)) {
+      fingerprint_->added_columns[column.name] = std::move(added.mapped());
+    }
     fingerprint_->awaited_columns.erase(column.old_name);
     if (!table_.find_column(column.name) && column.old_name.empty()) {
       fingerprint_->awaited_columns.insert(column.name);
@@ -90,6 +113,13 @@ void ColumnSources::follow_name(const stream::input::ColumnName& column) {
 }
 
 void ColumnSources::match_new_columns(bool goes_by_number) {
+  std::erase_if(fingerprint_->added_columns, [&](const auto& added) {
+    const auto position = table_.find_column(added.first);
+    if (position) {
+      require_same_default(*position, added.second);
+    }
+    return position.has_value();
+  });
   std::erase_if(fingerprint_->awaited_columns, [&](const std::string& name) {
     source_.feed(table_, name);
     return table_.find_column(name).has_value();
@@ -117,30 +147,44 @@ void ColumnSources::require_same_numbers() const {
   }
 }
 
-void ColumnSources::require_same_default(catalog::ColumnPosition position, std::uint16_t number) {
-  const auto there = fingerprint_->look.columns.find(number);
-  if (number <= fingerprint_->last_known_column || there == fingerprint_->look.columns.end() ||
-      !there->second.in_old_rows) {
+// Where no value is kept for old rows, they were written anew with the default, if there is one.
+void ColumnSources::require_same_default(catalog::ColumnPosition position,
+                                         const std::optional<std::string>& in_old_rows) {
+  const catalog::Column& column = table_.columns[position];
+  std::set<std::string> ours = std::move(fingerprint_->given_defaults[position]);
+  fingerprint_->given_defaults.erase(position);
+  if (column.is_generated()) {
     return;
   }
   session_.begin();
   const ddl::Context context = ddl_context(session_.env());
   ddl::Edit edit(context);
-  const std::string& name = table_.columns[position].name;
+  bool has_rows = false;
   for (const catalog::Table* part : catalog::family_of(catalog_, table_)) {
     if (part->partitioning || edit.catalog()->find_table(part->oid) == nullptr ||
         !ddl::has_rows(edit, part->oid)) {
       continue;
     }
-    bool is_same = false;
-    session_.work_on(table_.oid, [&] {
-      is_same =
-          old_rows_have(*there->second.in_old_rows, part->columns[part->find_column(name).value()],
-                        catalog_, types::as_in_a_stream(session_.parsing()));
-    });
-    if (!is_same) {
-      throw Doubt(fmt::format(R"(its old rows have got another default for "{}" there)", name));
+    has_rows = true;
+    const catalog::Column& own = part->columns[part->find_column(column.name).value()];
+    if (own.missing_value) {
+      ours.insert(*own.missing_value);
+    } else if (catalog::default_of(own, catalog_).empty()) {
+      std::string null;
+      types::pack_value(types::Value::null(), null);
+      ours.insert(std::move(null));
     }
+  }
+  bool is_same = true;
+  session_.work_on(table_.oid, [&] {
+    is_same = !has_rows || std::ranges::all_of(ours, [&](const std::string& packed) {
+      return is_packed_form_of(in_old_rows, packed, column.type,
+                               types::as_in_a_stream(session_.parsing()));
+    });
+  });
+  if (!is_same) {
+    throw Doubt(
+        fmt::format(R"(its old rows have got another default for "{}" there)", column.name));
   }
 }
 

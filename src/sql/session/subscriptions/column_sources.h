@@ -25,6 +25,8 @@ class ColumnSources {
   void admit(const std::string& name, std::uint16_t number, bool goes_by_number);
   // For a change with only those columns.
   void require_rest_computed(const stream::input::Relation& remote);
+  // For a row that has been inserted with only those columns.
+  void note_defaults(const stream::input::Relation& remote, std::span<const types::Value> row);
   void follow_name(const stream::input::ColumnName& column);
   // Gives new columns here their namesakes in the fingerprint, which the stream has reached.
   void match_new_columns(bool goes_by_number);
@@ -33,7 +35,8 @@ class ColumnSources {
 
  private:
   SqlError name_was_taken(const std::string& column) const;
-  void require_same_default(catalog::ColumnPosition position, std::uint16_t number);
+  void require_same_default(catalog::ColumnPosition position,
+                            const std::optional<std::string>& in_old_rows);
 
   SubscriberSession& session_;
   const catalog::Catalog& catalog_;

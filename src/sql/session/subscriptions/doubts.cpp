@@ -98,7 +98,11 @@ SqlError stop_for(const stream::Doubts& doubts, const catalog::Catalog& catalog,
 void offer_copy(SqlError& error, const catalog::Catalog& catalog,
                 const catalog::Subscription& subscription, Oid table) {
   if (catalog.find_table(table) != nullptr && !absl::StrContains(error.hint, "copy_again")) {
-    error.hint += error.hint.empty() ? "Mend the table here, or" : " Or";
+    const bool copy_suffices =
+        error.state == sqlstate::kUniqueViolation || error.state == SqlState{"P0002"};
+    error.hint += !error.hint.empty() ? " Or"
+                  : copy_suffices     ? "Mend the row here, or"
+                                      : "Mend the table here. If that is not enough, then";
     error.hint += " copy again with " + copying_command({{table, ""}}, catalog, subscription);
   }
 }

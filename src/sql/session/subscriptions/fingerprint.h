@@ -71,6 +71,11 @@ struct Fingerprint {
   // Ours that are generated, or were when the last change came without them.
   std::set<catalog::ColumnPosition> generated_columns;
   stream::Xid truncated_by = 0;  // The last TRUNCATE in the stream.
+  bool was_refilled = false;     // By the same transaction.
+  // What old rows have there in the columns that markers have added, until it has been compared.
+  std::map<std::string, std::optional<std::string>> added_columns;
+  // What new rows have got in our columns that the publisher has not sent, packed. Two at most.
+  std::map<catalog::ColumnPosition, std::set<std::string>> given_defaults;
   std::map<Oid, Label> labels;
   std::map<Oid, Partition> partitions;
   std::pair<std::string, std::string> taken_name;  // Another published table has this now.

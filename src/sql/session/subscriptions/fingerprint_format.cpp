@@ -17,7 +17,7 @@ auto stored(TableLook::Column& c) {
 }
 auto stored(TableLook::Label& l) { return std::tie(l.type, l.type_name, l.text, l.stamp); }
 auto stored(TableLook::Part& p) {
-  return std::tie(p.parent, p.schema, p.name, p.attached, p.file, p.file_writers);
+  return std::tie(p.parent, p.schema, p.name, p.attached, p.file, p.file_writers, p.is_unlogged);
 }
 auto stored(TableLook& t) {
   return std::tie(t.life, t.publications, t.memberships, t.is_partitioned, t.parts, t.columns,
@@ -33,9 +33,10 @@ auto stored(Fingerprint::Window& w) {
                   w.former_labels, w.unsent, w.departed, w.rewritten, w.doubt);
 }
 auto stored(Fingerprint& f) {
-  return std::tie(f.since, f.is_marked, f.look, f.window, f.last_known_column, f.awaited_columns,
-                  f.generated_columns, f.truncated_by, f.labels, f.partitions, f.taken_name,
-                  f.narrowed_at, f.kinds_before);
+  return std::tie(f.since, f.is_marked, f.look, f.window, f.last_known_column, f.generated_columns,
+                  f.truncated_by, f.was_refilled, f.awaited_columns, f.added_columns,
+                  f.given_defaults, f.labels, f.partitions, f.taken_name, f.narrowed_at,
+                  f.kinds_before);
 }
 template <typename First, typename Second>
 auto stored(std::pair<First, Second>& pair) {

@@ -159,14 +159,21 @@ void judge_types(Fingerprint& fingerprint, const TableLook& look, const catalog:
   }
 }
 
-// Whichever of these rows has not been written since still names the writer of the file.
+// Whichever of these rows has not been written since still names the writer of the file. That one
+// may also have converted the rows that it sent, which stamps a column, or leaves it to be stamped
+// again.
 bool was_only_truncated(const Fingerprint& fingerprint, const TableLook::Part& part) {
   const stream::Xid truncator = fingerprint.truncated_by;
+  const TableLook::Columns& before = fingerprint.window.columns_before;
+  const auto may_be_converted = [&](const auto& each) {
+    const stream::Stamp& stamp = each.second.stamp;
+    return stamp.writer == truncator ||
+           (before.contains(each.first) && before.at(each.first).stamp != stamp &&
+            stream::precedes(truncator, stamp.writer));
+  };
   return truncator != 0 && (part.file_writers.empty() || part.file_writers.contains(truncator)) &&
-         std::ranges::none_of(fingerprint.look.columns, [&](const auto& column) {
-           return column.second.stamp.writer == truncator &&
-                  fingerprint.window.columns_before.contains(column.first);
-         });
+         (!fingerprint.was_refilled ||
+          std::ranges::none_of(fingerprint.look.columns, may_be_converted));
 }
 
 // A stream checks that nothing is written between a publication's drop and its successor.
@@ -243,6 +250,16 @@ bool require_no_forerunner(const Fingerprint& fingerprint, const Numbers& number
 
 }  // namespace
 
+void require_logged_parts(const TableLook& look) {
+  for (const auto& [oid, part] : look.parts) {
+    if (part.is_unlogged && part.parent != catalog::kNoOid && !look.memberships.empty()) {
+      throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                     R"(partition "{}.{}" is unlogged on the publisher)", part.schema, part.name)
+          .with_hint("Make it logged there, and then copy the table here again.");
+    }
+  }
+}
+
 void take_look(Fingerprint& fingerprint, TableLook look, const catalog::Catalog& catalog,
                stream::Lookout& lookout) {
   fingerprint.window.was_replayed |= look.life.empty() || look.life != fingerprint.look.life;
@@ -285,6 +302,7 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
       take_listing(fingerprint, marker, commit + 1);  // Where the commit ends.
       return false;
     case kNamed:
+    case kColumnAdded:  // For ColumnSources.
       return false;
     case kRowsAttached:
       if ((marker.kinds & catalog::kInsertChange) != 0) {

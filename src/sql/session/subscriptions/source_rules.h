@@ -8,6 +8,9 @@
 
 namespace baton::sql::subscriptions {
 
+// Throws 55000 if a published root has a partition whose changes are never sent.
+void require_logged_parts(const stream::TableLook& look);
+
 // Takes a later look, which differs from the fingerprint's. The caller has opened a window.
 void take_look(Fingerprint& fingerprint, stream::TableLook look, const catalog::Catalog& catalog,
                stream::Lookout& lookout);

@@ -168,6 +168,7 @@ void SourceWatch::look(Lsn position) {
     auto taken_name = is_taken ? holder->first : decltype(fingerprint.taken_name)();
     const auto found = seen->tables.find(origin.source.remote);
     const stream::TableLook& now = found != seen->tables.end() ? found->second : fingerprint.look;
+    require_logged_parts(now);
     if (now != fingerprint.look || taken_name != fingerprint.taken_name) {
       end = end ? end : lookout_->end_of_visible_commits();
       open_window(fingerprint, *end);
@@ -245,7 +246,11 @@ void SourceWatch::take_tallies() {
         if (unsent && unsent->sight.has(transaction_.id)) {
           unsent->rows -= tally.added;
         }
-      } else if (take_truncation(fingerprint, origin.source.remote, tally.added, *lookout_)) {
+        return;
+      }
+      fingerprint.was_refilled = tally.has_rows;
+      if (session_.subscription().any_origin &&  // Or not all rows are sent.
+          take_truncation(fingerprint, origin.source.remote, tally.added, *lookout_)) {
         open_window(fingerprint, lookout_->end_of_visible_commits());
       }
     });
@@ -387,6 +392,11 @@ void SourceWatch::take(const stream::input::SourceMarker& marker) {
   };
   if (const auto own = by_remote_.find(change.table); own != by_remote_.end()) {
     change_marked(own->second, [&](Origin& origin) {
+      if (change.kind == catalog::SourceChange::Kind::kColumnAdded) {
+        origin.fingerprint->added_columns[change.object] =
+            change.old_label.empty() ? std::nullopt : std::optional(change.new_label);
+        columns_of(origin, catalog_->table(own->second)).match_new_columns(false);
+      }
       return take_marker(*origin.fingerprint, marker, commit, *catalog_);
     });
   }
@@ -401,12 +411,21 @@ void SourceWatch::take(const stream::input::SourceMarker& marker) {
   }
 }
 
+void SourceWatch::note_defaults(Oid table, const stream::input::Relation& remote,
+                                std::span<const types::Value> row) {
+  if (const Origin* known = find(table); known != nullptr && known->fingerprint) {
+    update(table, [&](Origin& origin, const catalog::Table& own) {
+      columns_of(origin, own).note_defaults(remote, row);
+    });
+  }
+}
+
 void SourceWatch::note_truncation(Oid table) {
   if (const Origin* known = find(table);
       known != nullptr && known->fingerprint && !known->fingerprint->is_marked) {
     update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
       origin.fingerprint->truncated_by = transaction_.id;
-      if (goes_by_number_ && session_.subscription().any_origin) {  // Or not all rows are sent.
+      if (goes_by_number_) {
         tallies_[table] = {.is_truncated = true};
       }
     });

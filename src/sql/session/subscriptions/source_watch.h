@@ -67,9 +67,13 @@ class SourceWatch {
   void take(const catalog::Table& table, const stream::input::Relation& remote,
             const stream::input::ColumnName& column);
   void take(const stream::input::SourceMarker& marker);
+  // For the first row that is inserted under one description of both tables.
+  void note_defaults(Oid table, const stream::input::Relation& remote,
+                     std::span<const types::Value> row);
   void note_truncation(Oid table);
   void note_change(Oid table, catalog::ChangeKind kind) {
     if (const auto found = tallies_.find(table); found != tallies_.end()) [[unlikely]] {
+      found->second.has_rows = true;
       found->second.added +=
           int{kind == catalog::kInsertChange} - int{kind == catalog::kDeleteChange};
     }
@@ -87,6 +91,7 @@ class SourceWatch {
   // What the open transaction has done to a table.
   struct Tally {
     bool is_truncated = false;
+    bool has_rows = false;   // Since then.
     std::int64_t added = 0;  // Since then.
   };
   using Origins = std::map<Oid, Origin>;
