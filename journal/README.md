@@ -45,6 +45,10 @@ own time, and "the design" in one is the plan from before any measurement. [The 
 | [cpu-of-a-payment](cpu-of-a-payment.md) | Queues were the dear part of a miss. Prefetching and a profile-guided build gain little |
 | [rounds](rounds.md) | Writers that share their system calls cost up to a tenth less, and wait a little longer. Huge pages gain nothing |
 | [packed-leaves](packed-leaves.md) | A leaf is cached, read and changed in its stored form, and hot rows are cached apart |
+| [side-tree](side-tree.md) | A design, not yet built: a row's wide values lie in a second tree under its key, and its stamp stays the only lock |
+| [tight-leaves](tight-leaves.md) | Arithmetic, not yet built: what would waste less of the pool on a leaf |
+| [disk-queue](disk-queue.md) | Scans take their leaves from one stream, and local reads share no table. With the disk's counts, and a design for page servers' queue |
+| [tree-handle](tree-handle.md) | Every read of entries passes through one handle, which checks the pin |
 | [packed-pages](packed-pages.md) | Pages stay 16 KiB, and are stored packed, in 512-byte sectors |
 | [purging](purging.md) | Large deletes, cleanup and rollback sort their keys, and change each leaf once |
 | [slowing-writers](slowing-writers.md) | A large cache lists its changes too, and writers slow to the pace of checkpoints before they must stop |

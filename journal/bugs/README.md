@@ -22,6 +22,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [`baton recover` used a lost epoch's number again](recover-reused-an-epoch.md)
 - [`baton up` killed a node during its last checkpoint](up-cut-the-last-checkpoint-short.md)
 - [`baton verifier` kept a carriage return](verifier-keeps-a-carriage-return.md)
+- [`copy_again` emptied what no copy brought back](copy-again-emptied-too-much.md)
 - [`DROP TYPE ... CASCADE` let an orphan past a deferred foreign key](drop-type-let-orphans-commit.md)
 - [`LOCK TABLE` on a view left its tables unlocked](lock-of-a-view-locked-nothing.md)
 - [`pg_blocking_pids` froze a worker](blocking-pids-freezes-a-worker.md)
@@ -43,6 +44,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A `CREATE SUBSCRIPTION` that failed left its slot](failed-subscription-leaves-its-slot.md)
 - [A `regproc` stopped the restore](named-routine-stopped-the-restore.md)
 - [A backup ended just before its new archive began](backup-came-before-its-new-archive.md)
+- [A backup from a deposed primary lacked commits](backup-from-a-deposed-primary.md)
 - [A backup of release 0.3.0 could not be restored for page servers](old-backup-not-restored-for-page-servers.md)
 - [A backup that was taken after a shard copy could not be restored](backup-after-a-shard-copy.md)
 - [A binary subscription refused domains](binary-refuses-domains.md)
@@ -93,6 +95,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A concurrent build that timed out left an invalid index](timed-out-concurrent-index-stays.md)
 - [A concurrent GIN build stalled writers](concurrent-gin-build-stalls-writers.md)
 - [A consumer could get changes from after its privilege was revoked](stream-outlived-its-privilege.md)
+- [A copy between temporary tables skipped a domain's newer rule](temporary-copy-skips-a-domains-rule.md)
 - [A copy deadlocked with itself](exclusion-constraint-deadlocks-the-copy.md)
 - [A copy of a record shifted](copied-record-shifts.md)
 - [A copy of the catalog had a zero byte](zero-byte-from-the-catalog.md)
@@ -115,6 +118,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A deferred check failed over an older orphan](deferred-check-older-orphan.md)
 - [A definer ran the caller's domain check](definer-runs-the-callers-domain-check.md)
 - [A DELETE could not meet a temporary row twice](temporary-row-met-twice.md)
+- [A delete that a foreign key refuses waited for the child's writer](refused-delete-waits-for-a-child.md)
 - [A deposed primary answered a COPY's rows, and a Sync](deposed-primary-answered-a-copy.md)
 - [A deposed primary answered statements that take no snapshot](deposed-primary-answered-without-a-snapshot.md)
 - [A deposed primary counted a row that was gone](deposed-primary-counted-a-row.md)
@@ -138,6 +142,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A dump dropped the grants on an extension's functions](dump-drops-an-extensions-grants.md)
 - [A dump left publications, grants and settings out without a word](dump-left-things-out-unnamed.md)
 - [A dump listed two policies as one](dump-lists-two-policies-as-one.md)
+- [A dump lost the values that an upgrade had kept](dump-dropped-waiting-values.md)
 - [A dump misread PostgreSQL 18's columns](dump-misreads-postgres-18s-columns.md)
 - [A dump of a very wide table did not restore](wide-dump-did-not-restore.md)
 - [A dump of PostgreSQL dropped a type's collation](dump-of-postgres-drops-a-types-collation.md)
@@ -237,6 +242,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A member of a table's owner could become a superuser](member-detaches-and-becomes-a-superuser.md)
 - [A migration in a function turned a column to NULLs](migration-in-a-function-nulls-a-column.md)
 - [A migration that reloaded its table from a copy stored NULLs](reloaded-rows-lost-values.md)
+- [A name that 0.4.0 had stored stopped pg_dump's script](old-names-stop-pg-dumps-script.md)
 - [A name with two addresses was served on one](name-with-two-addresses-is-served-on-one.md)
 - [A new archive began under an empty mount point](first-archive-went-under-an-empty-mount-point.md)
 - [A new archive did not join a backup that was being finished](backup-cut-off-from-a-new-archive.md)
@@ -276,8 +282,10 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A parameter of a domain was taken for a record](parameter-of-a-domain-is-taken-for-a-record.md)
 - [A partial rollback let another writer past a row's lock](partial-rollback-opens-a-row.md)
 - [A partition showed another table's bound](partition-shows-another-tables-bound.md)
+- [A partition that was written with other casts could not go back to 0.5.0](partition-with-other-casts-cannot-go-back.md)
 - [A partition's changes came under its root's old name](renamed-table-is-streamed-under-its-old-name.md)
 - [A partition's check with the name of its table's key stopped a restore](partitions-check-named-like-a-key-stops-the-restore.md)
+- [A partition's deferrable key gained an immediate twin](restored-deferrable-part-gains-a-twin.md)
 - [A partition's index was named after its function's OID](partitions-index-had-a-stored-name.md)
 - [A partition's old rows got an added column's later default](added-column-gets-the-later-default.md)
 - [A partition's owner could become a superuser](partitions-owner-becomes-a-superuser.md)
@@ -333,6 +341,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A replica in a third zone never got its zone's vote](replica-in-a-third-zone-never-votes.md)
 - [A replica over 300 ms away never joined](distant-replica-never-reaches-etcd.md)
 - [A replica that got no log passed `/health/replica`](stale-replica-passed-its-health-check.md)
+- [A replica that had just been copied could not prove its history](copied-replica-could-not-prove-its-history.md)
 - [A replica that replaced its data gave its readers no conflict error](replaced-data-ends-readers-without-a-conflict.md)
 - [A replica that was away over a switchover had to replace its data](switchover-dropped-an-absent-replicas-log.md)
 - [A replica with no room answered no scan](full-replica-answers-no-scan.md)
@@ -345,6 +354,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A restart after `baton recover`'s fetch hid a loss](restart-after-a-fetch-hid-a-loss.md)
 - [A restart after SET PUBLICATION stopped a subscription](postgres-restart-after-set-publication-stops-for-good.md)
 - [A restart forgot the pages that a slice had lost](restart-forgets-lost-pages.md)
+- [A restore built indexes without their owner's settings](restore-ignores-an-owners-time-zone.md)
 - [A restore by time took the later of two moments](time-named-the-later-moment.md)
 - [A restore did not say that it had skipped no transaction IDs](restore-kept-quiet-about-ids.md)
 - [A restore failed when its backup was pruned](restore-failed-beside-a-prune.md)
@@ -374,6 +384,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A restored cluster took another's positions for its own](restores-shared-an-epoch.md)
 - [A restored etcd hid newer page servers](restored-etcd-hides-newer-page-servers.md)
 - [A restored etcd made page servers erase their shards](restored-etcd-makes-servers-drop-their-shards.md)
+- [A restored index no longer served its upsert or query](restored-index-serves-nothing.md)
 - [A restored index's function found a partitioned table empty](restored-index-found-a-partitioned-table-empty.md)
 - [A restored partition hid its rows](restored-partition-hides-rows.md)
 - [A restored subscriber skipped what its slot had given since the backup](restored-subscriber-skips.md)
@@ -427,6 +438,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A sorted loop that left early consumed changes that it never reached](sorted-loop-consumes-unreached-changes.md)
 - [A sound dump's definitions could not be restored](dumped-definitions-could-not-be-restored.md)
 - [A stable function read past ACCESS EXCLUSIVE](stable-function-reads-past-an-exclusive-lock.md)
+- [A stale key took duplicates before its table's turn](stale-key-before-its-turn.md)
 - [A stale replica hid a gap from a restored subscriber](restored-subscriber-skips-changes-through-a-stale-replica.md)
 - [A stale role setting locked its user out](stale-role-setting.md)
 - [A stalled slot filled the log's device](slot-fills-the-log-device.md)
@@ -539,6 +551,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An emptied piece of archived log raised no alarm](emptied-piece-raised-no-alarm.md)
 - [An empty `--time`, `--position` or `--snapshot` was ignored](empty-option-was-ignored.md)
 - [An enum parameter was read with newer labels than the snapshot's](enum-parameter-ignores-snapshot.md)
+- [An error in a function kept every login out](upgrade-never-ended.md)
 - [An error that was raised as a cancel showed an unsaved commit](error-raised-as-a-cancel-shows-an-unsaved-commit.md)
 - [An error that was set aside kept a function's settings](set-aside-error-keeps-a-functions-settings.md)
 - [An etcd of two members was called protected](etcd-of-two-members-is-called-protected.md)
@@ -841,6 +854,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Through pgbouncer, a saved commit was answered with an error](pooler-answers-a-saved-commit-with-an-error.md)
 - [Time zones that clients made up were kept for good](made-up-time-zones-are-kept.md)
 - [Transaction IDs leapt by billions when etcd's record was made again](ids-leapt-with-a-new-record.md)
+- [Transaction IDs went back after a new record at version 5](ids-went-back-at-version-5.md)
 - [Transaction IDs went back though the clock was right](ids-went-back-with-a-right-clock.md)
 - [Trial restores used up the margin between two restores' sequences](trials-used-up-the-sequence-margin.md)
 - [Triggers saw many transactions as one](batched-transactions-fold-notifications.md)
@@ -853,6 +867,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [Two kinds of test could fail with nothing wrong](tests-that-depended-on-time.md)
 - [Two loaders of partitions deadlocked](like-then-attach-deadlocks.md)
 - [Two ordinary queries never ended](queries-that-never-end.md)
+- [Two texts were accepted that PostgreSQL refuses](array-of-a-domain-cuts-its-text.md)
 - [Two voters that lacked the same log opened without the third](two-voters-lacked-the-same-log.md)
 - [Two voters with the same damaged record shut the cluster](two-damaged-voters-shut-the-cluster.md)
 - [Two voters with the same skipped log outvoted the sound third](two-damaged-voters-outvote-a-sound-one.md)
