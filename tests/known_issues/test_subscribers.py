@@ -1,0 +1,261 @@
+"""Subscribers that differ while they say `following`, stop for nothing, or are harmed by a cure."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import psycopg
+import publishers
+import pytest
+from expected import bug, known_issue
+from harness import wait_until
+from publishers import subscribe
+from test_rolling_upgrade import await_versions, install, raise_version
+
+start_postgres = publishers.start_postgres
+
+TABLE = "CREATE TABLE t (id int PRIMARY KEY, n int);"
+ROOT = "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);"
+PARTITION = "CREATE TABLE t1 PARTITION OF t DEFAULT;"
+LABELLED = "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, n e);"
+AS_ROOT = "TABLE t WITH (publish_via_partition_root)"
+ROW = "INSERT INTO t VALUES (1, 1);"
+DISABLE, ENABLE = "ALTER SUBSCRIPTION s DISABLE;", "ALTER SUBSCRIPTION s ENABLE;"
+
+
+class Pair:
+    def __init__(self, here, there):
+        self.here, self.there = here, there
+
+    def both(self, sql):
+        self.here.psql(sql)
+        self.there.psql(sql)
+
+    def follow(self, tables="ALL TABLES"):
+        self.there.psql(f"CREATE PUBLICATION p FOR {tables}")
+        subscribe(self.here, self.there)
+        assert self.follows()
+
+    def follows(self, name="s"):
+        """Waits until it has caught up or stopped."""
+        (position,), = self.there.rows("SELECT pg_logical_emit_message(true, 'end', '')::text")
+        settled = f"""SELECT state FROM baton_subscriptions WHERE name = '{name}'
+            AND (state = 'stopped' OR state = 'following' AND applied_lsn >= '{position}')"""
+        return wait_until(lambda: self.here.rows(settled), "it has settled") == [("following",)]
+
+    def copy_again(self):
+        """A refusal would do no harm."""
+        with contextlib.suppress(psycopg.OperationalError, psycopg.ProgrammingError):
+            with self.here.connect() as session:
+                session.execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION WITH (copy_again = 't')")
+
+    def should_be_right_or_stopped(self, table="t", name="s"):
+        follows = self.follows(name)
+        ours, theirs = (side.rows(f"TABLE {table} ORDER BY id") for side in (self.here, self.there))
+        with bug():
+            assert not follows or ours == theirs
+
+    def should_follow(self):
+        follows = self.follows()
+        with bug():
+            assert follows
+
+
+@pytest.fixture
+def pair(standalone, start_postgres):
+    return Pair(standalone, start_postgres())
+
+
+@pytest.fixture
+def batons(standalone, start_cluster):
+    return Pair(standalone, start_cluster(replicas=0))
+
+
+@pytest.fixture
+def inherited(pair):
+    pair.there.psql(f"""{TABLE} CREATE TABLE t1 (PRIMARY KEY (id)) INHERITS (t);
+                        INSERT INTO t1 VALUES (1, 1)""")
+    pair.here.psql(ROOT + PARTITION)
+    pair.follow()
+    return pair
+
+
+@known_issue("`TRUNCATE ONLY` of an inheritance parent on PostgreSQL also empties its children, if "
+             "they are its partitions on the subscriber")
+def test_truncating_only_a_parent_keeps_its_children(inherited):
+    inherited.there.psql("TRUNCATE ONLY t")
+    inherited.should_be_right_or_stopped("t1")
+
+
+@known_issue("At cluster version 5, a stop for a partition that has left the publisher is "
+             "forgotten at a switchover, and so at `raise-version`")
+def test_a_stop_outlasts_the_raising_of_the_version(start_cluster, start_postgres, build, baton):
+    pair = Pair(start_cluster(program="baton-0.5.0"), start_postgres())
+    for node in 2, 1, 0:
+        install(pair.here, node, build / "baton")
+    await_versions(pair.here, "newest_version", 6)
+    pair.both(ROOT + PARTITION)
+    pair.there.psql(ROW)
+    pair.follow(AS_ROOT)
+    pair.there.psql("DROP TABLE t1")
+    assert not pair.follows()
+    raise_version(pair.here, baton, 6)
+    pair.here.wait_until_all_serve()
+    pair.should_be_right_or_stopped()
+
+
+@known_issue("A subscriber of PostgreSQL misses a partition's `TRUNCATE` in the transaction that "
+             "made it")
+def test_a_new_partition_that_is_truncated_is_noticed(pair):
+    pair.both(ROOT)
+    pair.follow(AS_ROOT)
+    pair.here.psql(PARTITION)
+    pair.there.psql(f"BEGIN; {PARTITION} {ROW} TRUNCATE t1; COMMIT")
+    pair.should_be_right_or_stopped()
+
+
+@known_issue("A subscriber of PostgreSQL misses a partition's rows if they were written after the "
+             "transaction that attaches it had locked a table")
+def test_rows_that_an_older_transaction_attaches_are_noticed(pair):
+    pair.both(ROOT)
+    pair.follow(AS_ROOT)
+    pair.here.psql(PARTITION)
+    pair.there.psql("CREATE TABLE t1 (LIKE t INCLUDING ALL)")
+    with pair.there.connect() as attacher:
+        attacher.execute("BEGIN; LOCK TABLE t")
+        pair.there.psql("INSERT INTO t1 VALUES (1, 1)")
+        attacher.execute("ALTER TABLE t ATTACH PARTITION t1 DEFAULT; COMMIT")
+    pair.should_be_right_or_stopped()
+
+
+@known_issue("A row gets the wrong label if its transaction on PostgreSQL is open while that label "
+             "is renamed and another takes the name")
+def test_an_open_transaction_keeps_its_label(pair):
+    pair.both(LABELLED)
+    pair.follow()
+    with pair.there.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO t VALUES (1, 'a')")
+        for change in "RENAME VALUE 'a' TO 'old'", "ADD VALUE 'a'":
+            pair.both(f"ALTER TYPE e {change}")
+            assert pair.follows()
+        writer.execute("COMMIT")
+    pair.should_be_right_or_stopped()
+
+
+@pytest.mark.skipif("PG18_BIN" not in os.environ, reason="PG18_BIN names no PostgreSQL 18")
+@known_issue("A subscriber of PostgreSQL 18 does not notice a virtual column's new expression")
+def test_a_new_virtual_expression_is_noticed(standalone, start_postgres, monkeypatch):
+    monkeypatch.setattr(publishers, "PROGRAMS", Path(os.environ["PG18_BIN"]))
+    pair = Pair(standalone, start_postgres())
+    table = "CREATE TABLE t (id int PRIMARY KEY, n int GENERATED ALWAYS AS (id * 2) {});"
+    pair.here.psql(table.format("STORED"))
+    pair.there.psql(table.format("VIRTUAL") + "INSERT INTO t VALUES (1)")
+    try:
+        pair.follow()
+        pair.there.psql("ALTER TABLE t ALTER n SET EXPRESSION AS (id * 3)")
+        pair.should_be_right_or_stopped()
+    finally:
+        pair.there.stop()  # While its own programs are in use.
+
+
+@known_issue("A subscription stops after an empty partition that only the subscriber has is "
+             "replaced")
+def test_the_subscriber_may_replace_its_own_partition(pair):
+    pair.both(ROOT)
+    pair.there.psql(PARTITION)
+    pair.here.psql("CREATE TABLE wide PARTITION OF t FOR VALUES FROM (0) TO (100)")
+    pair.follow(AS_ROOT)
+    pair.here.psql("DROP TABLE wide; CREATE TABLE narrow PARTITION OF t FOR VALUES FROM (0) TO (9)")
+    pair.there.psql(ROW)
+    pair.should_follow()
+
+
+@known_issue("A `TRUNCATE` on PostgreSQL stops its table if that is altered and its indexes are "
+             "rebuilt before the subscriber looks")
+def test_a_truncate_before_a_reindex_flows(pair):
+    pair.both(TABLE)
+    pair.follow()
+    pair.here.psql(DISABLE)
+    pair.there.psql("TRUNCATE t; REINDEX TABLE t; GRANT SELECT ON t TO PUBLIC")
+    pair.here.psql(ENABLE)
+    pair.should_follow()
+
+
+@known_issue("Two new labels on PostgreSQL stop a subscriber that is behind, if a transaction that "
+             "was already open uses one")
+def test_two_new_labels_flow(pair):
+    pair.both(LABELLED)
+    pair.follow()
+    pair.here.psql(DISABLE)
+    with pair.there.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO t VALUES (1, 'a')")
+        pair.both("ALTER TYPE e ADD VALUE 'b'; ALTER TYPE e ADD VALUE 'c'")
+        writer.execute("INSERT INTO t VALUES (2, 'b'); COMMIT")
+    pair.here.psql(ENABLE)
+    pair.should_follow()
+
+
+@known_issue("The comparison that the manual advises after a change of type is refused if the "
+             "publisher is Baton")
+def test_it_can_be_compared_after_a_change_of_type(batons):
+    batons.both("CREATE TABLE t (id int PRIMARY KEY, n numeric)")
+    batons.there.psql("INSERT INTO t VALUES (1, 1.5)")
+    batons.follow()
+    batons.both("ALTER TABLE t ALTER n TYPE bigint")
+    batons.follows()
+    with bug(psycopg.errors.ObjectNotInPrerequisiteState):
+        assert batons.here.rows("SELECT is_equal FROM baton_compare_subscription('s')") == [(True,)]
+
+
+@known_issue("When a root's partitions come to be published under their own names, the offered "
+             "`copy_again` copies them on top of the root's rows")
+def test_an_offered_copy_doubles_no_row(pair):
+    pair.both(ROOT.replace(" PRIMARY KEY", "") + PARTITION)
+    pair.there.psql(ROW)
+    pair.follow(AS_ROOT)
+    pair.there.psql("ALTER PUBLICATION p SET (publish_via_partition_root = false);" + ROW)
+    assert not pair.follows()
+    error = "SELECT error_message FROM baton_subscriptions"
+    before = pair.here.rows(error)
+    pair.copy_again()
+    wait_until(lambda: pair.here.rows(error) != before, "the first stop is over")
+    pair.should_be_right_or_stopped()
+
+
+@known_issue("A table that leaves its publication and is put back, with a refresh each time, is "
+             "copied on top of its stale rows")
+def test_a_table_that_returns_keeps_no_stale_row(pair):
+    pair.both(TABLE)
+    pair.there.psql(ROW)
+    pair.follow("TABLE t")
+    for change in "DROP TABLE t; UPDATE t SET id = 2", "ADD TABLE t":
+        pair.there.psql(f"ALTER PUBLICATION p {change}")
+        pair.here.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
+    pair.should_be_right_or_stopped()
+
+
+@known_issue("Where two publishers feed one table, a `TRUNCATE` on one erases the other's rows")
+def test_a_truncate_spares_another_publishers_rows(pair, batons):
+    pair.both(TABLE)
+    pair.follow()
+    batons.there.psql(TABLE + ROW + "CREATE PUBLICATION p FOR TABLE t")
+    subscribe(batons.here, batons.there, name="other")
+    assert batons.follows("other")
+    pair.there.psql("TRUNCATE t")
+    pair.follows()
+    batons.should_be_right_or_stopped(name="other")
+
+
+@known_issue("Where two sides follow each other, a row that is written here just after "
+             "`copy_again` comes back in the copy, which stops with 23505")
+def test_a_copy_passes_a_row_that_was_written_here(batons):
+    batons.both(TABLE)
+    batons.follow()
+    batons.here.psql("ALTER SUBSCRIPTION s SET (origin = none); CREATE PUBLICATION p FOR TABLE t")
+    subscribe(batons.there, batons.here, "origin = none, copy_data = false", name="back")
+    batons.here.psql(DISABLE)
+    batons.copy_again()
+    batons.here.psql(ROW)
+    assert Pair(batons.there, batons.here).follows("back")
+    batons.here.psql(ENABLE)
+    batons.should_follow()
