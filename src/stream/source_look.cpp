@@ -273,16 +273,18 @@ class LookReader {
     for (const Publisher::Row& row : publisher_.query(
              fmt::format(
                  "SELECT attrelid, attnum, CASE WHEN attisdropped THEN 0::oid ELSE atttypid END, "
-                 "attname, attgenerated, {}, {} FROM pg_attribute a WHERE attnum > 0 AND "
+                 "attname, attgenerated, {}, {}, {} FROM pg_attribute a WHERE attnum > 0 AND "
                  "attrelid = {} ORDER BY attnum",
                  stamp_of("a"), in_postgresql("'=' || array_to_string(attmissingval, '')"),
+                 in_postgresql("(SELECT md5(adbin::text) FROM pg_attrdef WHERE attgenerated = 'v' "
+                               "AND adrelid = attrelid AND adnum = attnum)"),
                  oid_array(relations)),
-             7)) {
+             8)) {
       const ColumnRow& added = columns_[parse_oid(row[0])].emplace_back(
           ColumnRow{static_cast<std::uint16_t>(parse_count(row[1])),
                     parse_oid(row[2]),
                     {row[3], !row[4].empty(), true, parse_stamp(row[5]),
-                     row[6].empty() ? std::nullopt : std::optional(row[6].substr(1))}});
+                     row[6].empty() ? std::nullopt : std::optional(row[6].substr(1)), row[7]}});
       if (const TypeRow* type = innermost(added.type); type != nullptr &&
                                                        type->relation != catalog::kNoOid &&
                                                        !look_.relations.contains(type->relation)) {

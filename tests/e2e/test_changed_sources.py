@@ -1,6 +1,8 @@
 """A table changes on the publisher in a way that the stream does not carry."""
 
+import os
 import re
+from pathlib import Path
 
 import publishers
 import pytest
@@ -262,3 +264,26 @@ def test_a_partition_with_another_identity_has_no_other_row_deleted(standalone, 
     assert standalone.rows("SELECT count(*) FROM t") == [(2,)]
     postgres.psql("ALTER TABLE t1 REPLICA IDENTITY FULL")
     copy_as_told(standalone, postgres, stop)
+
+
+@pytest.mark.skipif("PG18_BIN" not in os.environ, reason="PG18_BIN names no PostgreSQL 18")
+def test_a_new_virtual_expression_stops_it(standalone, start_postgres, monkeypatch):
+    monkeypatch.setattr(publishers, "PROGRAMS", Path(os.environ["PG18_BIN"]))
+    postgres = start_postgres()
+    table = "CREATE TABLE t (id int PRIMARY KEY, k int, n int GENERATED ALWAYS AS (k * 2) {});"
+    try:
+        standalone.psql(table.format("STORED"))
+        postgres.psql(table.format("VIRTUAL") + """INSERT INTO t VALUES (1, 1);
+                                                   CREATE PUBLICATION p FOR ALL TABLES""")
+        subscribe(standalone, postgres)
+        catch_up(standalone, postgres)
+        for side in standalone, postgres:
+            side.psql("ALTER TABLE t RENAME k TO j")
+        assert stop_of(standalone, postgres) is None
+        postgres.psql("ALTER TABLE t ALTER n SET EXPRESSION AS (j * 3)")
+        assert '"public.t" may differ' in (stop := stop_of(standalone, postgres) or "")
+        standalone.psql("""ALTER TABLE t DROP n;
+                           ALTER TABLE t ADD n int GENERATED ALWAYS AS (j * 3) STORED""")
+        copy_as_told(standalone, postgres, stop)
+    finally:
+        postgres.stop()  # While its own programs are in use.

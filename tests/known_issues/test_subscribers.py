@@ -1,8 +1,6 @@
 """Subscribers that differ while they say `following`, stop for nothing, or are harmed by a cure."""
 
 import contextlib
-import os
-from pathlib import Path
 
 import psycopg
 import publishers
@@ -140,22 +138,6 @@ def test_an_open_transaction_keeps_its_label(pair):
             assert pair.follows()
         writer.execute("COMMIT")
     pair.should_be_right_or_stopped()
-
-
-@pytest.mark.skipif("PG18_BIN" not in os.environ, reason="PG18_BIN names no PostgreSQL 18")
-@known_issue("A subscriber of PostgreSQL 18 does not notice a virtual column's new expression")
-def test_a_new_virtual_expression_is_noticed(standalone, start_postgres, monkeypatch):
-    monkeypatch.setattr(publishers, "PROGRAMS", Path(os.environ["PG18_BIN"]))
-    pair = Pair(standalone, start_postgres())
-    table = "CREATE TABLE t (id int PRIMARY KEY, n int GENERATED ALWAYS AS (id * 2) {});"
-    pair.here.psql(table.format("STORED"))
-    pair.there.psql(table.format("VIRTUAL") + "INSERT INTO t VALUES (1)")
-    try:
-        pair.follow()
-        pair.there.psql("ALTER TABLE t ALTER n SET EXPRESSION AS (id * 3)")
-        pair.should_be_right_or_stopped()
-    finally:
-        pair.there.stop()  # While its own programs are in use.
 
 
 @known_issue("A subscription stops after an empty partition that only the subscriber has is "

@@ -13,7 +13,7 @@ auto stored(TableLook::Membership& m) {
   return std::tie(m.publication, m.terms, m.kinds, m.selection);
 }
 auto stored(TableLook::Column& c) {
-  return std::tie(c.name, c.is_generated, c.is_listed, c.stamp, c.in_old_rows);
+  return std::tie(c.name, c.is_generated, c.is_listed, c.stamp, c.in_old_rows, c.formula);
 }
 auto stored(TableLook::Label& l) { return std::tie(l.type, l.type_name, l.text, l.stamp); }
 auto stored(TableLook::Part& p) {

@@ -106,6 +106,16 @@ void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookou
   }
 }
 
+// A virtual column's new expression changes every row, and rewrites no file.
+void judge_formulas(const TableLook& before, const TableLook& look) {
+  for (const auto& [number, column] : look.columns) {
+    if (const auto was = before.columns.find(number);
+        was != before.columns.end() && was->second.formula != column.formula) {
+      throw Doubt(fmt::format(R"(column "{}" has another expression there)", column.name));
+    }
+  }
+}
+
 // A text can have passed from one label to another only if both have been written since.
 void judge_labels_of(Oid type, Fingerprint& fingerprint, const TableLook& look,
                      const catalog::Catalog& catalog) {
@@ -268,6 +278,7 @@ void take_look(Fingerprint& fingerprint, TableLook look, const catalog::Catalog&
   }
   judge_memberships(fingerprint, look);
   judge_parts(fingerprint, look, lookout);
+  judge_formulas(fingerprint.look, look);
   judge_types(fingerprint, look, catalog);
   fingerprint.look = std::move(look);
 }
