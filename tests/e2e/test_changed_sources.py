@@ -9,6 +9,7 @@ import pytest
 from harness import wait_until
 from publishers import await_error, catch_up, subscribe
 from test_changing_subscriptions import REFRESH
+from test_rolling_upgrade import await_versions, install, raise_version
 
 start_postgres = publishers.start_postgres
 
@@ -287,3 +288,17 @@ def test_a_new_virtual_expression_stops_it(standalone, start_postgres, monkeypat
         copy_as_told(standalone, postgres, stop)
     finally:
         postgres.stop()  # While its own programs are in use.
+
+
+def test_a_stop_outlasts_the_raising_of_the_version(start_cluster, start_postgres, build, baton):
+    cluster, postgres = start_cluster(program="baton-0.5.0"), start_postgres()
+    for node in 2, 1, 0:
+        install(cluster, node, build / "baton")
+    await_versions(cluster, "newest_version", 6)
+    follow_root(cluster, postgres)
+    postgres.psql("DROP TABLE low")
+    assert stop_of(cluster, postgres)
+    raise_version(cluster, baton, 6)
+    cluster.wait_until_all_serve()
+    assert '"public.t"' in (stop := stop_of(cluster, postgres) or "")
+    copy_as_told(cluster, postgres, stop)

@@ -8,7 +8,6 @@ import pytest
 from expected import bug, known_issue
 from harness import wait_until
 from publishers import subscribe
-from test_rolling_upgrade import await_versions, install, raise_version
 
 start_postgres = publishers.start_postgres
 
@@ -83,23 +82,6 @@ def inherited(pair):
 def test_truncating_only_a_parent_keeps_its_children(inherited):
     inherited.there.psql("TRUNCATE ONLY t")
     inherited.should_be_right_or_stopped("t1")
-
-
-@known_issue("At cluster version 5, a stop for a partition that has left the publisher is "
-             "forgotten at a switchover, and so at `raise-version`")
-def test_a_stop_outlasts_the_raising_of_the_version(start_cluster, start_postgres, build, baton):
-    pair = Pair(start_cluster(program="baton-0.5.0"), start_postgres())
-    for node in 2, 1, 0:
-        install(pair.here, node, build / "baton")
-    await_versions(pair.here, "newest_version", 6)
-    pair.both(ROOT + PARTITION)
-    pair.there.psql(ROW)
-    pair.follow(AS_ROOT)
-    pair.there.psql("DROP TABLE t1")
-    assert not pair.follows()
-    raise_version(pair.here, baton, 6)
-    pair.here.wait_until_all_serve()
-    pair.should_be_right_or_stopped()
 
 
 @known_issue("A subscriber of PostgreSQL misses a partition's `TRUNCATE` in the transaction that "

@@ -53,6 +53,12 @@ void SourceWatch::judge(Oid table, absl::FunctionRef<void()> check) try {
   throw Doubted({{table, doubt.reason}});
 } catch (SqlError& error) {
   if (error.state == sqlstate::kObjectNotInPrerequisiteState) {
+    // The next primary would lack the window that this stop rests on.
+    if (const Origin* known = find(table);
+        known != nullptr && known->fingerprint && known->fingerprint->is_pending() &&
+        !stream::can_store_fingerprints(session_.env().transaction)) {
+      throw Doubted({{table, error.message}});
+    }
     offer_copy(error, *catalog_, session_.subscription(), table);
   }
   throw;
