@@ -452,6 +452,12 @@ bool was_attached_empty(Publisher& publisher, const TableLook& table, Oid partit
   return older && older->empty();
 }
 
+// age() counts from the next ID, without taking it. The first ordinary one is 3.
+Xid last_transaction(Publisher& publisher) {
+  return static_cast<Xid>(
+      parse_count(publisher.query_row("SELECT (age('3'::xid)::int8 + 2) & 4294967295", 1)[0]));
+}
+
 std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table) {
   const auto rows = select_from(publisher, table, "count(*), pg_current_snapshot()");
   if (!rows) {

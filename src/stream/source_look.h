@@ -125,6 +125,9 @@ SourceLook read_look(Publisher& publisher, std::span<const std::string> publicat
 bool was_attached_empty(Publisher& publisher, const TableLook& table, catalog::Oid partition,
                         bool was_replayed);
 
+// Of PostgreSQL's. Every transaction that has written so far has this ID or an earlier one.
+Xid last_transaction(Publisher& publisher);
+
 struct RowCount {
   bool operator==(const RowCount&) const = default;
 

@@ -302,3 +302,23 @@ def test_a_stop_outlasts_the_raising_of_the_version(start_cluster, start_postgre
     cluster.wait_until_all_serve()
     assert '"public.t"' in (stop := stop_of(cluster, postgres) or "")
     copy_as_told(cluster, postgres, stop)
+
+
+@pytest.mark.parametrize("steps", [[REUSE], REUSE.split(";")[:2]], ids=["together", "apart"])
+def test_an_open_transaction_gets_no_other_label(standalone, start_postgres, steps):
+    postgres = start_postgres()
+    follow_root(standalone, postgres)
+    with postgres.connect() as writer:
+        writer.execute(f"BEGIN; {INSERT}")
+        for step in steps:
+            standalone.psql(step)
+            postgres.psql(step)
+            assert stop_of(standalone, postgres) is None
+        postgres.psql("INSERT INTO t (id, v) VALUES (3, 'paid')")
+        assert stop_of(standalone, postgres) is None
+        standalone.stop()
+        standalone.start()
+        writer.execute("COMMIT")
+    assert '"public.t" may differ' in (stop := stop_of(standalone, postgres) or "")
+    assert not standalone.rows("SELECT FROM t WHERE id = 2")
+    copy_as_told(standalone, postgres, stop)

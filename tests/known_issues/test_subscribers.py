@@ -108,20 +108,6 @@ def test_rows_that_an_older_transaction_attaches_are_noticed(pair):
     pair.should_be_right_or_stopped()
 
 
-@known_issue("A row gets the wrong label if its transaction on PostgreSQL is open while that label "
-             "is renamed and another takes the name")
-def test_an_open_transaction_keeps_its_label(pair):
-    pair.both(LABELLED)
-    pair.follow()
-    with pair.there.connect() as writer:
-        writer.execute("BEGIN; INSERT INTO t VALUES (1, 'a')")
-        for change in "RENAME VALUE 'a' TO 'old'", "ADD VALUE 'a'":
-            pair.both(f"ALTER TYPE e {change}")
-            assert pair.follows()
-        writer.execute("COMMIT")
-    pair.should_be_right_or_stopped()
-
-
 @known_issue("A subscription stops after an empty partition that only the subscriber has is "
              "replaced")
 def test_the_subscriber_may_replace_its_own_partition(pair):

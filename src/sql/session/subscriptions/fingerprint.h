@@ -77,6 +77,9 @@ struct Fingerprint {
   // What new rows have got in our columns that the publisher has not sent, packed. Two at most.
   std::map<catalog::ColumnPosition, std::set<std::string>> given_defaults;
   std::map<Oid, Label> labels;
+  // The texts that labels have lost on PostgreSQL. A transaction up to the stamp's may have written
+  // one before that, and commit after the window.
+  std::vector<UnsureLabel> lost_labels;
   std::map<Oid, Partition> partitions;
   std::pair<std::string, std::string> taken_name;  // Another published table has this now.
   // The commit at which a marker took kinds of change away, and those that it had until then.

@@ -36,7 +36,7 @@ auto stored(Fingerprint& f) {
   return std::tie(f.since, f.is_marked, f.look, f.window, f.last_known_column, f.generated_columns,
                   f.truncated_by, f.was_refilled, f.awaited_columns, f.added_columns,
                   f.given_defaults, f.labels, f.partitions, f.taken_name, f.narrowed_at,
-                  f.kinds_before);
+                  f.kinds_before, f.lost_labels);
 }
 template <typename First, typename Second>
 auto stored(std::pair<First, Second>& pair) {

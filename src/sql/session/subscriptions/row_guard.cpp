@@ -22,6 +22,13 @@ void RowGuard::add_labels(const Fingerprint& fingerprint, const stream::input::R
   for (const Fingerprint::UnsureLabel& unsure : fingerprint.window.unsure_labels) {
     by_type.emplace(unsure.type, Label{.text = unsure.text, .unsure = unsure});
   }
+  for (const Fingerprint::UnsureLabel& lost : fingerprint.lost_labels) {
+    const auto has_taken_it = [&](const auto& each) { return each.second.text == lost.text; };
+    if (!fingerprint.window.former_labels.contains(lost.text) &&
+        std::ranges::any_of(fingerprint.look.labels, has_taken_it)) {
+      by_type.emplace(lost.type, Label{.text = lost.text, .unsure = lost});
+    }
+  }
   const auto is_only_former = [&](const std::string& text) {
     return fingerprint.window.former_labels.contains(text) &&
            std::ranges::count(fingerprint.window.unsure_labels, text,

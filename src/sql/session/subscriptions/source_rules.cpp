@@ -118,7 +118,7 @@ void judge_formulas(const TableLook& before, const TableLook& look) {
 
 // A text can have passed from one label to another only if both have been written since.
 void judge_labels_of(Oid type, Fingerprint& fingerprint, const TableLook& look,
-                     const catalog::Catalog& catalog) {
+                     const catalog::Catalog& catalog, stream::Publisher& publisher) {
   const std::map<Oid, TableLook::Label>& before = fingerprint.look.labels;
   std::vector<const TableLook::Label*> written;
   std::map<std::string, std::string> new_texts;
@@ -145,6 +145,12 @@ void judge_labels_of(Oid type, Fingerprint& fingerprint, const TableLook& look,
     note_renamed_labels(fingerprint, catalog, name, new_texts);
   }
   const Oid own = find_counterpart(fingerprint, catalog, name);
+  if (!new_texts.empty() && !publisher.is_baton()) {
+    const stream::Stamp last{stream::last_transaction(publisher), true};
+    for (const auto& [lost, unused] : new_texts) {
+      fingerprint.lost_labels.push_back({own, lost, true, last});
+    }
+  }
   fingerprint.window.former_labels.insert(old_texts.begin(), old_texts.end());
   for (const TableLook::Label* label : written) {
     const bool is_reused = fingerprint.window.former_labels.contains(label->text);
@@ -154,13 +160,14 @@ void judge_labels_of(Oid type, Fingerprint& fingerprint, const TableLook& look,
   }
 }
 
-void judge_types(Fingerprint& fingerprint, const TableLook& look, const catalog::Catalog& catalog) {
+void judge_types(Fingerprint& fingerprint, const TableLook& look, const catalog::Catalog& catalog,
+                 stream::Publisher& publisher) {
   std::set<Oid> enums;
   for (const auto& [oid, label] : fingerprint.look.labels) {
     enums.insert(label.type);
   }
   for (const Oid type : enums) {
-    judge_labels_of(type, fingerprint, look, catalog);
+    judge_labels_of(type, fingerprint, look, catalog, publisher);
   }
   for (const auto& [type, fields] : fingerprint.look.records) {
     if (look.records.contains(type) && look.records.at(type) != fields) {
@@ -279,7 +286,7 @@ void take_look(Fingerprint& fingerprint, TableLook look, const catalog::Catalog&
   judge_memberships(fingerprint, look);
   judge_parts(fingerprint, look, lookout);
   judge_formulas(fingerprint.look, look);
-  judge_types(fingerprint, look, catalog);
+  judge_types(fingerprint, look, catalog, lookout.connection());
   fingerprint.look = std::move(look);
 }
 

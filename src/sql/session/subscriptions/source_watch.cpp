@@ -12,6 +12,15 @@ using Basis = stream::TableSource::Basis;
 // A synchronous standby can keep a commit from being seen, and that may be this subscription.
 constexpr Duration kLongestWaitForSight = std::chrono::milliseconds(250);
 
+// Transaction IDs wrap, so old ones are forgotten whenever the stream enters another such span.
+constexpr stream::Xid kSpanOfIds = 1U << 28;
+
+void forget_old_labels(Fingerprint& fingerprint, stream::Xid now) {
+  std::erase_if(fingerprint.lost_labels, [&](const Fingerprint::UnsureLabel& lost) {
+    return static_cast<std::int32_t>(now - lost.stamp.writer) > std::int64_t{4} * kSpanOfIds;
+  });
+}
+
 bool is_any(const Fingerprint& /*unused*/) { return true; }
 
 void move_origins(std::map<Oid, Origin>& from, std::map<Oid, Origin>& to) {
@@ -226,12 +235,17 @@ void SourceWatch::reach(Lsn position) {
 }
 
 void SourceWatch::begin_transaction(const stream::input::Begin& begin) {
-  transaction_ = begin;
+  const stream::Xid previous = std::exchange(transaction_, begin).id;
   while (!starts_of_judging_.empty() && *starts_of_judging_.begin() <= begin.commit) {
     starts_of_judging_.erase(starts_of_judging_.begin());
     ++version_;
   }
   follow_catalog(session_.env().catalogs.newest_catalog());
+  if (previous / kSpanOfIds != begin.id / kSpanOfIds) {
+    update_each(is_any, [&](Origin& origin, const catalog::Table& /*table*/) {
+      forget_old_labels(*origin.fingerprint, begin.id);
+    });
+  }
   settle(begin.commit);
   if (lookout_ && begin.commit >= lookout_->covered()) {
     look(begin.commit + 1);
