@@ -430,8 +430,8 @@ SourceLook read_look(Publisher& publisher, std::span<const std::string> publicat
   return LookReader(publisher, publications).read(tables);
 }
 
-bool was_attached_empty(Publisher& publisher, const TableLook& table, Oid partition,
-                        bool was_replayed) {
+Attachment read_attachment(Publisher& publisher, const TableLook& table, Oid partition,
+                           bool was_replayed) {
   std::set<Oid> parts{partition};
   for (std::size_t known = 0; std::exchange(known, parts.size()) != parts.size();) {
     for (const auto& [oid, part] : table.parts) {
@@ -441,15 +441,19 @@ bool was_attached_empty(Publisher& publisher, const TableLook& table, Oid partit
     }
   }
   if (!publisher.is_baton() && were_made_as_partitions(publisher, parts, was_replayed)) {
-    return true;
+    return {};
   }
   const TableLook::Part& part = table.parts.at(partition);
-  const std::string is_older =
-      part.attached.is_first_command && parts.size() == 1
-          ? fmt::format("age(xmin) NOT BETWEEN 0 AND age('{}'::xid) - 1", part.attached.writer)
-          : "true";
-  const auto older = select_from(publisher, part, "", "WHERE " + is_older + " LIMIT 1");
-  return older && older->empty();
+  const bool goes_by_age = part.attached.is_first_command && parts.size() == 1;
+  // A frozen row's ID may have wrapped, and then has a negative age.
+  const auto oldest = goes_by_age ? select_from(publisher, part, "xmin, age(xmin) < 0",
+                                                "ORDER BY 2 DESC, age(xmin) DESC LIMIT 1")
+                                  : select_from(publisher, part, "", "LIMIT 1");
+  if (!oldest || oldest->empty() || !goes_by_age) {
+    return {.may_have_brought_rows = !oldest || !oldest->empty()};
+  }
+  const Xid writer = parse_oid(oldest->at(0).at(0));
+  return {oldest->at(0).at(1) == "t" || !precedes(part.attached.writer, writer), writer};
 }
 
 // age() counts from the next ID, without taking it. The first ordinary one is 3.

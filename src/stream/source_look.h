@@ -121,9 +121,15 @@ bool marks_sources(Publisher& publisher);
 SourceLook read_look(Publisher& publisher, std::span<const std::string> publications,
                      const std::set<catalog::Oid>& tables);
 
-// Whether the partition, and those below it, can be shown to have had no rows when it was attached.
-bool was_attached_empty(Publisher& publisher, const TableLook& table, catalog::Oid partition,
-                        bool was_replayed);
+struct Attachment {
+  bool may_have_brought_rows = false;
+  // Otherwise, of the rows that an attached table has now. It is later than the attacher, but may
+  // still have written before the attach. Zero if there is none.
+  Xid oldest_writer = 0;
+};
+// For a new partition, with those below it.
+Attachment read_attachment(Publisher& publisher, const TableLook& table, catalog::Oid partition,
+                           bool was_replayed);
 
 // Of PostgreSQL's. Every transaction that has written so far has this ID or an earlier one.
 Xid last_transaction(Publisher& publisher);

@@ -322,3 +322,23 @@ def test_an_open_transaction_gets_no_other_label(standalone, start_postgres, ste
     assert '"public.t" may differ' in (stop := stop_of(standalone, postgres) or "")
     assert not standalone.rows("SELECT FROM t WHERE id = 2")
     copy_as_told(standalone, postgres, stop)
+
+
+@pytest.mark.parametrize("is_loaded", [True, False], ids=["loaded", "empty"])
+def test_an_older_transaction_attaches_no_row_unnoticed(standalone, start_postgres, is_loaded):
+    attach = "ALTER TABLE t ATTACH PARTITION loose FOR VALUES FROM (20) TO (30);"
+    postgres = start_postgres()
+    follow_root(standalone, postgres)
+    standalone.psql(f"{DISABLE}; {attach}")
+    with postgres.connect() as attacher:
+        attacher.execute("BEGIN; LOCK TABLE t")
+        if is_loaded:
+            postgres.psql("INSERT INTO loose (id) VALUES (25)")
+        attacher.execute(f"{attach} COMMIT")
+    postgres.psql("BEGIN; SAVEPOINT s; INSERT INTO t (id) VALUES (26); COMMIT")
+    standalone.psql(ENABLE)
+    stop = stop_of(standalone, postgres)
+    assert ('"loose" may have been attached there with rows' in (stop or "")) == is_loaded
+    if is_loaded:
+        copy_as_told(standalone, postgres, stop)
+    assert standalone.rows(ROWS) == postgres.rows(ROWS)

@@ -94,17 +94,22 @@ def test_a_new_partition_that_is_truncated_is_noticed(pair):
     pair.should_be_right_or_stopped()
 
 
-@known_issue("A subscriber of PostgreSQL misses a partition's rows if they were written after the "
-             "transaction that attaches it had locked a table")
+@known_issue("A subscriber of PostgreSQL can miss a partition's rows if they were written after "
+             "the transaction that attaches it had locked a table, and an older transaction than "
+             "their writer then writes to it")
 def test_rows_that_an_older_transaction_attaches_are_noticed(pair):
     pair.both(ROOT)
     pair.follow(AS_ROOT)
     pair.here.psql(PARTITION)
     pair.there.psql("CREATE TABLE t1 (LIKE t INCLUDING ALL)")
-    with pair.there.connect() as attacher:
+    pair.here.psql(DISABLE)
+    with pair.there.connect() as attacher, pair.there.connect() as writer:
         attacher.execute("BEGIN; LOCK TABLE t")
+        writer.execute("BEGIN; SELECT pg_current_xact_id()")
         pair.there.psql("INSERT INTO t1 VALUES (1, 1)")
         attacher.execute("ALTER TABLE t ATTACH PARTITION t1 DEFAULT; COMMIT")
+        writer.execute("INSERT INTO t VALUES (2, 2); COMMIT")
+    pair.here.psql(ENABLE)
     pair.should_be_right_or_stopped()
 
 

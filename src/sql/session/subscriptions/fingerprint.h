@@ -41,6 +41,14 @@ struct Fingerprint {
     bool is_reused = false;
     stream::Stamp stamp;
   };
+  // The oldest row of a partition that has been attached. The stream must give its writer.
+  struct AwaitedRow {
+    bool operator==(const AwaitedRow&) const = default;
+
+    std::string partition;
+    stream::Xid writer = 0;
+    bool is_described = false;  // The stream has had a change of that partition.
+  };
   // A look has shown changes, and cannot tell where in the stream they were made.
   struct Window {
     bool operator==(const Window&) const = default;
@@ -53,7 +61,8 @@ struct Fingerprint {
     std::set<std::string> former_labels;
     // After a TRUNCATE: the rows there, less those that the stream has given as of that sight.
     std::optional<stream::RowCount> unsent;
-    std::set<Oid> departed;   // The publisher's partitions that have left.
+    std::map<Oid, AwaitedRow> awaited_rows;  // By the publisher's partition.
+    std::set<Oid> departed;                  // The publisher's partitions that have left.
     std::set<Oid> rewritten;  // The parts with new files, which only a TRUNCATE excuses.
     std::string doubt;        // For the end, unless the stream has a better error before it.
   };

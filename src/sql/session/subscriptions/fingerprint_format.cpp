@@ -28,9 +28,10 @@ auto stored(Fingerprint::Partition& p) {
   return std::tie(p.schema, p.name, p.parent, p.slots, p.has_left_there);
 }
 auto stored(Fingerprint::UnsureLabel& l) { return std::tie(l.type, l.text, l.is_reused, l.stamp); }
+auto stored(Fingerprint::AwaitedRow& r) { return std::tie(r.partition, r.writer, r.is_described); }
 auto stored(Fingerprint::Window& w) {
   return std::tie(w.end, w.was_replayed, w.columns_before, w.last_column_before, w.unsure_labels,
-                  w.former_labels, w.unsent, w.departed, w.rewritten, w.doubt);
+                  w.former_labels, w.unsent, w.departed, w.rewritten, w.doubt, w.awaited_rows);
 }
 auto stored(Fingerprint& f) {
   return std::tie(f.since, f.is_marked, f.look, f.window, f.last_known_column, f.generated_columns,

@@ -60,6 +60,20 @@ void judge_memberships(Fingerprint& fingerprint, const TableLook& look) {
   }
 }
 
+void judge_attachment(Fingerprint& fingerprint, const TableLook& look, Oid partition,
+                      stream::Publisher& publisher) {
+  const std::string& name = look.parts.at(partition).name;
+  const stream::Attachment attachment =
+      stream::read_attachment(publisher, look, partition, fingerprint.window.was_replayed);
+  if (attachment.may_have_brought_rows) {
+    throw attached_with_rows(name);
+  }
+  if (attachment.oldest_writer != 0 &&
+      is_within({.kinds = catalog::kInsertChange | catalog::kUpdateChange}, look.memberships)) {
+    fingerprint.window.awaited_rows[partition] = {name, attachment.oldest_writer};
+  }
+}
+
 void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookout& lookout) {
   const TableLook& before = fingerprint.look;
   const bool is_baton = lookout.connection().is_baton();
@@ -91,10 +105,8 @@ void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookou
                            (!is_baton || look.is_partitioned);
   for (const auto& [oid, part] : look.parts) {
     const bool is_new = !has_stayed(oid);
-    if (is_new && has_stayed(part.parent) && (look.kinds() & catalog::kInsertChange) != 0 &&
-        !stream::was_attached_empty(lookout.connection(), look, oid,
-                                    fingerprint.window.was_replayed)) {
-      throw attached_with_rows(part.name);
+    if (is_new && has_stayed(part.parent) && (look.kinds() & catalog::kInsertChange) != 0) {
+      judge_attachment(fingerprint, look, oid, lookout.connection());
     }
     // PostgreSQL names a table's first file by its OID.
     const std::uint64_t file_before = !is_new    ? before.parts.at(oid).file
@@ -376,6 +388,9 @@ bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added,
 void judge_window(Fingerprint& fingerprint) {
   if (fingerprint.window.unsent && fingerprint.window.unsent->rows != 0) {
     throw Doubt("since its TRUNCATE there, it has other rows than were sent");
+  }
+  if (!fingerprint.window.awaited_rows.empty()) {
+    throw attached_with_rows(fingerprint.window.awaited_rows.begin()->second.partition);
   }
   if (!fingerprint.window.doubt.empty()) {
     throw Doubt(fingerprint.window.doubt);

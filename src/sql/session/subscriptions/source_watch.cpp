@@ -189,6 +189,12 @@ void SourceWatch::look(Lsn position) {
       open_window(fingerprint, *end);
       take_look(fingerprint, now, *catalog_, *lookout_);
       fingerprint.taken_name = std::move(taken_name);
+      if (!session_.subscription().any_origin) {  // Not all rows are sent.
+        fingerprint.window.awaited_rows.clear();
+      } else if (!fingerprint.window.awaited_rows.empty()) {  // They were read after that end.
+        open_window(fingerprint, lookout_->end_of_visible_commits());
+        tallies_.try_emplace(table.oid);
+      }
     }
     if (seen->is_marked && !fingerprint.is_pending()) {
       fingerprint.is_marked = true;
@@ -256,11 +262,15 @@ void SourceWatch::begin_transaction(const stream::input::Begin& begin) {
 void SourceWatch::take_tallies() {
   for (auto& [table, each] : tallies_) {
     const Tally tally = std::exchange(each, {});
-    if (!tally.is_truncated && tally.added == 0) {
+    if (!tally.is_truncated && !tally.has_rows) {
       continue;
     }
     update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
       Fingerprint& fingerprint = *origin.fingerprint;
+      // A row that is written under a savepoint has a later ID than its transaction.
+      std::erase_if(fingerprint.window.awaited_rows, [&](const auto& row) {
+        return row.second.is_described && !stream::precedes(row.second.writer, transaction_.id);
+      });
       if (std::optional<stream::RowCount>& unsent = fingerprint.window.unsent;
           !tally.is_truncated) {
         if (unsent && unsent->sight.has(transaction_.id)) {
@@ -275,8 +285,10 @@ void SourceWatch::take_tallies() {
       }
     });
   }
-  std::erase_if(tallies_,
-                [&](const auto& each) { return !find(each.first)->fingerprint->window.unsent; });
+  std::erase_if(tallies_, [&](const auto& each) {
+    const Fingerprint::Window& window = find(each.first)->fingerprint->window;
+    return !window.unsent && window.awaited_rows.empty();
+  });
 }
 
 void SourceWatch::end_transaction() {
@@ -362,13 +374,19 @@ std::unique_ptr<RowGuard> SourceWatch::guard_for(const catalog::CatalogPtr& cata
 }
 
 void SourceWatch::admit_partition(Oid table, const stream::input::Relation& partition) {
-  if (const Origin* known = find(table);
-      known != nullptr && known->fingerprint && transaction_.commit >= known->fingerprint->since &&
+  const Origin* known = find(table);
+  if (known != nullptr && known->fingerprint && transaction_.commit >= known->fingerprint->since &&
       known->fingerprint->look.is_partitioned &&
       (known->fingerprint->look.kinds() & catalog::kDeleteChange) != 0 &&
       !known->fingerprint->look.parts.contains(partition.oid)) {
     throw Doubted({{table, fmt::format(R"(a waiting row is of partition "{}", which has left it)",
                                        partition.name)}});
+  }
+  if (known != nullptr && known->fingerprint &&
+      known->fingerprint->window.awaited_rows.contains(partition.oid)) {
+    update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
+      origin.fingerprint->window.awaited_rows.at(partition.oid).is_described = true;
+    });
   }
 }
 

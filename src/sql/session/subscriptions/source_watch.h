@@ -122,7 +122,7 @@ class SourceWatch {
   std::optional<Lsn> next_window_end_;
   std::set<Lsn> starts_of_judging_;
   stream::input::Begin transaction_;
-  std::map<Oid, Tally> tallies_;  // For the tables whose rows have been counted there.
+  std::map<Oid, Tally> tallies_;  // For the tables whose windows wait for rows.
   stream::Xid awaited_ = 0;
   std::uint64_t version_ = 0;
 };
