@@ -462,6 +462,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A stream missed writes before an older publication got the table and the name](older-publication-takes-over.md)
 - [A subquery could not read a grouped tableoid](grouped-tableoid-in-a-subquery.md)
 - [A subquery tested only the first branch of a set operation](subquery-test-over-a-union.md)
+- [A subscriber at version 5 forgot a stop](stop-forgotten-at-version-5.md)
 - [A subscriber deleted another row than its publisher](subscriber-deleted-another-row.md)
 - [A subscriber kept copied rows that its publisher had lost](lost-first-copy-goes-unnoticed.md)
 - [A subscriber kept the rows of a history that its publisher had left](going-back-to-a-history.md)
@@ -508,6 +509,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A view over a function came to read another column](view-over-a-function-follows-no-column.md)
 - [A view's hidden rows showed through errors](hidden-rows-through-errors.md)
 - [A view's unread column needed EXECUTE](unread-column-needs-execute.md)
+- [A virtual column's new expression went unnoticed](virtual-column-expression.md)
 - [A volatile call before IN was made for each item](volatile-in-list.md)
 - [A volatile function behind a stable one damaged an index](volatile-call-behind-a-stable-one-damages-an-index.md)
 - [A voter that was deposed during its replay skipped the rest of its log](deposed-during-replay-skips-commits.md)
@@ -589,6 +591,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [An older transaction skipped a domain's rule](older-transaction-skips-a-domains-rule.md)
 - [An older writer ran a replaced trigger](old-snapshot-writes-under-a-replaced-trigger.md)
 - [An older writer's rows went to the table that used to have the name](write-lands-in-renamed-schema.md)
+- [An open transaction's row got another label](open-transaction-and-reused-label.md)
 - [An overload on a domain replaced another function](overload-on-a-domain-replaces-another-function.md)
 - [An owner could truncate a table whose restore had not finished](owner-truncated-a-half-restored-table.md)
 - [An owner's code ran with the caller's schema](owners-rights-with-the-callers-schema.md)
@@ -770,6 +773,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [RETURNING tableoid skipped SELECT policies](returning-tableoid-skips-select-policies.md)
 - [Root's killed restore stopped the owner's prunes](killed-restore-stopped-pruning.md)
 - [Rows got XX001 for minutes after their page was repaired](rows-stay-refused-after-their-page-is-repaired.md)
+- [Rows that an older transaction attached were missed](attach-by-an-older-transaction.md)
 - [Savepoints escaped the memory limit](savepoints-escape-memory.md)
 - [Savepoints restarted a waiter's `lock_timeout`](savepoints-restart-a-waiters-lock-timeout.md)
 - [Scans of a growing table never ended on a replica that was short of CPU](scans-chase-new-rows.md)

@@ -27,6 +27,11 @@ bool is_packed_form_of(const std::optional<std::string>& text, std::string_view 
 
 }  // namespace
 
+Fingerprint& ColumnSources::kept() const {
+  CHECK(fingerprint_ != nullptr, "table {} has no fingerprint to judge its columns by", table_.oid);
+  return *fingerprint_;
+}
+
 SqlError ColumnSources::name_was_taken(const std::string& column) const {
   return SqlError(sqlstate::kObjectNotInPrerequisiteState,
                   R"(on the publisher, another column of "{}.{}" has taken the name "{}")",
@@ -53,9 +58,9 @@ void ColumnSources::admit(const std::string& name, std::uint16_t number, bool go
   }
   source_.feed(table_, name);
   if (number != 0 && known == 0) {
-    if (const auto there = fingerprint_->look.columns.find(number);
-        number > fingerprint_->last_known_column && there != fingerprint_->look.columns.end() &&
-        !there->second.is_generated) {
+    if (const auto there = kept().look.columns.find(number); number > kept().last_known_column &&
+                                                             there != kept().look.columns.end() &&
+                                                             !there->second.is_generated) {
       require_same_default(*position, there->second.in_old_rows);
     }
     source_.identify(table_, name, number);
@@ -66,7 +71,7 @@ void ColumnSources::require_rest_computed(const stream::input::Relation& remote)
   if (fingerprint_ == nullptr) {
     return;
   }
-  std::erase_if(fingerprint_->generated_columns, [&](catalog::ColumnPosition position) {
+  std::erase_if(kept().generated_columns, [&](catalog::ColumnPosition position) {
     const catalog::Column& column = table_.columns[position];
     if (!column.dropped && !column.is_generated() && source_.is_fed(position) &&
         std::ranges::count(remote.columns, column.name, &stream::input::Relation::Column::name) ==
@@ -88,7 +93,7 @@ void ColumnSources::note_defaults(const stream::input::Relation& remote,
             0) {
       continue;
     }
-    if (std::set<std::string>& given = fingerprint_->given_defaults[position];
+    if (std::set<std::string>& given = kept().given_defaults[position];
         given.size() < kEnoughToDiffer) {
       std::string packed;
       types::pack_value(row[position], packed);
@@ -102,29 +107,29 @@ void ColumnSources::follow_name(const stream::input::ColumnName& column) {
     throw name_was_taken(column.name);
   }
   if (fingerprint_ != nullptr) {
-    if (auto added = fingerprint_->added_columns.extract(column.old_name)) {
-      fingerprint_->added_columns[column.name] = std::move(added.mapped());
+    if (auto added = kept().added_columns.extract(column.old_name)) {
+      kept().added_columns[column.name] = std::move(added.mapped());
     }
-    fingerprint_->awaited_columns.erase(column.old_name);
+    kept().awaited_columns.erase(column.old_name);
     if (!table_.find_column(column.name) && column.old_name.empty()) {
-      fingerprint_->awaited_columns.insert(column.name);
+      kept().awaited_columns.insert(column.name);
     }
   }
 }
 
 void ColumnSources::match_new_columns(bool goes_by_number) {
-  std::erase_if(fingerprint_->added_columns, [&](const auto& added) {
+  std::erase_if(kept().added_columns, [&](const auto& added) {
     const auto position = table_.find_column(added.first);
     if (position) {
       require_same_default(*position, added.second);
     }
     return position.has_value();
   });
-  std::erase_if(fingerprint_->awaited_columns, [&](const std::string& name) {
+  std::erase_if(kept().awaited_columns, [&](const std::string& name) {
     source_.feed(table_, name);
     return table_.find_column(name).has_value();
   });
-  for (const auto& [number, column] : fingerprint_->look.columns) {
+  for (const auto& [number, column] : kept().look.columns) {
     if (const auto position = table_.find_column(column.name);
         goes_by_number && position && column.is_listed && source_.number_at(*position) == 0 &&
         !source_.has_number(number)) {
@@ -134,12 +139,11 @@ void ColumnSources::match_new_columns(bool goes_by_number) {
 }
 
 void ColumnSources::require_same_numbers() const {
-  CHECK(fingerprint_ != nullptr, "a window is closed for a table without a fingerprint");
-  for (const auto& [number, column] : fingerprint_->look.columns) {
+  for (const auto& [number, column] : kept().look.columns) {
     const auto position = table_.find_column(column.name);
-    const auto was = fingerprint_->window.columns_before.find(number);
+    const auto was = kept().window.columns_before.find(number);
     const bool has_new_name =
-        was == fingerprint_->window.columns_before.end() || was->second.name != column.name;
+        was == kept().window.columns_before.end() || was->second.name != column.name;
     if (has_new_name && position && source_.number_at(*position) != 0 &&
         source_.number_at(*position) != number) {
       throw name_was_taken(column.name);
@@ -151,8 +155,8 @@ void ColumnSources::require_same_numbers() const {
 void ColumnSources::require_same_default(catalog::ColumnPosition position,
                                          const std::optional<std::string>& in_old_rows) {
   const catalog::Column& column = table_.columns[position];
-  std::set<std::string> ours = std::move(fingerprint_->given_defaults[position]);
-  fingerprint_->given_defaults.erase(position);
+  std::set<std::string> ours = std::move(kept().given_defaults[position]);
+  kept().given_defaults.erase(position);
   if (column.is_generated()) {
     return;
   }

@@ -34,6 +34,8 @@ class ColumnSources {
   void require_same_numbers() const;
 
  private:
+  // Only for a table that has a fingerprint.
+  Fingerprint& kept() const;
   SqlError name_was_taken(const std::string& column) const;
   void require_same_default(catalog::ColumnPosition position,
                             const std::optional<std::string>& in_old_rows);
