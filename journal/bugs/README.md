@@ -464,6 +464,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A subquery tested only the first branch of a set operation](subquery-test-over-a-union.md)
 - [A subscriber at version 5 forgot a stop](stop-forgotten-at-version-5.md)
 - [A subscriber deleted another row than its publisher](subscriber-deleted-another-row.md)
+- [A subscriber emptied rows that it should keep, and kept rows that it should empty](emptied-and-stale-rows.md)
 - [A subscriber kept copied rows that its publisher had lost](lost-first-copy-goes-unnoticed.md)
 - [A subscriber kept the rows of a history that its publisher had left](going-back-to-a-history.md)
 - [A subscriber kept the rows of a table that had been dropped and made again](replaced-table-keeps-its-old-rows.md)

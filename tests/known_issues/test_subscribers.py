@@ -68,22 +68,6 @@ def batons(standalone, start_cluster):
     return Pair(standalone, start_cluster(replicas=0))
 
 
-@pytest.fixture
-def inherited(pair):
-    pair.there.psql(f"""{TABLE} CREATE TABLE t1 (PRIMARY KEY (id)) INHERITS (t);
-                        INSERT INTO t1 VALUES (1, 1)""")
-    pair.here.psql(ROOT + PARTITION)
-    pair.follow()
-    return pair
-
-
-@known_issue("`TRUNCATE ONLY` of an inheritance parent on PostgreSQL also empties its children, if "
-             "they are its partitions on the subscriber")
-def test_truncating_only_a_parent_keeps_its_children(inherited):
-    inherited.there.psql("TRUNCATE ONLY t")
-    inherited.should_be_right_or_stopped("t1")
-
-
 @known_issue("A subscriber of PostgreSQL misses a partition's `TRUNCATE` in the transaction that "
              "made it")
 def test_a_new_partition_that_is_truncated_is_noticed(pair):
@@ -160,45 +144,6 @@ def test_it_can_be_compared_after_a_change_of_type(batons):
     batons.follows()
     with bug(psycopg.errors.ObjectNotInPrerequisiteState):
         assert batons.here.rows("SELECT is_equal FROM baton_compare_subscription('s')") == [(True,)]
-
-
-@known_issue("When a root's partitions come to be published under their own names, the offered "
-             "`copy_again` copies them on top of the root's rows")
-def test_an_offered_copy_doubles_no_row(pair):
-    pair.both(ROOT.replace(" PRIMARY KEY", "") + PARTITION)
-    pair.there.psql(ROW)
-    pair.follow(AS_ROOT)
-    pair.there.psql("ALTER PUBLICATION p SET (publish_via_partition_root = false);" + ROW)
-    assert not pair.follows()
-    error = "SELECT error_message FROM baton_subscriptions"
-    before = pair.here.rows(error)
-    pair.copy_again()
-    wait_until(lambda: pair.here.rows(error) != before, "the first stop is over")
-    pair.should_be_right_or_stopped()
-
-
-@known_issue("A table that leaves its publication and is put back, with a refresh each time, is "
-             "copied on top of its stale rows")
-def test_a_table_that_returns_keeps_no_stale_row(pair):
-    pair.both(TABLE)
-    pair.there.psql(ROW)
-    pair.follow("TABLE t")
-    for change in "DROP TABLE t; UPDATE t SET id = 2", "ADD TABLE t":
-        pair.there.psql(f"ALTER PUBLICATION p {change}")
-        pair.here.psql("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
-    pair.should_be_right_or_stopped()
-
-
-@known_issue("Where two publishers feed one table, a `TRUNCATE` on one erases the other's rows")
-def test_a_truncate_spares_another_publishers_rows(pair, batons):
-    pair.both(TABLE)
-    pair.follow()
-    batons.there.psql(TABLE + ROW + "CREATE PUBLICATION p FOR TABLE t")
-    subscribe(batons.here, batons.there, name="other")
-    assert batons.follows("other")
-    pair.there.psql("TRUNCATE t")
-    pair.follows()
-    batons.should_be_right_or_stopped(name="other")
 
 
 @known_issue("Where two sides follow each other, a row that is written here just after "

@@ -8,6 +8,7 @@
 #include "sql/parse/parse.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/subscriptions/doubts.h"
+#include "sql/session/subscriptions/shared_rows.h"
 
 namespace baton::sql::subscriptions {
 namespace {
@@ -329,7 +330,17 @@ void Applier::take(const input::Truncation& truncation) {
     options.cascade = truncation.cascade;
     options.restart_identity = truncation.restart_identity;
     has_own_trees_ = true;
-    truncate_as_replica(env_, std::move(tables), options);
+    TruncationReach reach = reach_of_truncation(env_, session_.subscription(), starts_, tables);
+    // Only the publisher knows whether it was an inheritance child there, or a partition.
+    for (const auto& [table, partition] : reach.spared) {
+      if (const Oid blamed = starts_.contains(table) ? table : partition;
+          sources_.is_judged(blamed)) {
+        throw Doubted(stream::Doubts{
+            {blamed,
+             "a TRUNCATE there named a parent, and not a partition that is followed by name"}});
+      }
+    }
+    truncate_as_replica(env_, std::move(reach.emptied), options);
   }
 }
 

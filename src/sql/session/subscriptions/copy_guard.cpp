@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "catalog/partitions.h"
 #include "runtime/task.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/shared_rows.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "stream/remote_slot.h"
 #include "stream/remote_tables.h"
@@ -18,14 +18,6 @@ namespace {
 
 // PostgreSQL's subscribers report every ten seconds at least.
 constexpr Duration kLongestWaitForFollowers = std::chrono::seconds(15);
-
-// A row that is sent under the name of any of these may lie in the table, or is emptied with it.
-std::vector<const catalog::Table*> relatives_of(const catalog::Catalog& catalog,
-                                                const catalog::Table& table) {
-  std::vector<const catalog::Table*> relatives = catalog::family_of(catalog, table);
-  std::ranges::copy(catalog::lineage_of(catalog, table), std::back_inserter(relatives));
-  return relatives;
-}
 
 // Its waiting changes are older than the copy, and would overwrite that.
 void require_no_backlog_elsewhere(Environment& env, const catalog::Catalog& catalog,
@@ -71,16 +63,19 @@ void prepare_to_copy_again(Environment& env, const catalog::Subscription& subscr
   const ddl::Context context = ddl_context(env);
   ddl::Edit edit(context);
   const catalog::CatalogPtr newest = edit.catalog();
+  const auto starts = stream::read_table_starts(env.transaction.newest_view(), subscription);
   std::set<Oid> copied;
   for (const ast::QualifiedName& name : wishes.copy_again) {
     copied.insert(edit.resolve_table(*newest, name).oid);
   }
   for (std::size_t next = 0; next < wishes.copy_again.size(); ++next) {
     const catalog::Table& table = edit.resolve_table(*newest, wishes.copy_again[next]);
-    if (!listed.contains(table.oid)) {
-      continue;
-    }
     for (const catalog::Table* relative : relatives_of(*newest, table)) {
+      // Of a table that has left, only the relatives that take its place are copied.
+      if (!listed.contains(table.oid) &&
+          (!listed.contains(relative->oid) || starts.contains(relative->oid))) {
+        continue;
+      }
       require_no_backlog_elsewhere(env, *newest, subscription, *relative);
       if (listed.contains(relative->oid) && copied.insert(relative->oid).second) {
         wishes.copy_again.push_back(

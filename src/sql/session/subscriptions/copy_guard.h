@@ -11,7 +11,8 @@
 namespace baton::sql::subscriptions {
 
 // Call before the tables are emptied. Adds to `wishes.copy_again` every `listed` table whose rows
-// may lie in one of them. Throws 55000 if no copy could follow, and 55006 if another subscription
+// may lie in one of them, or that takes the place of one.
+// Throws 55000 if no copy could follow, and 55006 if another subscription
 // still has changes for one.
 void prepare_to_copy_again(Environment& env, const catalog::Subscription& subscription,
                            stream::Publisher& publisher, const stream::TableSources& listed,

@@ -3,9 +3,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
-#include "catalog/partitions.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/shared_rows.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "stream/pgoutput.h"
 #include "types/io.h"
@@ -27,28 +27,12 @@ std::string copying_command(const stream::Doubts& doubts, const catalog::Catalog
                      types::quote_identifier(subscription.name), types::quote_literal(names));
 }
 
-// Emptying it would take that one's rows too.
-void require_no_other_feed(Environment& env, const catalog::Subscription& subscription,
-                           const catalog::Table& table) {
-  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
-  std::vector<const catalog::Table*> relatives = catalog::family_of(*newest, table);
-  std::ranges::copy(catalog::lineage_of(*newest, table), std::back_inserter(relatives));
-  for (const catalog::Subscription& other : newest->subscriptions()) {
-    const auto starts = stream::read_table_starts(env.transaction.newest_view(), other);
-    if (other.oid != subscription.oid &&
-        std::ranges::any_of(relatives, [&](auto* each) { return starts.contains(each->oid); })) {
-      throw SqlError(sqlstate::kObjectInUse, R"(table "{}" also has rows of subscription "{}")",
-                     table.name, other.name)
-          .with_hint("Mend its rows by hand, and use keep_rows.");
-    }
-  }
-}
-
 void copy_again(Environment& env, const catalog::Subscription& subscription,
                 const std::vector<Oid>& tables) {
   const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
   for (const Oid table : tables) {
-    require_no_other_feed(env, subscription, newest->table(table));
+    require_no_other_feed(env, subscription, newest->table(table), sqlstate::kObjectInUse,
+                          "Mend its rows by hand, and use keep_rows.");
     stream::write_table_start(env.transaction, subscription, table, stream::kAwaitsCopy);
   }
   env.engine.subscribers->restart(subscription.oid);  // Its session may have them locked.

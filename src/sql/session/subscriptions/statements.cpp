@@ -12,6 +12,7 @@
 #include "sql/session/subscriptions/first_copy.h"
 #include "sql/session/subscriptions/list_change.h"
 #include "sql/session/subscriptions/options.h"
+#include "sql/session/subscriptions/shared_rows.h"
 #include "sql/session/subscriptions/subscriber_session.h"
 #include "stream/remote_hosts.h"
 #include "stream/remote_tables.h"
@@ -172,7 +173,23 @@ class SubscriptionEditor {
     }
   }
 
-  void record(Listing listing, stream::Progress progress, bool copies) {
+  // The tables that it follows, or once did.
+  std::set<Oid> fed_tables() {
+    const txn::View view = env_.transaction.newest_view();
+    const stream::TableHistory history = stream::read_history(view, subscription_);
+    std::set<Oid> fed;
+    for (const auto& [table, start] : stream::read_table_starts(view, subscription_)) {
+      fed.insert(table);
+    }
+    for (const auto& [table, departure] : history.departures) {
+      fed.insert(table);
+    }
+    return fed;
+  }
+
+  // A new table is doubted, and not copied, if it has rows from one of the `fed`.
+  void record(Listing listing, stream::Progress progress, bool copies,
+              const std::set<Oid>& fed = {}) {
     stream::TableHistory history =
         stream::read_history(env_.transaction.newest_view(), subscription_);
     history.known_from = std::min(history.known_from, progress.listed);
@@ -181,26 +198,43 @@ class SubscriptionEditor {
       return left.second.noticed_at <= progress.passed || left.second.noticed_at > progress.listed;
     });
     record_sources(listing, history, copies);
+    std::set<Oid> gone = fed;
     for (const auto& [table, start] :
          stream::read_table_starts(env_.transaction.newest_view(), subscription_)) {
+      gone.erase(table);
       if (listing.tables.erase(table) == 0) {
         stream::write_table_start(env_.transaction, subscription_, table, {});
         history.departures[table] = {start == stream::kAwaitsCopy ? listing.position : start,
                                      listing.position};
       }
     }
+    std::vector<Oid> stale;
     for (const auto& [table, source] : listing.tables) {
+      gone.erase(table);
+      const bool is_stale = copies && has_rows_from(env_, table, fed);
+      if (is_stale) {
+        stale.push_back(table);
+      }
       const auto left = history.departures.find(table);
       stream::write_table_start(env_.transaction, subscription_, table,
-                                copies                             ? stream::kAwaitsCopy
+                                copies && !is_stale                ? stream::kAwaitsCopy
                                 : left != history.departures.end() ? left->second.start
                                                                    : stream::kWithoutCopy);
+    }
+    for (const Oid table : gone) {  // Its rows stay, so it is remembered, with no change to come.
+      if (edit_.catalog()->find_table(table) != nullptr) {
+        history.departures.try_emplace(table, stream::Departure{listing.position, progress.passed});
+      }
     }
     stream::write_history(env_.transaction, subscription_, history);
     progress.listed = listing.position;
     stream::write_progress(env_.transaction, subscription_, progress);
     if (publisher_) {
       take_missing_fingerprints(env_, subscription_, *publisher_);
+    }
+    for (const Oid table : stale) {
+      doubt_table(env_, subscription_, table,
+                  "it has joined with rows that this subscription left");
     }
   }
 
@@ -331,6 +365,7 @@ class SubscriptionEditor {
     if (wishes.refresh) {
       env_.block.require_alone(kRefreshing);
       Listing listing = list_tables(progress());
+      const std::set<Oid> fed = fed_tables();
       if (!wishes.copy_again.empty()) {
         prepare_to_copy_again(env_, subscription_, *publisher_, listing.tables, wishes);
       }
@@ -338,7 +373,7 @@ class SubscriptionEditor {
       if (!wishes.copy_again.empty()) {
         await_own_rows_delivered(env_, subscription_);
       }
-      record(std::move(listing), progress(), wishes.copy_data);
+      record(std::move(listing), progress(), wishes.copy_data, fed);
     }
     if (list_change_) {
       list_change_->finish(earlier, wishes);
