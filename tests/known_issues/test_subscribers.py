@@ -159,3 +159,18 @@ def test_a_copy_passes_a_row_that_was_written_here(batons):
     assert Pair(batons.there, batons.here).follows("back")
     batons.here.psql(ENABLE)
     batons.should_follow()
+
+
+@pytest.fixture
+def routed(pair):
+    pair.there.psql(f"{TABLE} CREATE TABLE t1 (PRIMARY KEY (id)) INHERITS (t); {ROW}")
+    pair.here.psql(ROOT + PARTITION)
+    pair.follow()
+    return pair
+
+
+@known_issue("`TRUNCATE` of an inheritance child on PostgreSQL also erases its parent's own rows, "
+             "if the subscriber keeps them in that partition")
+def test_truncating_a_child_keeps_its_parents_rows(routed):
+    routed.there.psql("TRUNCATE t1")
+    routed.should_be_right_or_stopped()
