@@ -48,3 +48,18 @@ The last row's difference is noise. Each voter has one question under way at mos
 
 Both voters are asked each time, which is why one client's three changes take six questions. Asking the second only when the first is late would halve that.
 It would also make a busy primary's replies wait for the rest of a round more often, so it needs timing between machines, and was not tried.
+
+## Timed on an idle machine
+
+`bench/run_night.py --only writes --replicas 2 --rate max --seconds 15` ran on 32 cores, three times each for 0.5.0 and `50ec531d`, in turn. These are medians.
+
+| Payments | A second, before and now | p99, ms | The primary's CPU, µs each |
+|---|---:|---:|---:|
+| `--form interactive` | 40,754 → 27,386 | 3.7 → 11.8 | 165 → 235 |
+| The same, with `--skew house` | 8,169 → 5,390 | 35.9 → 54.3 | 361 → 569 |
+| `--form pipelined` | 51,439 → 54,253 | 2.1 → 2.0 | 92 → 88 |
+
+The ranges of the interactive rates do not overlap, and those of the pipelined ones do. The commits differ in much else, so that the confirmations cost this third is likely, not shown.
+
+`--size 10gb --seconds 40` ran three times each for 0.5.0 and `ba1d73e3`. After its first 2 s, the writes' p99 was 23, 21 and 19 ms before, and is now 286, 18 and 3,642 ms.
+The first of those lost 1.8 cores to the host. The last committed only 37,011 payments a second, and its cause is unknown. The longest stall rose from 158–198 ms to 249–322 ms.
