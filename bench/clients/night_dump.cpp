@@ -53,6 +53,7 @@ struct Worker {
   std::vector<Range> ranges;
   std::uint64_t bytes = 0;  // Before the driver said to stop.
   std::uint64_t passes = 0;
+  std::optional<double> first_pass_seconds;
   std::vector<std::string> cancellations;
   std::string failure;  // What ended it early.
 };
@@ -116,7 +117,7 @@ class NightDump {
     });
     wait_for_driver();
     stopping_ = true;
-    seconds_ = std::chrono::duration<double>(Clock::now() - started_).count();
+    seconds_ = seconds_so_far();
     copying.get();
   }
 
@@ -124,11 +125,15 @@ class NightDump {
     std::uint64_t bytes = 0;
     std::uint64_t passes = 0;
     std::uint64_t ranges_compared = 0;
+    std::vector<double> first_passes;
     std::vector<std::string> cancelled;
     std::vector<std::string> problems;
     for (const Worker& worker : workers_) {
       bytes += worker.bytes;
       passes += worker.passes;
+      if (worker.first_pass_seconds) {
+        first_passes.push_back(*worker.first_pass_seconds);
+      }
       cancelled.insert(cancelled.end(), worker.cancellations.begin(), worker.cancellations.end());
       if (!worker.failure.empty()) {
         problems.push_back(worker.failure);
@@ -153,12 +158,17 @@ class NightDump {
     return {{"bytes", bytes},
             {"seconds", seconds_},
             {"passes", static_cast<double>(passes) / static_cast<double>(workers_.size())},
+            {"first_pass_seconds", first_passes},
             {"ranges_compared", ranges_compared},
             {"cancelled", cancelled},
             {"problems", problems}};
   }
 
  private:
+  double seconds_so_far() const {
+    return std::chrono::duration<double>(Clock::now() - started_).count();
+  }
+
   // Finishes at least one pass, so that even a short run compares every range.
   void keep_copying(Worker& worker) {
     bool imported = false;
@@ -173,7 +183,9 @@ class NightDump {
           }
           ++range.passes[copy_range(worker, range)];
         }
-        ++worker.passes;
+        if (++worker.passes == 1) {
+          worker.first_pass_seconds = seconds_so_far();
+        }
       } catch (const cli::ClientError& error) {
         std::string message = fmt::format("{}: {}", worker.node, error.what());
         // A replica may cancel a query in conflict with its replay. Anything else ends the worker.

@@ -45,6 +45,11 @@ class Cluster:
         return [self.primary, *self.replicas]
 
     @property
+    def groups(self) -> dict[str, list[Node]]:
+        return {"primary": [self.primary], "replicas": self.replicas,
+                "page servers": self.page_servers}
+
+    @property
     def readers(self) -> list[Node]:
         """Where reports run."""
         return self.replicas or [self.primary]

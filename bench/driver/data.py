@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from .breakdown import spread_of
 from .cluster import USE_NO_OTHER_NODE, Cluster, Node, value_of
 from .processes import NIGHT, RunError, run, started
 from .usage import CpuMeter
@@ -75,9 +76,12 @@ def load(cluster: Cluster, accounts: int, most_streams: int, postgres: bool = Fa
         with step(table), ThreadPoolExecutor(streams) as pool:
             parts = pool.map(lambda part: load_part(cluster, table, accounts, f"{part}/{count}"),
                              range(1, count + 1))
+            began, ends = time.monotonic(), []
             for done, _ in enumerate(parts, 1):
+                ends.append(time.monotonic() - began)
                 if done * STEPS_SHOWN // count > (done - 1) * STEPS_SHOWN // count:
                     say(f"{table}: {done / count:.0%}")
+            say(f"{table}: half, 90% and all of the parts were in after {spread_of(ends)} s")
 
     def say(text: str) -> None:
         if progress:
@@ -85,10 +89,8 @@ def load(cluster: Cluster, accounts: int, most_streams: int, postgres: bool = Fa
 
     @contextlib.contextmanager
     def step(name: str) -> Iterator[None]:
-        nodes = {"primary": [cluster.primary], "replicas": cluster.replicas,
-                 "page servers": cluster.page_servers}
         meter = CpuMeter({group: [node.pid for node in some if node.pid]
-                          for group, some in nodes.items()})
+                          for group, some in cluster.groups.items()})
         yield
         say(f"{name} done; cores: "
             + ", ".join(f"{group} {cores:.1f}" for group, cores in meter.cores_used().items()))

@@ -51,10 +51,11 @@ def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
             up.wait_for_warm_caches()
         cluster = up.cluster(options.pg_bin)
         if http_port:
-            primary, *replicas = (
-                dataclasses.replace(node, http_port=http_port + node.port - up.port)
-                for node in cluster.nodes)
-            cluster = dataclasses.replace(cluster, primary=primary, replicas=replicas)
+            [primary], replicas, page_servers = (
+                [dataclasses.replace(node, http_port=http_port + node.port - up.port)
+                 for node in nodes] for nodes in cluster.groups.values())
+            cluster = dataclasses.replace(cluster, primary=primary, replicas=replicas,
+                                          page_servers=page_servers)
         yield cluster
     finally:
         up.stop()

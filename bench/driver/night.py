@@ -14,10 +14,11 @@ from pathlib import Path
 from . import answers, data, figures, waits
 from .answers import Answer, HeldSnapshot
 from .backups import start_backups
+from .breakdown import Spread, ThreadMeter, ThreadTime, spread_of, waiting
 from .clients import Client, connected_client
 from .cluster import Cluster, Node
 from .options import Options
-from .pgbench import (Pgbench, pgbench, read_logs, report_arguments, start_writing_out,
+from .pgbench import (Pgbench, joined, pgbench, read_logs, report_arguments, start_writing_out,
                       writer_arguments)
 from .processes import RunError
 from .purge import Purge, Purger, invariants
@@ -47,6 +48,10 @@ class Outcome:
     backup_seconds: list[float] | None = None
     cores_used: dict[str, float] = field(default_factory=dict)
     node_waits: dict[str, waits.NodeWaits] = field(default_factory=dict)
+    thread_times: dict[str, ThreadTime] = field(default_factory=dict)
+    group_waits: dict[str, dict[str, tuple[float, float]]] = field(default_factory=dict)
+    report_ms_by_replica: Spread | None = None  # The mean on each.
+    first_pass_seconds: Spread | None = None  # Of the dump's workers.
     answers: list[Answer] = field(default_factory=list)
     p99_target_ms: float = 10
 
@@ -192,19 +197,25 @@ class Night:
         if self.dump:
             self.start_dump()
         meter = CpuMeter(self.process_groups())
+        threads = ThreadMeter(self.process_groups()) if self.options.waits else None
         disk = DiskMeter(self.cluster, counts_pages=self.options.engine == "baton")
         traffic = self.meter_traffic()
         first_waits = {node: waits.scrape(node, self.options.tls)
-                       for node in self.cluster.nodes if node.http_port}
+                       for node in (*self.cluster.nodes, *self.cluster.page_servers)
+                       if node.http_port}
         if self.options.hold_snapshot and (margin := self.options.hold_margin):
             self.hold_snapshot_between(start + margin, end - margin)
         self.sleep_while_writing(end - SETTLING_SECONDS)
         self.outcome.cores_used = meter.cores_used()
+        self.outcome.thread_times = threads.times() if threads else {}
         self.disk_rates = disk.rates()
         self.outcome.traffic = traffic.traffic() if traffic else None
         self.outcome.node_waits = {
             str(node): waits.between(first, waits.scrape(node, self.options.tls), end - start)
             for node, first in first_waits.items()}
+        self.outcome.group_waits = {
+            name: waiting(self.outcome.node_waits[str(node)] for node in nodes if node.http_port)
+            for name, nodes in self.cluster.groups.items()}
         self.sleep_while_writing(end)
         for client in filter(None, (self.lag, self.dump)):
             client.tell()
@@ -215,8 +226,8 @@ class Night:
 
     def meter_traffic(self) -> TrafficMeter | None:
         statistics = self.options.folder and statistics_file(self.options.folder)
-        servers = ("primary", "replicas", "page servers")
-        groups = {name: pids for name, pids in self.process_groups().items() if name in servers}
+        groups = {name: pids for name, pids in self.process_groups().items()
+                  if name in self.cluster.groups}
         return TrafficMeter(statistics, groups) if statistics else None
 
     def start_dump(self, snapshot: str = "") -> None:
@@ -231,9 +242,7 @@ class Night:
 
     def process_groups(self) -> dict[str, list[int]]:
         groups: dict[str, list[int | None]] = {
-            "primary": [self.cluster.primary.pid],
-            "replicas": [node.pid for node in self.cluster.replicas],
-            "page servers": [node.pid for node in self.cluster.page_servers],
+            **{name: [node.pid for node in nodes] for name, nodes in self.cluster.groups.items()},
             "writers": [self.writers.process.pid if self.writers else None],
             "report clients": [reporter.process.pid for reporter in self.reporters],
             "dump clients": [self.dump.process.pid if self.dump else None],
@@ -251,8 +260,10 @@ class Night:
             return
         complaints = [text for reporter in self.reporters if (text := reporter.finish())]
         self.sampler.stop()
-        log = read_logs([file for reporter in self.reporters for file in reporter.log_files()])
-        self.outcome.reports = figures.report_figures(log, start, end)
+        logs = [read_logs(reporter.log_files()) for reporter in self.reporters]
+        self.outcome.reports = figures.report_figures(joined(logs), start, end)
+        self.outcome.report_ms_by_replica = spread_of(
+            float(done.latency.mean()) / 1000 for log in logs if len(done := log.succeeded()))
         self.outcome.answers += [
             Answer("no report session ended in an error", complaints),
             Answer(f"{self.sampler.checked} sampled reports match a recomputation from plain rows",
@@ -272,6 +283,7 @@ class Night:
         result = self.dump.answer()
         self.outcome.dump = figures.Dump(result["bytes"] / result["seconds"] / 1e6,
                                          result["passes"], result["cancelled"])
+        self.outcome.first_pass_seconds = spread_of(result["first_pass_seconds"])
         exporter, _ = dump_nodes(self.cluster, self.options)
         self.outcome.answers.append(Answer(
             f"{result['ranges_compared']:,} dumped ranges match the exporter's counts and "

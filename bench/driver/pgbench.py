@@ -5,7 +5,7 @@ import io
 import os
 import subprocess
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from pathlib import Path
 
 import numpy as np
@@ -42,6 +42,10 @@ class Log:
 
     def __len__(self) -> int:
         return len(self.end)
+
+
+def joined(logs: list[Log]) -> Log:
+    return Log(*(np.hstack([getattr(log, part.name) for log in logs]) for part in fields(Log)))
 
 
 def read_logs(files: list[Path]) -> Log:

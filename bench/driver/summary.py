@@ -14,6 +14,7 @@ from .usage import Costs
 from .waits import LONG_SECONDS, NodeWaits
 
 SETTLED = f"without the first {START_UP_SECONDS} s"
+WAITS_IN_BREAKDOWN = 6
 
 
 def targets(outcome: Outcome) -> dict[str, bool]:
@@ -111,6 +112,18 @@ def show_waits(node: str, waits: NodeWaits) -> None:
         f"{name} {share:.3f}" for name, share in waits.without_core.items() if share >= 0.001))
 
 
+def show_breakdown(outcome: Outcome) -> None:
+    show("Time", "cores in the program + in the kernel + awaited; how many wait for what (mean ms)")
+    for name, times in outcome.thread_times.items():
+        longest = list(outcome.group_waits.get(name, {}).items())[:WAITS_IN_BREAKDOWN]
+        show("", f"{name} {times.user:.1f} + {times.kernel:.1f} + {times.without_core:.1f}"
+             + "".join(f"; {event} {count:.1f} ({ms:.2f})" for event, (count, ms) in longest))
+    for what, spread in (("replicas' mean report, ms", outcome.report_ms_by_replica),
+                         ("dump workers' first pass, s", outcome.first_pass_seconds)):
+        if spread:
+            show("Spread", f"half / 90% / all of the {what}: {spread}")
+
+
 def show_figures(outcome: Outcome) -> None:
     if writes := outcome.writes:
         show("Writes", f"{writes.per_second:,.0f}/s committed, "
@@ -133,7 +146,8 @@ def show_figures(outcome: Outcome) -> None:
              f"{files / live:.2f} times what is live in them")
     if disk := outcome.traffic:
         show("Disk", f"load {disk.load:.3f}: {disk.reads:,.0f} reads/s of {disk.read_mb:,.1f} "
-             f"MB/s, {disk.writes:,.0f} writes/s of {disk.written_mb:,.1f} MB/s")
+             f"MB/s, {disk.writes:,.0f} writes/s of {disk.written_mb:,.1f} MB/s; "
+             f"a read takes {disk.read_ms:.2f} ms and a write {disk.write_ms:.2f}")
         show("", "MB/s read and written: " + ", ".join(
             f"{name} {read:,.1f} and {written:,.1f}"
             for name, (read, written) in disk.mb_by_group.items()))
@@ -162,6 +176,8 @@ def show_figures(outcome: Outcome) -> None:
     if backups := outcome.backup_seconds:
         show("Backups", f"{len(backups)} full ones, of {min(backups):.1f} to {max(backups):.1f} s")
     show("Cores", ", ".join(f"{name} {cores:.1f}" for name, cores in outcome.cores_used.items()))
+    if outcome.thread_times:
+        show_breakdown(outcome)
     for node, waits in outcome.node_waits.items():
         show_waits(node, waits)
 

@@ -22,6 +22,8 @@ class Traffic:
     read_mb: float
     writes: float
     written_mb: float
+    read_ms: float  # The mean time of one, queueing included.
+    write_ms: float
     mb_by_group: dict[str, tuple[float, float]]  # Read and written, by those processes alone.
 
     @property
@@ -56,15 +58,18 @@ class TrafficMeter:
         self.started = time.monotonic()
 
     def read(self) -> list[float]:
-        reads, _, read, _, writes, _, written, *_ = map(int, self.statistics.read_text().split())
-        counts = [reads, read * SECTOR_BYTES / 1e6, writes, written * SECTOR_BYTES / 1e6]
+        reads, _, read, read_ms, writes, _, written, write_ms, *_ = map(
+            int, self.statistics.read_text().split())
+        counts = [reads, read * SECTOR_BYTES / 1e6, writes, written * SECTOR_BYTES / 1e6,
+                  read_ms, write_ms]
         for pids in self.groups.values():
             counts += [sum(total_of(pid, mb) for pid in pids) for mb in (mb_read, mb_written)]
         return counts
 
     def traffic(self) -> Traffic:
         counts, seconds = self.read(), time.monotonic() - self.started
-        reads, read_mb, writes, written_mb, *rest = (
+        reads, read_mb, writes, written_mb, read_ms, write_ms, *rest = (
             (now - first) / seconds for now, first in zip(counts, self.first))
         return Traffic(reads, read_mb, writes, written_mb,
+                       read_ms / (reads or 1), write_ms / (writes or 1),
                        dict(zip(self.groups, zip(rest[::2], rest[1::2]))))
