@@ -1,10 +1,8 @@
 """Runs each workload on each engine in turn, and prints the figures side by side."""
 
 import argparse
-import contextlib
 import dataclasses
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -17,16 +15,14 @@ import psutil
 import psycopg
 from driver import summary
 from driver.main import COULD_NOT_RUN, WRONG_ANSWER
-from driver.options import Options, parse_options, positive
-from driver.processes import RunError, format_cores, parse_cores
+from driver.options import Options, positive
+from driver.processes import RunError, format_cores
 
-from .memory_limit import memory_limit, uncache
 from .payments import PAYMENTS
-from .servers import MB, server
+from .servers import ENGINES, MB, add_server_arguments, limited_server, server, server_options
 from .trial import Speed, Trial
 from .workloads import ITEMS_IN_STORE, WORKLOADS, Workload
 
-ENGINES = ["baton", "postgres"]
 ALLOWED_OVERRUN = 1.25
 
 
@@ -46,8 +42,6 @@ class Result:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)
     add = parser.add_argument
-    cores = sorted(os.sched_getaffinity(0))
-    add("--engine", choices=ENGINES, action="append", help="both unless given")
     add("--workload", choices=[*WORKLOADS, *PAYMENTS], action="append",
         help="the first three unless given")
     add("--memory", type=positive, default=64, metavar="MB",
@@ -56,27 +50,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=positive, default=5, help="of the writes, and again of the reports")
     add("--clients", type=positive, help="writing sessions (one for each 4 MB, up to 128)")
     add("--sessions", type=positive, help="report sessions (half as many)")
-    add("--server-cores", type=parse_cores, default=cores[:8], metavar="LIST")
-    add("--client-cores", type=parse_cores, default=cores[8:16] or cores, metavar="LIST")
-    add("--cgroup", type=Path, help="make the servers' cgroup in this one, not in the driver's")
-    add("--no-limit", action="store_true", help="use no cgroup, to try it out without the right to")
-    add("--build", help="the folder with baton")
-    add("--pg-bin", help="as for run_night.py")
-    add("--pg-max-wal-size", default="4GB")
-    add("--json", type=Path, metavar="FILE", help="write the figures there too")
+    add_server_arguments(parser)
     given = parser.parse_args()
     given.clients = given.clients or min(128, max(2, given.memory // 4))
     given.sessions = given.sessions or max(1, given.clients // 2)
     return given
-
-
-def server_options(given: argparse.Namespace, engine: str) -> Options:
-    return parse_options([
-        f"--engine={engine}", "--replicas=0", "--only=writes",
-        f"--clients={max(given.clients, given.sessions)}",
-        f"--primary-cores={format_cores(given.server_cores)}",
-        *(f"--{name.replace('_', '-')}={value}" for name in ("build", "pg_bin", "pg_max_wal_size")
-          if (value := getattr(given, name)))])
 
 
 def measure(given: argparse.Namespace, workload: Workload, options: Options, data: Path,
@@ -94,14 +72,8 @@ def measure(given: argparse.Namespace, workload: Workload, options: Options, dat
         first_answers = trial.answers()
         before, problems = trial.audit()
         trial.execute("CHECKPOINT")
-    uncache(data)
-    with contextlib.ExitStack() as stack:
-        limit = None if given.no_limit else stack.enter_context(
-            memory_limit(int(given.memory * ALLOWED_OVERRUN * MB), given.cgroup))
-        with limit.inherited() if limit else contextlib.nullcontext():
-            trial.cluster = stack.enter_context(server(options, data, given.memory))
-        stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
-        os.sched_setaffinity(0, given.client_cores)  # The clients inherit it.
+    with limited_server(given, options, data, given.memory,
+                        int(given.memory * ALLOWED_OVERRUN)) as (trial.cluster, limit):
         threads = len(given.client_cores)
         writes = trial.time_scripts(workload.writes, logs / "writes", given.clients, threads,
                                     given.seconds)
@@ -145,8 +117,8 @@ def compare(baton: Result, postgres: Result) -> None:
 
 
 def run_workloads(given: argparse.Namespace) -> list[Result]:
-    engines = {name: server_options(given, name) for name in ENGINES
-               if name in (given.engine or ENGINES)}
+    engines = {name: server_options(given, name, max(given.clients, given.sessions))
+               for name in ENGINES if name in (given.engine or ENGINES)}
     summary.show("Hardware", summary.hardware())
     summary.show("Load", f"{given.memory * given.ratio:,.0f} MB as CSV, {given.memory} MB of "
                  f"memory, {given.clients} writers and then {given.sessions} report sessions for "

@@ -1,0 +1,1 @@
+"""A double-entry ledger with random keys, many indexes and every kind of constraint."""
