@@ -20,6 +20,12 @@ endforeach()
 
 # SQL cases run through a real server and client.
 target_link_libraries(sql_test PRIVATE baton_pgwire PkgConfig::libpq)
+foreach(rows IN ITEMS all half)
+  add_test(NAME sql.Cases.with_${rows}_rows_apart
+           COMMAND sql_test --gtest_filter=Cases.write/*:Cases.isolation/*:Cases.schema/*:Cases.partitions/*:Cases.copy/*:Cases.temporary/*:Publications.*)
+  set_tests_properties(sql.Cases.with_${rows}_rows_apart
+                       PROPERTIES ENVIRONMENT BATON_DEBUG_SIDE=${rows} TIMEOUT 600)
+endforeach()
 target_link_libraries(pgwire_test PRIVATE PkgConfig::libpq)
 target_sources(paging_test PRIVATE txn/harness.cpp)
 target_sources(cli_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/allocator.cpp)

@@ -80,8 +80,8 @@ void time_rows(const WriteContext& context) {
   for (std::size_t id = 0; id < kRows; ++id) {
     row[0] = Value::of_int(id);
     row[kBalance] = Value::of_decimal(id, 2);
-    entries.push_back({context.arena.copy(encoder.key(context, row)),
-                       context.arena.copy(encoder.encode(context, row))});
+    const txn::Entry entry = encoder.encode(context, row);
+    entries.push_back({context.arena.copy(entry.key), context.arena.copy(entry.value)});
   }
   time_decoding(table, entries, context, {kBalance});
   time_decoding(table, entries, context, table.live_columns());
@@ -95,11 +95,12 @@ void time_rows(const WriteContext& context) {
   };
   time_each("encode a row", [&](const txn::Entry& /*old*/) { encoder.encode(context, row); });
   time_each("update two fixed columns", [&](const txn::Entry& old) {
-    encoder.encode_changed(context, old, std::array{kBalance, kUpdatedAt},
+    encoder.encode_changed(context, old, context.view, old.key, std::array{kBalance, kUpdatedAt},
                            std::span(row).subspan(kBalance, 2));
   });
   time_each("update a text column", [&](const txn::Entry& old) {
-    encoder.encode_changed(context, old, std::array{kProfile}, std::span(row).subspan(kProfile));
+    encoder.encode_changed(context, old, context.view, old.key, std::array{kProfile},
+                           std::span(row).subspan(kProfile));
   });
 }
 

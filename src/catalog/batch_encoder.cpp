@@ -3,30 +3,66 @@
 #include <algorithm>
 #include <numeric>
 
+#include "catalog/keys.h"
 #include "catalog/row_encoder.h"
 
 namespace baton::catalog {
+
+// Afterwards `sizes_` are those of the joined rows.
+void BatchEncoder::choose_side_entries(const WriteContext& context, std::uint64_t first_number,
+                                       std::size_t rows) {
+  std::vector<Cell> of_row(table_.columns.size());
+  std::string key;
+  std::string side;
+  for (std::size_t row = 0; row < rows; ++row) {
+    for (std::size_t at = row; const ColumnPosition position : layout_.variable) {
+      of_row[position] = cells_[std::exchange(at, at + rows)];
+    }
+    key.clear();
+    append_number(first_number + row, key);
+    const std::span<const ColumnPosition> chosen =
+        side_choice_.choose(context.session.manager(), context.transaction().store(), layout_, key,
+                            of_row, sizes_[row]);
+    if (chosen.empty()) {
+      continue;
+    }
+    move_apart(chosen, of_row, side);
+    sides_.resize(rows);
+    sides_[row] = context.arena.copy(side);
+    sizes_[row] = layout_.head_bytes + side.size();
+    for (std::size_t at = row; const ColumnPosition position : layout_.variable) {
+      cells_[std::exchange(at, at + rows)] = of_row[position];
+      sizes_[row] += of_row[position].value.as_bytes().size();
+    }
+  }
+}
 
 std::span<const txn::Entry> BatchEncoder::encode(const WriteContext& context,
                                                  std::span<const types::Argument> columns,
                                                  std::size_t rows) {
   sizes_.assign(rows, layout_.head_bytes);
   cells_.resize(rows * layout_.variable.size());
-  std::string_view* cell = cells_.data();
+  Cell* cell = cells_.data();
   for (const ColumnPosition position : layout_.variable) {
     const types::Storage storage = layout_.slots[position].storage;
     for (std::size_t row = 0; row < rows; ++row, ++cell) {
       const types::Value value = columns[position][row];
-      *cell = value.is_null() ? std::string_view() : storage.encode(value, context.arena);
-      sizes_[row] += cell->size();
+      *cell = {value.is_null() ? value
+                               : types::Value::of_bytes(storage.encode(value, context.arena))};
+      sizes_[row] += cell->value.as_bytes().size();
     }
   }
-  if (std::ranges::max(sizes_) > kComfortableRowBytes) {
+  const std::size_t largest = std::ranges::max(sizes_);
+  if (largest > kComfortableRowBytes) {
     return {};
   }
 
   std::uint64_t number =
       next_row_number(context.transaction(), context.session.counter(table_.row_counter), rows);
+  sides_.clear();
+  if (side_choice_.may_be_wide(largest - layout_.head_bytes)) {
+    choose_side_entries(context, number, rows);
+  }
   bytes_.assign(std::reduce(sizes_.begin(), sizes_.end()) + rows * sizeof number, '\0');
   starts_.resize(rows);
   entries_.resize(rows);
@@ -56,11 +92,11 @@ std::span<const txn::Entry> BatchEncoder::encode(const WriteContext& context,
   for (const ColumnPosition position : layout_.variable) {
     const Slot slot = layout_.slots[position];
     for (std::size_t row = 0; row < rows; ++row, ++cell) {
-      const bool is_null = columns[position][row].is_null();
-      sizes_[row] =
-          slot.store_variable({is_null ? types::Value::null() : types::Value::of_bytes(*cell)},
-                              starts_[row], sizes_[row]);
+      sizes_[row] = slot.store_variable(*cell, starts_[row], sizes_[row]);
     }
+  }
+  for (std::size_t row = 0; row < sides_.size(); ++row) {
+    tree::copy_bytes(sides_[row], starts_[row] + sizes_[row]);
   }
   return entries_;
 }

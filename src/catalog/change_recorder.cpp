@@ -52,9 +52,9 @@ ChangeRecorder::ChangeRecorder(const Catalog& catalog, const Table& table)
       layouts_(table) {}
 
 void ChangeRecorder::insert(const WriteContext& context, const txn::Entry& row,
-                            const LargeValueChanges& large_values) {
+                            const LargeValueChanges& large_values, std::string_view side) {
   if (start(context, kInsertChange)) {
-    add_new_row(context, row, large_values);
+    add_new_row(context, row, large_values, side);
     finish(context);
   }
 }
@@ -70,7 +70,12 @@ void ChangeRecorder::update(const WriteContext& context, const txn::Entry& old,
   if (with_old_row) {
     add_old_row(context, old, source);
   }
-  add_new_row(context, row, large_values);
+  // Consumers get a value that is apart even if it has not changed, as they would if it were not.
+  std::string_view side = large_values.side_entry();
+  if (side.empty() && has_side_entry(layouts_.of(row.value), row.value)) {
+    side = source.read_side(table_.large_value_tree, old.key, context.arena);
+  }
+  add_new_row(context, row, large_values, side);
   finish(context);
 }
 
@@ -121,9 +126,15 @@ bool ChangeRecorder::needs_old_row(const txn::Entry& old, const txn::Entry& row)
 void ChangeRecorder::add_old_row(const WriteContext& context, const txn::Entry& old,
                                  LargeValueSource source) {
   const RowLayout& layout = layouts_.of(old.value);
+  std::string_view side;
   for (const ColumnPosition position : identity_) {
     const std::size_t start = change_.size();
-    if (const auto large = add_unless_large(layout.slots[position], old, context.arena)) {
+    if (const auto large = add_unless_large(layout.slots[position], old, context.arena);
+        large && large->empty()) {
+      side =
+          side.empty() ? source.read_side(table_.large_value_tree, old.key, context.arena) : side;
+      add_bytes(side_value(side, position));
+    } else if (large) {
       add_bytes(source.read(table_.large_value_tree, *large, context.arena));
     }
     add_labels(context, position, start);
@@ -131,11 +142,14 @@ void ChangeRecorder::add_old_row(const WriteContext& context, const txn::Entry& 
 }
 
 void ChangeRecorder::add_new_row(const WriteContext& context, const txn::Entry& row,
-                                 const LargeValueChanges& large_values) {
+                                 const LargeValueChanges& large_values, std::string_view side) {
   const RowLayout& layout = layouts_.of(row.value);
   for (const ColumnPosition position : columns_) {
     const std::size_t start = change_.size();
-    if (const auto large = add_unless_large(layout.slots[position], row, context.arena)) {
+    if (const auto large = add_unless_large(layout.slots[position], row, context.arena);
+        large && large->empty()) {
+      add_bytes(side_value(side, position));
+    } else if (large) {
       const std::optional<std::string_view> bytes = large_values.find_added(*large);
       bytes ? add_bytes(*bytes) : change_.push_back(kUnchangedCell);
     }

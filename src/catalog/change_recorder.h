@@ -19,9 +19,9 @@ class ChangeRecorder {
  public:
   ChangeRecorder(const Catalog& catalog, const Table& table);
 
-  // `large_values` has those that the new row brings.
+  // `large_values` has those that the new row brings, and `side` is its side entry's value.
   void insert(const WriteContext& context, const txn::Entry& row,
-              const LargeValueChanges& large_values);
+              const LargeValueChanges& large_values, std::string_view side);
   // These two throw 55000 if consumers could not tell which row is meant.
   void update(const WriteContext& context, const txn::Entry& old, LargeValueSource source,
               const txn::Entry& row, const LargeValueChanges& large_values);
@@ -32,8 +32,8 @@ class ChangeRecorder {
   bool needs_old_row(const txn::Entry& old, const txn::Entry& row);
   void add_old_row(const WriteContext& context, const txn::Entry& old, LargeValueSource source);
   void add_new_row(const WriteContext& context, const txn::Entry& row,
-                   const LargeValueChanges& large_values);
-  // Gives a large cell instead of adding it.
+                   const LargeValueChanges& large_values, std::string_view side);
+  // Gives a large cell instead of adding it. That is empty for a value that is apart.
   std::optional<std::string_view> add_unless_large(const Slot& slot, const txn::Entry& entry,
                                                    Arena& arena);
   void add_labels(const WriteContext& context, ColumnPosition position, std::size_t cell_start);

@@ -93,8 +93,8 @@ std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer po
   return {bytes, pointer.length};
 }
 
-void write_chunks(txn::Transaction& transaction, const txn::View& view, TreeId tree,
-                  std::uint64_t number, std::string_view bytes) {
+void insert_chunks(txn::Transaction& transaction, const txn::View& view, TreeId tree,
+                   std::uint64_t number, std::string_view bytes) {
   std::string unwritten;
   std::uint64_t chunks = 0;
   while (!bytes.empty()) {
@@ -128,7 +128,7 @@ void erase_chunks(txn::Transaction& transaction, const txn::View& view, TreeId t
 
 bool may_have_large_values(const txn::View& view, const Table& table) {
   return table.large_value_tree != TreeId{} &&
-         view.of(table.large_value_tree).estimate_entries() > 0;
+         view.of(table.large_value_tree).estimate_entries({"", kSideKeyPrefix}) > 0;
 }
 
 std::string_view LargeValueSource::read(TreeId tree, std::string_view cell, Arena& arena) const {
@@ -137,6 +137,39 @@ std::string_view LargeValueSource::read(TreeId tree, std::string_view cell, Aren
     return read_chunks(*view_, tree, pointer, arena);
   }
   return read_chunks(transaction_->newest_view(), tree, pointer, arena);
+}
+
+std::string_view LargeValueSource::read_side(TreeId tree, std::string_view row_key,
+                                             Arena& arena) const {
+  if (view_ == nullptr) {
+    return LargeValueSource(transaction_->newest_view()).read_side(tree, row_key, arena);
+  }
+  if (scan_ != nullptr) {
+    if (const std::optional<std::string_view> value = scan_->find(row_key)) {
+      return arena.copy(*value);
+    }
+  } else if (std::string value; view_->of(tree).read(side_key(row_key, arena), value)) {
+    return arena.copy(value);
+  }
+  throw missing_side_entry();
+}
+
+void LargeValueSource::read_sides(TreeId tree, std::span<std::string_view> keys,
+                                  Arena& arena) const {
+  if (view_ == nullptr || scan_ != nullptr || keys.size() == 1) {
+    for (std::string_view& key : keys) {
+      key = read_side(tree, key, arena);
+    }
+    return;
+  }
+  for (std::string_view& key : keys) {
+    key = side_key(key, arena);
+  }
+  std::vector<std::optional<std::string_view>> values(keys.size());
+  view_->of(tree).read_many(keys, arena, values);
+  std::ranges::transform(values, keys.begin(), [](std::optional<std::string_view> value) {
+    return value ? *value : throw missing_side_entry();
+  });
 }
 
 std::string_view LargeValueChanges::add(std::uint64_t number, std::string_view bytes,
@@ -154,13 +187,26 @@ std::optional<std::string_view> LargeValueChanges::find_added(std::string_view c
   return found != added_.end() ? std::optional(found->bytes) : std::nullopt;
 }
 
-void LargeValueChanges::write(txn::Transaction& transaction, const txn::View& view,
-                              TreeId tree) const {
+void LargeValueChanges::write_chunks(txn::Transaction& transaction, const txn::View& view,
+                                     TreeId tree) const {
   for (const std::uint64_t number : removed_) {
     erase_chunks(transaction, view, tree, number);
   }
   for (const Added& value : added_) {
-    write_chunks(transaction, view, tree, value.number, value.bytes);
+    insert_chunks(transaction, view, tree, value.number, value.bytes);
+  }
+}
+
+void LargeValueChanges::write_side_entry(txn::Transaction& transaction, const txn::View& view,
+                                         TreeId tree, std::string_view old_key,
+                                         std::string_view new_key) const {
+  const bool is_replaced = had_side_ && !side_.empty() && old_key == new_key;
+  if (std::string unused; had_side_ && !is_replaced) {
+    transaction.erase(view, tree, side_key(old_key), txn::Basis::kNewest, unused);
+  }
+  if (!side_.empty()) {
+    put_side_entry(transaction, view, tree, {side_key(new_key), side_},
+                   is_replaced ? Expect::kEntry : Expect::kNone);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "base/spin_lock.h"
 #include "catalog/catalog.h"
 #include "catalog/counters.h"
+#include "catalog/large_tables.h"
 #include "runtime/sync.h"
 #include "txn/view.h"
 
@@ -31,6 +32,7 @@ class Manager {
   bool is_time_to_erase_notes();
 
   Counters& counters() { return counters_; }
+  LargeTables& large_tables() { return large_tables_; }
 
  private:
   static constexpr std::size_t kCachedCatalogs = 16;
@@ -47,6 +49,7 @@ class Manager {
   const CatalogPtr built_in_;
   std::atomic<std::uint64_t> writes_ = 0;
   Counters counters_;
+  LargeTables large_tables_;
   runtime::Mutex loading_;  // So that a new version is read once, not by every session.
   SpinLock lock_;
   std::deque<VersionPtr> cache_ GUARDED_BY_LOCK(lock_);  // Newest use first.

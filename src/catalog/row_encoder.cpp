@@ -23,10 +23,11 @@ void check_fits_primary_key(Value position) {
 
 }  // namespace
 
-RowEncoder::RowEncoder(const Table& table)
+RowEncoder::RowEncoder(const Table& table, const Table& old)
     : table_(table),
       primary_key_(table.primary_key()),
       layouts_(table),
+      side_choice_(table, old),
       cells_(table.columns.size()) {
   if (primary_key_ != nullptr) {
     std::ranges::transform(primary_key_->parts, std::back_inserter(key_columns_), key_column);
@@ -50,7 +51,8 @@ std::string_view RowEncoder::key(const WriteContext& context, std::span<const Va
   return key_;
 }
 
-std::string_view RowEncoder::encode(const WriteContext& context, std::span<const Value> row) {
+txn::Entry RowEncoder::encode(const WriteContext& context, std::span<const Value> row) {
+  key(context, row);
   large_values_.clear();
   const RowLayout& layout = layouts_.newest();
   for (const ColumnPosition position : layout.fixed) {
@@ -59,36 +61,69 @@ std::string_view RowEncoder::encode(const WriteContext& context, std::span<const
   for (const ColumnPosition position : layout.variable) {
     cells_[position] = cell_of(position, row[position], context.arena);
   }
-  return pack_cells(context);
+  return {key_, pack_cells(context, key_)};
 }
 
-std::string_view RowEncoder::encode_changed(const WriteContext& context, const txn::Entry& old,
-                                            std::span<const ColumnPosition> columns,
-                                            std::span<const Value> values) {
+txn::Entry RowEncoder::encode_changed(const WriteContext& context, const txn::Entry& old,
+                                      LargeValueSource source, std::string_view key,
+                                      std::span<const ColumnPosition> columns,
+                                      std::span<const Value> values) {
   large_values_.clear();
   const RowLayout& layout = layouts_.newest();
   const auto is_fixed = [&](ColumnPosition position) {
     return layout.slots[position].place == Slot::Place::kFixed;
   };
-  if (layout_version_of(old.value) == layout.version && std::ranges::all_of(columns, is_fixed)) {
+  const bool keeps_key = key.data() == old.key.data() || key == old.key;
+  if (keeps_key && layout_version_of(old.value) == layout.version &&
+      std::ranges::all_of(columns, is_fixed)) {
     row_ = old.value;
     for (std::size_t i = 0; i < columns.size(); ++i) {
       layout.slots[columns[i]].store_fixed(values[i], row_.data());
     }
-    return row_;
+    return {key, row_};
   }
   load_cells(old, context.arena);
   for (std::size_t i = 0; i < columns.size(); ++i) {
     remove_if_large(cells_[columns[i]]);
     cells_[columns[i]] = cell_of(columns[i], values[i], context.arena);
   }
-  return pack_cells(context);
+  if (!has_side_entry(layouts_.of(old.value), old.value)) [[likely]] {
+    return {key, pack_cells(context, key)};
+  }
+  if (keeps_key && may_keep_side_entry(columns)) {
+    return {key, store_cells(layout, bytes_in(layout))};
+  }
+  large_values_.remove_side_entry();
+  std::string_view side;
+  for (const ColumnPosition position : layout.variable) {
+    if (is_apart(cells_[position])) {
+      side =
+          side.empty() ? source.read_side(table_.large_value_tree, old.key, context.arena) : side;
+      cells_[position] = {Value::of_bytes(side_value(side, position))};
+    }
+  }
+  return {key, pack_cells(context, key)};
+}
+
+// Not if it loses a value or may gain one, or if the row's size calls for a new choice.
+bool RowEncoder::may_keep_side_entry(std::span<const ColumnPosition> changed) const {
+  return !large_values_.loses_side_entry() && bytes_in(layouts_.newest()) <= kComfortableRowBytes &&
+         std::ranges::none_of(changed, [&](ColumnPosition position) {
+           return side_choice_.is_wide(position, cells_[position]);
+         });
+}
+
+txn::Entry RowEncoder::joined() {
+  if (const std::string_view side = large_values_.side_entry(); !side.empty()) {
+    row_ += side;
+  }
+  return {key_, row_};
 }
 
 txn::Entry RowEncoder::encode_for_build(const WriteContext& context, std::span<const Value> row) {
-  const txn::Entry entry{key(context, row), encode(context, row)};
-  write_large_values(context);
-  return entry;
+  encode(context, row);
+  large_values_.write_chunks(context.transaction(), context.view, table_.large_value_tree);
+  return joined();
 }
 
 void RowEncoder::discard(std::string_view stored) {
@@ -126,7 +161,9 @@ void RowEncoder::load_cells(const txn::Entry& old, Arena& arena) {
 }
 
 void RowEncoder::remove_if_large(const Cell& cell) {
-  if (cell.large) {
+  if (is_apart(cell)) {
+    large_values_.remove_side_entry();
+  } else if (cell.large) {
     large_values_.remove(cell.value.as_bytes());
   }
 }
@@ -182,7 +219,15 @@ std::size_t RowEncoder::move_out_large_values(const WriteContext& context,
   return row_bytes;
 }
 
-std::string_view RowEncoder::pack_cells(const WriteContext& context) {
+std::size_t RowEncoder::move_wide_values_apart(const WriteContext& context, const RowLayout& layout,
+                                               std::string_view key, std::size_t row_bytes) {
+  const std::span<const ColumnPosition> chosen = side_choice_.choose(
+      context.session.manager(), context.transaction().store(), layout, key, cells_, row_bytes);
+  move_apart(chosen, cells_, large_values_.side_entry());
+  return chosen.empty() ? row_bytes : bytes_in(layout);
+}
+
+std::string_view RowEncoder::pack_cells(const WriteContext& context, std::string_view key) {
   const RowLayout* chosen = &layouts_.newest();
   std::size_t row_bytes = bytes_in(*chosen);
   if (row_bytes > kComfortableRowBytes) [[unlikely]] {
@@ -191,8 +236,13 @@ std::string_view RowEncoder::pack_cells(const WriteContext& context) {
     }
     row_bytes = move_out_large_values(context, *chosen);
   }
+  if (side_choice_.may_be_wide(row_bytes - chosen->head_bytes)) {
+    row_bytes = move_wide_values_apart(context, *chosen, key, row_bytes);
+  }
+  return store_cells(*chosen, row_bytes);
+}
 
-  const RowLayout& layout = *chosen;
+std::string_view RowEncoder::store_cells(const RowLayout& layout, std::size_t row_bytes) {
   row_.clear();
   ByteWriter(row_).varint(layout.version);
   row_.resize(row_bytes);

@@ -12,6 +12,7 @@
 #include "catalog/counters.h"
 #include "catalog/large_values.h"
 #include "catalog/row_layout.h"
+#include "catalog/side_choice.h"
 #include "catalog/write_context.h"
 #include "types/ordering.h"
 
@@ -22,22 +23,30 @@ inline constexpr std::size_t kComfortableRowBytes = 2000;
 
 class RowEncoder {
  public:
-  explicit RowEncoder(const Table& table);
+  explicit RowEncoder(const Table& table) : RowEncoder(table, table) {}
+  // For a rewrite of `old`.
+  RowEncoder(const Table& table, const Table& old);
 
   // The key of a new row: its primary key, or the next row number. Valid until the next call.
   std::string_view key(const WriteContext& context, std::span<const types::Value> row);
 
   // These results are valid until the next call of either. Both throw 54000 if the row is too big.
-  std::string_view encode(const WriteContext& context, std::span<const types::Value> row);
-  std::string_view encode_changed(const WriteContext& context, const txn::Entry& old,
-                                  std::span<const ColumnPosition> columns,
-                                  std::span<const types::Value> values);
+  // The first gives the row a key as key() does. For the second, `key` is the row's new one, and
+  // `source` has the old row's side entry.
+  txn::Entry encode(const WriteContext& context, std::span<const types::Value> row);
+  txn::Entry encode_changed(const WriteContext& context, const txn::Entry& old,
+                            LargeValueSource source, std::string_view key,
+                            std::span<const ColumnPosition> columns,
+                            std::span<const types::Value> values);
 
   // What the last of those leaves to do in the side tree.
   const LargeValueChanges& large_values() const { return large_values_; }
 
-  // A new row for a tree that is being built, where no write is refused: its large values are
-  // written at once. Valid, and throws, as key() and encode().
+  // What encode() last gave, as a joined row (side_entry.h). That result is no longer valid.
+  txn::Entry joined();
+
+  // A new, joined row for a tree that is being built, where no write is refused: its large values
+  // are written at once. Valid, and throws, as encode().
   txn::Entry encode_for_build(const WriteContext& context, std::span<const types::Value> row);
 
  private:
@@ -47,25 +56,33 @@ class RowEncoder {
   void discard(std::string_view stored);
 
   // Finishes the last encode(), encode_changed() or discard().
-  void write_large_values(const WriteContext& context) {
+  void write_side_tree(const WriteContext& context, std::string_view old_key,
+                       std::string_view new_key) {
     if (!large_values_.empty()) [[unlikely]] {
-      large_values_.write(context.transaction(), context.view, table_.large_value_tree);
+      large_values_.write_chunks(context.transaction(), context.view, table_.large_value_tree);
+      large_values_.write_side_entry(context.transaction(), context.view, table_.large_value_tree,
+                                     old_key, new_key);
     }
   }
 
   Cell cell_of(ColumnPosition position, types::Value value, Arena& arena) const;
   void load_cells(const txn::Entry& old, Arena& arena);
   void remove_if_large(const Cell& cell);
+  bool may_keep_side_entry(std::span<const ColumnPosition> changed) const;
+  std::size_t move_wide_values_apart(const WriteContext& context, const RowLayout& layout,
+                                     std::string_view key, std::size_t row_bytes);
   std::size_t bytes_in(const RowLayout& layout, std::size_t most_for_a_cell = SIZE_MAX) const;
   const RowLayout& oldest_possible_layout(Arena& arena);
   std::size_t move_out_large_values(const WriteContext& context, const RowLayout& layout);
-  std::string_view pack_cells(const WriteContext& context);
+  std::string_view pack_cells(const WriteContext& context, std::string_view key);
+  std::string_view store_cells(const RowLayout& layout, std::size_t row_bytes);
   std::uint64_t next_number(const WriteContext& context);
 
   const Table& table_;
   const Index* primary_key_;
   std::vector<types::KeyColumn> key_columns_;
   RowLayouts layouts_;
+  SideChoice side_choice_;
   Counter* row_counter_ = nullptr;
   std::vector<Cell> cells_;
   LargeValueChanges large_values_;

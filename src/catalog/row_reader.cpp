@@ -8,10 +8,24 @@ namespace baton::catalog {
 
 using types::Value;
 
+namespace {
+
+bool is_apart_in(const Slot& slot, std::string_view row) {
+  return slot.place == Slot::Place::kVariable && is_apart(slot.load_variable(row.data()));
+}
+
+}  // namespace
+
 RowReader::RowReader(const Table& table, std::span<const ColumnPosition> columns)
     : large_value_tree_(table.large_value_tree),
       columns_(columns.begin(), columns.end()),
-      layouts_(table) {}
+      layouts_(table) {
+  for (std::size_t i = 0; i < columns_.size(); ++i) {
+    if (layouts_.newest().slots[columns_[i]].storage.width() == 0) {
+      variable_.push_back(i);
+    }
+  }
+}
 
 void RowReader::add_wanted(tree::Wanted& wanted) const {
   static_assert(tree::Wanted::kEndMask == Slot::kLargeFlag - 1);
@@ -31,37 +45,66 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
       wanted.start_at =
           slot.start == 0 ? std::min(wanted.start_at, slot.offset - sizeof(Slot::kLargeFlag)) : 0;
       wanted.add_up_to(slot.offset, layout.head_bytes);
+      wanted.require_unflagged(slot.offset);
     } else if (slot.place == Slot::Place::kKey) {
       wanted.key_end = std::max<std::size_t>(wanted.key_end, slot.offset + sizeof(std::uint64_t));
     }
   }
 }
 
-[[gnu::always_inline]] inline Value RowReader::decode(const Slot& slot, Cell cell,
-                                                      LargeValueSource source, Arena& arena) const {
-  std::string_view bytes = cell.value.as_bytes();
-  if (cell.large) [[unlikely]] {
-    bytes = source.read(large_value_tree_, bytes, arena);
-  }
-  return cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
-}
-
 [[gnu::always_inline]] inline Value RowReader::read_value(const Slot& slot, const txn::Entry& entry,
-                                                          LargeValueSource source,
-                                                          Arena& arena) const {
+                                                          LargeValueSource source, Arena& arena) {
   if (slot.place == Slot::Place::kFixed) {
     return slot.load_fixed(entry.value.data());
   }
   if (slot.place != Slot::Place::kVariable) {
     return slot.place == Slot::Place::kKey ? slot.load_key(entry.key.data()) : slot.missing;
   }
-  return decode(slot, slot.load_variable(entry.value.data()), source, arena);
+  const Cell cell = slot.load_variable(entry.value.data());
+  std::string_view bytes = cell.value.as_bytes();
+  if (cell.large) [[unlikely]] {
+    if (is_apart(cell)) {
+      has_met_apart_ = true;
+      return Value::null();
+    }
+    bytes = source.read(large_value_tree_, bytes, arena);
+  }
+  return cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
+}
+
+bool RowReader::needs_side_entry(std::string_view row) {
+  const RowLayout& layout = layouts_.of(row);
+  return std::ranges::any_of(
+      variable_, [&](std::size_t i) { return is_apart_in(layout.slots[columns_[i]], row); });
+}
+
+void RowReader::read_apart(std::span<const txn::Entry> entries, LargeValueSource source,
+                           Arena& arena, const auto& place) {
+  has_met_apart_ = false;
+  const std::span rows = arena.allocate_array<std::size_t>(entries.size());
+  const std::span sides = arena.allocate_array<std::string_view>(entries.size());
+  std::size_t count = 0;
+  for (std::size_t row = 0; row < entries.size(); ++row) {
+    if (needs_side_entry(entries[row].value)) {
+      rows[count] = row;
+      sides[count++] = entries[row].key;
+    }
+  }
+  source.read_sides(large_value_tree_, sides.first(count), arena);
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::string_view row = entries[rows[i]].value;
+    const RowLayout& layout = layouts_.of(row);
+    for (const std::size_t column : variable_) {
+      if (const Slot& slot = layout.slots[columns_[column]]; is_apart_in(slot, row)) {
+        place(rows[i], column) = slot.storage.decode(side_value(sides[i], columns_[column]));
+      }
+    }
+  }
 }
 
 // The slot is a copy so that it stays in registers across the stores to `out`.
 [[gnu::flatten]] void RowReader::read_column(const Slot slot, std::span<const txn::Entry> entries,
-                                             LargeValueSource source, Arena& arena,
-                                             Value* out) const {
+                                             LargeValueSource source, Arena& arena, Value* out) {
   const auto read_each = [&](const auto& read) {
     for (const txn::Entry& entry : entries) {
       *out++ = read(entry);
@@ -87,8 +130,8 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
   }
 }
 
-void RowReader::read_batch(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
-                           std::span<Value* const> out) {
+void RowReader::read_batch(std::span<const txn::Entry> entries, LargeValueSource source,
+                           Arena& arena, std::span<Value* const> out) {
   if (columns_.empty()) {
     return;
   }
@@ -100,15 +143,18 @@ void RowReader::read_batch(std::span<const txn::Entry> entries, const txn::View&
       ++end;
     }
     for (std::size_t i = 0; i < columns_.size(); ++i) {
-      read_column(layout.slots[columns_[i]], entries.subspan(first, end - first), view, arena,
+      read_column(layout.slots[columns_[i]], entries.subspan(first, end - first), source, arena,
                   out[i] + first);
     }
+  }
+  if (has_met_apart_) {
+    read_apart(entries, source, arena,
+               [&](std::size_t row, std::size_t i) -> Value& { return out[i][row]; });
   }
 }
 
 void RowReader::read_run(tree::ColumnRun& run, std::size_t rows,
-                         std::span<const std::uint16_t> picked, const txn::View& view, Arena& arena,
-                         std::span<Value* const> out) {
+                         std::span<const std::uint16_t> picked, std::span<Value* const> out) {
   const std::size_t count = picked.empty() ? rows : picked.size();
   const auto keep_picked = [&](std::vector<std::uint64_t>& words) {
     std::ranges::transform(picked, words.begin(), [&](std::size_t row) { return words[row]; });
@@ -148,16 +194,13 @@ void RowReader::read_run(tree::ColumnRun& run, std::size_t rows,
       const std::uint64_t* starts =
           slot.start == 0 ? read_words(slot.offset - kEndBytes, kEndBytes, starts_).data()
                           : nullptr;
-      std::uint64_t flags = 0;
       for (std::size_t row = 0; row < count; ++row) {
         const char* bytes = stored[picked.empty() ? row : picked[row]];
         values[row] = Value::of_bytes(
             {bytes + (starts != nullptr ? starts[row] & tree::Wanted::kEndMask : slot.start),
              bytes + (ends[row] & tree::Wanted::kEndMask)});
-        flags |= ends[row];
       }
-      needs_decoding =
-          (flags & Slot::kLargeFlag) != 0 || slot.storage.kind() != types::StorageKind::kBytes;
+      needs_decoding = slot.storage.kind() != types::StorageKind::kBytes;
     }
     if (run.may_have_bits(slot.null_byte, slot.null_mask)) {
       const auto nulls = read_words(slot.null_byte, 1, starts_);
@@ -166,15 +209,20 @@ void RowReader::read_run(tree::ColumnRun& run, std::size_t rows,
       }
     }
     for (std::size_t row = 0; needs_decoding && row < count; ++row) {
-      values[row] = decode(slot, {values[row], (words_[row] & Slot::kLargeFlag) != 0}, view, arena);
+      values[row] =
+          values[row].is_null() ? values[row] : slot.storage.decode(values[row].as_bytes());
     }
   }
 }
 
 void RowReader::read(const txn::Entry& entry, LargeValueSource source, Arena& arena, Value* out) {
   const RowLayout& layout = layouts_.of(entry.value);
-  for (const ColumnPosition position : columns_) {
-    *out++ = read_value(layout.slots[position], entry, source, arena);
+  for (Value* next = out; const ColumnPosition position : columns_) {
+    *next++ = read_value(layout.slots[position], entry, source, arena);
+  }
+  if (has_met_apart_) [[unlikely]] {
+    read_apart({&entry, 1}, source, arena,
+               [&](std::size_t, std::size_t i) -> Value& { return out[i]; });
   }
 }
 
@@ -189,6 +237,10 @@ void RowReader::read_row(const txn::Entry& entry, LargeValueSource source, Arena
     } else {
       row[position] = read_value(slot, entry, source, arena);
     }
+  }
+  if (has_met_apart_) [[unlikely]] {
+    read_apart({&entry, 1}, source, arena,
+               [&](std::size_t, std::size_t i) -> Value& { return row[columns_[i]]; });
   }
 }
 

@@ -16,7 +16,8 @@
 
 namespace baton::catalog {
 
-// Values point into the entries, into the table's shape, or into the arena for large values.
+// Values point into the entries, into the table's shape, or into the arena for those from the side
+// tree.
 class RowReader {
  public:
   // The table must outlive the reader.
@@ -26,13 +27,13 @@ class RowReader {
   void add_wanted(tree::Wanted& wanted) const;
 
   // Writes entry r's i-th chosen column to out[i][r].
-  void read_batch(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
+  void read_batch(std::span<const txn::Entry> entries, LargeValueSource source, Arena& arena,
                   std::span<types::Value* const> out);
 
   // The same for the first entries of a run that was taken with add_wanted(), or only for those of
   // them that are `picked`, if any are. The values last until the run drops those.
   void read_run(tree::ColumnRun& run, std::size_t rows, std::span<const std::uint16_t> picked,
-                const txn::View& view, Arena& arena, std::span<types::Value* const> out);
+                std::span<types::Value* const> out);
 
   // Writes the i-th chosen column to out[i].
   void read(const txn::Entry& entry, LargeValueSource source, Arena& arena, types::Value* out);
@@ -41,16 +42,25 @@ class RowReader {
   void read_row(const txn::Entry& entry, LargeValueSource source, Arena& arena,
                 std::span<types::Value> row);
 
+  bool has_variable_columns() const { return !variable_.empty(); }
+  // Whether a chosen column of the stored row is apart, and so can change while the row does not.
+  bool needs_side_entry(std::string_view row);
+
  private:
+  // Fills in what read_value() has left out. `place` takes the number of an entry and of a chosen
+  // column.
+  void read_apart(std::span<const txn::Entry> entries, LargeValueSource source, Arena& arena,
+                  const auto& place);
   types::Value read_value(const Slot& slot, const txn::Entry& entry, LargeValueSource source,
-                          Arena& arena) const;
-  types::Value decode(const Slot& slot, Cell cell, LargeValueSource source, Arena& arena) const;
+                          Arena& arena);
   void read_column(Slot slot, std::span<const txn::Entry> entries, LargeValueSource source,
-                   Arena& arena, types::Value* out) const;
+                   Arena& arena, types::Value* out);
 
   TreeId large_value_tree_;
   std::vector<ColumnPosition> columns_;
+  std::vector<std::uint16_t> variable_;  // The numbers of those whose size varies.
   RowLayouts layouts_;
+  bool has_met_apart_ = false;  // Since the last read_apart().
   std::vector<std::uint64_t> words_;
   std::vector<std::uint64_t> starts_;
 };

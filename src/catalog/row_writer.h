@@ -1,16 +1,17 @@
 // Writes a table's stored rows: the entry in its own tree, the record for change streams, and the
-// large values in its side tree. Indexes, constraints and triggers are TableWriter's. Not
-// thread-safe.
+// large values and side entry in its side tree. Indexes, constraints and triggers are
+// TableWriter's. Not thread-safe.
 //
 // The order is always the same:
 //
 //   1. The row is written, which locks it. If that is refused, nothing else has been touched.
-//   2. The change is recorded, which is the last read of the old row's large values.
+//   2. The change is recorded, which is the last read of the old row's values.
 //   3. The side tree is changed.
 //
 // No other code can take the third step for a row that exists. So whoever needs old values decodes
 // them before calling update(), move() or erase(), and uses only the old row's key afterwards. Were
-// the row newer than the statement's view, its large values would by then be gone.
+// the row newer than the statement's view, its large values would by then be gone, and its side
+// entry would be the new one.
 #pragma once
 
 #include <memory>
@@ -29,6 +30,7 @@ class RowWriter {
   RowWriter(const Catalog& catalog, const Table& table)
       : table_(table),
         encoder_(table),
+        side_inserts_(table),
         recorder_(table.listings.empty() ? nullptr
                                          : std::make_unique<ChangeRecorder>(catalog, table)) {}
 
@@ -43,20 +45,17 @@ class RowWriter {
   // The other two, once the row is sure to stay: an upsert may yet take its entry back.
   void finish_insert(const WriteContext& context, const txn::Entry& row) {
     if (recorder_) {
-      recorder_->insert(context, row, encoder_.large_values());
+      recorder_->insert(context, row, encoder_.large_values(),
+                        encoder_.large_values().side_entry());
     }
-    encoder_.write_large_values(context);
+    encoder_.write_side_tree(context, row.key, row.key);
   }
 
-  // Inserts the first of some new rows, which have rising keys and no large values. Returns how
-  // many, or zero if the very first key is taken.
-  std::size_t insert_run(const WriteContext& context, std::span<const txn::Entry> rows) {
-    const std::size_t count = context.transaction().insert_run(context.view, table_.tree, rows);
-    for (std::size_t i = 0; recorder_ && i < count; ++i) {
-      recorder_->insert(context, rows[i], {});
-    }
-    return count;
-  }
+  // Inserts new, joined rows (side_entry.h) that have rising keys and no large values. Returns how
+  // many. If that is not all, the next one's key is taken, and the caller must fail the statement.
+  // `written` goes up as it goes, so after an error it tells which row failed.
+  std::size_t insert_all(const WriteContext& context, std::span<const txn::Entry> joined,
+                         std::size_t& written);
 
   // Replaces `old` by `row`, which has the same key. The rest is as for Transaction::update().
   txn::Outcome update(const WriteContext& context, const txn::Entry& old, const txn::Entry& row,
@@ -94,7 +93,7 @@ class RowWriter {
         recorder_->erase(context, old, {basis, context.view, context.transaction()});
       }
       encoder_.discard(old.value);
-      encoder_.write_large_values(context);
+      encoder_.write_side_tree(context, old.key, old.key);
     }
     return outcome;
   }
@@ -106,11 +105,12 @@ class RowWriter {
       recorder_->update(context, old, {basis, context.view, context.transaction()}, row,
                         encoder_.large_values());
     }
-    encoder_.write_large_values(context);
+    encoder_.write_side_tree(context, old.key, row.key);
   }
 
   const Table& table_;
   RowEncoder encoder_;
+  SideInserts side_inserts_;
   std::unique_ptr<ChangeRecorder> recorder_;  // Null unless the table is published.
 };
 

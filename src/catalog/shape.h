@@ -67,6 +67,9 @@ struct Schema {
 
 enum class Identity : std::uint8_t { kNone, kByDefault, kAlways };
 
+// SET STORAGE (side_choice.h). The others' values are pg_attribute.attstorage.
+enum class ColumnStorage : char { kDefault = 0, kPlain = 'p', kMain = 'm', kExternal = 'e' };
+
 struct Column {
   std::string name;
   types::Type type;
@@ -90,6 +93,8 @@ struct Column {
   bool not_null_for_writers = false;
   // Its values, or their order in the primary key, are still an earlier release's (postponed.h).
   bool postponed = false;
+  ColumnStorage storage = ColumnStorage::kDefault;
+  bool stored_first = false;  // Its bytes come before those of the other variable columns.
 
   bool is_generated() const { return !generated_sql.empty(); }
 };

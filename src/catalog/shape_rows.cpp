@@ -145,6 +145,14 @@ void for_each_mark(auto& table, auto visit) {
   std::ranges::for_each(table.checks, visit, &Check::postponed);
 }
 
+// From cluster version 6, these follow the marks if any is set, after a number that is past any
+// index's position.
+constexpr std::uint64_t kColumnPlacesTag = 1 << 20;
+void for_each_place(auto& table, auto visit) {
+  std::ranges::for_each(table.columns, visit, &Column::storage);
+  std::ranges::for_each(table.columns, visit, &Column::stored_first);
+}
+
 template <typename T>
 concept Number = std::integral<T> || std::is_enum_v<T>;
 template <typename T>
@@ -219,6 +227,11 @@ std::string encode(ShapeKind kind, Shape shape, std::uint32_t format = kLeastSha
 std::string encode_table(Table table, std::uint32_t newest_format) {
   std::string marks;
   for_each_mark(table, [&](auto mark) { ByteWriter(marks).varint(mark); });
+  std::string places;
+  for_each_place(table, [&](auto place) { ByteWriter(places).varint(place); });
+  if (places.find_first_not_of('\0') != std::string::npos) {
+    ByteWriter(marks).varint(kColumnPlacesTag).bytes(places);
+  }
   const bool is_marked = marks.find_first_not_of('\0') != std::string::npos;
   const std::uint32_t format = std::clamp(table.format, kLeastShapeFormat, newest_format);
   return encode(ShapeKind::kTable, std::move(table), format) + (is_marked ? marks : "");
@@ -242,13 +255,20 @@ std::shared_ptr<T> decode_as(ShapeReader& in) {
   return shape;
 }
 
-// Release 0.5.0 lists them after the marks. Nothing after a position past the last index counts.
-void read_corrected_indexes(ByteReader& in, Table& table) {
-  for (std::uint64_t position = 0; !in.done() && (position = in.varint()) < table.indexes.size();) {
-    Index& index = table.indexes[position];
-    index.has_corrected_keys = true;
-    index.readable = in.varint<bool>();
-    index.fault = in.varint<IndexFault>();
+// Release 0.5.0 lists its corrected indexes here, by position. Nothing counts after a number that
+// is neither a position nor a tag.
+void read_after_marks(ShapeReader& in, Table& table) {
+  while (!in.done()) {
+    if (const std::uint64_t number = in.varint(); number < table.indexes.size()) {
+      Index& index = table.indexes[number];
+      index.has_corrected_keys = true;
+      index.readable = in.varint<bool>();
+      index.fault = in.varint<IndexFault>();
+    } else if (number == kColumnPlacesTag) {
+      for_each_place(table, [&](auto& place) { get(in, place); });
+    } else {
+      return;
+    }
   }
 }
 
@@ -258,7 +278,7 @@ TablePtr decode_table(ShapeReader& in) {
   if (!in.done()) {
     for_each_mark(*table, [&](auto& mark) { get(in, mark); });
   }
-  read_corrected_indexes(in, *table);
+  read_after_marks(in, *table);
   table->virtual_rows = table->kind == TableKind::kSequence ? sequence_row : nullptr;
   return table;
 }

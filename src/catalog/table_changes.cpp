@@ -185,10 +185,12 @@ Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::En
     assign(values);
   }
   check_update(context, old, values, basis);
-  const txn::Entry changed{update_->may_move ? rows_.encoder().key(context, after_) : old.key,
-                           has_triggered_row_
-                               ? encode_differences(context, old, values)
-                               : rows_.encoder().encode_changed(context, old, assigned_, values)};
+  const std::string_view key = update_->may_move ? rows_.encoder().key(context, after_) : old.key;
+  const LargeValueSource source = source_for(context, basis);
+  const txn::Entry changed =
+      has_triggered_row_
+          ? encode_differences(context, old, source, key, values)
+          : rows_.encoder().encode_changed(context, old, source, key, assigned_, values);
   const bool moves_own_row = update_->may_move && changed.key != old.key &&
                              std::ranges::any_of(update_->parents, &ParentCheck::follows_rows) &&
                              context.view.of(table_.tree).has_written(old.key);

@@ -152,11 +152,9 @@ bool TableWriter::Impl::try_append(const WriteContext& context, BatchEncoder& en
     }
   }
   const std::span<const txn::Entry> entries = encoder.encode(context, columns, rows);
-  for (std::span<const txn::Entry> left = entries; !left.empty();) {
-    const std::size_t written = rows_.insert_run(context, left);
-    CHECK(written != 0, "table {} was given a row number twice", table_.oid);
-    left = left.subspan(written);
-  }
+  std::size_t written = 0;
+  rows_.insert_all(context, entries, written);
+  CHECK(written == entries.size(), "table {} was given a row number twice", table_.oid);
   return !entries.empty();
 }
 
@@ -166,10 +164,10 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
   }
   row = prepare_new_row(context, row);
   const txn::Entry stored = encode_new(context, row);
-  if (!may_hold_back() || !rows_.encoder().large_values().empty()) [[unlikely]] {
+  if (!may_hold_back() || rows_.encoder().large_values().has_chunks()) [[unlikely]] {
     return write_row(context, row, stored);
   }
-  later.add(0, stored);
+  later.add(0, rows_.encoder().joined());
   for (std::size_t i = 0; i < indexes_.size(); ++i) {
     indexes_[i].for_each_entry(row, stored.key, context.arena, new_entry_,
                                [&](const txn::Entry& entry) { later.add(i + 1, entry); });
@@ -181,13 +179,18 @@ void TableWriter::Impl::insert_later(const WriteContext& context, Row row, Entry
 
 void TableWriter::Impl::write_entries(const WriteContext& context, std::size_t tree,
                                       std::span<const txn::Entry> entries, std::size_t& written) {
+  if (tree == 0) {
+    if (const std::size_t count = rows_.insert_all(context, entries, written);
+        count < entries.size()) {
+      throw duplicate(context, tree, entries[count]);
+    }
+    return;
+  }
+  const Index& index = indexes_[tree - 1].index();
   while (!entries.empty()) {
-    std::size_t count = tree == 0 ? rows_.insert_run(context, entries)
-                                  : context.transaction().insert_run(
-                                        context.view, indexes_[tree - 1].index().tree, entries);
+    std::size_t count = context.transaction().insert_run(context.view, index.tree, entries);
     if (count == 0) {
-      if (tree == 0 ||
-          !insert_after_holder(context, table_, indexes_[tree - 1].index(), entries.front())) {
+      if (!insert_after_holder(context, table_, index, entries.front())) {
         throw duplicate(context, tree, entries.front());
       }
       count = 1;

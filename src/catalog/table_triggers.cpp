@@ -85,8 +85,9 @@ txn::Outcome TableWriter::Impl::update_with_triggers(const WriteContext& context
 
 // Every column counts as assigned if a trigger can change it, but a large value that it has left
 // alone must not be written again.
-std::string_view TableWriter::Impl::encode_differences(const WriteContext& context,
-                                                       const txn::Entry& old, Row values) {
+txn::Entry TableWriter::Impl::encode_differences(const WriteContext& context, const txn::Entry& old,
+                                                 LargeValueSource source, std::string_view key,
+                                                 Row values) {
   absl::InlinedVector<ColumnPosition, 16> columns;
   absl::InlinedVector<types::Value, 16> changed;
   for (std::size_t i = 0; i < assigned_.size(); ++i) {
@@ -95,7 +96,7 @@ std::string_view TableWriter::Impl::encode_differences(const WriteContext& conte
       changed.push_back(values[i]);
     }
   }
-  return rows_.encoder().encode_changed(context, old, columns, changed);
+  return rows_.encoder().encode_changed(context, old, source, key, columns, changed);
 }
 
 txn::Outcome TableWriter::Impl::erase_with_triggers(const WriteContext& context,

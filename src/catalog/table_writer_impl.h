@@ -132,8 +132,8 @@ class TableWriter::Impl {
                                  txn::Basis basis, std::string& newest);
   txn::Outcome update_with_triggers(const WriteContext& context, const txn::Entry& old, Row values,
                                     txn::Basis basis, std::string& newest);
-  std::string_view encode_differences(const WriteContext& context, const txn::Entry& old,
-                                      Row values);
+  txn::Entry encode_differences(const WriteContext& context, const txn::Entry& old,
+                                LargeValueSource source, std::string_view key, Row values);
   txn::Outcome erase_with_triggers(const WriteContext& context, const txn::Entry& old,
                                    txn::Basis basis, std::string& newest, const Move* move);
 
@@ -150,7 +150,7 @@ class TableWriter::Impl {
   SqlError duplicate(const WriteContext& context, std::size_t tree, const txn::Entry& entry);
   SqlError duplicate_row(const WriteContext& context, Row row);
   txn::Entry encode_new(const WriteContext& context, Row row) {
-    return {rows_.encoder().key(context, row), rows_.encoder().encode(context, row)};
+    return rows_.encoder().encode(context, row);
   }
   void insert_row(const WriteContext& context, Row row, const txn::Entry& entry);
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,

@@ -54,7 +54,7 @@ bool UnfinishedIndex::is_stale(const txn::Entry& entry) {
   const std::string_view row_key = row_key_of(index, entry);
   const txn::View newest = transaction_.newest_view();
   std::string stored;
-  if (!newest.of(table_.tree).read(row_key, stored)) {
+  if (!read_joined(newest, table_, row_key, stored)) {
     return true;
   }
   if (!judged_ || judged_->key != row_key || judged_->stored != stored) {

@@ -39,7 +39,7 @@ class UnfinishedIndex {
   // The last row that an entry was judged by. It may have thousands more.
   struct JudgedRow {
     std::string key;
-    std::string stored;
+    std::string stored;  // Joined, since a change to its side entry leaves the row as it was.
     absl::flat_hash_set<std::string> entry_keys;
   };
   std::optional<JudgedRow> judged_;

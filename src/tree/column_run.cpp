@@ -106,6 +106,18 @@ bool ColumnRun::try_take(const char* packed, Lasting lasting, const char* overla
   first_ = first;
   end_ = end;
   rows_with_texts_ = 0;
+  constexpr std::uint8_t kFlag = 0x80;
+  for (std::size_t at = wanted.unflagged._Find_first(); at < Wanted::kNamedBytes;
+       at = wanted.unflagged._Find_next(at)) {
+    if (may_have_bits(at, kFlag)) {
+      words_.resize(size());
+      read_values(at, 1, words_);
+      if (std::ranges::any_of(words_, [](std::uint64_t word) { return (word & kFlag) != 0; })) {
+        clear();
+        return false;
+      }
+    }
+  }
   return true;
 }
 

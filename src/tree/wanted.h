@@ -27,6 +27,14 @@ struct Wanted {
     end_at = std::max(end_at, offset);
     variable_start = std::min(variable_start, first);
   }
+  // Keeps a ColumnRun from taking entries whose two bytes there have the bit above kEndMask.
+  void require_unflagged(std::size_t offset) {
+    if (offset + 1 < kNamedBytes) {
+      unflagged.set(offset + 1);
+    } else {
+      key_end = SIZE_MAX;
+    }
+  }
 
   bool has_stamps = false;  // Otherwise only their flags, and a writer that is no newer.
   std::string lead;         // A value that does not start so is wanted whole.
@@ -37,7 +45,8 @@ struct Wanted {
   // The least offset of the two bytes that say where a wanted variable part starts, or zero if one
   // starts at `variable_start`.
   std::size_t start_at = SIZE_MAX;
-  std::size_t key_end = 0;  // How much of each key a ColumnRun must give.
+  std::size_t key_end = 0;             // How much of each key a ColumnRun must give.
+  std::bitset<kNamedBytes> unflagged;  // Bytes whose highest bit it must not have.
 };
 
 }  // namespace baton::tree

@@ -60,6 +60,14 @@ def test_agrees_on_packed_leaves_and_chunks(workload: str, postgres: Session,
     assert counters["stripes_read"] > 0 or workload != "reports"
 
 
+@pytest.mark.parametrize("workload", WORKLOADS)
+def test_agrees_with_values_apart(workload: str, postgres: Session, start_cluster: Any,
+                                  monkeypatch: Any) -> None:
+    monkeypatch.setenv("BATON_DEBUG_SIDE", os.environ.get("BATON_DEBUG_SIDE", "half"))
+    last_seed = LAST_SEED if "BATON_SEEDS" in os.environ else 2
+    assert_agrees(WORKLOADS[workload], last_seed, postgres, start_cluster(replicas=0))
+
+
 def test_a_different_answer_is_noticed(postgres: Session, standalone: Any) -> None:
     with standalone.connect() as baton:
         versions = Workload(lambda _: iter([Statement("SELECT version()")]), rounds=1)

@@ -174,6 +174,24 @@ TEST_F(Check, FindsALargeValueThatLacksAPiece) {
   EXPECT_THAT(findings(), HasSubstr("key 8000000000000002 cannot be read: large value"));
 }
 
+TEST_F(Check, MatchesSideEntriesToTheirRows) {
+  EXPECT_EQ(
+      ask(node, R"(DROP INDEX t_note; ALTER TABLE t DROP code, ALTER note SET STORAGE EXTERNAL;
+                         UPDATE t SET note = note || '.' WHERE id IN (2, 3))"),
+      "");
+  EXPECT_EQ(findings(), "");
+  const TreeId side{raw(tree_of("t")) + 1};
+  tamper(side, [&](txn::Transaction& writer, const txn::View& view, const Entries& first) {
+    std::string key = first[0].first;
+    key.back() = 1;
+    writer.insert(view, side, key, first[0].second);
+  });
+  EXPECT_EQ(findings(), "values are kept apart for no row, with key 8000000000000001");
+  erase_first(side);
+  erase_first(side);
+  EXPECT_THAT(findings(), HasSubstr("key 8000000000000002 cannot be read: a value that is kept"));
+}
+
 TEST_F(Check, FindsEachKindOfBrokenNode) {
   using tree::Node;
   const auto flaw = [](const std::string& what) {

@@ -36,6 +36,7 @@ struct Column {
   bool generated = false;
   std::string expression;         // Its default, or what generates it.
   std::string identity_sequence;  // The options of its identity.
+  std::string storage;            // The word after SET STORAGE, unless it has its type's.
 };
 
 struct Table {
@@ -118,6 +119,14 @@ class SchemaReader {
     read_partitions();
     for (const auto& [oid, table] : tables_) {
       definitions().before_rows.push_back({create_table(table), {table.object}});
+      for (const Column& column : std::views::values(table.columns)) {
+        if (!column.storage.empty()) {
+          definitions().before_rows.push_back(
+              {fmt::format("ALTER TABLE ONLY {} ALTER {} SET STORAGE {}", table.name, column.name,
+                           column.storage),
+               {table.object}});
+        }
+      }
       if (!table.indexes.empty()) {
         const auto steps = std::views::values(table.indexes);
         definitions().indexes.emplace_back(steps.begin(), steps.end());
@@ -334,6 +343,15 @@ class SchemaReader {
                                              .not_null = row[4] == "t",
                                              .identity = row[5],
                                              .generated = !row[6].empty()};
+      }
+    }
+    for (const Row& row : connection_.query(
+             "SELECT attrelid, attnum, CASE attstorage WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' "
+             "WHEN 'e' THEN 'EXTERNAL' ELSE 'EXTENDED' END FROM pg_catalog.pg_attribute "
+             "JOIN pg_catalog.pg_type t ON t.oid = atttypid "
+             "WHERE attnum > 0 AND NOT attisdropped AND attstorage <> typstorage")) {
+      if (Table* table = find_table(row[0])) {
+        table->columns.at(std::stoi(row[1])).storage = row[2];
       }
     }
     for (const Row& row :

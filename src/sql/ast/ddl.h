@@ -68,6 +68,7 @@ struct ColumnDefinition {
   std::optional<Identity> identity;
   std::vector<Constraint> constraints;
   int offset = -1;
+  char storage = 0;  // As catalog::ColumnStorage. Only a copy of another column has one.
 };
 
 struct Like {
@@ -79,6 +80,7 @@ struct Like {
   bool checks = false;
   bool indexes = false;
   bool comments = false;
+  bool storage = false;
 };
 
 // A strategy is 'r', 'l' or 'h', for range, list or hash.
@@ -202,6 +204,10 @@ struct SetNotNull {
   std::string column;
   bool not_null = true;  // False for DROP NOT NULL.
 };
+struct SetColumnStorage {
+  std::string column;
+  std::string storage;  // As written.
+};
 struct AddIdentity {
   std::string column;
   Identity identity;
@@ -266,7 +272,7 @@ using Action =
     std::variant<AddColumn, DropColumn, SetType, SetDefault, SetNotNull, AddIdentity, SetIdentity,
                  DropIdentity, DropExpression, AddConstraint, DropConstraint, SetTiming,
                  ValidateConstraint, SetStorage, SetReplicaIdentity, EnableTrigger, SetOwner,
-                 SetRowSecurity, AttachPartition, DetachPartition>;
+                 SetRowSecurity, AttachPartition, DetachPartition, SetColumnStorage>;
 
 }  // namespace alter
 

@@ -219,6 +219,7 @@ class FromBinder {
     }
     const Override hidden(scope_.first_visible, scope_.entries.size());
     ExprList args{binder_.reference(row)};
+    binder_.statement.hashes_rows = true;
     // As a subquery, it is drawn once for each sample in each run.
     static const ast::ExprPtr any_seed = parse_expression("(SELECT pg_catalog.random())");
     for (const ast::ExprPtr& each :

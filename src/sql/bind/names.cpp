@@ -256,6 +256,7 @@ std::optional<NamedValue> system_column(Scope& user, const FoundEntry& found, st
   if (name == "ctid" && row && table->kind == catalog::TableKind::kTable &&
       found.owner->clause.name != "RETURNING") {
     need_whole_row();
+    user.binder.statement.hashes_rows = true;
     return of_row(syntax_functions().version_of_row, TypeId::kTid);
   }
   if (name != "tableoid" && catalog::is_system_column(name)) {

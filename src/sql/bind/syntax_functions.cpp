@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "catalog/shape.h"
+#include "sql/bound/packed_row.h"
 #include "types/array.h"
 #include "types/json/assignment.h"
 #include "types/kernel.h"
@@ -179,9 +180,8 @@ Value kept_value(const types::Call& /*call*/, const char* state) {
 Value table_of_row(Row row) { return Value::of_int(load<types::Oid>(row[0].as_bytes().data())); }
 
 Value version_of_row(Row row) {
-  ByteReader in(row[0].as_bytes().substr(sizeof(types::Oid)));
-  std::string version(in.bytes(in.fixed<std::uint16_t>()));
-  ByteWriter(version).fixed(types::hash_bytes(row[0].as_bytes()));
+  std::string version(bound::unpack_entry(row[0]).key);
+  ByteWriter(version).fixed(bound::hash_of_row(row[0]));
   return Value::of_bytes(row.call.arena().copy(version));
 }
 
@@ -197,7 +197,7 @@ Value is_sampled(Row row) {
   }
   const auto seed = std::bit_cast<std::int64_t>(row[2].as_double());
   const std::uint64_t hash =
-      types::combine_hashes(types::hash_bytes(row[0].as_bytes()), types::hash_int(seed));
+      types::combine_hashes(bound::hash_of_row(row[0]), types::hash_int(seed));
   return Value::of_bool(static_cast<double>(hash >> 32) < percent / 100 * 0x1p32);
 }
 

@@ -62,6 +62,7 @@ struct StatementParts {
   std::vector<OutputColumn> output;
   bool returns_rows = true;    // False for a change with no RETURNING.
   bool reads_session = false;  // A literal was read by the clock or the time zone.
+  bool hashes_rows = false;    // For ctid or TABLESAMPLE (packed_row.h).
   bool calls_volatile_routine = false;
   bool calls_for_rows = false;                      // The result of such a one may hold rows.
   bool calls_stable_routine = false;                // Or an immutable one.

@@ -186,6 +186,51 @@ class IndexCheck {
   std::string found_;
 };
 
+// Reading a row finds a side entry that is missing. This finds those that no row has a cell for.
+class SideCheck {
+ public:
+  SideCheck(const Subject& subject, const Table& table) : subject_(subject), table_(table) {}
+
+  // Returns whether the side tree's structure is sound.
+  bool count_entries() {
+    return go_through(subject_, {table_.large_value_tree, "large values", "checking a tree"},
+                      [&](ScanPiece scan_piece) {
+                        std::int64_t count = 0;
+                        txn::Scan scan = scan_of(subject_, table_.large_value_tree);
+                        scan_piece(scan, [&] {
+                          each_entry(scan, [&](const txn::Entry& entry) {
+                            count += entry.key > catalog::kSideKeyPrefix ? 1 : 0;
+                          });
+                        });
+                        without_row_ += count;
+                      });
+  }
+  void count_rows(std::int64_t with_entry) { without_row_ -= with_entry; }
+
+  // Once every row has been read and counted.
+  void find_stray_entries() const {
+    if (without_row_ == 0) {
+      return;
+    }
+    catalog::RowLayouts layouts(table_);
+    std::string row;
+    txn::Scan scan(subject_.view.of(table_.large_value_tree), {catalog::side_key({"\0", 1})},
+                   txn::Direction::kForward);
+    each_entry(scan, [&](const txn::Entry& entry) {
+      const std::string_view key = entry.key.substr(catalog::kSideKeyPrefix.size());
+      if (!subject_.view.of(table_.tree).read(key, row) ||
+          !catalog::has_side_entry(layouts.of(row), row)) {
+        subject_.findings.add("values are kept apart for no row, with key " + shown(key));
+      }
+    });
+  }
+
+ private:
+  const Subject& subject_;
+  const Table& table_;
+  std::atomic<std::int64_t> without_row_ = 0;
+};
+
 struct IndexSum {
   explicit IndexSum(const Index& index) : index(index) {}
 
@@ -195,7 +240,8 @@ struct IndexSum {
 
 // Reads every column, large values included. Returns whether it could.
 bool check_rows(const Subject& subject, const Table& table, ScanPiece scan_piece,
-                catalog::ExpressionCompiler& compiler, std::deque<IndexSum>& indexes) {
+                catalog::ExpressionCompiler& compiler, std::deque<IndexSum>& indexes,
+                SideCheck& sides) {
   const std::vector<catalog::ColumnPosition> columns = table.live_columns();
   std::deque<catalog::IndexEntries> entries;
   for (const IndexSum& each : indexes) {
@@ -204,6 +250,8 @@ bool check_rows(const Subject& subject, const Table& table, ScanPiece scan_piece
   std::vector<std::uint64_t> sums(indexes.size());
   std::string buffer;
   bool readable = true;
+  catalog::RowLayouts layouts(table);
+  std::int64_t with_side_entry = 0;
   ddl::RowCursor rows(subject.view, table, columns);
   const auto check_row = [&] {
     const auto report = [&](std::string_view what) {
@@ -211,6 +259,8 @@ bool check_rows(const Subject& subject, const Table& table, ScanPiece scan_piece
     };
     try {
       const std::span<const types::Value> row = rows.decode();
+      const std::string_view stored = rows.entry().value;
+      with_side_entry += catalog::has_side_entry(layouts.of(stored), stored) ? 1 : 0;
       for (const catalog::ColumnPosition column : columns) {
         if (row[column].is_null() && table.columns[column].not_null) {
           report(fmt::format("has NULL in \"{}\"", table.columns[column].name));
@@ -237,6 +287,7 @@ bool check_rows(const Subject& subject, const Table& table, ScanPiece scan_piece
   for (std::size_t each = 0; each < sums.size(); ++each) {
     indexes[each].expected += sums[each];
   }
+  sides.count_rows(with_side_entry);
   return readable;
 }
 
@@ -260,8 +311,8 @@ std::uint64_t digest_of(const txn::View& view, TreeId tree) {
 
 void check_table(const Subject& subject, const Table& table,
                  catalog::ExpressionCompiler& compiler) {
-  const bool has_sound_values = table.large_value_tree == TreeId{} ||
-                                check_structure(subject, table.large_value_tree, "large values");
+  SideCheck sides(subject, table);
+  const bool has_sound_values = table.large_value_tree == TreeId{} || sides.count_entries();
   TreePass pass{table.tree, "rows", "checking rows", table.oid};
   std::deque<IndexSum> indexes;
   for (const Index& index : table.indexes) {
@@ -272,12 +323,15 @@ void check_table(const Subject& subject, const Table& table,
   }
   std::atomic<bool> has_all_rows = has_sound_values;
   const auto check_piece = [&](ScanPiece scan_piece) {
-    if (!check_rows(subject, table, scan_piece, compiler, indexes)) {
+    if (!check_rows(subject, table, scan_piece, compiler, indexes, sides)) {
       has_all_rows = false;
     }
   };
   const bool is_sound = has_sound_values ? go_through(subject, pass, check_piece)
                                          : check_structure(subject, table.tree, pass.name);
+  if (is_sound && has_all_rows) {
+    sides.find_stray_entries();
+  }
   for (const IndexSum& each : indexes) {
     IndexCheck(subject, table, each.index, compiler)
         .run(is_sound && has_all_rows ? std::optional(each.expected.load()) : std::nullopt);

@@ -122,6 +122,11 @@ class Alteration {
     save();
   }
 
+  void apply(const alter::SetColumnStorage& action) {
+    set_storage(edit_, table_, require_column(table_, action.column), action.storage);
+    save();
+  }
+
   void apply(const alter::AddIdentity& action) {
     add_identity(edit_, table_, require_column(table_, action.column), action.identity);
     save();

@@ -245,6 +245,7 @@ void ColumnChanges::set_type(Table& table, const ast::alter::SetType& action) {
     retyped_.push_back(position);
   }
   column.type = type;
+  column.storage = catalog::ColumnStorage::kDefault;
   if (column.identity != catalog::Identity::kNone) {
     change_sequence(edit_, column.identity_sequence, {}, column.type);
   } else if (column.is_generated()) {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include "catalog/side_entry.h"
+#include "txn/store.h"
+#include "types/scan.h"
 
 #include "catalog/change_format.h"
 #include "catalog/column_set.h"
@@ -101,6 +104,7 @@ ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefiniti
         .at(definition.offset);
   }
   table.columns[position].not_null = definition.not_null || serial || definition.identity;
+  table.columns[position].storage = catalog::ColumnStorage{definition.storage};
   if (definition.identity) {
     add_identity(edit, table, position, *definition.identity);
   } else if (serial) {
@@ -110,6 +114,32 @@ ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefiniti
     set_default(edit, table, position, definition.default_value.get());
   }
   return position;
+}
+
+void set_storage(Edit& edit, Table& table, ColumnPosition position, std::string_view storage) {
+  using enum catalog::ColumnStorage;
+  Column& column = table.columns[position];
+  const auto is = [&](std::string_view word) { return types::equals_ignoring_case(storage, word); };
+  if (!is("plain") && !is("main") && !is("external") && !is("extended") && !is("default")) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "invalid storage type \"{}\"", storage);
+  }
+  if (types::type_info(column.type.id).length > 0) {
+    if (!is("plain") && !is("default")) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "column data type {} can only have storage PLAIN",
+                     types::format_type(column.type.declared()));
+    }
+    return;
+  }
+  column.storage = is("plain")      ? kPlain
+                   : is("main")     ? kMain
+                   : is("external") ? kExternal
+                                    : kDefault;
+  if (column.storage != kDefault &&
+      edit.transaction().store().log().version() < catalog::kVersionOfSideEntries) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "SET STORAGE needs cluster version 6")
+        .with_hint("Run `baton raise-version`.");
+  }
 }
 
 void clear_default(Column& column) {

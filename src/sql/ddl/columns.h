@@ -21,6 +21,8 @@ ColumnPosition define_column(Edit& edit, Table& table, const ast::ColumnDefiniti
 // A null expression drops the default.
 void set_default(Edit& edit, Table& table, ColumnPosition position, const ast::Expr* expr);
 void set_not_null(Edit& edit, Table& table, ColumnPosition position, bool not_null);
+// Takes the word after SET STORAGE. Throws 55000 for any but the default, before cluster version 6.
+void set_storage(Edit& edit, Table& table, ColumnPosition position, std::string_view storage);
 void add_identity(Edit& edit, Table& table, ColumnPosition position, const ast::Identity& identity);
 
 void clear_default(Column& column);

@@ -58,6 +58,7 @@ class IndexedRows {
 
   void count_rows_in(runtime::Progress& progress) { cursor_.count_rows_in(progress); }
   const txn::Entry* row() const { return has_row_ ? &cursor_.entry() : nullptr; }
+  bool needs_side_entry() { return cursor_.needs_side_entry(); }
   void advance() { has_row_ = cursor_.next(); }
 
   std::vector<std::string> entry_keys() {
@@ -86,7 +87,7 @@ void find_repairs(IndexedRows& before, IndexedRows& after, std::deque<Repair>& b
     const txn::Entry* was = before.row();
     const txn::Entry* now = after.row();
     const int order = was == nullptr ? 1 : now == nullptr ? -1 : was->key.compare(now->key);
-    if (order != 0 || was->value != now->value) {
+    if (order != 0 || was->value != now->value || before.needs_side_entry()) {
       std::vector<std::string> built =
           order <= 0 ? before.entry_keys() : std::vector<std::string>();
       if (order >= 0 ? built != after.entry_keys() : !built.empty()) {

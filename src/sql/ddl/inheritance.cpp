@@ -200,8 +200,8 @@ std::vector<ast::ColumnDefinition> partition_columns(
     const std::vector<ast::ColumnDefinition>& options) {
   std::vector<ast::ColumnDefinition> columns;
   for (const ColumnPosition position : parent.live_columns()) {
-    columns.push_back(
-        copy_column(catalog, parent.columns[position], {.defaults = true, .generated = true}));
+    columns.push_back(copy_column(catalog, parent.columns[position],
+                                  {.defaults = true, .generated = true, .storage = true}));
   }
   for (const ast::ColumnDefinition& own : options) {
     const auto column = std::ranges::find(columns, own.name, &ast::ColumnDefinition::name);

@@ -146,8 +146,8 @@ std::vector<ast::alter::Action> inherited_actions(const catalog::Catalog& catalo
     // The partitions have lost such a column already.
     const std::string* name = column_that_loses_a_part(action);
     const auto position = name != nullptr ? before.find_column(*name) : std::nullopt;
-    return is_any_of<alter::SetType, alter::SetDefault, alter::SetNotNull, alter::DropExpression>(
-               action) &&
+    return is_any_of<alter::SetType, alter::SetDefault, alter::SetNotNull, alter::DropExpression,
+                     alter::SetColumnStorage>(action) &&
            !(position && columns[*position].dropped);
   });
   for (const alter::Action& action : actions) {

@@ -54,6 +54,9 @@ ast::ColumnDefinition copy_column(const catalog::Catalog& catalog, const Column&
   if (like.defaults) {
     copy.default_value = parsed_for_like(column.default_sql);
   }
+  if (like.storage) {
+    copy.storage = raw(column.storage);
+  }
   if (like.generated) {
     copy.generated = parsed_for_like(column.generated_sql);
   }

@@ -23,10 +23,12 @@ class RowCursor {
   // Rows have at least `width` positions, of which `columns` are read.
   RowCursor(const txn::View& view, const catalog::Table& table, catalog::Columns columns,
             const txn::KeyRange& range = {}, std::size_t width = 0)
-      : view_(view),
-        scan_(view.of(table.tree), range, txn::Direction::kForward),
+      : scan_(view.of(table.tree), range, txn::Direction::kForward),
+        sides_(view, table, txn::Direction::kForward),
         reader_(table, columns),
-        row_(std::max(width, table.columns.size())) {}
+        row_(std::max(width, table.columns.size())) {
+    sides_.restart(range);
+  }
 
   void count_rows_in(runtime::Progress& progress) { progress_ = &progress; }
 
@@ -58,9 +60,11 @@ class RowCursor {
 
   const txn::Entry& entry() const { return entries_[position_]; }
   Arena& arena() { return arena_; }
+  // Whether decode() reads more than the row and its large values, which never change.
+  bool needs_side_entry() { return reader_.needs_side_entry(entry().value); }
 
   std::span<types::Value> decode() {
-    reader_.read_row(entry(), view_, arena_, row_);
+    reader_.read_row(entry(), sides_, arena_, row_);
     return row_;
   }
 
@@ -68,9 +72,9 @@ class RowCursor {
   static constexpr std::size_t kBatchRows = 256;
   static constexpr std::size_t kArenaBytes = 1 << 20;
 
-  const txn::View& view_;
   tree::Wanted wanted_;
   txn::Scan scan_;
+  catalog::SideScan sides_;
   catalog::RowReader reader_;
   std::span<const txn::Entry> entries_;
   std::size_t position_ = 0;

@@ -207,11 +207,33 @@ std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, cons
   return cuts;
 }
 
+// Writes the side entries of a table's joined rows, as those go into its new tree in order.
+class SideBuild {
+ public:
+  SideBuild(Edit& edit, const txn::View& view, const Table& table)
+      : transaction_(edit.transaction()), view_(view), inserts_(table) {}
+
+  txn::Entry take(const txn::Entry& joined) {
+    constexpr std::size_t kMostHeldBytes = 512 << 10;
+    if (inserts_.held_bytes() > kMostHeldBytes) {
+      finish();
+    }
+    return inserts_.take(joined);
+  }
+  void finish() { inserts_.write(transaction_, view_); }
+
+ private:
+  txn::Transaction& transaction_;
+  const txn::View& view_;
+  catalog::SideInserts inserts_;
+};
+
 // There are sorters for each range between the cuts. `duplicate` makes the error for an entry whose
 // key has been seen already. That can need the session, which the ranges' fibers must not use.
 TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::string>& cuts,
                     std::span<Sorters> sorters, const Index& index, std::uint64_t entries,
-                    absl::FunctionRef<SqlError(const txn::Entry&)> duplicate) {
+                    absl::FunctionRef<SqlError(const txn::Entry&)> duplicate,
+                    SideBuild* sides = nullptr) {
   struct Duplicate : std::exception {
     explicit Duplicate(const txn::Entry& entry) : key(entry.key), value(entry.value) {}
     std::string key, value;
@@ -246,7 +268,8 @@ TreeId build_sorted(Edit& edit, const Table& table, const std::vector<std::strin
         previous.resize(entry->key.size());
         copy_few(entry->key, previous.data());
       }
-      return txn::Entry{by_words(entry->key), by_words(entry->value)};
+      return sides != nullptr ? sides->take(*entry)
+                              : txn::Entry{by_words(entry->key), by_words(entry->value)};
     });
     return true;
   };
@@ -305,7 +328,7 @@ bool keeps_order(const txn::View& view, const RowSource& source, const Table& ta
   return true;
 }
 
-// The old table's rows as entries of the new one. Their large values are written on the way.
+// The old table's rows as joined rows of the new one. Their large values are written on the way.
 class NewRows {
  public:
   NewRows(Edit& edit, const txn::View& view, const RowSource& source, const Table& table)
@@ -314,7 +337,7 @@ class NewRows {
         changes_(source.changes),
         rows_(view, source.table, source.table.live_columns(), {}, table.columns.size()),
         row_(table.columns.size()),
-        encoder_(table),
+        encoder_(table, source.table),
         context_{edit.context().session, view, rows_.arena(), edit.context().functions} {}
 
   void count_rows_in(runtime::Progress& progress) { rows_.count_rows_in(progress); }
@@ -348,12 +371,18 @@ class NewRows {
   const catalog::WriteContext context_;
 };
 
-TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, const Table& table) {
+TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, const Table& table,
+                 SideBuild& sides) {
   runtime::Progress progress(pass_over(view, source.table, "rewriting table"));
   NewRows rows(edit, view, source, table);
   rows.count_rows_in(progress);
   if (keeps_order(view, source, table)) {
-    return edit.transaction().build_tree([&] { return rows.next(); }, tree_kind_of(table));
+    return edit.transaction().build_tree(
+        [&] {
+          const std::optional<txn::Entry> joined = rows.next();
+          return joined ? std::optional(sides.take(*joined)) : std::nullopt;
+        },
+        tree_kind_of(table));
   }
   std::vector<Sorters> sorters(1);
   exec::Sorter& sorter = sorters.front().emplace_back(edit.context().workspace);
@@ -361,11 +390,12 @@ TreeId copy_rows(Edit& edit, const txn::View& view, const RowSource& source, con
     sorter.add(entry->key, entry->value);
   }
   sorter.finish();
-  return build_sorted(edit, table, {}, sorters, *table.primary_key(), progress.done(),
-                      [&](const txn::Entry& entry) {
-                        return duplicate_error(edit, table, *table.primary_key(), entry,
-                                               edit.transaction());
-                      });
+  return build_sorted(
+      edit, table, {}, sorters, *table.primary_key(), progress.done(),
+      [&](const txn::Entry& entry) {
+        return duplicate_error(edit, table, *table.primary_key(), entry, edit.transaction());
+      },
+      &sides);
 }
 
 // Every row will be written anew, in one layout.
@@ -536,7 +566,9 @@ void rewrite_table(Edit& edit, const Table& old, Table& table, const RowSource& 
   forget_old_layouts(table);
   table.large_value_tree = edit.transaction().create_tree(tree_kind_of(table));
   build_from_newest_rows(edit, table, [&](const txn::View& view) {
-    table.tree = copy_rows(edit, view, source, table);
+    SideBuild sides(edit, view, table);
+    table.tree = copy_rows(edit, view, source, table, sides);
+    sides.finish();
   });
   for (Index& index : table.indexes) {
     if (index.is_primary()) {

@@ -121,8 +121,9 @@ class Upsert final : public Modify {
 
   bool is_as_in_view() {
     std::string newest;
-    return state_.view().of(writer_.holder().tree).read(key_, entry_) &&
-           state_.transaction().newest_view().of(writer_.holder().tree).read(key_, newest) &&
+    return catalog::read_joined(state_.view(), writer_.holder(), key_, entry_) &&
+           catalog::read_joined(state_.transaction().newest_view(), writer_.holder(), key_,
+                                newest) &&
            newest == entry_;
   }
 

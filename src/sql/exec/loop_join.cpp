@@ -122,7 +122,7 @@ class LookupJoin final : public Operator {
       : Operator(node, state),
         kind_(step.kind),
         fetcher_(*step.lookup.table->table, *step.lookup.index),
-        decoder_(step.lookup, table_columns(*step.lookup.table, columns_read(step, node))),
+        decoder_(step.lookup, table_columns(*step.lookup.table, columns_read(step, node)), state),
         right_(decoder_.layout().size()),
         joined_layout_(concatenated(input().layout(), decoder_.layout())),
         joined_(joined_layout_.size()),

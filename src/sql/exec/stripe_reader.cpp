@@ -284,13 +284,15 @@ bool StripeReader::make(const txn::SteadyStripe& stripe, std::span<Column* const
   reader.add_wanted(wanted);
   scan.want(wanted);
   scan.accept(run);
+  catalog::SideScan sides(view, *table_.table, txn::Direction::kForward);
+  sides.restart(stripe.range());
   Arena arena;
   for (std::size_t done = 0, count = 0; done < rows; done += count) {
     const std::span<const txn::Entry> entries = scan.next(rows);
     count = entries.size() + run.size();
     CHECK(count > 0 && done + count <= rows, "a steady stripe has other entries than it had");
-    entries.empty() ? reader.read_run(run, count, {}, view, arena, ends)
-                    : reader.read_batch(entries, view, arena, ends);
+    entries.empty() ? reader.read_run(run, count, {}, ends)
+                    : reader.read_batch(entries, sides, arena, ends);
     for (auto column = missing.begin(); Value * &end : ends) {
       if ((*column++)->has_documents) {
         std::transform(end, end + count, end, [&](Value value) {

@@ -9,23 +9,6 @@
 
 namespace baton::sql::exec {
 
-Value pack_entry(catalog::Oid table, const txn::Entry& entry, Arena& arena) {
-  const std::size_t bytes =
-      sizeof(table) + sizeof(std::uint16_t) + entry.key.size() + entry.value.size();
-  char* packed = arena.allocate(bytes);
-  store(packed, table);
-  store<std::uint16_t>(packed + sizeof(table), entry.key.size());
-  char* key = packed + sizeof(table) + sizeof(std::uint16_t);
-  entry.value.copy(key + entry.key.copy(key, entry.key.size()), entry.value.size());
-  return Value::of_bytes({packed, bytes});
-}
-
-txn::Entry unpack_entry(Value row) {
-  ByteReader in(row.as_bytes().substr(sizeof(catalog::Oid)));
-  const std::string_view key = in.bytes(in.fixed<std::uint16_t>());
-  return {key, in.rest()};
-}
-
 const catalog::Table& holder_of(Value row, const catalog::Table& scanned, const plan::Plan& plan) {
   return scanned.partitioning ? plan.catalog->table(load<catalog::Oid>(row.as_bytes().data()))
                               : scanned;
@@ -46,10 +29,14 @@ std::vector<catalog::ColumnPosition> column_positions(Layout table, std::span<co
   return {positions.begin(), positions.end()};
 }
 
-EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns)
+EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns,
+                           const State& state)
     : columns_(std::move(columns)),
       with_row_(!columns_.empty() && columns_.back() == scan.table->row),
-      table_(scan.table->table->oid) {
+      table_(*scan.table->table) {
+  if (with_row_ && state.plan->statement.hashes_rows) {
+    hashed_layouts_ = std::make_unique<catalog::RowLayouts>(table_);
+  }
   const bound::Scan& table = *scan.table;
   const Layout stored = layout().first(columns_.size() - (with_row_ ? 1 : 0));
   if (!scan.index_only) {
@@ -77,16 +64,30 @@ bool EntryDecoder::add_wanted(tree::Wanted& wanted) const {
   return !with_row_;
 }
 
-void EntryDecoder::decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
-                          std::span<Value* const> out) {
+void EntryDecoder::decode(std::span<const txn::Entry> entries, catalog::LargeValueSource source,
+                          Arena& arena, std::span<Value* const> out) {
   if (reader_) {
-    reader_->read_batch(entries, view, arena, out.first(columns_.size() - (with_row_ ? 1 : 0)));
+    reader_->read_batch(entries, source, arena, out.first(columns_.size() - (with_row_ ? 1 : 0)));
   } else if (!key_parts_.empty()) {
     decode_keys(entries, arena, out);
   }
   for (std::size_t row = 0; with_row_ && row < entries.size(); ++row) {
-    out[columns_.size() - 1][row] = pack_entry(table_, entries[row], arena);
+    out[columns_.size() - 1][row] = bound::pack_entry(
+        table_.oid, entries[row], arena,
+        hashed_layouts_ ? hash_if_apart(entries[row], source, arena) : std::nullopt);
   }
+}
+
+std::optional<std::uint64_t> EntryDecoder::hash_if_apart(const txn::Entry& entry,
+                                                         catalog::LargeValueSource source,
+                                                         Arena& arena) {
+  const catalog::RowLayout& layout = hashed_layouts_->of(entry.value);
+  if (!catalog::has_side_entry(layout, entry.value)) {
+    return std::nullopt;
+  }
+  const std::string whole = catalog::with_values_inline(
+      layout, entry.value, source.read_side(table_.large_value_tree, entry.key, arena));
+  return bound::hash_of_row(bound::pack_entry(table_.oid, {entry.key, whole}, arena));
 }
 
 void EntryDecoder::decode_keys(std::span<const txn::Entry> entries, Arena& arena,

@@ -7,15 +7,16 @@
 #include <vector>
 
 #include "catalog/row_reader.h"
+#include "sql/bound/packed_row.h"
 #include "sql/exec/columns.h"
+#include "sql/exec/state.h"
 #include "sql/plan/node.h"
 #include "types/ordering.h"
 
 namespace baton::sql::exec {
 
-// The value of bound::Scan::row is a copy of the row's whole entry, after its table's OID.
-Value pack_entry(catalog::Oid table, const txn::Entry& entry, Arena& arena);
-txn::Entry unpack_entry(Value row);
+using bound::unpack_entry;
+
 // The scanned table, or its partition that has the row.
 const catalog::Table& holder_of(Value row, const catalog::Table& scanned, const plan::Plan& plan);
 
@@ -28,20 +29,24 @@ std::vector<catalog::ColumnPosition> column_positions(Layout table, std::span<co
 class EntryDecoder {
  public:
   // `columns` is as table_columns() gives it.
-  EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns);
+  EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> columns, const State& state);
 
   Layout layout() const { return columns_; }
   // Adds the bytes of a table's row that it reads. Returns false if it needs whole entries.
   bool add_wanted(tree::Wanted& wanted) const;
 
+  bool may_need_side_entries() const {
+    return hashed_layouts_ || (reader_ && reader_->has_variable_columns());
+  }
+
   // The values point into the entries or the arena.
-  void decode(std::span<const txn::Entry> entries, const txn::View& view, Arena& arena,
+  void decode(std::span<const txn::Entry> entries, catalog::LargeValueSource source, Arena& arena,
               std::span<Value* const> out);
   // As RowReader::read_run(), if add_wanted() has allowed a run.
   void decode(tree::ColumnRun& run, std::size_t rows, std::span<const RowIndex> picked,
-              const txn::View& view, Arena& arena, std::span<Value* const> out) {
+              std::span<Value* const> out) {
     if (reader_) {
-      reader_->read_run(run, rows, picked, view, arena, out);
+      reader_->read_run(run, rows, picked, out);
     }
   }
 
@@ -51,11 +56,14 @@ class EntryDecoder {
     std::optional<std::size_t> column;
   };
 
+  std::optional<std::uint64_t> hash_if_apart(const txn::Entry& entry,
+                                             catalog::LargeValueSource source, Arena& arena);
   void decode_keys(std::span<const txn::Entry> entries, Arena& arena, std::span<Value* const> out);
 
   std::vector<ColumnId> columns_;
   bool with_row_;
-  catalog::Oid table_;
+  const catalog::Table& table_;
+  std::unique_ptr<catalog::RowLayouts> hashed_layouts_;  // If the statement hashes its rows.
   std::optional<catalog::RowReader> reader_;
   std::vector<KeyPart> key_parts_;
 };

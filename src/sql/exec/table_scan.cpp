@@ -20,13 +20,13 @@ using Entries = std::span<const txn::Entry>;
 class EntryFilter {
  public:
   EntryFilter(const plan::TableScan& scan, State& state)
-      : decoder_(scan, table_columns(*scan.table, free_columns(*scan.filter))),
+      : decoder_(scan, table_columns(*scan.table, free_columns(*scan.filter)), state),
         columns_(decoder_.layout().size()),
         condition_(make_evaluator(scan.filter, {state, decoder_.layout()})) {}
 
-  Entries apply(Entries entries, const txn::View& view, Arena& arena) {
+  Entries apply(Entries entries, catalog::LargeValueSource source, Arena& arena) {
     columns_.reserve(entries.size());
-    decoder_.decode(entries, view, arena, columns_.starts());
+    decoder_.decode(entries, source, arena, columns_.starts());
     const std::span<const RowIndex> rows =
         condition_->select(columns_.batch(entries.size()), arena);
     if (rows.size() == entries.size()) {
@@ -37,10 +37,9 @@ class EntryFilter {
     return {passed, rows.size()};
   }
 
-  std::span<const RowIndex> select(tree::ColumnRun& run, std::size_t rows, const txn::View& view,
-                                   Arena& arena) {
+  std::span<const RowIndex> select(tree::ColumnRun& run, std::size_t rows, Arena& arena) {
     columns_.reserve(rows);
-    decoder_.decode(run, rows, {}, view, arena, columns_.starts());
+    decoder_.decode(run, rows, {}, columns_.starts());
     return condition_->select(columns_.batch(rows), arena);
   }
 
@@ -68,7 +67,7 @@ class TableScan final : public Operator {
         step_(step),
         is_lookup_(step.is_lookup()),
         ranges_(step, state),
-        decoder_(step, node.columns),
+        decoder_(step, node.columns, state),
         output_(layout().size()),
         uses_(Usage::uses_of(state.context->usage, relation_of(step), *state.plan->catalog)) {
     if (is_lookup_ || (step.index != nullptr && !step.index->is_primary() && !step.index_only)) {
@@ -130,25 +129,43 @@ class TableScan final : public Operator {
   Batch from_rows(Entries entries) {
     uses_->add(Usage::kRowsRead, entries.size());
     state_.spend((fetcher_ ? plan::cost::kBatchedLookup : plan::cost::kScanRow) * entries.size());
-    entries = filter_ ? filter_->apply(entries, state_.view(), arena_) : entries;
+    const std::size_t read = entries.size();
+    entries = filter_ ? filter_->apply(entries, source_of(filter_sides_), arena_) : entries;
     if (!entries.empty()) {
       output_.reserve(entries.size());
-      decoder_.decode(entries, state_.view(), arena_, output_.starts());
+      constexpr std::size_t kScannedForLookup = 16;
+      decoder_.decode(
+          entries,
+          entries.size() * kScannedForLookup >= read ? source_of(output_sides_) : state_.view(),
+          arena_, output_.starts());
     }
     return output_.batch(entries.size());
+  }
+
+  catalog::LargeValueSource source_of(std::optional<catalog::SideScan>& sides) const {
+    return sides && !is_searching_ ? catalog::LargeValueSource(*sides) : state_.view();
+  }
+
+  // Only rows that come in the table's own order are worth a second scan.
+  void restart_sides(std::optional<catalog::SideScan>& sides, const EntryDecoder& decoder,
+                     const txn::KeyRange& range) const {
+    if (!fetcher_ && decoder.may_need_side_entries()) {
+      if (!sides) {
+        sides.emplace(state_.view(), *step_.table->table, step_.direction);
+      }
+      sides->restart(range);
+    }
   }
 
   Batch from_columns(std::size_t wanted) {
     const std::size_t rows = std::min(wanted, run_.size());
     uses_->add(Usage::kRowsRead, rows);
     state_.spend(plan::cost::kScanRow * rows);
-    const auto passed =
-        filter_ ? filter_->select(run_, rows, state_.view(), arena_) : std::span<const RowIndex>();
+    const auto passed = filter_ ? filter_->select(run_, rows, arena_) : std::span<const RowIndex>();
     const std::size_t count = filter_ ? passed.size() : rows;
     if (count != 0) {
       output_.reserve(count);
-      decoder_.decode(run_, rows, passed.first(count == rows ? 0 : count), state_.view(), arena_,
-                      output_.starts());
+      decoder_.decode(run_, rows, passed.first(count == rows ? 0 : count), output_.starts());
     }
     run_.drop_front(rows);
     return output_.batch(count);
@@ -251,6 +268,10 @@ class TableScan final : public Operator {
     if (is_searching_) {
       return;
     }
+    restart_sides(output_sides_, decoder_, range);
+    if (filter_) {
+      restart_sides(filter_sides_, filter_->decoder(), range);
+    }
     if (!uses_stripes()) {
       return restart_scan(range);
     }
@@ -274,6 +295,8 @@ class TableScan final : public Operator {
 
   bool release() override {
     scan_.reset();
+    filter_sides_.reset();
+    output_sides_.reset();
     if (tokens_) {
       tokens_->release();
     }
@@ -295,6 +318,8 @@ class TableScan final : public Operator {
   bool is_narrow_ = false;  // Whether that is all that it reads of each row.
   tree::ColumnRun run_;     // What is left of a leaf that came as columns.
   std::optional<txn::Scan> scan_;
+  std::optional<catalog::SideScan> filter_sides_;
+  std::optional<catalog::SideScan> output_sides_;
   std::unique_ptr<TokenScan> tokens_;
   bool is_searching_ = false;  // That takes the scan's place in this range.
   bool in_range_ = false;

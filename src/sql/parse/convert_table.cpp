@@ -131,7 +131,8 @@ ast::Like convert_like(const TableLikeClause& like, std::size_t position) {
           .generated = has(CREATE_TABLE_LIKE_GENERATED),
           .checks = has(CREATE_TABLE_LIKE_CONSTRAINTS),
           .indexes = has(CREATE_TABLE_LIKE_INDEXES),
-          .comments = has(CREATE_TABLE_LIKE_COMMENTS)};
+          .comments = has(CREATE_TABLE_LIKE_COMMENTS),
+          .storage = has(CREATE_TABLE_LIKE_STORAGE)};
 }
 
 ast::Identity convert_identity(const Constraint& constraint) {
@@ -207,8 +208,6 @@ std::string_view action_name(AlterTableType type) {
     case AT_SetOptions:
     case AT_ResetOptions:
       return "ALTER COLUMN ... SET (options)";
-    case AT_SetStorage:
-      return "SET STORAGE";
     case AT_SetCompression:
       return "SET COMPRESSION";
     case AT_ClusterOn:
@@ -257,6 +256,8 @@ ast::alter::Action convert_command(const AlterTableCmd& command, std::string_vie
     case AT_SetNotNull:
     case AT_DropNotNull:
       return alter::SetNotNull{name, command.subtype == AT_SetNotNull};
+    case AT_SetStorage:
+      return alter::SetColumnStorage{name, text(as<String>(command.def).sval)};
     case AT_AddIdentity:
       return alter::AddIdentity{name, convert_identity(as<Constraint>(command.def))};
     case AT_SetIdentity:

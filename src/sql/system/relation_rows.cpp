@@ -242,6 +242,9 @@ void pg_attribute_rows(const VirtualContext& context, RowSink& sink) {
                 {"attislocal", table->partition_of == catalog::kNoOid},
                 {"attinhcount", table->partition_of != catalog::kNoOid && !column.dropped},
                 {"attisdropped", column.dropped},
+                {"attstorage", column.storage != catalog::ColumnStorage::kDefault
+                                   ? raw(column.storage)
+                                   : storage_letter(types::type_info(column.type.id))},
                 {"attacl", column_acl(context, *table, number)}})
           .finish();
       ++number;

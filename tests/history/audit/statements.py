@@ -5,6 +5,8 @@ import random
 from .model import LANES, SHAPE_LANE, SHAPED_ROWS, SLOTS, WINDOW
 
 PADDING = "repeat(txn::text, 40)"
+# It is kept apart from its row unless it is short, and must always be as new as the row.
+MARK = "repeat(n::text || ':' || txn::text || ' ', (n % 4 * 8)::int)"
 
 
 def shaped_rows(txn: int) -> str:
@@ -20,8 +22,10 @@ CREATE = [
     "DROP TABLE IF EXISTS audit_receipts, audit_orders, audit_ballast",
     "DROP SEQUENCE IF EXISTS audit_serial",
     "CREATE SEQUENCE audit_serial",
-    """CREATE TABLE audit_lanes (lane int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0),
-                                 txn bigint, previous bigint)""",
+    f"""CREATE TABLE audit_lanes (lane int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0),
+                                  txn bigint, previous bigint,
+                                  mark text GENERATED ALWAYS AS ({MARK}) STORED)""",
+    "ALTER TABLE audit_lanes ALTER mark SET STORAGE EXTERNAL",
     "CREATE INDEX ON audit_lanes (txn)",
     f"INSERT INTO audit_lanes SELECT n, 0, 0, 0 FROM generate_series(0, {LANES - 1}) n",
     # Nothing here is unique, so that the server cannot turn a lost update into an error.
@@ -30,6 +34,7 @@ CREATE = [
     "CREATE INDEX ON audit_entries (serial)",
     """CREATE TABLE audit_queue (lane int, n bigint, slot int, txn bigint, tag bigint, pad text,
                                  PRIMARY KEY (lane, n, slot))""",
+    "ALTER TABLE audit_queue ALTER pad SET STORAGE EXTERNAL",
     "CREATE INDEX audit_tag_0 ON audit_queue (tag, pad)",
     "CREATE TABLE audit_shaped (id int PRIMARY KEY, c0 bigint)",
     fill_shaped(0),
@@ -49,8 +54,9 @@ PUBLISH = ["DROP PUBLICATION IF EXISTS audit", "CREATE PUBLICATION audit FOR ALL
 SEAL = ["ALTER TABLE audit_entries DROP CONSTRAINT IF EXISTS sealed",
         "ALTER TABLE audit_entries ADD CONSTRAINT sealed CHECK (false) NOT VALID"]
 
-VIEW = """SELECT
-    (SELECT string_agg(n || ':' || txn, ' ' ORDER BY lane) FROM audit_lanes),
+VIEW = f"""SELECT
+    (SELECT string_agg(n || ':' || CASE WHEN mark = {MARK} THEN txn ELSE -1 END, ' ' ORDER BY lane)
+     FROM audit_lanes),
     (SELECT string_agg(row_to_json(s)::text, ' ' ORDER BY id) FROM audit_shaped s)"""
 
 
@@ -232,4 +238,5 @@ def upkeep(chance: random.Random, turn: int) -> list[str]:
         [drop, f"CREATE INDEX CONCURRENTLY {build}", f"DROP INDEX IF EXISTS audit_tag_{~turn % 2}"],
         [f"{drop}; CREATE INDEX {build}; DROP INDEX IF EXISTS audit_tag_{~turn % 2}"],
         [f"{alter} ALTER tag TYPE int", f"{alter} ALTER tag TYPE bigint"],
+        [f"{alter} ALTER pad SET STORAGE {chance.choice(['MAIN', 'EXTERNAL'])}"],
         ["CHECKPOINT"]])

@@ -93,12 +93,15 @@ void add_range_functions(types::Registry& registry) {
 
 RangeReader::RangeReader(const txn::View& view, const copy::Target& target,
                          const copy::Options& options)
-    : view_(view), reader_(*target.table, target.columns), columns_(target.columns.size()) {
+    : sides_(view, *target.table, txn::Direction::kForward),
+      reader_(*target.table, target.columns),
+      columns_(target.columns.size()) {
   require_stored(target.table);
   const std::string lower = options.key_from.value_or("");
   if (!options.key_below || lower < *options.key_below) {
     scan_.emplace(view.of(target.table->tree), txn::KeyRange{lower, options.key_below},
                   txn::Direction::kForward);
+    sides_.restart({lower, options.key_below});
   }
 }
 
@@ -110,7 +113,7 @@ exec::Batch RangeReader::next() {
   const std::span<const txn::Entry> entries =
       scan_ ? scan_->next(wanted_) : std::span<const txn::Entry>();
   columns_.reserve(entries.size());
-  reader_.read_batch(entries, view_, arena_, columns_.starts());
+  reader_.read_batch(entries, sides_, arena_, columns_.starts());
   return columns_.batch(entries.size());
 }
 

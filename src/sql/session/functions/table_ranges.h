@@ -24,8 +24,8 @@ class RangeReader {
   exec::Batch next();
 
  private:
-  const txn::View& view_;
   std::optional<txn::Scan> scan_;  // Nothing if the range is empty.
+  catalog::SideScan sides_;
   catalog::RowReader reader_;
   exec::Columns columns_;
   std::size_t wanted_ = 0;

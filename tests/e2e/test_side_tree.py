@@ -1,0 +1,87 @@
+"""Wide values that are kept apart from their rows."""
+
+from random import Random
+
+import psycopg
+import pytest
+from harness import wait_until
+from test_definitions_across_releases import change_program
+
+WIDE = "repeat(md5(g::text), 30)"
+
+
+def share_apart(node, table):
+    return node.rows(
+        f"SELECT 1 - pg_relation_size('{table}')::float8 / pg_table_size('{table}')")[0][0]
+
+
+def test_only_a_large_table_with_narrow_columns_gives_up_its_wide_values(standalone):
+    """The first 64 MB stay where they are."""
+    for table, columns, values, rows in (
+            ("mixed", "n int, body text", f"g, {WIDE}", 140_000),
+            ("small", "n int, body text", f"g, {WIDE}", 30_000),
+            ("all_wide", "body text", WIDE, 90_000)):
+        standalone.psql(f"CREATE TABLE {table} (id int PRIMARY KEY, {columns});"
+                        f"INSERT INTO {table} SELECT g, {values} FROM generate_series(1, {rows}) g")
+        assert standalone.rows(
+            f"SELECT count(*) FROM {table} t (g) WHERE body = {WIDE}") == [(rows,)]
+    assert share_apart(standalone, "mixed") > 0.4
+    assert max(share_apart(standalone, "small"), share_apart(standalone, "all_wide")) < 0.01
+
+
+def test_a_dump_keeps_the_setting_and_a_restore_obeys_it(start_cluster, tmp_path):
+    source, target = start_cluster(replicas=0), start_cluster(replicas=0)
+    source.psql(f"""CREATE TABLE t (id int PRIMARY KEY, "a b" text, kept text);
+                    ALTER TABLE t ALTER "a b" SET STORAGE EXTERNAL, ALTER kept SET STORAGE MAIN;
+                    INSERT INTO t SELECT g, {WIDE}, g FROM generate_series(1, 3000) g""")
+    source.run(source.program, "dump", "-f", tmp_path / "dump", "--part-rows", "700")
+    target.run(target.program, "restore", "-f", tmp_path / "dump")
+    for query in ("TABLE t ORDER BY id",
+                  "SELECT attstorage FROM pg_attribute WHERE attrelid = 't'::regclass"):
+        assert target.rows(query) == source.rows(query)
+    assert share_apart(target, "t") > 0.8
+
+
+def test_nothing_moves_until_the_version_is_raised(start_cluster, build, baton, monkeypatch):
+    monkeypatch.setenv("BATON_DEBUG_SIDE", "all")
+    cluster = start_cluster(memory="64MB", program="baton-0.5.0")
+    change_program(cluster, build / "baton")
+    fill = f"INSERT INTO t SELECT g, {WIDE} FROM generate_series(1, 3000) g"
+    cluster.psql(f"CREATE TABLE t (n int, body text); {fill}")
+    assert share_apart(cluster, "t") < 0.01
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="cluster version 6"):
+        cluster.rows("ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
+    wait_until(lambda: baton("raise-version", "--dir", cluster.folder).returncode == 0,
+               "the version is raised")
+    wait_until(lambda: cluster.psql(fill) is not None and share_apart(cluster, "t") > 0.1,
+               "values are kept apart")
+
+
+@pytest.mark.sanitize
+def test_scans_of_packed_leaves_find_each_rows_values(start_cluster, monkeypatch):
+    monkeypatch.setenv("BATON_DEBUG_PACKING", "1")
+    node, random = start_cluster(replicas=0), Random(1)
+    with node.connect() as session:
+        for table, storage in (("apart", "EXTERNAL"), ("plain", "MAIN")):
+            session.execute(f"""
+                CREATE TABLE {table} (id int PRIMARY KEY, n int, a text, short text, b text);
+                ALTER TABLE {table} ALTER a SET STORAGE {storage}, ALTER b SET STORAGE {storage};
+                INSERT INTO {table} SELECT g, g % 100, repeat(g || '.', g / 700 % 2 * 20), g % 7,
+                    repeat(md5(g::text), g / 300 % 4) FROM generate_series(1, 6000) g""")
+        for _ in range(60):
+            first = random.randrange(6000)
+            some = f"id BETWEEN {first} AND {first + random.choice((0, 30, 3000))}"
+            change = random.choice((
+                f"UPDATE {{}} SET a = repeat('x', {random.choice((1, 90))}) WHERE {some} AND n < 5",
+                f"UPDATE {{}} SET n = (n + 1) % 100, short = n WHERE {some}",
+                f"DELETE FROM {{}} WHERE {some} AND n = 7"))
+            columns = random.choice(("a", "short", "b, n", "*"))
+            test = random.choice(("true", "n = 3", "n < 50", "b > '8'", "a LIKE '1%' AND n > 20"))
+            keys = random.choice((some, "true"))
+            query = (f"SELECT {columns} FROM {{}} WHERE {keys} AND {test} "
+                     f"ORDER BY id {random.choice(('ASC', 'DESC'))}")
+            session.execute(change.format("apart") + ";" + change.format("plain"))
+            expected = session.execute(query.format("plain")).fetchall()
+            for _ in range(3):  # The third may come from stripes.
+                assert session.execute(query.format("apart")).fetchall() == expected, query
+    assert node.rows("SELECT baton_check('apart')") == [([],)]
