@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "io/long_wait.h"
@@ -16,11 +17,8 @@ namespace {
 constexpr std::size_t kFewestQueuedWrites = 3;
 
 Asker asker_of(const Request& request) {
-  const runtime::Fiber* fiber = runtime::Fiber::running();
-  const runtime::Work work = fiber != nullptr ? fiber->kind() : runtime::Work::kFresh;
-  return work == runtime::Work::kBulk                                   ? Asker::kBulkWork
-         : work != runtime::Work::kFresh || request.to_write != nullptr ? Asker::kLongWork
-                                                                        : Asker::kShortWork;
+  return std::max(asker_of_caller(),
+                  request.to_write != nullptr ? Asker::kLongWork : Asker::kShortWork);
 }
 
 }  // namespace
@@ -34,8 +32,9 @@ Reads::Reads(std::vector<Request> requests, Need need, OnRead on_read) {
     const runtime::Fiber* fiber = runtime::Fiber::running();
     state_->is_hurried =
         fiber == nullptr || !fiber->is_unhurried || state_->asker != Asker::kShortWork;
-    state_->goes_first =
+    state_->is_urgent =
         fiber != nullptr && fiber->holds_locks && state_->asker == Asker::kShortWork;
+    state_->goes_first = state_->is_urgent;
     if (fiber != nullptr && state_->asker == Asker::kLongWork) {
       // A short report keeps its place from read to read, and for its reading ahead. Otherwise
       // those that read often, or have queued for memory, would do all the waiting.

@@ -208,8 +208,7 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch, Deadline now) {
   }
   // A sync waits for the bytes before it, however few the requests.
   const std::size_t room =
-      slot.buffer.size() <= kLargeBytes ||
-              DiskBudget::of_this_node().depth_for_sessions(Rank::kPatient, now) > kDepth / 2
+      slot.buffer.size() <= kLargeBytes || DiskBudget::of_this_node().allows_long_reads(now)
           ? slot.buffer.size()
           : kLargeBytes;
   std::uint64_t end = request.offset + request.bytes;
@@ -222,7 +221,7 @@ void Queue::start_next(const std::shared_ptr<BatchState>& batch, Deadline now) {
     long_buffers_.emplace(2 * kHugePageBytes, Mapping::HugePages::kYes);
   }
   end = writes ? end : round_up_to_block(end);
-  slot = {slot.buffer, batch, first, batch->started, start, end - start};
+  slot = {slot.buffer, batch, first, batch->started, start, end - start, now};
 
   const int descriptor = request.file->descriptor();
   if (device_ || descriptor < 0) {  // Otherwise the file counts it, as a blocking call.
@@ -281,6 +280,10 @@ void Queue::finish(unsigned index, bool succeeded) {
                               : slot.buffer.data() + (request.offset - slot.offset);
       batch->on_done(each, {bytes, succeeded ? request.bytes : 0});
     }
+  }
+  if (batch->is_urgent) {
+    const Deadline now = Clock::now();
+    DiskBudget::of_this_node().note_urgent_read(now - slot.began, now);
   }
   in_flight_[raw(rank_of(batch->asker))] -= batch->is_hurried ? 1 : 0;
   batch->finished += slot.end - slot.first;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/spin_lock.h"
+#include "io/asker.h"
 #include "io/batch.h"
 #include "io/device.h"
 #include "io/disk_budget.h"
@@ -19,9 +20,6 @@ namespace baton::io {
 
 class Queue;
 
-// Each has its share of a busy disk. Otherwise a dump would wait behind every long report.
-enum class Asker : std::uint8_t { kShortWork, kLongWork, kBulkWork };
-
 inline Rank rank_of(Asker asker) {
   return asker == Asker::kShortWork ? Rank::kPressing : Rank::kPatient;
 }
@@ -31,7 +29,8 @@ struct BatchState {
   const Queue* queue;
   Asker asker;
   bool is_hurried;
-  bool goes_first = false;  // Its reader holds a lock, or it has been passed often enough.
+  bool is_urgent;           // Its reader holds a lock.
+  bool goes_first = false;  // It is urgent, or has been passed often enough.
   int times_passed = 0;
   Deadline waits_since{};  // Long work is served in this order.
   std::vector<Request> requests;
@@ -76,6 +75,7 @@ class Queue final : public runtime::Poller {
     std::size_t end = 0;
     std::uint64_t offset = 0;
     std::size_t bytes = 0;
+    Deadline began{};
   };
   struct Free {
     void operator()(char* memory) const { std::free(memory); }
@@ -116,7 +116,7 @@ class Queue final : public runtime::Poller {
   const std::unique_ptr<Device> device_;
   std::vector<unsigned> without_device_;  // Slots whose reads this thread makes itself.
 
-  std::array<Lines, 3> lines_;           // By Asker.
+  std::array<Lines, kAskers> lines_;     // By Asker.
   std::array<unsigned, 2> in_flight_{};  // By Rank, without those that are unhurried.
   unsigned turns_ = 0;
   bool must_start_soon_ = false;  // A batch that waits is hurried, or has found no room.

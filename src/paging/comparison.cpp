@@ -75,10 +75,12 @@ Likeness Comparison::compare(std::vector<PageId> pages, Likeness found) {
 
 // In the order of their positions.
 std::vector<Comparison::Lent> Comparison::borrow(std::span<const PageId> pages, Lsn needed) {
-  Question question{.needed = pages::point_at(store_.log(), needed), .saved = store_.log().saved()};
+  Question question{.needed = pages::point_at(store_.log(), needed),
+                    .saved = store_.log().saved(),
+                    .asker = io::Asker::kLongWork};
   for (ByteWriter out(lender_.draft()); question.ticket < pages.size(); ++question.ticket) {
     question.page = pages[question.ticket];
-    question.write(out);
+    question.write(out, lender_.protocol());
   }
   lender_.send_draft(after(kComparisonPatience));
   std::vector<Lent> lent;

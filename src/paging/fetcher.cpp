@@ -6,6 +6,8 @@
 #include <tuple>
 
 #include "io/background.h"
+#include "pages/lent_page.h"
+#include "tree/excerpt.h"
 
 namespace baton::paging {
 namespace {
@@ -18,6 +20,8 @@ constexpr int kQueueThatDoubles = 32;
 constexpr int kHedgeFactor = 4;
 constexpr Duration kSoonestHedge = 3ms;
 constexpr Duration kLatestHedge = 100ms;
+// Scans wait long at a disk that is only busy, and asking twice would make it busier.
+constexpr Duration kLatestHedgeOfScan = 1s;
 constexpr Duration kLongestWaitForProven = 1s;  // Before a hedge to one that has not caught up.
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kLongestAbsence = 5s;
@@ -32,6 +36,14 @@ constexpr Duration kBetweenUrgentMessages = 200us;
 constexpr Duration kBetweenMessages = 1ms;
 constexpr std::size_t kQuestionsForEachPause = 12;
 constexpr std::size_t kMostPauses = 3;
+
+// Whole pages that are asked for together are taken for a scan's.
+io::Asker asker_of(const Loan& loan, std::size_t asked_together) {
+  const bool is_lookup =
+      loan.more_pages.empty() && (asked_together == 1 || pages::key_wished_by(loan.wish) ||
+                                  (!loan.wish.empty() && tree::Wish::decode(loan.wish).key));
+  return io::asker_of_loan(is_lookup ? io::Sought::kLookup : io::Sought::kRun);
+}
 
 SqlError damaged(PageId page) {
   return SqlError(sqlstate::kDataCorrupted, "page {} is damaged on every node within reach",
@@ -54,6 +66,7 @@ SqlError unavailable(PageId page, bool behind) {
 // A loan that has no answer yet. Guarded by the fetcher's mutex.
 struct Fetcher::Job {
   std::shared_ptr<Loan> loan;  // Null once it is answered.
+  io::Asker asker;
   Deadline began;
   Deadline last_hope;
   absl::InlinedVector<const Peer*, 4> asked;    // And still to answer.
@@ -69,6 +82,12 @@ struct Fetcher::Peer {
     Deadline at;
   };
 
+  // A lender has a line for each asker, and they move at their own speeds.
+  struct Service {
+    Duration latency = 1ms;  // A moving average.
+    int unanswered = 0;
+  };
+
   bool can_lend(PageId page) const { return connected && covers(report->held, page); }
 
   std::string name;
@@ -82,7 +101,7 @@ struct Fetcher::Peer {
   bool proven = false;                    // It has been level with the log, or has lasted.
   std::optional<Deadline> failing_since;  // When the first of the unproven before it began.
   Deadline owed_since;                    // Of answers: when it last gave one, or had none to give.
-  Duration latency = 1ms;                 // A moving average.
+  std::array<Service, io::kAskers> services;
   absl::flat_hash_map<std::uint64_t, Asked> unanswered;
   std::optional<Line> line;  // Last, because its thread uses the rest.
 };
@@ -141,7 +160,7 @@ void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
   std::unique_lock lock(mutex_);
   note_asker(runtime::Task::current());
   for (const auto& loan : loans) {
-    dispatch(std::make_shared<Job>(Job{loan, now, now}), now);
+    dispatch(std::make_shared<Job>(Job{loan, asker_of(*loan, loans.size()), now, now}), now);
   }
   flush();
   const bool alone = peers_.empty();
@@ -199,11 +218,11 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
     if (is_unproven && awaits_proven) {
       continue;
     }
-    const auto queued = static_cast<int>(peer->unanswered.size());
-    const Duration stuck = queued == 0 ? Duration::zero() : now - peer->owed_since;
+    const auto [latency, queued] = peer->services[raw(job.asker)];
+    const Duration stuck = peer->unanswered.empty() ? Duration::zero() : now - peer->owed_since;
     const std::tuple cost(is_unproven,
                           peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
-                          std::max(peer->latency, stuck) * (queued + kQueueThatDoubles));
+                          std::max(latency, stuck) * (queued + kQueueThatDoubles));
     if (best == nullptr || cost < best_cost) {
       best = peer.get();
       best_cost = cost;
@@ -230,13 +249,16 @@ void Fetcher::dispatch(const std::shared_ptr<Job>& job, Deadline now) {
   }
   peer->unanswered[++tickets_] = {job, now};
   const Loan& loan = *job->loan;
-  peer->line->ask(
-      {tickets_, loan.page, loan.needed, urgent_, loan.saved, loan.wish, loan.more_pages});
+  peer->line->ask({tickets_, loan.page, loan.needed, urgent_, loan.saved, loan.wish,
+                   loan.more_pages, job->asker});
   ++peer->unsent;
+  Peer::Service& service = peer->services[raw(job->asker)];
+  ++service.unanswered;
   const auto copies =
       std::ranges::count_if(peers_, [&](const auto& any) { return any->can_lend(loan.page); });
-  look_again_at(job, now + std::clamp(kHedgeFactor * peer->latency,
-                                      copies > 1 ? kSoonestHedge : kLatestHedge, kLatestHedge));
+  const Duration latest = job->asker == io::Asker::kShortWork ? kLatestHedge : kLatestHedgeOfScan;
+  look_again_at(job, now + std::clamp(kHedgeFactor * service.latency,
+                                      copies > 1 ? kSoonestHedge : kLatestHedge, latest));
 }
 
 void Fetcher::look_again_at(const std::shared_ptr<Job>& job, Deadline time) {
@@ -292,7 +314,9 @@ std::shared_ptr<Loan> Fetcher::take_answer(Peer& peer, const Answer& answer, Dea
   }
   const std::shared_ptr<Job>& job = asked.mapped().job;
   peer.owed_since = now;
-  peer.latency += (now - asked.mapped().at - peer.latency) / 16;
+  Peer::Service& service = peer.services[raw(job->asker)];
+  service.latency += (now - asked.mapped().at - service.latency) / 16;
+  --service.unanswered;
   job->asked.erase(std::ranges::find(job->asked, &peer));
   if (!job->loan) {
     return nullptr;
@@ -328,8 +352,10 @@ void Fetcher::hear(Peer& peer, const Report& report, std::span<const Answer> ans
     peer.report = report;
     peer.connected = true;
     peer.heard = now;
-    if (answers.empty() && peer.unanswered.empty()) {
-      peer.latency -= peer.latency / 8;  // A copy that was slow gets another chance in time.
+    for (auto& [latency, unanswered] : peer.services) {
+      if (answers.empty() && unanswered == 0) {
+        latency -= latency / 8;  // A copy that was slow gets another chance in time.
+      }
     }
     for (const Answer& answer : answers) {
       loans.push_back(take_answer(peer, answer, now));
@@ -352,6 +378,7 @@ void Fetcher::lose_line(Peer& peer) {
   const std::scoped_lock lock(mutex_);
   peer.connected = false;
   for (const auto& [ticket, asked] : std::exchange(peer.unanswered, {})) {
+    --peer.services[raw(asked.job->asker)].unanswered;
     asked.job->asked.erase(std::ranges::find(asked.job->asked, &peer));
     if (asked.job->loan) {
       dispatch(asked.job, Clock::now());

@@ -6,12 +6,8 @@
 #include <utility>
 
 #include "io/background.h"
-#include "pages/lent_page.h"
+#include "paging/answerer.h"
 #include "paging/urgency.h"
-#include "tree/excerpt.h"
-#include "tree/forest.h"
-#include "tree/leaf_part.h"
-#include "txn/store.h"
 
 namespace baton::paging {
 namespace {
@@ -19,23 +15,16 @@ namespace {
 using namespace std::chrono_literals;
 using replication::Channel;
 
-constexpr std::size_t kMostReaders = 16;
-constexpr std::size_t kMostInBatch = 32;  // Pages, but for the last question's.
-// Packing a page takes as long as lending ten, so the readers share that work, as after a load.
-constexpr int kMostPackedInline = 4;
+constexpr std::size_t kMostDeferredAtOnce = 32;
 constexpr Duration kPatience = 30s;
-constexpr Duration kLongestWait = 1s;
 constexpr Duration kWaitStep = 2ms;
 
-// Questions have their room before they are passed on to be answered.
-static_assert(kMostInBatch * pages::Loan::kMostPages <= Outbox::kMostUnanswered);
-
-std::size_t count_pages(const Question& question) { return 1 + question.more_pages.size(); }
-
-absl::InlinedVector<PageId, pages::Loan::kMostPages> pages_of(const Question& question) {
-  absl::InlinedVector<PageId, pages::Loan::kMostPages> all{question.page};
-  all.insert(all.end(), question.more_pages.begin(), question.more_pages.end());
-  return all;
+Outbox::Owed owed_for(std::span<const Job> jobs) {
+  Outbox::Owed owed;
+  for (const Job& job : jobs) {
+    owed.add(job.question);
+  }
+  return owed;
 }
 
 }  // namespace
@@ -66,150 +55,6 @@ class Lender::Sender {
   std::mutex mutex_;
 };
 
-// Answers a few questions that came together. Replay must have reached their positions.
-class Lender::Answerer {
- public:
-  enum class Source : bool { kMemory, kAnywhere };
-
-  Answerer(Lender& lender, Source source)
-      : store_(lender.store_), points_(lender.points_), source_(source) {}
-
-  // Appends the answer. From memory alone it may not be able to, and then returns false.
-  bool try_answer(const Job& job, std::string& answers) {
-    const std::optional<Answer> answer = make_answer(job);
-    if (answer) {
-      ByteWriter out(answers);
-      answer->write(out);
-    }
-    return answer.has_value();
-  }
-
- private:
-  std::optional<Answer> make_answer(const Job& job) {
-    const PageId page = job.question.page;
-    pages::Holdings& holdings = store_.storage().holdings();
-    log::Log& log = store_.log();
-    const auto refusal = [&] {
-      return Answer{job.question.ticket,
-                    holdings.is_lost(page) ? Answer::Kind::kDamaged : Answer::Kind::kRefused};
-    };
-    if (!covers(holdings.held(), page) || log.numbering().is_stranded() ||
-        points_.at(job.question.needed.position) != job.question.needed) {
-      return refusal();
-    }
-    const pages::OnlyKey key = pages::key_wished_by(job.question.wish);
-    std::optional<Lsn> reflects =
-        key || job.question.wish.empty() ? copy(page, key) : copy_excerpts(job.question);
-    if (!reflects) {
-      return source_ == Source::kMemory ? std::nullopt : std::optional(refusal());
-    }
-    // A blank page may have been dropped or freed by any record so far.
-    if (*reflects == Lsn{} || store_.forest().versions.is_dropped(page)) {
-      reflects = log.saved();
-    }
-    if (*reflects > log.saved()) {  // Only on a primary.
-      if (source_ == Source::kMemory) {
-        return std::nullopt;
-      }
-      if (!log.wait_saved(*reflects, give_up_, runtime::Interruptible::kNo)) {
-        return refusal();
-      }
-    }
-    if (!covers(holdings.held(), page)) {
-      return refusal();
-    }
-    return Answer{job.question.ticket, Answer::Kind::kPage, points_.at(*reflects), packed_,
-                  prove(job, *reflects)};
-  }
-
-  // These two give the last position that shows in packed_.
-  std::optional<Lsn> copy(PageId page, const pages::OnlyKey& key) {
-    return with_page(page, key ? Packs::kNo : Packs::kYes, [&](const pages::ReadGuard& guard) {
-      return tree::lend_page(guard, key, packed_);
-    });
-  }
-
-  std::optional<Lsn> copy_excerpts(const Question& question) {
-    const auto all = pages_of(question);
-    const auto prefetch = [this](PageId page) {
-      const auto guard = store_.storage().pool().read_if_cached(page, pages::Form::kAny);
-      if (guard) {
-        prefetch_bytes(guard->data(), 2 * kCacheLineBytes);
-        tree::prefetch_packed(*guard);
-      }
-      return guard.has_value();
-    };
-    if (source_ == Source::kMemory && !std::ranges::all_of(all, prefetch)) {
-      return std::nullopt;
-    }
-    const tree::Wish wish = tree::Wish::decode(question.wish);
-    const auto append = [&](const pages::ReadGuard& guard) {
-      return tree::append_excerpt(guard, wish, packed_);
-    };
-    packed_.clear();
-    Lsn newest{};
-    for (const PageId page : all) {
-      if (const auto position = with_page(page, wish.key ? Packs::kNo : Packs::kYes, append)) {
-        newest = std::max(newest, *position);
-      } else if (source_ == Source::kMemory) {
-        return std::nullopt;
-      } else {
-        tree::append_no_excerpt(page, packed_);
-      }
-    }
-    return newest;
-  }
-
-  // Calls `use` until the page has stayed the same throughout, and it gives a position.
-  enum class Packs : bool { kNo, kYes };
-  template <typename Use>
-  std::optional<Lsn> with_page(PageId page, Packs packs, const Use& use) {
-    pages::BufferPool& pool = store_.storage().pool();
-    while (true) {
-      const std::optional<pages::ReadGuard> guard =
-          source_ == Source::kMemory ? pool.read_if_cached(page, pages::Form::kAny)
-                                     : pool.read_if_kept(page, pages::Form::kAny);
-      if (!guard) {
-        return std::nullopt;
-      }
-      if (!guard->is_packed() && std::exchange(packs, Packs::kNo) == Packs::kYes) {
-        if (source_ == Source::kMemory && ++whole_pages_ > kMostPackedInline) {
-          return std::nullopt;
-        }
-        if (pool.pack_for_lending(*guard)) {
-          continue;
-        }
-      }
-      if (const std::optional<Lsn> position = use(*guard)) {
-        return position;
-      }
-    }
-  }
-
-  // At the newest position that both logs have, where neither need read its disk. The last proof
-  // goes on serving a borrower that is cut off, after this node has let that log go.
-  log::Mark prove(const Job& job, Lsn reflects) {
-    const Lsn in_both = std::min(job.question.saved, saved_);
-    const Lsn position = std::max({reflects, job.question.needed.position, in_both});
-    log::Mark proof = job.outbox->last_proof();
-    if (proof.position != position) {
-      proof = store_.log().mark_from(position);
-      if (proof.position == in_both) {
-        job.outbox->set_last_proof(proof);
-      }
-    }
-    return proof;
-  }
-
-  txn::Store& store_;
-  pages::LogPoints& points_;
-  const Source source_;
-  const Deadline give_up_ = after(kLongestWait);
-  const Lsn saved_ = store_.log().saved();
-  std::string packed_;
-  int whole_pages_ = 0;
-};
-
 Lender::Lender(txn::Store& store, std::function<void(Report&)> complete)
     : store_(store), complete_(std::move(complete)) {}
 
@@ -219,7 +64,6 @@ void Lender::close() {
   std::unique_lock lock(mutex_);
   closed_ = true;
   waiting_changed_.notify_all();
-  to_read_changed_.notify_all();
   for (const auto& [channel, outbox] : connections_) {
     channel->shutdown();
     outbox->close();
@@ -227,11 +71,16 @@ void Lender::close() {
   channel_left_.wait(lock, [this] { return connections_.empty(); });
   lock.unlock();
   waiter_ = {};
-  readers_.clear();
+  for_writers_.close();
+  for_others_.close();
 }
 
 void Lender::serve(Channel& channel) {
-  const auto outbox = std::make_shared<Outbox>();
+  const auto look_again = [this] {
+    for_writers_.look_again();
+    for_others_.look_again();
+  };
+  const auto outbox = std::make_shared<Outbox>(look_again);
   {
     const std::scoped_lock lock(mutex_);
     if (closed_) {
@@ -248,6 +97,7 @@ void Lender::serve(Channel& channel) {
   const auto end = [&] {
     outbox->close();
     channel.shutdown();
+    look_again();
   };
   const std::jthread sends_late_answers([&] {
     try {
@@ -267,23 +117,21 @@ void Lender::read_questions(Channel& channel, Sender& sender,
   std::string answers;
   std::vector<Job> later;
   Urgency urgency("page lender");
-  while (true) {
+  while (outbox->await_room_for_questions()) {
     ByteReader in(channel.receive(after(kPatience)));
     if (in.done()) {
       sender.send({});
     }
-    Answerer answerer(*this, Answerer::Source::kMemory);
+    Answerer answerer(store_, points_, Answerer::Source::kMemory);
     for (const Deadline expires = after(kLongestWait); !in.done();) {
       Job job{outbox, Question::read(in), expires};
-      urgency.set(job.question.urgent);
+      urgency.set(job.question.is_from_primary);
       if (store_.published() < position_for(job.question) || !answerer.try_answer(job, answers)) {
-        if (!outbox->make_room(count_pages(job.question))) {
-          return;
-        }
         later.push_back(std::move(job));
       }
       const bool sends = answers.size() >= kMessageBytes || (in.done() && !answers.empty());
-      if (!later.empty() && (sends || in.done() || later.size() == kMostInBatch)) {
+      if (!later.empty() && (sends || in.done() || later.size() == kMostDeferredAtOnce)) {
+        outbox->expect(owed_for(later));
         defer(later);
       }
       if (sends) {
@@ -299,92 +147,45 @@ Lsn Lender::position_for(const Question& question) const {
   return std::max(question.needed.position, store_.recovered_at());
 }
 
+// Leaves `jobs` empty.
 void Lender::defer(std::vector<Job>& jobs) {
   const Lsn reached = store_.published();
-  const std::scoped_lock lock(mutex_);
-  for (Job& job : std::exchange(jobs, {})) {
+  std::vector<Job> replayed;
+  replayed.reserve(jobs.size());
+  for (Job& job : jobs) {
     const Lsn position = position_for(job.question);
-    if (closed_) {
-      return;
-    }
     if (position <= reached) {
-      queue_for_reader(std::move(job));
-      continue;
-    }
-    waiting_.emplace(position, std::move(job));
-    waiting_changed_.notify_one();
-    if (!waiter_.joinable()) {
-      waiter_ = io::start_thread("page waiter", [this] { run_waiter(); });
-    }
-  }
-  wake_reader();
-}
-
-void Lender::queue_for_reader(Job job) {
-  (job.question.urgent ? urgent_ : to_read_).push_back(std::move(job));
-}
-
-// It wakes the next in turn if it leaves any.
-void Lender::wake_reader() {
-  if (closed_ || (urgent_.empty() && to_read_.empty())) {
-    return;
-  }
-  if (idle_readers_ == 0 && readers_.size() < kMostReaders) {
-    readers_.push_back(io::start_thread("page reader", [this] { run_reader(); }));
-  }
-  to_read_changed_.notify_one();
-}
-
-// Urgent questions share no batch with the others, which get a turn in four.
-std::vector<Lender::Job> Lender::take_batch(unsigned turn) {
-  std::deque<Job>& queue =
-      urgent_.empty() || (!to_read_.empty() && turn % 4 == 0) ? to_read_ : urgent_;
-  std::vector<Job> jobs;
-  for (std::size_t pages = 0; !queue.empty() && pages < kMostInBatch; queue.pop_front()) {
-    pages += count_pages(queue.front().question);
-    jobs.push_back(std::move(queue.front()));
-  }
-  return jobs;
-}
-
-void Lender::run_reader() {
-  for (unsigned turn = 1;; ++turn) {
-    std::unique_lock lock(mutex_);
-    ++idle_readers_;
-    to_read_changed_.wait(lock,
-                          [this] { return closed_ || !urgent_.empty() || !to_read_.empty(); });
-    --idle_readers_;
-    if (closed_) {
-      return;
-    }
-    const std::vector<Job> jobs = take_batch(turn);
-    wake_reader();
-    lock.unlock();
-    read_and_answer(jobs);
-  }
-}
-
-void Lender::read_and_answer(std::span<const Job> jobs) {
-  std::vector<PageId> wanted;
-  for (const Job& job : jobs) {
-    for (const PageId page : pages_of(job.question)) {
-      if (!store_.storage().holdings().lacks(page)) {  // Or a peer would be asked.
-        wanted.push_back(page);
+      replayed.push_back(std::move(job));
+    } else if (const std::scoped_lock lock(mutex_); !closed_) {
+      waiting_.emplace(position, std::move(job));
+      waiting_changed_.notify_one();
+      if (!waiter_.joinable()) {
+        waiter_ = io::start_thread("page waiter", [this] { run_waiter(); });
       }
     }
   }
-  store_.storage().pool().fetch(wanted);
-  Answerer answerer(*this, Answerer::Source::kAnywhere);
-  for (auto job = jobs.begin(); job != jobs.end();) {
-    const auto first = job;
-    std::string answers;
-    std::size_t pages = 0;
-    for (; job != jobs.end() && job->outbox == first->outbox; ++job) {
-      answerer.try_answer(*job, answers);
-      pages += count_pages(job->question);
-    }
-    first->outbox->put(std::move(answers), pages);
+  jobs.clear();
+  hand_to_readers(replayed);
+}
+
+void Lender::hand_to_readers(std::span<Job> jobs) {
+  const auto is_urgent = [](const Job& job) { return job.question.is_urgent(); };
+  while (!jobs.empty()) {
+    const bool are_urgent = is_urgent(jobs.front());
+    const std::size_t alike = std::ranges::find(jobs, !are_urgent, is_urgent) - jobs.begin();
+    (are_urgent ? for_writers_ : for_others_).add(jobs.first(alike));
+    jobs = jobs.subspan(alike);
   }
+}
+
+void Lender::read_and_answer(const Turn& turn) {
+  Answerer answerer(store_, points_, Answerer::Source::kAnywhere);
+  answerer.fetch(turn);
+  std::string answers;
+  for (const Job& job : turn.jobs) {
+    answerer.try_answer(job, answers);
+  }
+  turn.jobs.front().outbox->put(std::move(answers), owed_for(turn.jobs));
 }
 
 void Lender::run_waiter() {
@@ -399,10 +200,10 @@ void Lender::run_waiter() {
     store_.wait_published(first, after(kWaitStep));
     const Lsn reached = store_.published();
     lock.lock();
+    std::vector<Job> replayed;
     while (!waiting_.empty() && waiting_.begin()->first <= reached) {
-      queue_for_reader(std::move(waiting_.extract(waiting_.begin()).mapped()));
+      replayed.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
     }
-    wake_reader();
     if (const Deadline now = Clock::now(); now >= next_expiry) {
       std::erase_if(waiting_, [&](const auto& entry) {
         const Job& job = entry.second;
@@ -410,12 +211,15 @@ void Lender::run_waiter() {
           std::string answer;
           ByteWriter out(answer);
           Answer{job.question.ticket, Answer::Kind::kBehind}.write(out);
-          job.outbox->put(std::move(answer), count_pages(job.question));
+          job.outbox->put(std::move(answer), owed_for({&job, 1}));
         }
         return job.expires < now;
       });
       next_expiry = now + kLongestWait / 4;
     }
+    lock.unlock();
+    hand_to_readers(replayed);
+    lock.lock();
   }
 }
 

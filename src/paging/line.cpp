@@ -20,8 +20,8 @@ void Line::ask(const Question& question) {
     messages_.emplace_back();
   }
   ByteWriter out(messages_.back());
-  question.write(out);
-  is_urgent_.store(question.urgent, std::memory_order_relaxed);
+  question.write(out, protocol_);
+  is_urgent_.store(question.is_from_primary, std::memory_order_relaxed);
 }
 
 void Line::flush(Duration pause) {
@@ -46,6 +46,7 @@ void Line::run(const std::stop_token& stop) {
 }
 
 void Line::converse(replication::Channel& channel) {
+  protocol_ = channel.protocol();
   const std::jthread sender([&](const std::stop_token& stop) { send_questions(channel, stop); });
   const absl::Cleanup ends = [&] { channel.shutdown(); };
   Urgency urgency("page line");

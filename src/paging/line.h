@@ -47,8 +47,9 @@ class Line {
   ThreadMutex mutex_;
   std::condition_variable_any asked_;
   std::deque<std::string> messages_ GUARDED_BY_LOCK(mutex_);
+  std::atomic<unsigned> protocol_ = 0;
   std::atomic<Duration> pause_{};
-  std::atomic<bool> is_urgent_ = false;  // As the last question was.
+  std::atomic<bool> is_urgent_ = false;  // The last question was a primary's.
   std::jthread thread_;
 };
 

@@ -1,5 +1,7 @@
 #include "paging/messages.h"
 
+#include <algorithm>
+
 namespace baton::paging {
 namespace {
 
@@ -13,18 +15,24 @@ pages::LogPoint read_point(ByteReader& in) {
 
 }  // namespace
 
-void Question::write(ByteWriter& out) const {
+void Question::write(ByteWriter& out, unsigned protocol) const {
   write_point(out.varint(ticket).varint(page), needed);
-  out.varint(urgent).varint(saved).sized(wish).fixed<std::uint8_t>(more_pages.size());
+  out.varint((protocol >= kProtocolWithAskers ? 2 * raw(asker) : 0) + (is_from_primary ? 1 : 0));
+  out.varint(saved).sized(wish).fixed<std::uint8_t>(more_pages.size());
   for (const PageId other : more_pages) {
     out.varint(raw(other) ^ raw(page));
   }
 }
 
 Question Question::read(ByteReader& in) {
-  Question question{in.varint(),       in.varint<PageId>(), read_point(in),
-                    in.varint<bool>(), in.varint<Lsn>(),    std::string(in.sized())};
+  Question question{in.varint(), in.varint<PageId>(), read_point(in)};
+  const std::uint64_t origin = in.varint();
+  question.is_from_primary = origin % 2 == 1;
+  question.saved = in.varint<Lsn>();
+  question.wish = in.sized();
   question.more_pages.resize(in.fixed<std::uint8_t>());
+  question.asker = static_cast<io::Asker>(
+      std::clamp<std::uint64_t>(origin / 2, question.more_pages.empty() ? 0 : 1, io::kAskers - 1));
   for (PageId& other : question.more_pages) {
     other = PageId{in.varint() ^ raw(question.page)};
   }

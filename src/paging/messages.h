@@ -15,6 +15,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "io/asker.h"
 #include "pages/page_source.h"
 #include "pages/room_report.h"
 #include "pages/shards.h"
@@ -27,16 +28,26 @@ inline constexpr Duration kSilenceLimit = std::chrono::seconds(2);
 // A message ends with the question or answers that take it past this.
 inline constexpr std::size_t kMessageBytes = 256 << 10;
 
+// From this one on, a question names its asker.
+inline constexpr unsigned kProtocolWithAskers = 6;
+
 struct Question {
   std::uint64_t ticket = 0;
   PageId page{};
   pages::LogPoint needed;
-  bool urgent = false;  // A commit may be waiting for it, so it goes before others at the disk.
-  Lsn saved{};          // Of the borrower's log.
-  std::string wish;     // These two are as in pages::Loan.
+  bool is_from_primary = false;
+  Lsn saved{};       // Of the borrower's log.
+  std::string wish;  // These two are as in pages::Loan.
   std::vector<PageId> more_pages;
+  io::Asker asker = io::Asker::kShortWork;  // Never that with more pages.
 
-  void write(ByteWriter& out) const;
+  // Whether a commit may be waiting for it, so that it goes before all others at the disk.
+  bool is_urgent() const { return is_from_primary && asker == io::Asker::kShortWork; }
+  // That it asks for.
+  std::size_t count_pages() const { return 1 + more_pages.size(); }
+
+  // `protocol` is the channel's.
+  void write(ByteWriter& out, unsigned protocol) const;
   static Question read(ByteReader& in);
 };
 
@@ -49,7 +60,6 @@ struct Report {
   pages::RoomReport room;
   pages::ShardSet with_holes{};  // As in pages/holdings.h.
 
-  // `protocol` is the channel's.
   void write(ByteWriter& out) const;
   static Report read(ByteReader& in);
 };

@@ -10,26 +10,43 @@ constexpr Duration kLongestGathering = std::chrono::microseconds(300);
 
 }  // namespace
 
-bool Outbox::make_room(std::size_t count) {
+void Outbox::Owed::add(const Question& question) {
+  constexpr std::size_t kBytesOfAnyQuestion = 192;
+  pages += question.count_pages();
+  bytes += kBytesOfAnyQuestion + question.wish.size() + question.more_pages.size() * sizeof(PageId);
+}
+
+bool Outbox::await_room_for_questions() {
   std::unique_lock lock(mutex_);
-  drained_.wait(
-      lock, [this]() REQUIRES_LOCK(mutex_) { return closed_ || unanswered_ < kMostUnanswered; });
-  unanswered_ += count;
+  drained_.wait(lock, [this]() REQUIRES_LOCK(mutex_) {
+    return closed_ || unanswered_.bytes < kMostBytesOfQuestions;
+  });
   return !closed_;
 }
 
-void Outbox::put(std::string answers, std::size_t count) {
+void Outbox::expect(Owed owed) {
   const std::scoped_lock lock(mutex_);
-  ready_.push_back({std::move(answers), count});
-  ready_count_ += count;
-  if (ready_.size() == 1 || is_worth_sending()) {
+  unanswered_.pages += owed.pages;
+  unanswered_.bytes += owed.bytes;
+}
+
+void Outbox::put(std::string answers, Owed owed) {
+  std::unique_lock lock(mutex_);
+  const bool was_worth_sending = !ready_.empty() && is_worth_sending();
+  ready_bytes_ += answers.size();
+  is_full_ = ready_bytes_ >= kMostBytesOfAnswers;
+  ready_pages_ += owed.pages;
+  ready_.push_back({std::move(answers), owed});
+  const bool wakes = ready_.size() == 1 || (!was_worth_sending && is_worth_sending());
+  lock.unlock();
+  if (wakes) {
     filled_.notify_one();
   }
 }
 
 // A packet costs more than a page, so an answer waits a moment for others that are on their way.
 bool Outbox::is_worth_sending() const {
-  return ready_count_ >= kPagesWorthSending || ready_count_ == unanswered_;
+  return ready_pages_ >= kPagesWorthSending || ready_pages_ == unanswered_.pages;
 }
 
 std::optional<std::string> Outbox::take() {
@@ -37,15 +54,25 @@ std::optional<std::string> Outbox::take() {
   filled_.wait(lock, [this]() REQUIRES_LOCK(mutex_) { return closed_ || !ready_.empty(); });
   filled_.wait_for(lock, kLongestGathering,
                    [this]() REQUIRES_LOCK(mutex_) { return closed_ || is_worth_sending(); });
+  if (closed_) {
+    return std::nullopt;
+  }
   std::string message;
   for (; !ready_.empty() && message.size() < kMessageBytes; ready_.pop_front()) {
-    Answers& next = ready_.front();
-    message = message.empty() ? std::move(next.bytes) : std::move(message) + next.bytes;
-    ready_count_ -= next.count;
-    unanswered_ -= next.count;
+    auto& [bytes, owed] = ready_.front();
+    ready_bytes_ -= bytes.size();
+    message.empty() ? message.swap(bytes) : void(message += bytes);
+    ready_pages_ -= owed.pages;
+    unanswered_.pages -= owed.pages;
+    unanswered_.bytes -= owed.bytes;
   }
+  const bool has_room_again = ready_bytes_ < kMostBytesOfAnswers && is_full_.exchange(false);
   drained_.notify_one();
-  return closed_ ? std::nullopt : std::optional(std::move(message));
+  lock.unlock();
+  if (has_room_again) {
+    has_room_again_();
+  }
+  return message;
 }
 
 void Outbox::close() {

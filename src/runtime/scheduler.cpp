@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "runtime/thread.h"
 #include "runtime/worker.h"
 
 namespace baton::runtime {
@@ -32,6 +31,14 @@ Scheduler::Scheduler(unsigned workers, Pinned pinned) {
     worker->siblings = workers_;
     threads_.emplace_back(run_worker, std::ref(*worker), pinned);
   }
+}
+
+Scheduler::Scheduler(const char* name, Priority priority) : workers_{std::make_shared<Worker>(0)} {
+  workers_.front()->siblings = workers_;
+  threads_.emplace_back([name, priority, &worker = *workers_.front()] {
+    describe_thread(name, priority);
+    worker.run();
+  });
 }
 
 Scheduler::~Scheduler() {

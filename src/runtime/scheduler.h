@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/task.h"
+#include "runtime/thread.h"
 
 namespace baton::runtime {
 
@@ -22,6 +23,8 @@ class Scheduler {
  public:
   // Workers get a lower priority than the calling thread, so the log and replay go before queries.
   explicit Scheduler(unsigned workers = allowed_cores(), Pinned pinned = Pinned::kNo);
+  // One worker, for a service whose fibers are no sessions. The name is as in describe_thread().
+  Scheduler(const char* name, Priority priority);
   Scheduler(const Scheduler&) = delete;
   Scheduler& operator=(const Scheduler&) = delete;
   // Waits for every fiber to end.

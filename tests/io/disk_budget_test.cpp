@@ -87,6 +87,37 @@ TEST(DiskBudget, ADiskThatIsSlowByItselfIsNotHeldBackForEver) {
   EXPECT_EQ(disk.depth(), DiskBudget::kMostDepth);
 }
 
+TEST(DiskBudget, SlowReadsOfWritersHoldBackLoansAndLongWorkButNoWriter) {
+  DiskBudget budget;
+  Deadline now = Deadline{} + 1h;
+  const auto mean_read = [&](Duration for_each_run) {
+    Duration sum{};
+    for (int read = 0; read < 10'000; ++read) {
+      const Duration took = 100us + budget.depth_for_loans(now) * for_each_run;
+      budget.note_urgent_read(took, now += 40us);
+      sum += took;
+    }
+    return sum / 10'000;
+  };
+  EXPECT_EQ(mean_read(0us), 100us);
+  EXPECT_LT(mean_read(70us), 1ms);
+  EXPECT_GT(mean_read(70us), 700us);  // It gives up no more than it must.
+  EXPECT_LE(budget.depth_for_sessions(Rank::kPatient, now), 14);
+  EXPECT_EQ(budget.depth_for_sessions(Rank::kPressing, now), DiskBudget::kMostDepth);
+  EXPECT_EQ(budget.depth(Rank::kPatient, now), DiskBudget::kMostDepth);
+  EXPECT_EQ(budget.depth_for_loans(now + 2s), DiskBudget::kMostDepth);
+}
+
+TEST(DiskBudget, SlowSyncsThatNobodyAwaitsHoldBackOnlyLoans) {
+  DiskBudget budget;
+  Deadline now = Deadline{} + 1h;
+  for (int sync = 0; sync < 100; ++sync) {
+    budget.note_any_sync(sync == 0 ? 300us : 5ms, now += 10ms);
+  }
+  EXPECT_EQ(budget.depth_for_loans(now), DiskBudget::kLeastDepthOfLoans);
+  EXPECT_EQ(budget.depth_for_sessions(Rank::kPatient, now), DiskBudget::kMostDepth);
+}
+
 TEST(DiskBudget, TheLimitEndsWithTheCommits) {
   BusyDisk disk{300us, 0us};
   disk.run(10);
