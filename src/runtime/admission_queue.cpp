@@ -27,30 +27,39 @@ std::int64_t AdmissionQueue::most_held_bytes(std::size_t workers) {
 }
 
 // Large statements are the heap's business, and so is whoever waits for it.
-AdmissionQueue::Parked::Parked(AdmissionQueue& room, const Fiber& fiber) : room_(room) {
+AdmissionQueue::Parked::Parked(AdmissionQueue& room, Fiber& fiber) : room_(room) {
   constexpr std::int64_t kMostOfAShortRequest = 256 << 10;
   const WaitEvent* event = fiber.wait_slot.load(std::memory_order_relaxed);
   const WaitEvent wait = event != nullptr ? *event : WaitEvent{};
+  const bool is_reading = wait.name == "DataFileRead";
+  fiber.may_read = fiber.may_read || is_reading;
   const bool is_session = fiber.admitted_at != Deadline{};
   if (!is_session || wait.type == "Client" || event == &kAdmission || wait.name == "QueryMemory" ||
       fiber.kind() >= Work::kLong) {
     return;
   }
-  reads_ = wait.name == "DataFileRead" ? 1 : 0;
+  reads_ = is_reading ? 1 : 0;
   bytes_ = std::clamp<std::int64_t>(fiber.heap_account.held + heap::detail::tally.net, 0,
                                     kMostOfAShortRequest);
   room_.reading_ += reads_;
   room_.held_bytes_ += bytes_;
 }
 
-bool AdmissionQueue::is_used_up() const {
-  return reading_ >= kMostReading ||
-         (heap::is_tight() && held_bytes_ > most_held_bytes(Worker::current()->siblings.size()));
+bool AdmissionQueue::is_out_of_memory() const {
+  return heap::is_tight() && held_bytes_ > most_held_bytes(Worker::current()->siblings.size());
+}
+
+// While there is a line, each count stays just around its limit, so this goes by half of that.
+bool AdmissionQueue::is_short_only_of_reads(Work kind) const {
+  return reading_ >= kMostReading / 2 && reading_ < kMostReadingAtAll &&
+         ready_.count(kind) < kMostReady / 2 && !is_out_of_memory();
 }
 
 bool AdmissionQueue::try_pass(Fiber& fiber, Deadline now) {
   const Work kind = fiber.kind();
-  if (is_used_up()) [[unlikely]] {
+  if (!fiber.may_read && is_short_only_of_reads(kind)) [[unlikely]] {
+    fiber.left_in_turn = 0;
+  } else if (is_used_up()) [[unlikely]] {
     if (fiber.tried_in != shortage_) {
       return false;
     }
@@ -61,6 +70,7 @@ bool AdmissionQueue::try_pass(Fiber& fiber, Deadline now) {
     return false;
   }
   fiber.admitted_at = now;
+  fiber.may_read = false;
   return true;
 }
 
@@ -105,6 +115,7 @@ AdmissionQueue::Waiter& AdmissionQueue::choose(Work kind, Deadline now) {
 void AdmissionQueue::admit(Waiter& waiter, Deadline now) {
   remove(waiter);
   last_admitted_ = waiter.fiber.admitted_at = now;
+  waiter.fiber.may_read = false;
   waiter.fiber.left_in_turn = kRequestsInTurn - 1;
   waiter.fiber.unpark();
 }

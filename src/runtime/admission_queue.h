@@ -8,6 +8,8 @@
 // other light user, passes a crowd of busy ones. A turn is a few cheap requests in quick
 // succession, since the first has to fetch all of the session's state into the CPU's cache.
 //
+// A session whose last request read no page does not wait for the others' reads.
+//
 // Invariant: nobody waits for ever, even if all that is under way waits for a request in here.
 #pragma once
 
@@ -27,6 +29,8 @@ class AdmissionQueue {
   // A longer run queue adds no throughput, and only delays the requests that hold locks.
   static constexpr std::size_t kMostReady = 64;
   static constexpr int kMostReading = 64;
+  // With those that were not expected to, as when a cache has just been lost.
+  static constexpr int kMostReadingAtAll = 4 * kMostReading;
   static constexpr int kRequestsInTurn = 4;
 
   explicit AdmissionQueue(const RunQueue& ready) : ready_(ready) {}
@@ -41,7 +45,7 @@ class AdmissionQueue {
   // Counts what the running fiber holds and waits for, from when it parks until it runs again.
   class [[nodiscard]] Parked {
    public:
-    Parked(AdmissionQueue& room, const Fiber& fiber);
+    Parked(AdmissionQueue& room, Fiber& fiber);
     Parked(const Parked&) = delete;
     Parked& operator=(const Parked&) = delete;
     ~Parked() {
@@ -76,7 +80,9 @@ class AdmissionQueue {
   Line& line_of(Work kind) { return lines_[kind == Work::kFresh ? 0 : 1]; }
   QuietOnes& quiet_ones_of(Work kind) { return quiet_ones_[kind == Work::kFresh ? 0 : 1]; }
   Waiter& choose(Work kind, Deadline now);
-  bool is_used_up() const;
+  bool is_out_of_memory() const;
+  bool is_used_up() const { return reading_ >= kMostReading || is_out_of_memory(); }
+  bool is_short_only_of_reads(Work kind) const;
   void remove(Waiter& waiter);
   void admit(Waiter& waiter, Deadline now);
   void try_one(Deadline now);

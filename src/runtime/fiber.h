@@ -76,6 +76,7 @@ class Fiber final : public Task,
   bool holds_locks = false;
   Deadline timer = kNever;
   Deadline admitted_at{};      // Its last request.
+  bool may_read = true;        // It has waited for a page since then, or is new.
   int left_in_turn = 0;        // Requests.
   std::uint64_t tried_in = 0;  // The shortage in which it was let in on trial (admission_queue.h).
 

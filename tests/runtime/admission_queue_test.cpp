@@ -65,6 +65,39 @@ TEST_F(Admission, ReadsInFlightHoldANewRequestBackButNotForEver) {
   });
 }
 
+TEST_F(Admission, ASessionWhoseLastRequestReadNothingPassesThoseThatWaitForReads) {
+  const auto passes_after = [](bool has_read, int readers) {
+    bool passes = false;
+    Watermark reading;
+    Watermark released;
+    std::optional<Scheduler> scheduler(1);
+    scheduler->spawn([&] {
+      begin_request();
+      if (has_read) {
+        const Waiting waiting(kReading);
+        sleep_for(std::chrono::milliseconds(1));
+      }
+      for (int each = 1; each <= readers; ++each) {
+        scheduler->spawn([&] {
+          Fiber::running()->admitted_at = Clock::now();
+          reading.advance(reading.value() + 1);
+          const Waiting waiting(kReading);
+          pass(released);
+        });
+        pass(reading, each);
+      }
+      passes = try_admission();
+      released.advance(1);
+    });
+    pass(released);
+    scheduler.reset();
+    return passes;
+  };
+  EXPECT_TRUE(passes_after(false, AdmissionQueue::kMostReading));
+  EXPECT_FALSE(passes_after(true, AdmissionQueue::kMostReading));
+  EXPECT_FALSE(passes_after(false, AdmissionQueue::kMostReadingAtAll));
+}
+
 TEST_F(Admission, SoDoesTheMemoryOfRequestsThatAreUnderWay) {
   constexpr std::int64_t kEach = 128 << 10;
   const test::HeapLimit limit(32 << 20);
