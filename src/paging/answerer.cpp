@@ -24,16 +24,41 @@ PagesOfLoan pages_of(const Question& question) {
 
 }  // namespace
 
+bool Answerer::should_pass(const Question& question) const {
+  if (question.asker != io::Asker::kBulkWork || question.wish.empty() ||
+      pages::key_wished_by(question.wish) || !store_.storage().pool().bypass().is_in_use()) {
+    return false;
+  }
+  const tree::Wish wish = tree::Wish::decode(question.wish);
+  return !wish.key && wish.versions.empty();
+}
+
 void Answerer::fetch(const Turn& turn) {
-  PagesOfLoan wanted;
+  pages::BufferPool& pool = store_.storage().pool();
+  PagesOfLoan for_pool;
   for (const Job& job : turn.jobs) {
+    const bool passes = should_pass(job.question);
     for (const PageId page : pages_of(job.question)) {
-      if (!store_.storage().holdings().lacks(page)) {  // Or a peer would be asked.
-        wanted.push_back(page);
+      if (pool.is_cached(page) || pool.holdings().lacks(page)) {  // A peer would be asked for that.
+        continue;
       }
+      passes ? passed_.push_back({&job.question, page}) : for_pool.push_back(page);
     }
   }
-  store_.storage().pool().fetch(wanted);
+  io::Reads passing = passed_.empty() ? io::Reads() : start_passing();
+  pool.fetch(for_pool);
+  pool.wait(passing);
+}
+
+io::Reads Answerer::start_passing() {
+  PagesOfLoan pages(passed_.size());
+  std::ranges::transform(passed_, pages.begin(), &Passed::page);
+  return store_.storage().pool().bypass().start_reading(
+      pages, [this](std::size_t index, std::string_view packed, std::string_view changes) {
+        auto& [question, page, excerpt, position] = passed_[index];
+        position = tree::append_excerpt_of_stored(page, packed, changes,
+                                                  tree::Wish::decode(question->wish), excerpt);
+      });
 }
 
 bool Answerer::try_answer(const Job& job, std::string& answers) {
@@ -109,7 +134,13 @@ std::optional<Lsn> Answerer::copy_excerpts(const Question& question) {
   packed_.clear();
   Lsn newest{};
   for (const PageId page : all) {
-    if (const auto position = with_page(page, wish.key ? Packs::kNo : Packs::kYes, append)) {
+    const auto passed = std::ranges::find_if(passed_, [&](const Passed& each) {
+      return each.question == &question && each.page == page && each.position;
+    });
+    if (passed != passed_.end()) {
+      packed_ += passed->excerpt;
+      newest = std::max(newest, passed->position.value());
+    } else if (const auto position = with_page(page, wish.key ? Packs::kNo : Packs::kYes, append)) {
       newest = std::max(newest, *position);
     } else if (source_ == Source::kMemory) {
       return std::nullopt;

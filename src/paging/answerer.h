@@ -7,6 +7,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "paging/turns.h"
 #include "txn/store.h"
@@ -24,7 +25,8 @@ class Answerer {
   Answerer(txn::Store& store, pages::LogPoints& points, Source source)
       : store_(store), points_(points), source_(source) {}
 
-  // Reads the turn's pages side by side, so that its answers will seldom wait for the disk.
+  // Reads the turn's pages side by side, so that its answers will seldom wait for the disk. A
+  // dump's leaves stay out of a full pool. The turn must outlive its answers.
   void fetch(const Turn& turn);
   // Appends the answer. From memory alone it never waits, and may return false instead.
   bool try_answer(const Job& job, std::string& answers);
@@ -32,6 +34,16 @@ class Answerer {
  private:
   enum class Packs : bool { kNo, kYes };
 
+  // The excerpt of a leaf that did not enter the pool.
+  struct Passed {
+    const Question* question;
+    PageId page;
+    std::string excerpt{};
+    std::optional<Lsn> position{};  // None if it has to be read through the pool after all.
+  };
+
+  bool should_pass(const Question& question) const;
+  io::Reads start_passing();
   std::optional<Answer> make_answer(const Job& job);
   std::optional<Lsn> copy(PageId page, const pages::OnlyKey& key);
   std::optional<Lsn> copy_excerpts(const Question& question);
@@ -44,6 +56,7 @@ class Answerer {
   const Source source_;
   const Deadline give_up_ = after(kLongestWait);
   const Lsn saved_ = store_.log().saved();
+  std::vector<Passed> passed_;
   std::string packed_;
   int whole_pages_ = 0;
 };

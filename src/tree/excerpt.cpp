@@ -147,6 +147,14 @@ bool write_leaf(const pages::ReadGuard& leaf, const Wish& wish, std::string& len
   return true;
 }
 
+// Makes it in the thread's buffer. Gives none unless the page is a leaf of that tree.
+std::string_view overlay_of_stored(std::string_view packed, std::string_view changes, TreeId tree) {
+  char* const overlay = excerpt_buffers().overlay.data();
+  const std::size_t bytes = page_format().make_overlay(packed, changes, overlay);
+  const NodeView node(overlay);
+  return {overlay, bytes > 0 && node.tree() == tree && node.is_leaf() ? bytes : 0};
+}
+
 }  // namespace
 
 std::string Wish::encode() const {
@@ -219,18 +227,30 @@ void append_no_excerpt(PageId page, std::string& lent) {
   });
 }
 
+std::optional<Lsn> append_excerpt_of_stored(PageId page, std::string_view packed,
+                                            std::string_view changes, const Wish& wish,
+                                            std::string& lent) {
+  const std::string_view overlay = overlay_of_stored(packed, changes, wish.tree);
+  if (overlay.empty()) {
+    return std::nullopt;
+  }
+  append_framed(page, lent, [&] {
+    write_packed_leaf(packed, overlay.data(), wish, lent);
+    return true;
+  });
+  return pages::page_lsn(overlay.data());
+}
+
 // Trimming it any further would cost as much as copying it does.
 void make_excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
                             const Need& need, std::string& excerpt) {
-  char* const overlay = excerpt_buffers().overlay.data();
-  if (const std::size_t bytes = page_format().make_overlay(packed, changes, overlay);
-      bytes > 0 && NodeView(overlay).tree() == tree && NodeView(overlay).is_leaf()) {
-    const PackedLeafView view(packed.data(), overlay);
+  if (const std::string_view overlay = overlay_of_stored(packed, changes, tree); !overlay.empty()) {
+    const PackedLeafView view(packed.data(), overlay.data());
     const bool may_drop_tails = need.wanted != nullptr && need.wanted->end_at == 0 &&
                                 view.can_be_narrowed(*need.wanted, need.seen_below);
-    excerpt.reserve(sizeof(ExcerptFrame) + bytes + PackedNode::kPaddingBytes +
+    excerpt.reserve(sizeof(ExcerptFrame) + overlay.size() + PackedNode::kPaddingBytes +
                     (may_drop_tails ? view.node().layout().symbols_at : packed.size()));
-    ByteWriter(excerpt).fixed(ExcerptKind::kOwnLeaf).sized({overlay, bytes});
+    ByteWriter(excerpt).fixed(ExcerptKind::kOwnLeaf).sized(overlay);
     if (!may_drop_tails || !view.node().append_without_tails(*need.wanted, excerpt)) {
       excerpt += packed;
     }

@@ -39,6 +39,12 @@ std::optional<Lsn> append_excerpt(const pages::ReadGuard& page, const Wish& wish
                                   std::string& lent);
 void append_no_excerpt(PageId page, std::string& lent);
 
+// As append_excerpt(), for a wish of leaves, of a page as this node stores it with its queued
+// changes. It appends nothing if the page cannot be used packed, or is no leaf of that tree.
+std::optional<Lsn> append_excerpt_of_stored(PageId page, std::string_view packed,
+                                            std::string_view changes, const Wish& wish,
+                                            std::string& lent);
+
 // Of a page as this node stores it, with its queued changes. `excerpt` stays empty if the page
 // cannot be used packed.
 void make_excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,

@@ -3,6 +3,7 @@
 #include "pages/lent_page.h"
 #include "replication/acceptor.h"
 #include "support/sim_disk.h"
+#include "tree/excerpt.h"
 #include "tree/page_format.h"
 #include "txn/core.h"
 #include "txn/harness.h"
@@ -21,6 +22,7 @@ struct HasSimDisk {
 class Lending : protected HasSimDisk, public txn::StoreTest {
  protected:
   void SetUp() override {
+    options_.storage.memory_bytes = 16 << 20;
     set_replica_disk(disk_);
     start();
     fill(0, 3000, 500);
@@ -47,13 +49,16 @@ class Lending : protected HasSimDisk, public txn::StoreTest {
   }
   void TearDown() override { disk_.set_hung(false); }
 
-  void ask(std::uint64_t ticket, PageId page, io::Asker asker) {
+  void ask(std::uint64_t ticket, PageId page, io::Asker asker, std::string wish = {},
+           std::vector<PageId> more_pages = {}) {
     const Lsn saved = primary().log().saved();
     ByteWriter out(channel_->draft());
     Question{.ticket = ticket,
              .page = page,
              .needed = pages::point_at(primary().log(), saved),
              .saved = saved,
+             .wish = std::move(wish),
+             .more_pages = std::move(more_pages),
              .asker = asker}
         .write(out, channel_->protocol());
     channel_->send_draft(after(20s));
@@ -67,6 +72,7 @@ class Lending : protected HasSimDisk, public txn::StoreTest {
       for (Report::read(in); !in.done();) {
         const Answer answer = Answer::read(in);
         EXPECT_EQ(answer.kind, Answer::Kind::kPage);
+        reflects_ = answer.reflects.position;
         EXPECT_TRUE(lent.emplace(answer.ticket, answer.packed).second);
       }
     }
@@ -79,7 +85,30 @@ class Lending : protected HasSimDisk, public txn::StoreTest {
     EXPECT_EQ(pages::page_lsn(whole.bytes), primary().storage().pool().write(page).lsn());
   }
 
+  // The values in the excerpts of one answer.
+  static std::vector<std::string> rows_in(std::string_view excerpts) {
+    std::vector<std::string> values;
+    for (ByteReader in(excerpts); !in.done();) {
+      const auto bytes = in.fixed<std::uint32_t>();
+      in.fixed<std::uint32_t>();
+      tree::PageBuffer copy;
+      const std::string_view excerpt = in.bytes(bytes);
+      for (std::uint64_t row = 0; row < 3000; ++row) {
+        const std::string key = txn::key_of(row, 500);
+        if (tree::copy_needed(excerpt, {key}, {}, copy)) {
+          const tree::NodeView leaf(copy.bytes);
+          for (int slot = 0; slot < leaf.count(); ++slot) {
+            values.emplace_back(tree::value_of(leaf.payload(slot)));
+          }
+          break;
+        }
+      }
+    }
+    return values;
+  }
+
   std::vector<PageId> absent_;
+  Lsn reflects_{};  // By the last answer.
   std::optional<Lender> lender_;
   std::optional<replication::Acceptor> acceptor_;
   std::optional<Channel> channel_;
@@ -108,6 +137,44 @@ TEST_F(Lending, AQuestionThatIsAheadOfReplayIsAnsweredOnceThatHasCaughtUp) {
   ask(1, absent_.front(), io::Asker::kShortWork);
   ship_log();
   expect_page(absent_.front(), receive(1).at(1));
+}
+
+TEST_F(Lending, ADumpsLeavesPassAFullPoolByWithTheirQueuedChanges) {
+  txn::Client writer(primary(), tree_);
+  for (std::uint64_t row = 0; row < 3000; row += 7) {
+    writer.set(txn::key_of(row, 500), "new");
+  }
+  writer.commit();
+  catch_up();
+  pages::BufferPool& pool = replica().storage().pool();
+  std::vector<std::optional<pages::WriteGuard>> filling;
+  while (!pool.bypass().is_in_use()) {
+    filling.push_back(
+        pool.try_write_scratch(PageId{raw(pages::kFirstScratchPage) + filling.size()}));
+  }
+  std::erase_if(absent_, [&](PageId page) {
+    const pages::WriteGuard own = primary().storage().pool().write(page);
+    const tree::NodeView node(own.data());
+    return pool.is_cached(page) || node.tree() != tree_ || !node.is_leaf();
+  });
+  ASSERT_GE(absent_.size(), pages::Loan::kMostPages);
+  absent_.resize(pages::Loan::kMostPages);
+  const auto lend_run = [&](io::Asker asker) {
+    ask(1, absent_.front(), asker, tree::Wish{tree_}.encode(),
+        {absent_.begin() + 1, absent_.end()});
+    return receive(1).at(1);
+  };
+  const auto count_cached = [&] {
+    return std::ranges::count_if(absent_, [&](PageId page) { return pool.is_cached(page); });
+  };
+  const std::string passed = lend_run(io::Asker::kBulkWork);
+  const Lsn reflected = reflects_;
+  EXPECT_EQ(count_cached(), 0);
+  const std::string through_pool = lend_run(io::Asker::kLongWork);
+  EXPECT_EQ(count_cached(), std::ssize(absent_));
+  EXPECT_EQ(reflected, reflects_);
+  EXPECT_EQ(rows_in(passed), rows_in(through_pool));
+  EXPECT_GT(std::ranges::count(rows_in(passed), "new"), 16);
 }
 
 TEST(Question, AnOlderLenderIsToldOnlyWhetherItIsFromThePrimary) {
