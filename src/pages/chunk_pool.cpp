@@ -57,7 +57,7 @@ ChunkId ChunkPool::link_slab(std::size_t slab, ChunkId older) const {
 }
 
 ChunkId ChunkPool::take_slab() {
-  Frame* frame = most_slabs_ > 0 ? frames_->try_take_free() : nullptr;
+  Frame* frame = most_slabs_ > 0 ? frames_->try_take_free(Frames::Take::kLasting) : nullptr;
   std::unique_lock lock(lock_);
   if (frame != nullptr && borrowed_.size() >= most_slabs_) {
     frames_->give_back(*std::exchange(frame, nullptr));
@@ -73,7 +73,8 @@ bool ChunkPool::grow(ChunkId& newest, std::size_t count, Force force) {
   const std::size_t before = used_.load(std::memory_order_relaxed);
   bool fits = force == Force::kYes || before + count <= allowed_slabs_ * kChunksInSlab;
   while (fits && before + count > (borrowed_.size() + forced_.size()) * kChunksInSlab) {
-    Frame* frame = borrowed_.size() < most_slabs_ ? frames_->try_take_free() : nullptr;
+    Frame* frame =
+        borrowed_.size() < most_slabs_ ? frames_->try_take_free(Frames::Take::kLasting) : nullptr;
     fits = frame != nullptr || force == Force::kYes;
     free_ = fits ? link_slab(add_slab(frame), free_) : free_;
   }

@@ -26,8 +26,12 @@ constexpr std::size_t kInnerShareDivisor = 16;
 
 // It must last through the clock's first turn, which frees nothing.
 std::size_t reserve_for(std::size_t capacity) {
-  return std::max(std::clamp<std::size_t>(capacity / 16, 2, 1024), capacity / 256);
+  return std::max({std::clamp<std::size_t>(capacity / 16, 2, 256),
+                   std::min<std::size_t>(capacity / 64, 1024), capacity / 256});
 }
+
+// New pages fill holes soon enough, so this much of the reserve may be left as those.
+std::size_t slack_in(std::size_t reserve) { return reserve / 3; }
 
 using Visit = FrameUsage::Verdict;
 
@@ -79,7 +83,7 @@ void Evictor::run(io::Doorbell& doorbell) {
     if (&doorbell == &sweepers_.front().doorbell) {
       frames_.warm();
     }
-    const std::size_t free = frames_.spare_count();
+    const std::size_t free = frames_.spare_count(slack_in(reserve_));
     const std::uint64_t refusals = batch.refusals();
     const bool is_done = free >= reserve_ || evict(batch, reserve_ - free) == 0;
     if (batch.refusals() != refusals) {
@@ -93,7 +97,7 @@ void Evictor::run(io::Doorbell& doorbell) {
 // One sweeper is enough unless most pages have to be written.
 Frame* Evictor::take_if_free() {
   Frame* frame = frames_.try_take_free();
-  const std::size_t free = frames_.spare_count();
+  const std::size_t free = frames_.spare_count(slack_in(reserve_));
   if (free < reserve_ / 2) {
     for (Sweeper& sweeper : sweepers_) {
       sweeper.doorbell.ring();
@@ -144,7 +148,7 @@ Frame& Evictor::take_frame(runtime::Interruptible interruptible) {
 
 // Clean pages take turns, whatever their credit. There may be only a few among all the frames.
 bool Evictor::free_any_clean() {
-  if (frames_.close_holes(0)) {
+  if (frames_.close_holes(0) > 0) {
     return true;
   }
   const std::size_t count = frames_.used();
@@ -261,10 +265,9 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
     has_evicted_.store(true);
     forms_.note_shortage();
   }
-  // New pages fill most holes soon enough, unless no block is left.
   std::size_t parts = 0;
-  while (parts < wanted * kParts && frames_.close_holes(frames_.free_count() == 0 ? 0 : reserve_)) {
-    parts += kParts;
+  for (std::size_t blocks = 1; blocks > 0 && parts < wanted * kParts; parts += blocks * kParts) {
+    blocks = frames_.close_holes(frames_.free_count() == 0 ? 0 : slack_in(reserve_));
   }
   const std::size_t count = frames_.used();
   const std::size_t stride_mask = count > kFramesInLargePool ? 7 : 0;  // Steps taken at once.

@@ -15,6 +15,8 @@ constexpr std::size_t kMostHeldBytes = kPageBytes * 7 / 8;
 // A page with a queue is likely to be changed again, and this much room spares it a move for that.
 constexpr std::size_t kSpareShareDivisor = 28;
 constexpr std::size_t kSpareBytesOfPart = 320;
+// A write asks for room twice, and this spares it a second move.
+constexpr std::size_t kSpareBytesOnGrowth = 32;
 
 struct FormBuffers {
   std::array<char, kMostOverlayBytes> overlay;
@@ -121,7 +123,8 @@ bool Forms::try_make_room(Frame& frame, std::size_t overlay_bytes, std::size_t m
     return true;
   }
   const char* overlay = frame.data();
-  return frames_.try_reshape(frame, {}, {overlay, format_->overlay_bytes(overlay)}, overlay_bytes,
+  return frames_.try_reshape(frame, {}, {overlay, format_->overlay_bytes(overlay)},
+                             std::min(overlay_bytes + kSpareBytesOnGrowth, kMostOverlayBytes),
                              to_list);
 }
 

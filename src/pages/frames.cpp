@@ -22,8 +22,11 @@ constexpr std::size_t kMostKeptFrames = 256;
 // Queues may take half of the rest, and hot rows an eighth of it all.
 constexpr std::size_t kShareCededDivisor = 4;
 constexpr std::size_t kFewestBlocksThatCede = 1024;
-// Some blocks never come free, so for each that is yet to be retired, any of so many will do.
+// Some runs never come free, so for each that is yet to be retired, any of so many will do.
 constexpr std::size_t kCandidatesForRetiring = 8;
+
+// A pool that can cede pays in that way for as many frames as leaves of 600 bytes need.
+constexpr std::size_t kMostPaidFramesInBlock = 24;
 
 constexpr std::size_t kWarmStepBytes = 2 << 20;
 constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
@@ -31,20 +34,23 @@ constexpr std::size_t kMostWarmAheadBytes = 16 << 20;
 }  // namespace
 
 Frames::Frames(std::size_t capacity, const PageFormat* format)
-    : capacity_(capacity),
+    : blocks_in_run_(Pieces::blocks_in_run_for(capacity)),
+      capacity_(capacity / blocks_in_run_ * blocks_in_run_),
+      most_frames_(capacity_ * (capacity_ >= kFewestBlocksThatCede ? kMostPaidFramesInBlock
+                                                                   : kMostFramesInBlock)),
       kept_(std::min(capacity / kShareKeptDivisor, kMostKeptFrames)),
       bucket_mask_(std::bit_ceil(capacity * kMostFramesInBlock) - 1),
       block_memory_(capacity * sizeof(Block) + kOverrunBytes, io::Mapping::HugePages::kYes),
-      frame_memory_(capacity * kMostFramesInBlock * sizeof(Frame), io::Mapping::HugePages::kYes),
+      frame_memory_(most_frames_ * sizeof(Frame), io::Mapping::HugePages::kYes),
       bucket_memory_((bucket_mask_ + 1) * sizeof(std::atomic<Frame*>),
                      io::Mapping::HugePages::kYes),
-      blocks_(reinterpret_cast<Block*>(block_memory_.data())),
       frames_(reinterpret_cast<Frame*>(frame_memory_.data())),
       buckets_(reinterpret_cast<std::atomic<Frame*>*>(bucket_memory_.data())),
       shared_{.format = format},
-      free_count_(capacity),
-      end_of_blocks_(capacity) {
-  free_blocks_.reserve(capacity);
+      pieces_(block_memory_.data(), capacity_ / blocks_in_run_, blocks_in_run_),
+      end_of_runs_(capacity_ / blocks_in_run_) {
+  free_runs_.reserve(end_of_runs_);
+  count_free();
   // Nothing else may settle in the memory that the cache will want.
   runtime::residence::adjust_ordinary(-static_cast<std::int64_t>(block_memory_.size()));
 }
@@ -94,100 +100,103 @@ void Frames::remove(Frame& frame) {
 }
 
 // A first touch under the lock would keep every other taker spinning for as long.
-void Frames::touch_next_block() {
-  if (const std::size_t index = used_blocks_.load(std::memory_order_relaxed);
-      index < end_of_blocks_ && index * sizeof(Block) >= warm_.load(std::memory_order_relaxed)) {
-    block_memory_.populate(index * sizeof(Block) / io::kBlockBytes * io::kBlockBytes,
-                           io::kBlockBytes);
+void Frames::touch_next_run() {
+  if (const std::size_t run = used_runs_.load(std::memory_order_relaxed);
+      run < end_of_runs_ && (run + 1) * run_bytes() > warm_.load(std::memory_order_relaxed)) {
+    block_memory_.populate(run * run_bytes() / io::kBlockBytes * io::kBlockBytes,
+                           run_bytes() / io::kBlockBytes * io::kBlockBytes);
   }
 }
 
-Block* Frames::take_block(Take take) {
-  const std::size_t count = free_count_.load(std::memory_order_relaxed);
-  if (count <= (take == Take::kSpare ? kept_ : 0)) {
+void Frames::count_free() {
+  const std::size_t runs = free_runs_.size() + end_of_runs_ - used_runs_;
+  free_runs_count_.store(runs, std::memory_order_relaxed);
+  free_count_.store(runs * blocks_in_run_ + pieces_.holes(Pieces::Size::kBlock),
+                    std::memory_order_relaxed);
+}
+
+char* Frames::take_memory(Pieces::Size size, Pieces::Label label, std::size_t blocks_to_leave) {
+  const bool needs_run = pieces_.holes(size) == 0;
+  const std::size_t blocks = size == Pieces::Size::kBlock ? 1 : needs_run ? blocks_in_run_ : 0;
+  if ((blocks > 0 && free_count_ < blocks_to_leave + blocks) ||
+      (needs_run && free_runs_count_ == 0)) {
     return nullptr;
   }
-  free_count_.store(count - 1, std::memory_order_relaxed);
-  if (free_blocks_.empty()) {
-    return new (&blocks_[used_blocks_++]) Block;
+  if (needs_run && free_runs_.empty()) {
+    pieces_.cut(used_runs_++, size);
+  } else if (needs_run) {
+    pieces_.cut(free_runs_.back(), size);
+    free_runs_.pop_back();
   }
-  Block* block = free_blocks_.back();
-  free_blocks_.pop_back();
-  return block;
+  char* const memory = pieces_.take(size, label);
+  count_free();
+  return memory;
 }
 
 char* Frames::take_piece(const Frame& owner, std::size_t bytes) {
-  if (pieces_left() == 0) {
-    return nullptr;
-  }
-  const Pieces::Label label{static_cast<std::uint32_t>(&owner - frames_),
-                            static_cast<std::uint32_t>(bytes)};
-  if (char* piece = pieces_.take(label)) {
-    return piece;
-  }
-  Block* block = take_block(Take::kSpare);
-  if (block == nullptr) {
-    return nullptr;
-  }
-  pieces_.cut(*block, bytes);
-  return pieces_.take(label);
+  return pieces_left() == 0 ? nullptr
+                            : take_memory(pieces_.size_for(bytes), label_for(owner, bytes), kept_);
 }
 
-// Returns whether that freed a block.
-bool Frames::give_back_memory(char* memory) {
-  if (memory == nullptr || memory == kNoPackedBytes) {
-    if (memory != nullptr) {
-      --parts_;
+void Frames::give_back_memory(char* memory) {
+  if (memory == kNoPackedBytes) {
+    --parts_;
+  } else if (memory != nullptr) {
+    if (const std::optional<Pieces::RunIndex> run = pieces_.give_back(memory)) {
+      give_back_run(*run);
     }
-    return false;
+    count_free();
   }
-  Block& block = blocks_[(memory - block_memory_.data()) / sizeof(Block)];
-  if (block.is_cut && !pieces_.give_back(block, memory)) {
-    return false;
+}
+
+void Frames::give_back_run(Pieces::RunIndex run) {
+  if (run >= first_run_to_retire() && spare_count() > 0) [[unlikely]] {
+    retire(run);
+  } else {
+    free_runs_.push_back(run);
   }
-  if (const std::size_t owed = ceded() - retired_, index = &block - blocks_;
-      owed > 0 && index + ceded() + kCandidatesForRetiring * owed >= capacity_ && free_count() > 0)
-      [[unlikely]] {
-    retire(index);
-    return true;
-  }
-  free_blocks_.push_back(&block);
-  free_count_.store(free_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-  return true;
+}
+
+// Past the last run if none is owed.
+std::size_t Frames::first_run_to_retire() const {
+  const std::size_t runs = capacity_ / blocks_in_run_;
+  const std::size_t due = (ceded() + blocks_in_run_ - 1) / blocks_in_run_;
+  const std::size_t owed = due - retired_runs_;
+  return owed == 0 ? runs : runs - std::min(runs, due + kCandidatesForRetiring * owed);
 }
 
 bool Frames::cede(std::size_t bytes) {
   const std::scoped_lock lock(free_lock_);
-  const std::size_t wanted = ceded() + bytes / sizeof(Block);
+  const std::size_t wanted = ceded_ + bytes / sizeof(Block);
   ceded_ =
       std::min(wanted, capacity_ >= kFewestBlocksThatCede ? capacity_ / kShareCededDivisor : 0);
-  while (retired_ < ceded() && used_blocks_ < end_of_blocks_ && free_count() > 0) {
-    retire(--end_of_blocks_);
-    --free_count_;
+  while (retired_runs_ * blocks_in_run_ < ceded() && used_runs_ < end_of_runs_ &&
+         free_count() >= blocks_in_run_) {
+    retire(--end_of_runs_);
+    count_free();
   }
-  return ceded() == wanted;
+  return ceded_ == wanted;
 }
 
-void Frames::retire(std::size_t block) {
-  ++retired_;
-  newly_retired_.push_back(block);
+void Frames::retire(Pieces::RunIndex run) {
+  ++retired_runs_;
+  newly_retired_.push_back(run);
   has_newly_retired_ = true;
 }
 
-// A block shares its first and last pages of memory with its neighbours. A stale reader gets zeros.
+// A run shares its first and last pages of memory with its neighbours. A stale reader gets zeros.
 void Frames::release_retired() {
   std::unique_lock lock(free_lock_);
   has_newly_retired_ = false;
-  const std::vector<std::size_t> blocks = std::exchange(newly_retired_, {});
+  const std::vector<Pieces::RunIndex> runs = std::exchange(newly_retired_, {});
   lock.unlock();
   const std::size_t page = getpagesize();
-  is_released_.resize(capacity_ + 1);
-  for (const std::size_t block : blocks) {
-    is_released_[block] = true;
-    const std::size_t first = block - (block > 0 && is_released_[block - 1] ? 1 : 0);
-    const std::size_t from = (first * sizeof(Block) + page - 1) / page * page;
-    const std::size_t to =
-        (block + (is_released_[block + 1] ? 2 : 1)) * sizeof(Block) / page * page;
+  is_released_.resize(capacity_ / blocks_in_run_ + 1);
+  for (const std::size_t run : runs) {
+    is_released_[run] = true;
+    const std::size_t first = run - (run > 0 && is_released_[run - 1] ? 1 : 0);
+    const std::size_t from = (first * run_bytes() + page - 1) / page * page;
+    const std::size_t to = (run + (is_released_[run + 1] ? 2 : 1)) * run_bytes() / page * page;
     // Or the kernel would fill the gap again, to make a huge page.
     madvise(block_memory_.data() + from, block_memory_.size() - from, MADV_NOHUGEPAGE);
     madvise(block_memory_.data() + from, to - from, MADV_DONTNEED);
@@ -195,21 +204,23 @@ void Frames::release_retired() {
 }
 
 Frame* Frames::try_take_free(Take take) {
-  touch_next_block();
+  touch_next_run();
   const std::scoped_lock lock(free_lock_);
-  Block* block = take_block(take);
+  Frame* const frame = free_frames_ != nullptr ? free_frames_ : frames_ + used();
+  char* const block =
+      take_memory(take == Take::kLasting ? Pieces::Size::kLastingBlock : Pieces::Size::kBlock,
+                  label_for(*frame, sizeof(Block::bytes)), take == Take::kEvenLast ? 0 : kept_);
   if (block == nullptr) {
     return nullptr;
   }
-  Frame* frame = free_frames_;
-  if (frame != nullptr) {
+  if (frame == free_frames_) {
     free_frames_ = frame->next_.load(std::memory_order_relaxed);
   } else {
-    frame = new (&frames_[used()]) Frame(shared_);
+    new (frame) Frame(shared_);
     ++used_;
   }
   frame->become(Frame::State::kTaken);
-  frame->use_block(block->bytes.data());
+  frame->use_block(block);
   return frame;
 }
 
@@ -220,7 +231,7 @@ bool Frames::try_reshape(Frame& frame, std::string_view packed, std::string_view
   const std::size_t listed = frame.listed_bytes();
   std::size_t list_room = (listed + more_list_room + kUnit - 1) / kUnit * kUnit;
   const std::size_t needed = std::max(overlay_room, overlay.size()) + list_room;
-  const std::size_t room = Pieces::room_for(needed);
+  const std::size_t room = std::min(pieces_.room_in(pieces_.size_for(needed)), kPageBytes);
   list_room = std::min(list_room + (room - needed) / 3 / kUnit * kUnit, kMostListedBytes);
   char* first = nullptr;
   char* second = nullptr;
@@ -257,6 +268,10 @@ void Frames::take_block_of(Frame& spare, Frame& frame) {
   spare.bytes_.store(frame.data(), Frame::kRelaxed);
   spare.packed_.store(frame.packed_.load(Frame::kRelaxed), Frame::kRelaxed);
   frame.use_block(block);
+  {
+    const std::scoped_lock lock(free_lock_);
+    store(block - sizeof(Pieces::Label), label_for(frame, sizeof(Block::bytes)));
+  }
   give_back(spare);
 }
 
@@ -266,50 +281,83 @@ void Frames::mark_as_part(Frame& frame) {
   frame.packed_.store(kNoPackedBytes, Frame::kRelaxed);
 }
 
-// The piece may have been freed, and taken by another, since it was chosen. Returns whether it
-// moved, and sets `freed_block` if that emptied its block.
-bool Frames::try_move(Frame& frame, char* piece, bool& freed_block) {
+// Moves the closed run's next piece after that one, and returns it, or null if it did not. Only a
+// frame's latch holder changes its memory, so an owner that can be latched does have the piece.
+const char* Frames::try_move_next(Pieces::RunIndex run, const char* after) {
+  std::unique_lock lock(free_lock_);
+  char* const piece = pieces_.next_in_use(run, after);
+  if (piece == nullptr) {
+    return nullptr;
+  }
+  const auto label = load<Pieces::Label>(piece - sizeof(Pieces::Label));
+  Frame& frame = frames_[label.owner];
   if (!frame.try_latch()) {
-    return false;
+    return nullptr;
   }
+  const Pieces::Size size = pieces_.size_of(run);
+  char* const moved = take_memory(size, label, size == Pieces::Size::kBlock ? 0 : kept_);
+  if (moved == nullptr) {
+    frame.unlatch_unchanged();
+    return nullptr;
+  }
+  lock.unlock();
   std::atomic<char*>& memory = frame.packed() == piece ? frame.packed_ : frame.bytes_;
-  char* moved = nullptr;
-  if (frame.is_packed() && memory.load() == piece) {
-    const auto label = load<Pieces::Label>(piece - sizeof(Pieces::Label));
-    std::unique_lock lock(free_lock_);
-    if (moved = pieces_.take(label); moved != nullptr) {
-      lock.unlock();
-      std::memcpy(moved, piece, label.bytes);
-      memory.store(moved, Frame::kRelaxed);
-      lock.lock();
-      freed_block = give_back_memory(piece);
-    }
-  }
+  CHECK(memory.load() == piece, "a piece's label names the wrong frame");
+  std::memcpy(moved, piece, label.bytes);
+  memory.store(moved, Frame::kRelaxed);
+  lock.lock();
+  give_back_memory(piece);
   frame.unlatch();
-  return moved != nullptr;
+  return piece;
 }
 
-bool Frames::close_holes(std::size_t slack) {
-  constexpr int kMostMoves = 64;
-  bool freed_block = false;
-  for (int moves = 0; moves < kMostMoves && !freed_block; ++moves) {
-    std::unique_lock lock(free_lock_);
-    if (pieces_.blocks_in_holes() <= slack) {
-      break;
-    }
-    char* piece = pieces_.choose_to_move();
-    Frame& owner = frames_[load<Pieces::Label>(piece - sizeof(Pieces::Label)).owner];
-    lock.unlock();
-    if (!try_move(owner, piece, freed_block)) {
-      break;
-    }
+// `choose` is called under the lock, and may give no run.
+template <typename Choose>
+bool Frames::try_empty(const Choose& choose) {
+  std::unique_lock lock(free_lock_);
+  const std::optional<Pieces::RunIndex> run = choose();
+  if (!run || !pieces_.try_close(*run)) {
+    return false;
   }
-  return freed_block;
+  count_free();
+  lock.unlock();
+  for (const char* piece = try_move_next(*run, nullptr); piece != nullptr;) {
+    piece = try_move_next(*run, piece);
+  }
+  lock.lock();
+  const bool is_empty = pieces_.reopen(*run);
+  if (is_empty) {
+    give_back_run(*run);
+  }
+  count_free();
+  return is_empty;
+}
+
+std::size_t Frames::close_holes(std::size_t slack) {
+  const auto choose = [&] {
+    return pieces_.blocks_in_holes() > slack ? std::optional(pieces_.choose_to_empty())
+                                             : std::nullopt;
+  };
+  return try_empty(choose) ? blocks_in_run_ : 0;
+}
+
+// New pieces fill holes first, so a long run would never come free by itself.
+void Frames::empty_runs_to_retire() {
+  constexpr int kMostTries = 16;
+  bool is_owed = true;
+  for (int tries = 0; tries < kMostTries && is_owed; ++tries) {
+    try_empty([&]() -> std::optional<Pieces::RunIndex> {
+      const std::size_t first = first_run_to_retire();
+      is_owed = first < used_runs_ && spare_count() > blocks_in_run_;
+      return is_owed ? std::optional(used_runs_ - 1 - tries_to_retire_++ % (used_runs_ - first))
+                     : std::nullopt;
+    });
+  }
 }
 
 // In proportion to what is in use, so that a small node stays small.
 std::size_t Frames::warm_target() const {
-  const std::size_t used_bytes = used_blocks_.load(std::memory_order_relaxed) * sizeof(Block);
+  const std::size_t used_bytes = used_runs_.load(std::memory_order_relaxed) * run_bytes();
   const std::size_t wanted = used_bytes + std::min(used_bytes, kMostWarmAheadBytes);
   return std::min(wanted, block_memory_.size()) / kWarmStepBytes * kWarmStepBytes;
 }
@@ -321,6 +369,7 @@ void Frames::warm() {
     }
     runtime::residence::adjust_ordinary(kWarmStepBytes);
   }
+  empty_runs_to_retire();
   if (has_newly_retired_) {
     release_retired();
   }

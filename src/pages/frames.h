@@ -27,6 +27,7 @@ class Frames {
   static constexpr std::size_t kBytesEach =
       sizeof(Block) + kMostFramesInBlock * (sizeof(Frame) + 2 * sizeof(void*)) + sizeof(void*);
 
+  // The capacity is rounded down to whole runs (pieces.h).
   explicit Frames(std::size_t capacity, const PageFormat* format = nullptr);
   Frames(const Frames&) = delete;
   Frames& operator=(const Frames&) = delete;
@@ -69,20 +70,25 @@ class Frames {
   void remove(Frame& frame);
 
   // Returns a latched frame with a block and no page, or null. The last few are kept for the day
-  // when no dirty page can be written, so that readers can go on, and do not count as free.
-  enum class Take : bool { kSpare, kEvenLast };
+  // when no dirty page can be written, so that readers can go on, and do not count as free. A
+  // block that will stay latched for long is *lasting*.
+  enum class Take : std::uint8_t { kSpare, kLasting, kEvenLast };
   Frame* try_take_free(Take take = Take::kSpare);
   // Needs the latch, which it keeps. The frame must not be in the table.
   void give_back(Frame& frame);
+  // How many blocks could be taken now.
   std::size_t free_count() const {
     return std::max(free_count_.load(std::memory_order_relaxed), kept_) - kept_;
   }
   // Then a page that enters soon pushes another out.
   bool is_nearly_full() const { return free_count() <= capacity() / 8; }
-  // As free_count(), but less if small pages are about to use up the frames. Then each would take a
-  // block.
-  std::size_t spare_count() const {
-    return std::min(free_count(), pieces_left() / (2 * kMostFramesInBlock));
+  // The blocks that could take pieces of any size, and up to so many that are in holes. It is less
+  // if small pages are about to use up the frames, since each would then take a block.
+  std::size_t spare_count(std::size_t most_in_holes = 0) const {
+    const std::size_t in_runs = free_runs_count_.load(std::memory_order_relaxed) * blocks_in_run_;
+    return std::min(
+        std::max(in_runs, kept_) - kept_ + std::min(pieces_.blocks_in_holes(), most_in_holes),
+        pieces_left() / (2 * kMostFramesInBlock));
   }
   // How often a clean page has become dirty.
   std::uint64_t dirtied() const { return shared_.dirtied.load(std::memory_order_relaxed); }
@@ -97,9 +103,9 @@ class Frames {
   // Needs the latch. The frame has a block, which starts with a part.
   void mark_as_part(Frame& frame);
 
-  // Moves pieces into holes until a block is free, if the holes are worth more than `slack` blocks.
-  // Returns whether it freed one. Never waits.
-  bool close_holes(std::size_t slack);
+  // Moves pieces into holes until a run is free, if the holes are worth more than `slack` blocks.
+  // Returns how many blocks it freed. Never waits.
+  std::size_t close_holes(std::size_t slack);
 
   void note_cleared(Frame& frame) {
     frame.cleared_.store(true);
@@ -111,13 +117,18 @@ class Frames {
   }
 
   // Leaves so much more of the pool's memory to something else, for good, but at most a quarter of
-  // it in all. Returns whether that sufficed. Blocks are *retired* as they come free, and only near
+  // it in all. Returns whether that sufficed. Runs are *retired* as they come free, and only near
   // the pool's end, so that the rest keeps its huge pages.
   bool cede(std::size_t bytes);
-  std::size_t ceded() const { return ceded_.load(std::memory_order_relaxed); }  // In blocks.
+  // In blocks, with those that pay for more frames than kBytesEach allows for.
+  std::size_t ceded() const {
+    const std::size_t extra =
+        std::max(used(), capacity_ * kMostFramesInBlock) - capacity_ * kMostFramesInBlock;
+    return ceded_.load(std::memory_order_relaxed) + extra * sizeof(Frame) / sizeof(Block);
+  }
 
   // The first touch of memory can take milliseconds, so one background thread does it ahead of use.
-  // It also gives retired blocks back to the kernel.
+  // It also empties runs that should be retired, and gives those back to the kernel.
   bool needs_warming() const {
     return warm_.load(std::memory_order_relaxed) < warm_target() ||
            has_newly_retired_.load(std::memory_order_relaxed);
@@ -133,28 +144,39 @@ class Frames {
   // A packed frame has two pieces, or counts so if it is a part. So this leaves a frame for every
   // block.
   std::size_t pieces_left() const {
-    const std::size_t most = 2 * (kMostFramesInBlock - 1) * capacity_;
+    const std::size_t most = 2 * (most_frames_ - capacity_);
     return most - std::min(most, pieces_.count() + parts_.load(std::memory_order_relaxed));
   }
+  Pieces::Label label_for(const Frame& owner, std::size_t bytes) const {
+    return {static_cast<std::uint32_t>(&owner - frames_), static_cast<std::uint32_t>(bytes)};
+  }
+  std::size_t run_bytes() const { return blocks_in_run_ * sizeof(Block); }
   std::size_t warm_target() const;
-  void touch_next_block();
+  void touch_next_run();
+  void empty_runs_to_retire();
   void release_retired();
-  bool try_move(Frame& frame, char* piece, bool& freed_block);
+  template <typename Choose>
+  bool try_empty(const Choose& choose);
+  const char* try_move_next(Pieces::RunIndex run, const char* after);
   // These need free_lock_.
-  Block* take_block(Take take);
+  char* take_memory(Pieces::Size size, Pieces::Label label, std::size_t blocks_to_leave);
   char* take_piece(const Frame& owner, std::size_t bytes);
-  bool give_back_memory(char* memory);
-  void retire(std::size_t block);
+  void give_back_memory(char* memory);
+  void give_back_run(Pieces::RunIndex run);
+  void count_free();
+  std::size_t first_run_to_retire() const;
+  void retire(Pieces::RunIndex run);
   SpinLock& bucket_lock(PageId page);
   std::atomic<Frame*>& link_to(PageId page);
 
+  const std::size_t blocks_in_run_;
   const std::size_t capacity_;
+  const std::size_t most_frames_;
   const std::size_t kept_;
   const std::size_t bucket_mask_;
   io::Mapping block_memory_;
   io::Mapping frame_memory_;
   io::Mapping bucket_memory_;
-  Block* const blocks_;
   Frame* const frames_;
   std::atomic<Frame*>* const buckets_;
 
@@ -164,21 +186,23 @@ class Frames {
   alignas(kCacheLineBytes) std::atomic<std::size_t> warm_ = 0;  // Bytes.
   std::atomic<std::size_t> cleared_ = 0;
   std::atomic<bool> has_newly_retired_ = false;
-  std::vector<bool> is_released_;  // By block. For the thread that warms.
+  std::vector<bool> is_released_;  // By run. For the thread that warms.
 
   SpinLock free_lock_;
   // These are changed under free_lock_.
-  std::vector<Block*> free_blocks_;
+  std::vector<Pieces::RunIndex> free_runs_;
   Frame* free_frames_ = nullptr;
   std::atomic<std::size_t> used_ = 0;
-  std::atomic<std::size_t> used_blocks_ = 0;
-  std::atomic<std::size_t> free_count_;  // Counts unused blocks too.
+  std::atomic<std::size_t> used_runs_ = 0;
+  std::atomic<std::size_t> free_runs_count_ = 0;  // These two count unused runs too.
+  std::atomic<std::size_t> free_count_ = 0;
   Pieces pieces_;
   std::atomic<std::size_t> parts_ = 0;
   std::atomic<std::size_t> ceded_ = 0;
-  std::size_t retired_ = 0;
-  std::vector<std::size_t> newly_retired_;
-  std::atomic<std::size_t> end_of_blocks_;  // Later ones were retired before their first use.
+  std::size_t retired_runs_ = 0;
+  std::size_t tries_to_retire_ = 0;
+  std::vector<Pieces::RunIndex> newly_retired_;
+  std::atomic<std::size_t> end_of_runs_;  // Later ones were retired before their first use.
 };
 
 }  // namespace baton::pages
