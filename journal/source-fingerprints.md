@@ -33,7 +33,7 @@ Stopping at every window would stop every migration, so a row stops it only if i
 |---|---|
 | A table has a new file | A streamed `TRUNCATE` excuses it, if its transaction ID is still the `xmin` of the table's, an index's or the TOAST table's row. A later rewrite would have replaced them all |
 | A label or column has taken another's name | A transaction is safe if its ID is above that of the catalog row's writer, and the row's `cmin` is 0. IDs alone prove nothing, since a migration's transaction may have begun long before |
-| A partition is new | It was made as one if a column's row is as old as the system columns', since `ATTACH` rewrites them. Otherwise it must have no row older than the attach |
+| A partition is new | It was made as one if a column's row is as old as the system columns', since `ATTACH` rewrites them. Otherwise it must have no row older than the attach. [Its rows may be counted too](#counting-a-new-partition) |
 | A partition has left | Only a row within its bounds is ambiguous. The bounds are those of its namesake here, kept after that has gone. PostgreSQL describes a partition before its first change, so if this stream has not, no row is of it |
 
 The subscriber's own side needs no position. Each label and partition here remembers what it stands for there, so a row that would get another is seen when it comes.
@@ -55,14 +55,36 @@ Within one transaction, `xmin` cannot tell a `TRUNCATE`'s file from a later one,
 | Count the rows that have its `xmin` | Built first. It finds a load while the table was unlogged, but too few rows look like any later delete |
 | **Count all the rows, with the snapshot of that count** | All must have come by the stream. So the inserts less the deletes of the transactions in that snapshot must be the same number. It costs one scan there |
 
+## Counting a new partition
+
+Two pasts leave PostgreSQL's catalog as an innocent one does. The transaction that makes a table truncates it in place. And a row that was loaded before an attach
+can have a later ID than the attacher's, which a lock gives early. In both, the partition has other rows than were sent. So it is counted with the count's snapshot,
+if it was attached and has rows, or if its first change is of a transaction no later than its maker. An empty partition that is made ahead is never counted.
+
+The difficulty is that the stream names only the root. All but the last of these were only reasoned through.
+
+| Which rows are the partition's | |
+|---|---|
+| Await the oldest row's writer, as before | A savepoint's ID is not sent, so any older transaction had to count, and one of those hid the rest |
+| Await the first row on disk | A later row can fill a hole before it |
+| Count the whole table on both sides | Reads terabytes for each month's new partition |
+| Those that land in its namesake here | A subscriber with no partitions would stop at every "make and load" |
+| Send the keys to the publisher to judge | Handles hash partitions too, but needs a round trip for each batch, and pending keys in every saved position |
+| **Evaluate `pg_get_partition_constraintdef` here** | Needs no partition here. It is the publisher's text, so it must pass as an index's predicate, and runs as the table's owner. A hash partition's does not bind, which gives a doubt |
+
+Rows count only from the partition's first description. Otherwise, moving rows to it from the default partition would give one delete too many.
+
+## Generated columns at the start
+
+Comparing values in the first copy would miss an empty table, and `copy_data = false`. So the publisher's expression is bound over the table here, and both are printed with their casts.
+Two ways to write the same formula give a doubt, which a comparison lifts.
+
 ## A new column's old rows
 
 They get no values from the stream. So the value that they have there, from `attmissingval` or a marker, is compared with the one that they have here.
 That alone missed the rows that arrived between the two sides' migrations, which get the default of that moment here. So those defaults are remembered too.
 
 ## What is left
-
-`ATTACH PARTITION` gets its transaction ID before it waits for its lock. A statement that holds that table and gets its own ID later writes rows that look newer than the attach.
 
 A Baton publisher at version 5 has neither markers nor stamps, so a change that is made and undone between two looks leaves the same catalog as none.
 A generator of such histories, written by another model, found four of those in that mode.

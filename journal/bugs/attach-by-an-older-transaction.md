@@ -7,7 +7,7 @@
 **Cause.** A row with a later transaction ID than the attacher's was taken to be written after the attach. But a lock takes an ID, and no command number.
 
 **Fix.** The oldest row's writer must come in the stream, once that has described the partition. The stream does not give a savepoint's ID, so any
-transaction with that ID or an earlier one counts. Hence an older transaction that writes there afterwards still hides the rows, which is a known issue.
+transaction with that ID or an earlier one counts. Hence an older transaction that wrote there afterwards still hid the rows, and [a count](new-partitions-rows-are-missed.md) has replaced this.
 With a row filter, `origin = none` or unpublished updates, not every writer is sent, and the IDs alone decide as before.
 
 **Test.** `tests/e2e/test_changed_sources.py`, `test_an_older_transaction_attaches_no_row_unnoticed`.

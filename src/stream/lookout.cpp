@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "runtime/task.h"
 #include "stream/remote_slot.h"
+#include "stream/remote_tables.h"
 #include "types/io.h"
 
 namespace baton::stream {
@@ -50,6 +51,12 @@ Publisher& Lookout::connection() {
     }
   }
   return second_ ? *second_ : first_;
+}
+
+std::string Lookout::filter_of(catalog::Oid table) {
+  const std::vector<RemoteTable> tables = list_remote_tables(connection(), publications_);
+  const auto found = std::ranges::find(tables, table, &RemoteTable::oid);
+  return found != tables.end() ? found->filter : "";
 }
 
 Lsn Lookout::position_now(std::string_view of_primary) {

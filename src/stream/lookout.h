@@ -22,6 +22,8 @@ class Lookout {
 
   void leave_to_stream() { is_streaming_ = true; }
   Publisher& connection();
+  // The table's RemoteTable::filter, as it is now.
+  std::string filter_of(catalog::Oid table);
 
   // Looks at least as far as `position`, which the stream has given. Returns nothing if all is as
   // it was at the last look.

@@ -11,7 +11,14 @@ namespace baton::stream {
 namespace {
 
 // A row's key is its kind and a table. No table stands for the subscription itself.
-enum class RowKind : std::uint8_t { kPosition, kHistory, kSource, kDoubt, kFingerprint };
+enum class RowKind : std::uint8_t {
+  kPosition,
+  kHistory,
+  kSource,
+  kDoubt,
+  kFingerprint,
+  kRemembers
+};
 
 std::string progress_key(RowKind kind, std::uint64_t table = catalog::kNoOid) {
   std::string key;
@@ -147,6 +154,19 @@ void write_doubt(txn::Transaction& transaction, const catalog::Subscription& sub
     replace_text(transaction, subscription.progress, RowKind::kDoubt, table, reason);
   } else if (!reason.empty()) {
     write_source(transaction, subscription, table, TableSource());
+  }
+}
+
+bool remembers_departures(const txn::View& view, const catalog::Subscription& subscription) {
+  std::string stored;
+  return view.of(subscription.progress).read(progress_key(RowKind::kRemembers), stored);
+}
+
+void start_remembering_departures(txn::Transaction& transaction,
+                                  const catalog::Subscription& subscription) {
+  if (can_store_fingerprints(transaction)) {
+    replace_progress_row(transaction, subscription.progress, progress_key(RowKind::kRemembers),
+                         "1");
   }
 }
 

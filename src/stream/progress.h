@@ -120,6 +120,8 @@ TableStarts read_table_starts(const txn::View& view, const catalog::Subscription
 TableSources read_sources(const txn::View& view, const catalog::Subscription& subscription);
 TableHistory read_history(const txn::View& view, const catalog::Subscription& subscription);
 Doubts read_doubts(const txn::View& view, const catalog::Subscription& subscription);
+// Whether every table that has ever left it has a Departure. Release 0.5.0 forgot those.
+bool remembers_departures(const txn::View& view, const catalog::Subscription& subscription);
 // As they were written.
 std::map<catalog::Oid, std::string> read_fingerprints(const txn::View& view,
                                                       const catalog::Subscription& subscription);
@@ -133,6 +135,9 @@ void write_source(txn::Transaction& transaction, const catalog::Subscription& su
                   catalog::Oid table, const std::optional<TableSource>& source);
 void write_history(txn::Transaction& transaction, const catalog::Subscription& subscription,
                    const TableHistory& history);
+// For one that has had no table yet. It does nothing while release 0.5.0 may come back.
+void start_remembering_departures(txn::Transaction& transaction,
+                                  const catalog::Subscription& subscription);
 // No reason lifts it. Before cluster version 6, a doubt is a source that is no table, at which
 // release 0.5.0 stops too, and only a new source lifts it.
 void write_doubt(txn::Transaction& transaction, const catalog::Subscription& subscription,

@@ -172,14 +172,20 @@ std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& t
 }
 
 // Baton's pg_attribute shows a generated key to a subscriber as a plain column.
-bool is_generated_there(Publisher& publisher, const RemoteTable& table, const std::string& column) {
-  return !publisher
-              .query(
-                  fmt::format("SELECT FROM information_schema.columns WHERE table_schema = {} AND "
-                              "table_name = {} AND column_name = {} AND is_generated = 'ALWAYS'",
-                              types::quote_literal(table.schema), types::quote_literal(table.name),
-                              types::quote_literal(column)))
-              .empty();
+Formulas read_formulas(Publisher& publisher, std::span<const std::string> tables) {
+  Formulas formulas;
+  if (tables.empty()) {
+    return formulas;
+  }
+  for (const Publisher::Row& row : publisher.query(
+           fmt::format(R"(SELECT table_schema, table_name, column_name, generation_expression
+                          FROM information_schema.columns
+                          WHERE is_generated = 'ALWAYS' AND table_name IN ({}))",
+                       listed_as(tables, types::quote_literal)),
+           4)) {
+    formulas[{row[0], row[1], row[2]}] = row[3];
+  }
+  return formulas;
 }
 
 std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot) {

@@ -37,7 +37,10 @@ std::vector<RemoteTable> list_remote_tables(Publisher& publisher,
 std::vector<std::uint32_t> complete_columns(Publisher& publisher, RemoteTable& table,
                                             absl::FunctionRef<bool(const std::string&)> wanted);
 
-bool is_generated_there(Publisher& publisher, const RemoteTable& table, const std::string& column);
+// The expressions of generated columns, by schema, table and column.
+using Formulas = std::map<std::tuple<std::string, std::string, std::string>, std::string>;
+// Of the tables with those names, in any schema.
+Formulas read_formulas(Publisher& publisher, std::span<const std::string> tables);
 
 // Keeps the snapshot for as long as this connection lasts, under the name that it returns.
 std::string take_over_snapshot(Publisher& publisher, const std::string& snapshot);

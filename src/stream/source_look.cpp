@@ -441,7 +441,7 @@ Attachment read_attachment(Publisher& publisher, const TableLook& table, Oid par
     }
   }
   if (!publisher.is_baton() && were_made_as_partitions(publisher, parts, was_replayed)) {
-    return {};
+    return Attachment::kEmpty;
   }
   const TableLook::Part& part = table.parts.at(partition);
   const bool goes_by_age = part.attached.is_first_command && parts.size() == 1;
@@ -450,10 +450,17 @@ Attachment read_attachment(Publisher& publisher, const TableLook& table, Oid par
                                                 "ORDER BY 2 DESC, age(xmin) DESC LIMIT 1")
                                   : select_from(publisher, part, "", "LIMIT 1");
   if (!oldest || oldest->empty() || !goes_by_age) {
-    return {.may_have_brought_rows = !oldest || !oldest->empty()};
+    return oldest && oldest->empty() ? Attachment::kEmpty : Attachment::kWithRows;
   }
   const Xid writer = parse_oid(oldest->at(0).at(0));
-  return {oldest->at(0).at(1) == "t" || !precedes(part.attached.writer, writer), writer};
+  return oldest->at(0).at(1) == "t" || !precedes(part.attached.writer, writer)
+             ? Attachment::kWithRows
+             : Attachment::kUnsure;
+}
+
+std::string read_bounds(Publisher& publisher, Oid partition) {
+  return publisher.query_row(
+      fmt::format("SELECT coalesce(pg_get_partition_constraintdef({}), 'true')", partition), 1)[0];
 }
 
 // age() counts from the next ID, without taking it. The first ordinary one is 3.
@@ -462,13 +469,20 @@ Xid last_transaction(Publisher& publisher) {
       parse_count(publisher.query_row("SELECT (age('3'::xid)::int8 + 2) & 4294967295", 1)[0]));
 }
 
-std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table) {
-  const auto rows = select_from(publisher, table, "count(*), pg_current_snapshot()");
+std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table,
+                                   const std::string& filter) {
+  const auto rows = select_from(publisher, table, "count(*), pg_current_snapshot()",
+                                filter.empty() ? "" : "WHERE " + filter);
   if (!rows) {
     return std::nullopt;
   }
   return RowCount{static_cast<std::int64_t>(parse_count(rows->at(0).at(0))),
                   Sight::parse(rows->at(0).at(1))};
+}
+
+bool may_have_own_rows(Publisher& publisher, const TableLook::Part& table) {
+  const auto rows = select_from(publisher, table, "", "LIMIT 1");
+  return !rows || !rows->empty();
 }
 
 }  // namespace baton::stream

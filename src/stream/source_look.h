@@ -121,15 +121,18 @@ bool marks_sources(Publisher& publisher);
 SourceLook read_look(Publisher& publisher, std::span<const std::string> publications,
                      const std::set<catalog::Oid>& tables);
 
-struct Attachment {
-  bool may_have_brought_rows = false;
-  // Otherwise, of the rows that an attached table has now. It is later than the attacher, but may
-  // still have written before the attach. Zero if there is none.
-  Xid oldest_writer = 0;
+enum class Attachment : std::uint8_t {
+  kEmpty,     // No row from before is left in it.
+  kWithRows,  // Or that cannot be ruled out.
+  // Its rows' writers are later than the attacher, but may still have written before the attach.
+  kUnsure,
 };
-// For a new partition, with those below it.
+// For a new partition, with those below it. Only one with none below can be kUnsure.
 Attachment read_attachment(Publisher& publisher, const TableLook& table, catalog::Oid partition,
                            bool was_replayed);
+
+// The SQL condition that the rows of a PostgreSQL partition meet, at all its levels.
+std::string read_bounds(Publisher& publisher, catalog::Oid partition);
 
 // Of PostgreSQL's. Every transaction that has written so far has this ID or an earlier one.
 Xid last_transaction(Publisher& publisher);
@@ -141,7 +144,11 @@ struct RowCount {
   Sight sight;
 };
 // In PostgreSQL. Nothing if the role may not read the table, or it has been dropped or renamed
-// since.
-std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table);
+// since. `filter` is a RemoteTable's.
+std::optional<RowCount> count_rows(Publisher& publisher, const TableLook::Part& table,
+                                   const std::string& filter = "");
+
+// Whether a plain table has rows now, without its children's. True if it cannot be read.
+bool may_have_own_rows(Publisher& publisher, const TableLook::Part& table);
 
 }  // namespace baton::stream

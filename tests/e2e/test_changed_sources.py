@@ -120,6 +120,48 @@ def test_a_generated_column_that_takes_a_name_stops_it(standalone, source):
         copy_as_told(standalone, source, stop)
 
 
+@pytest.mark.parametrize("options", ["copy_data", "copy_data = false"])
+@pytest.mark.parametrize("here", ["GENERATED ALWAYS AS (id * 3) STORED", ""],
+                         ids=["another", "none"])
+def test_a_formula_that_differs_from_the_start_stops_it(standalone, source, here, options):
+    standalone.psql(f"DROP SUBSCRIPTION s; TRUNCATE t; ALTER TABLE t DROP fee, ADD fee int {here}")
+    subscribe(standalone, source, options)
+    assert 'column "fee" is generated as' in (stop := stop_of(standalone, source) or "")
+    standalone.psql("ALTER TABLE t DROP fee, ADD fee int GENERATED ALWAYS AS (id * 2) STORED")
+    copy_as_told(standalone, source, stop)
+
+
+def test_the_same_formulas_stop_nothing(standalone, source):
+    formulas = [
+        "text: lower(name) || '-' || note", "numeric(8,2): amount * 1.19 + id", "bigint: id + 1",
+        "bool: id BETWEEN 1 AND 5 AND name NOT IN ('a', 'b')", "text: doc #>> '{a,b}'",
+        "int: (doc ->> 'n')::int", "text: CASE v WHEN 'paid' THEN 'yes' ELSE name END", "int: -1",
+        "int: extract(year FROM day)", "date: (at AT TIME ZONE 'UTC')::date", "date: day + 30",
+        "text: coalesce(nullif(trim(name), ''), substring(note FROM 1 FOR 3))", "int: twice(id)",
+        "float8: round(amount / 3, 1) + greatest(id, 2.5)", "bool: name LIKE 'a%' OR note IS NULL",
+        "timestamp: day + interval '1 month'", "int[]: ARRAY[id, 2]", "text: md5(id::text)",
+        "bool: at > '2020-01-01 00:00+02'", "varchar(9): 'fixed'"]
+    columns = [f"g{n} {{}} GENERATED ALWAYS AS ({{}}) STORED".format(*each.split(": "))
+               for n, each in enumerate(formulas)]
+    for side in standalone, source:
+        side.psql(f"""CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql
+                        AS 'SELECT $1 * 2';
+                      CREATE TABLE u (id int, name varchar(20), note text, amount numeric, v state,
+                                      doc jsonb, day date, at timestamptz, {', '.join(columns)})""")
+    source.psql("ALTER PUBLICATION p ADD TABLE u")
+    standalone.psql(REFRESH)
+    assert stop_of(standalone, source) is None
+
+
+@pytest.mark.parametrize("here, is_equal", [("n * 100", True), ("n", False)])
+def test_it_can_be_compared_after_a_change_of_type(standalone, source, here, is_equal):
+    standalone.psql(f"ALTER TABLE t ALTER n TYPE bigint USING {here}")
+    source.psql("ALTER TABLE t ALTER n TYPE bigint USING n * 100;" + INSERT)
+    assert stop_of(standalone, source)
+    assert standalone.rows(COMPARE) == [(is_equal,)]
+    assert (stop_of(standalone, source) is None) == is_equal
+
+
 def test_ordinary_migrations_stop_nothing(standalone, source):
     for row, change in enumerate([
             "ALTER TABLE t ADD c int DEFAULT 7", "ALTER TABLE t RENAME c TO d",

@@ -6,6 +6,7 @@ import test_subscriptions
 from harness import wait_until
 from publishers import await_error, catch_up, subscribe
 from test_changing_subscriptions import REFRESH
+from test_rolling_upgrade import await_versions, install, raise_version
 
 start_postgres, publisher = publishers.start_postgres, test_subscriptions.publisher
 
@@ -56,6 +57,34 @@ def test_truncating_a_parent_with_its_children_flows(standalone, parent):
     assert standalone.rows(IDS) == []
 
 
+def test_truncating_a_child_flows_if_its_parent_has_no_rows(standalone, parent):
+    parent.psql("TRUNCATE t1; INSERT INTO t1 VALUES (2)")
+    catch_up(standalone, parent)
+    assert standalone.rows(IDS) == [(2,)]
+
+
+@pytest.mark.parametrize("cure", ["copy_again", "keep_rows"])
+def test_truncating_a_child_keeps_its_parents_rows(standalone, parent, cure):
+    parent.psql("INSERT INTO t VALUES (2); TRUNCATE t1")
+    command = offered_copy(standalone)
+    assert standalone.rows(IDS) == [(1,), (2,)]
+    if cure == "keep_rows":
+        standalone.psql("DELETE FROM t WHERE id = 1")
+    standalone.psql(command.replace("copy_again", cure))
+    catch_up(standalone, parent)
+    assert standalone.rows(IDS) == [(2,)]
+
+
+def test_a_truncate_keeps_the_rows_of_a_table_that_is_its_parent_only_here(standalone, publisher):
+    standalone.psql(ROOT)
+    publisher.psql(TABLE + ROW + "CREATE TABLE t1 (id int); INSERT INTO t1 VALUES (2)")
+    follow(standalone, publisher, "TABLE t, t1")
+    publisher.psql("TRUNCATE t1")
+    standalone.psql(offered_copy(standalone))
+    catch_up(standalone, publisher)
+    assert standalone.rows(IDS) == [(1,)]
+
+
 def test_a_truncate_spares_another_publishers_rows(standalone, publisher, start_postgres):
     other = start_postgres()
     standalone.psql(TABLE)
@@ -89,6 +118,43 @@ def test_a_table_that_returns_keeps_no_stale_row(standalone, publisher, meanwhil
     standalone.psql(offered_copy(standalone))
     catch_up(standalone, publisher)
     assert standalone.rows(IDS) == [(2,)]
+
+
+@pytest.mark.parametrize("version", [5, 6])
+def test_a_table_that_left_under_the_previous_release_keeps_no_stale_row(
+        start_cluster, start_postgres, build, baton, version):
+    here, there = start_cluster(program="baton-0.5.0"), start_postgres()
+    here.psql(TABLE + "CREATE TABLE empty (id int)")
+    there.psql(TABLE + ROW + "CREATE TABLE empty AS SELECT 7 AS id")
+    follow(here, there)
+    there.psql("ALTER PUBLICATION p DROP TABLE t; UPDATE t SET id = 2")
+    for _ in "leave", "forget":
+        here.psql(REFRESH)
+        there.psql("SELECT pg_logical_emit_message(true, 'test', '')")
+        catch_up(here, there)
+    for node in 2, 1, 0:
+        install(here, node, build / "baton")
+    await_versions(here, "newest_version", 6)
+    if version == 6:
+        raise_version(here, baton, 6)
+    here.wait_until_all_serve()
+    there.psql("ALTER PUBLICATION p ADD TABLE t, empty")
+    here.psql(REFRESH)
+    command = offered_copy(here)
+    assert "empty" not in command
+    here.psql(command)
+    catch_up(here, there)
+    assert here.rows("TABLE t UNION ALL TABLE empty ORDER BY id") == [(2,), (7,)]
+
+
+def test_a_table_that_is_new_to_it_keeps_the_rows_that_were_written_here(standalone, publisher):
+    standalone.psql(TABLE + "CREATE TABLE u AS SELECT 1 AS id")
+    publisher.psql(TABLE + "CREATE TABLE u AS SELECT 2 AS id")
+    follow(standalone, publisher)
+    publisher.psql("ALTER PUBLICATION p ADD TABLE u")
+    standalone.psql(REFRESH)
+    catch_up(standalone, publisher)
+    assert standalone.rows("TABLE u ORDER BY id") == [(1,), (2,)]
 
 
 @pytest.mark.parametrize("refreshes_first", [False, True])

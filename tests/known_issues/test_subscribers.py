@@ -1,4 +1,4 @@
-"""Subscribers that differ while they say `following`, stop for nothing, or are harmed by a cure."""
+"""Subscribers that stop for nothing."""
 
 import contextlib
 
@@ -46,12 +46,6 @@ class Pair:
             with self.here.connect() as session:
                 session.execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION WITH (copy_again = 't')")
 
-    def should_be_right_or_stopped(self, table="t", name="s"):
-        follows = self.follows(name)
-        ours, theirs = (side.rows(f"TABLE {table} ORDER BY id") for side in (self.here, self.there))
-        with bug():
-            assert not follows or ours == theirs
-
     def should_follow(self):
         follows = self.follows()
         with bug():
@@ -68,45 +62,16 @@ def batons(standalone, start_cluster):
     return Pair(standalone, start_cluster(replicas=0))
 
 
-@known_issue("A subscriber of PostgreSQL misses a partition's `TRUNCATE` in the transaction that "
-             "made it")
-def test_a_new_partition_that_is_truncated_is_noticed(pair):
-    pair.both(ROOT)
-    pair.follow(AS_ROOT)
-    pair.here.psql(PARTITION)
-    pair.there.psql(f"BEGIN; {PARTITION} {ROW} TRUNCATE t1; COMMIT")
-    pair.should_be_right_or_stopped()
-
-
-@known_issue("A subscriber of PostgreSQL can miss a partition's rows if they were written after "
-             "the transaction that attaches it had locked a table, and an older transaction than "
-             "their writer then writes to it")
-def test_rows_that_an_older_transaction_attaches_are_noticed(pair):
-    pair.both(ROOT)
-    pair.follow(AS_ROOT)
-    pair.here.psql(PARTITION)
-    pair.there.psql("CREATE TABLE t1 (LIKE t INCLUDING ALL)")
-    pair.here.psql(DISABLE)
-    with pair.there.connect() as attacher, pair.there.connect() as writer:
-        attacher.execute("BEGIN; LOCK TABLE t")
-        writer.execute("BEGIN; SELECT pg_current_xact_id()")
-        pair.there.psql("INSERT INTO t1 VALUES (1, 1)")
-        attacher.execute("ALTER TABLE t ATTACH PARTITION t1 DEFAULT; COMMIT")
-        writer.execute("INSERT INTO t VALUES (2, 2); COMMIT")
-    pair.here.psql(ENABLE)
-    pair.should_be_right_or_stopped()
-
-
-@known_issue("A subscription stops after an empty partition that only the subscriber has is "
-             "replaced")
-def test_the_subscriber_may_replace_its_own_partition(pair):
-    pair.both(ROOT)
-    pair.there.psql(PARTITION)
-    pair.here.psql("CREATE TABLE wide PARTITION OF t FOR VALUES FROM (0) TO (100)")
-    pair.follow(AS_ROOT)
-    pair.here.psql("DROP TABLE wide; CREATE TABLE narrow PARTITION OF t FOR VALUES FROM (0) TO (9)")
-    pair.there.psql(ROW)
-    pair.should_follow()
+@known_issue("A subscription to Baton stops after an empty partition that only the subscriber has "
+             "is replaced")
+def test_the_subscriber_may_replace_its_own_partition(batons):
+    batons.both(ROOT)
+    batons.there.psql(PARTITION)
+    batons.here.psql("CREATE TABLE wide PARTITION OF t FOR VALUES FROM (0) TO (100)")
+    batons.follow(AS_ROOT)
+    batons.here.psql("DROP TABLE wide; CREATE TABLE slim PARTITION OF t FOR VALUES FROM (0) TO (9)")
+    batons.there.psql(ROW)
+    batons.should_follow()
 
 
 @known_issue("A `TRUNCATE` on PostgreSQL stops its table if that is altered and its indexes are "
@@ -134,18 +99,6 @@ def test_two_new_labels_flow(pair):
     pair.should_follow()
 
 
-@known_issue("The comparison that the manual advises after a change of type is refused if the "
-             "publisher is Baton")
-def test_it_can_be_compared_after_a_change_of_type(batons):
-    batons.both("CREATE TABLE t (id int PRIMARY KEY, n numeric)")
-    batons.there.psql("INSERT INTO t VALUES (1, 1.5)")
-    batons.follow()
-    batons.both("ALTER TABLE t ALTER n TYPE bigint")
-    batons.follows()
-    with bug(psycopg.errors.ObjectNotInPrerequisiteState):
-        assert batons.here.rows("SELECT is_equal FROM baton_compare_subscription('s')") == [(True,)]
-
-
 @known_issue("Where two sides follow each other, a row that is written here just after "
              "`copy_again` comes back in the copy, which stops with 23505")
 def test_a_copy_passes_a_row_that_was_written_here(batons):
@@ -159,18 +112,3 @@ def test_a_copy_passes_a_row_that_was_written_here(batons):
     assert Pair(batons.there, batons.here).follows("back")
     batons.here.psql(ENABLE)
     batons.should_follow()
-
-
-@pytest.fixture
-def routed(pair):
-    pair.there.psql(f"{TABLE} CREATE TABLE t1 (PRIMARY KEY (id)) INHERITS (t); {ROW}")
-    pair.here.psql(ROOT + PARTITION)
-    pair.follow()
-    return pair
-
-
-@known_issue("`TRUNCATE` of an inheritance child on PostgreSQL also erases its parent's own rows, "
-             "if the subscriber keeps them in that partition")
-def test_truncating_a_child_keeps_its_parents_rows(routed):
-    routed.there.psql("TRUNCATE t1")
-    routed.should_be_right_or_stopped()

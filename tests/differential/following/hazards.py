@@ -26,7 +26,7 @@ class Hazards(Drawing):
             self.add_partition, self.attach, self.detach, self.detach_and_attach,
             self.drop_partition, self.change_identity, self.add_table, self.rename_table,
             self.swap_tables, self.remake_table, self.move_to_schema, self.swap_schemas,
-            self.rewrite_table, self.passing_partition]
+            self.rewrite_table, self.passing_partition, self.load_new_partition]
         publications = [
             self.join, self.leave, self.leave_and_return, self.move_between_publications,
             self.hand_over, self.hand_over, self.set_tables, self.add_publication,
@@ -243,6 +243,15 @@ class Hazards(Drawing):
         yield from self.change(parent, f"CREATE TABLE {name} PARTITION OF {parent.name} {bound}",
                                self.insert(parent, ids), *detach, f"DROP TABLE {name}",
                                keeps_shape=True)
+
+    def load_new_partition(self) -> Steps:
+        """PostgreSQL's catalog does not show a TRUNCATE by the transaction that made the table."""
+        parent = self.table(lambda table: table.is_partitioned)
+        name, (bound, ids) = self.new_table_name(), self.free_range(parent)
+        yield Step(self.pick("ahead", "both"), "; ".join([
+            f"CREATE TABLE {name} PARTITION OF {parent.name} {bound}", self.insert(parent, ids),
+            f"TRUNCATE {name}", *[self.insert(parent, ids)] * self.maybe(0.5)]))
+        yield from self.often_refresh()
 
     def change_identity(self) -> Steps:
         table, index = self.table(), f"i{next(self.numbers)}"

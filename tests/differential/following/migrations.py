@@ -15,7 +15,7 @@ class Migrations(Drawing):
                 self.widen_column, self.add_label, self.tune, self.add_partition,
                 self.add_partition, self.add_table, self.rename_table, self.take_out,
                 self.rename_label, self.retire_partition, self.add_publication, self.refresh,
-                self.tune, self.think_again]
+                self.tune, self.think_again, self.add_loaded_partition]
 
     def beginning(self) -> Steps:
         yield from super().beginning()
@@ -107,6 +107,17 @@ class Migrations(Drawing):
         yield Step("ahead", self.partition(parent))
         if not all(self.publisher.values("SELECT pubviaroot FROM pg_publication")):
             yield from self.refresh()
+        yield from self.writes(parent)
+
+    def add_loaded_partition(self) -> Steps:
+        if not all(self.publisher.values("SELECT pubviaroot FROM pg_publication")):
+            return
+        parent = self.table(lambda table: table.is_partitioned)
+        name, (bound, ids) = self.new_table_name(), self.free_range(parent)
+        if any(part.bound == "DEFAULT" for part in parent.parts):
+            yield self.check
+        yield Step("ahead", f"CREATE TABLE {name} PARTITION OF {parent.name} {bound}; "
+                            + self.insert(parent, ids))
         yield from self.writes(parent)
 
     def add_table(self) -> Steps:

@@ -209,9 +209,12 @@ void Applier::admit(Relation& relation) {
 }
 
 // PostgreSQL describes the root's replica identity, and sends the partition's.
-void Applier::check_partition(const Relation& relation, catalog::ChangeKind kind) {
+void Applier::check_partition(Relation& relation, catalog::ChangeKind kind) {
   if (described_.first == relation.remote.oid && described_.second != relation.remote.oid) {
     sources_.admit_partition(relation.table.front(), relations_.at(described_.second).remote);
+    if (relation.is_listed && relation.admitted_at != sources_.version()) {
+      admit(relation);
+    }
   }
   if (!relation.odd_partition.empty() && kind != catalog::kInsertChange) [[unlikely]] {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -267,6 +270,13 @@ void Applier::apply(Relation& relation, const input::RowChange& change) {
         if (is_done && change.kind != catalog::kDeleteChange) {
           relation.guard->check_bounds(relation.target->last_row(), env_.functions);
         }
+        if (is_done && change.kind != catalog::kUpdateChange) {
+          if (const Oid part =
+                  relation.guard->find_counted(relation.target->last_row(), env_.functions);
+              part != catalog::kNoOid) {
+            sources_.note_change(relation.table.front(), part, change.kind);
+          }
+        }
       });
     });
     if (is_done) {
@@ -315,10 +325,12 @@ void Applier::explain(SqlError& error, const Relation& relation, catalog::Change
 void Applier::take(const input::Truncation& truncation) {
   const catalog::CatalogPtr newest = env_.catalogs.newest_catalog();
   std::vector<Oid> tables;
+  std::map<Oid, Oid> remotes;
   for (const Oid remote : truncation.relations) {
     if (Relation& relation = relation_of(remote);
         !is_skipping_ && wants_changes(relation, newest)) {
       tables.push_back(relation.table.front());
+      remotes[tables.back()] = remote;
       sources_.note_truncation(tables.back());
     }
   }
@@ -330,7 +342,15 @@ void Applier::take(const input::Truncation& truncation) {
     options.cascade = truncation.cascade;
     options.restart_identity = truncation.restart_identity;
     has_own_trees_ = true;
-    TruncationReach reach = reach_of_truncation(env_, session_.subscription(), starts_, tables);
+    TruncationReach reach = reach_of_truncation(
+        env_, session_.subscription(), starts_, tables,
+        [&](Oid above, Oid named) { return sources_.may_have_own_rows(above, remotes.at(named)); });
+    for (const Oid table : reach.shared) {
+      if (sources_.is_judged(table)) {
+        throw Doubted(stream::Doubts{
+            {table, "it has been truncated there, and here it may also have its parent's rows"}});
+      }
+    }
     // Only the publisher knows whether it was an inheritance child there, or a partition.
     for (const auto& [table, partition] : reach.spared) {
       if (const Oid blamed = starts_.contains(table) ? table : partition;
@@ -348,10 +368,11 @@ void Applier::take(const input::Rewrite& rewrite) {
   if (Relation& relation = relation_of(rewrite.relation);
       !is_skipping_ && wants_changes(relation, env_.catalogs.newest_catalog()) &&
       sources_.is_judged(relation.table.front())) {
-    SqlError error = SqlError(sqlstate::kObjectNotInPrerequisiteState,
-                              "ALTER TABLE has changed values in \"{}.{}\" on the publisher",
-                              relation.remote.schema, relation.remote.name)
-                         .with_hint("Make the changes of that transaction here, and then SKIP it.");
+    if (held_at_ != Lsn{}) {
+      throw Doubted(
+          stream::Doubts{{relation.table.front(), "ALTER TABLE has changed values in it there"}});
+    }
+    SqlError error = stop_for_rewrite(relation.remote.schema, relation.remote.name);
     offer_copy(error, *catalog_, session_.subscription(), relation.table.front());
     throw SqlError(error);
   }

@@ -82,7 +82,7 @@ class Applier {
 
   void note_reached(Lsn position);
   void admit(Relation& relation);
-  void check_partition(const Relation& relation, catalog::ChangeKind kind);
+  void check_partition(Relation& relation, catalog::ChangeKind kind);
   Relation& relation_of(Oid remote);
   std::optional<Lsn> start_of(const catalog::Table& table) const;
   bool wants_changes(Relation& relation, const catalog::CatalogPtr& catalog);

@@ -168,7 +168,7 @@ class SubscriptionComparison {
     if (now == nullptr || now->revision != subscription_.revision ||
         !now->is_enabled_in(engine_.store.identifier()) ||
         (status.error && !may_pass_by_itself(*status.error) &&
-         !is_stop_for_doubts(*status.error)) ||
+         !lets_comparison_pass(*status.error)) ||
         std::ranges::any_of(stream::read_table_starts(view, *now),
                             [](const auto& each) { return each.second == stream::kAwaitsCopy; })) {
       throw SqlError(sqlstate::kObjectNotInPrerequisiteState,

@@ -26,6 +26,19 @@ void note_own_labels(Fingerprint& fingerprint, const catalog::Catalog& catalog,
   }
 }
 
+// No row there is of it. If one of its name does leave there later, it finds no counterpart.
+// Markers do not tell of new partitions, so only a look can show that.
+void forget_partitions_only_we_had(Fingerprint& fingerprint, const catalog::Catalog& catalog) {
+  std::erase_if(fingerprint.partitions, [&](const auto& each) {
+    const Fingerprint::Partition& known = each.second;
+    return !fingerprint.is_marked && !fingerprint.is_pending() && !known.has_left_there &&
+           has_left_here(catalog, each.first, known) &&
+           std::ranges::none_of(fingerprint.look.parts, [&](const auto& part) {
+             return part.second.schema == known.schema && part.second.name == known.name;
+           });
+  });
+}
+
 void note_own_partitions(Fingerprint& fingerprint, const catalog::Catalog& catalog,
                          const catalog::Table& table) {
   for (const catalog::Table* parent : catalog::family_of(catalog, table)) {
@@ -86,6 +99,7 @@ void note_own_side(Fingerprint& fingerprint, const catalog::Catalog& catalog,
     }
   }
   if (fingerprint.look.is_partitioned) {
+    forget_partitions_only_we_had(fingerprint, catalog);
     note_own_partitions(fingerprint, catalog, table);
   }
 }

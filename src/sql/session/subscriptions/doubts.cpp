@@ -15,6 +15,8 @@ namespace {
 
 constexpr std::string_view kCureOfDoubts =
     "A clean baton_compare_subscription() lifts this stop. Otherwise copy again with ";
+constexpr std::string_view kCureOfRewrite =
+    "Make the changes of that transaction here, and then compare or SKIP it.";
 
 std::string copying_command(const stream::Doubts& doubts, const catalog::Catalog& catalog,
                             const catalog::Subscription& subscription) {
@@ -93,6 +95,16 @@ void offer_copy(SqlError& error, const catalog::Catalog& catalog,
 
 bool is_stop_for_doubts(const SqlError& error) {
   return !error.is_raised && error.hint.starts_with(kCureOfDoubts);
+}
+
+SqlError stop_for_rewrite(const std::string& schema, const std::string& table) {
+  return SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                  R"(ALTER TABLE has changed values in "{}.{}" on the publisher)", schema, table)
+      .with_hint(std::string(kCureOfRewrite));
+}
+
+bool lets_comparison_pass(const SqlError& error) {
+  return is_stop_for_doubts(error) || (!error.is_raised && error.hint.starts_with(kCureOfRewrite));
 }
 
 void settle_doubts(Environment& env, const catalog::Subscription& subscription,

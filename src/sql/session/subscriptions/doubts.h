@@ -14,7 +14,7 @@
 
 namespace baton::sql::subscriptions {
 
-// The `reason` completes: table "t" may differ from the publisher's: ...
+// The `reason` completes: table "t" may differ from the publisher's: ... None lifts the doubt.
 void doubt_table(Environment& env, const catalog::Subscription& subscription, catalog::Oid table,
                  std::string_view reason);
 
@@ -33,6 +33,12 @@ SqlError stop_for(const stream::Doubts& doubts, const catalog::Catalog& catalog,
                   const catalog::Subscription& subscription);
 // Whether it came from there.
 bool is_stop_for_doubts(const SqlError& error);
+
+// 55000, for a Baton publisher's ALTER TABLE that has changed values. A SKIP passes it. So does a
+// comparison, for which the table is doubted.
+SqlError stop_for_rewrite(const std::string& schema, const std::string& table);
+// Whether it came from there, or from stop_for().
+bool lets_comparison_pass(const SqlError& error);
 
 // Adds that command to the hint of any other stop at a table.
 void offer_copy(SqlError& error, const catalog::Catalog& catalog,

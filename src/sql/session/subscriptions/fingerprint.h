@@ -41,13 +41,16 @@ struct Fingerprint {
     bool is_reused = false;
     stream::Stamp stamp;
   };
-  // The oldest row of a partition that has been attached. The stream must give its writer.
-  struct AwaitedRow {
-    bool operator==(const AwaitedRow&) const = default;
+  // A new partition that may have gained or lost rows unseen. The stream must give as many rows
+  // within its bounds as it had at a count, by the transactions that the count saw.
+  struct CountedPartition {
+    bool operator==(const CountedPartition&) const = default;
 
-    std::string partition;
-    stream::Xid writer = 0;
-    bool is_described = false;  // The stream has had a change of that partition.
+    std::string doubt;   // If it does not.
+    std::string bounds;  // The publisher's SQL.
+    stream::RowCount there;
+    std::int64_t sent = 0;
+    bool is_described = false;  // Rows from before its first change were another partition's.
   };
   // A look has shown changes, and cannot tell where in the stream they were made.
   struct Window {
@@ -61,8 +64,9 @@ struct Fingerprint {
     std::set<std::string> former_labels;
     // After a TRUNCATE: the rows there, less those that the stream has given as of that sight.
     std::optional<stream::RowCount> unsent;
-    std::map<Oid, AwaitedRow> awaited_rows;  // By the publisher's partition.
-    std::set<Oid> departed;                  // The publisher's partitions that have left.
+    std::set<Oid> unwritten;  // PostgreSQL's new partitions that have had no change yet.
+    std::map<Oid, CountedPartition> counted;  // By the publisher's partition.
+    std::set<Oid> departed;                   // The publisher's partitions that have left.
     std::set<Oid> rewritten;  // The parts with new files, which only a TRUNCATE excuses.
     std::string doubt;        // For the end, unless the stream has a better error before it.
   };

@@ -28,16 +28,30 @@ auto stored(Fingerprint::Partition& p) {
   return std::tie(p.schema, p.name, p.parent, p.slots, p.has_left_there);
 }
 auto stored(Fingerprint::UnsureLabel& l) { return std::tie(l.type, l.text, l.is_reused, l.stamp); }
-auto stored(Fingerprint::AwaitedRow& r) { return std::tie(r.partition, r.writer, r.is_described); }
+auto stored(Fingerprint::CountedPartition& p) {
+  return std::tie(p.doubt, p.bounds, p.there, p.sent, p.is_described);
+}
+// The first builds of cluster version 6 awaited one row of an attached partition.
+struct AwaitedRow {
+  std::string partition;
+  stream::Xid writer = 0;
+  bool is_described = false;
+};
+auto stored(AwaitedRow& r) { return std::tie(r.partition, r.writer, r.is_described); }
+struct StoredFingerprint {
+  Fingerprint fingerprint;
+  std::map<Oid, AwaitedRow> awaited_rows;
+};
 auto stored(Fingerprint::Window& w) {
   return std::tie(w.end, w.was_replayed, w.columns_before, w.last_column_before, w.unsure_labels,
-                  w.former_labels, w.unsent, w.departed, w.rewritten, w.doubt, w.awaited_rows);
+                  w.former_labels, w.unsent, w.departed, w.rewritten, w.doubt);
 }
-auto stored(Fingerprint& f) {
-  return std::tie(f.since, f.is_marked, f.look, f.window, f.last_known_column, f.generated_columns,
-                  f.truncated_by, f.was_refilled, f.awaited_columns, f.added_columns,
-                  f.given_defaults, f.labels, f.partitions, f.taken_name, f.narrowed_at,
-                  f.kinds_before, f.lost_labels);
+auto stored(StoredFingerprint& all) {
+  Fingerprint& f = all.fingerprint;
+  return std::tie(f.since, f.is_marked, f.look, f.window, all.awaited_rows, f.last_known_column,
+                  f.generated_columns, f.truncated_by, f.was_refilled, f.awaited_columns,
+                  f.added_columns, f.given_defaults, f.labels, f.partitions, f.taken_name,
+                  f.narrowed_at, f.kinds_before, f.lost_labels);
 }
 template <typename First, typename Second>
 auto stored(std::pair<First, Second>& pair) {
@@ -103,15 +117,25 @@ void take_field(ByteReader& in, Field& field) {
 std::string encode_fingerprint(Fingerprint fingerprint) {
   std::string bytes;
   ByteWriter out(bytes);
-  put_field(out, fingerprint);
+  StoredFingerprint all{std::move(fingerprint)};
+  put_field(out, all);
+  put_field(out, all.fingerprint.window.unwritten);
+  put_field(out, all.fingerprint.window.counted);
   return bytes;
 }
 
 Fingerprint decode_fingerprint(std::string_view bytes) {
-  Fingerprint fingerprint;
+  StoredFingerprint all;
+  Fingerprint::Window& window = all.fingerprint.window;
   ByteReader in(bytes);
-  take_field(in, fingerprint);
-  return fingerprint;
+  take_field(in, all);
+  if (!in.done()) {
+    take_field(in, window.unwritten);
+    take_field(in, window.counted);
+  } else if (!all.awaited_rows.empty()) {
+    window.doubt = "a partition may have been attached there with rows";
+  }
+  return std::move(all.fingerprint);
 }
 
 }  // namespace baton::sql::subscriptions

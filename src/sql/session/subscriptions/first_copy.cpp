@@ -3,11 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "catalog/shape_rows.h"
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/query_run.h"
 #include "sql/session/subscriptions/doubts.h"
+#include "sql/session/subscriptions/formulas.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
 #include "sql/session/subscriptions/target_table.h"
 #include "stream/witness.h"
@@ -54,6 +57,7 @@ struct TableCopy {
   Oid oid = catalog::kNoOid;
   stream::RemoteTable remote;
   Origin origin;
+  std::string doubt;  // For when it has been copied.
   bool is_filling = false;
   std::atomic<std::size_t> ranges_left = 0;
   std::atomic<bool> was_rewritten = false;
@@ -123,6 +127,7 @@ void copy_table_range(SubscriberSession& session, stream::Publisher& publisher,
       stream::write_table_start(session.env().transaction, session.subscription(), table.oid,
                                 slot.position);
       adopt_source(session.env(), session.subscription(), table.oid, table.origin);
+      doubt_table(session.env(), session.subscription(), table.oid, table.doubt);
       if (table.is_filling) {
         change_filling(session, [&](std::vector<Oid>& filling) { std::erase(filling, table.oid); });
       }
@@ -157,6 +162,8 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
   auto matched = match_tables(publisher, session.subscription(), *catalog,
                               [&](Oid table) { return tables.contains(table); });
   const stream::SourceLook look = look_at_matched(publisher, session.subscription(), matched, slot);
+  const auto oids = std::views::keys(matched);
+  const PublishersFormulas formulas(publisher, *catalog, {oids.begin(), oids.end()});
   for (auto& [oid, remote] : matched) {
     TableCopy& table = tables.at(oid);
     table.oid = oid;
@@ -165,14 +172,15 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     std::erase_if(table.remote.columns, [&](const std::string& name) {
       const bool is_generated =
           own.columns[find_replicated_column(*catalog, own, name)].is_generated();
-      if (is_generated && !stream::is_generated_there(publisher, table.remote, name)) {
+      if (is_generated && formulas.find(own, name) == nullptr) {
         throw is_generated_here(*catalog, own, name);
       }
       return is_generated;
     });
-    table.origin = origin_at(
-        look, *catalog, own,
-        table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown));
+    const stream::TableSource source =
+        table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown);
+    table.doubt = formulas.find_doubt(own, source);
+    table.origin = origin_at(look, *catalog, own, source);
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
     table.is_filling = ranges.size() > 1 && start_filling(session, oid);

@@ -1,5 +1,9 @@
 #include "sql/session/subscriptions/row_guard.h"
 
+#include "catalog/misfit_index.h"
+#include "sql/bind/definition.h"
+#include "sql/parse/parse.h"
+
 namespace baton::sql::subscriptions {
 
 RowGuard::RowGuard(catalog::CatalogPtr catalog, Oid table, const stream::input::Relation& remote)
@@ -14,7 +18,14 @@ std::unique_ptr<RowGuard> RowGuard::make(const Fingerprint& fingerprint,
   std::unique_ptr<RowGuard> guard(new RowGuard(catalog, table, remote));
   guard->add_labels(fingerprint, remote);
   guard->add_bounds(fingerprint, may_be_of_departed);
-  return guard->labels_.empty() && guard->bounds_.empty() ? nullptr : std::move(guard);
+  for (const auto& [oid, known] : fingerprint.window.counted) {
+    if (known.is_described) {
+      guard->counted_.push_back({oid, known});
+    }
+  }
+  return guard->labels_.empty() && guard->bounds_.empty() && guard->counted_.empty()
+             ? nullptr
+             : std::move(guard);
 }
 
 void RowGuard::add_labels(const Fingerprint& fingerprint, const stream::input::Relation& remote) {
@@ -114,14 +125,43 @@ void RowGuard::check_label(const Label& label, const stream::input::Cells& cells
   }
 }
 
+exec::ShapeCompiler& RowGuard::compiler_for(const types::Context& functions) {
+  return compiler_ ? *compiler_
+                   : compiler_.emplace(*catalog_, functions, exec::ShapeCompiler::RunAs::kCaller);
+}
+
+// The bounds are the publisher's text, so they must pass as an index's predicate: immutable, and
+// with no query.
+Oid RowGuard::find_counted(std::span<const types::Value> row, const types::Context& functions) {
+  arena_.reset();
+  for (Counted& counted : counted_) {
+    try {
+      if (!counted.bounds) {
+        const types::Context any_session;
+        const ExpressionDefinition bounds =
+            define_expression(*parse_expression(counted.known.bounds),
+                              ExpressionUse::kIndexPredicate, table_, {*catalog_, {}, any_session});
+        counted.bounds = compiler_for(functions).compile(table_, bounds.sql, types::TypeId::kBool);
+      }
+      if (const types::Value is_within = counted.bounds->evaluate(row, arena_);
+          !is_within.is_null() && is_within.as_bool()) {
+        return counted.partition;
+      }
+    } catch (const SqlError& error) {
+      if (!catalog::is_about_data(error)) {
+        throw;
+      }
+      throw Doubt(counted.known.doubt);
+    }
+  }
+  return catalog::kNoOid;
+}
+
 void RowGuard::check_bounds(std::span<const types::Value> row, const types::Context& functions) {
   arena_.reset();
   for (Bound& bound : bounds_) {
-    if (!compiler_) {
-      compiler_.emplace(*catalog_, functions, exec::ShapeCompiler::RunAs::kCaller);
-    }
     if (!bound.finder) {
-      bound.finder.emplace(bound.parent, table_, &*compiler_);
+      bound.finder.emplace(bound.parent, table_, &compiler_for(functions));
       bound.parent_check.emplace(*catalog_, bound.parent, table_, *compiler_);
     }
     if (bound.finder->find(row, arena_) != bound.partition ||

@@ -1,5 +1,6 @@
 // Stops a change that would get another label or partition here than it has on the publisher,
 // because one side has been migrated and the other not yet, or not when the change was made.
+// It also finds the counted partition that a row is of, since the stream names only the root.
 // It is for one catalog, one fingerprint and one description of the relation.
 #pragma once
 
@@ -25,6 +26,9 @@ class RowGuard {
   void check_cells(const stream::input::RowChange& change, stream::Xid transaction) const;
   // For a new row, in the table's positions. It may run the partition key's functions.
   void check_bounds(std::span<const types::Value> row, const types::Context& functions);
+  // The publisher's, or no OID. The row needs only its key. It may run the same functions, and
+  // throws Doubt if the bounds cannot be worked out here.
+  Oid find_counted(std::span<const types::Value> row, const types::Context& functions);
 
  private:
   struct Label {
@@ -42,10 +46,16 @@ class RowGuard {
     std::optional<catalog::PartitionFinder> finder;
     std::optional<catalog::PartitionCheck> parent_check;
   };
+  struct Counted {
+    Oid partition = catalog::kNoOid;
+    Fingerprint::CountedPartition known;
+    std::unique_ptr<catalog::RowExpression> bounds;
+  };
 
   RowGuard(catalog::CatalogPtr catalog, Oid table, const stream::input::Relation& remote);
   void add_labels(const Fingerprint& fingerprint, const stream::input::Relation& remote);
   void add_bounds(const Fingerprint& fingerprint, bool may_be_of_departed);
+  exec::ShapeCompiler& compiler_for(const types::Context& functions);
   void check_label(const Label& label, const stream::input::Cells& cells,
                    stream::Xid transaction) const;
 
@@ -55,6 +65,7 @@ class RowGuard {
   std::vector<Label> labels_;
   std::optional<exec::ShapeCompiler> compiler_;
   std::deque<Bound> bounds_;
+  std::vector<Counted> counted_;
   Arena arena_;
 };
 

@@ -33,7 +33,8 @@ void require_no_other_feed(Environment& env, const catalog::Subscription& subscr
 }
 
 TruncationReach reach_of_truncation(Environment& env, const catalog::Subscription& subscription,
-                                    const stream::TableStarts& starts, std::vector<Oid> named) {
+                                    const stream::TableStarts& starts, std::vector<Oid> named,
+                                    absl::FunctionRef<bool(Oid above, Oid named)> has_other_rows) {
   const ddl::Context context = ddl_context(env);
   ddl::Edit edit(context);
   edit.lock_together(named);
@@ -45,6 +46,17 @@ TruncationReach reach_of_truncation(Environment& env, const catalog::Subscriptio
     edit.lock_family(oid);
     const catalog::CatalogPtr newest = edit.catalog();
     const auto family = catalog::family_of(*newest, newest->table(oid));
+    const auto is_filled = [&](const catalog::Table* member) {
+      return !member->partitioning && ddl::has_rows(edit, member->oid);
+    };
+    const auto shares_it = [&](const catalog::Table* above) {
+      return starts.contains(above->oid) && std::ranges::count(named, above->oid) == 0 &&
+             std::ranges::any_of(family, is_filled) && has_other_rows(above->oid, oid);
+    };
+    if (std::ranges::any_of(catalog::lineage_of(*newest, newest->table(oid)), shares_it)) {
+      reach.shared.push_back(oid);
+      continue;
+    }
     std::set<Oid> kept;  // Emptying one of these would take a spared row.
     for (const catalog::Table* member : family) {
       if (starts.contains(member->oid) && std::ranges::count(named, member->oid) == 0 &&
@@ -60,7 +72,7 @@ TruncationReach reach_of_truncation(Environment& env, const catalog::Subscriptio
         continue;
       }
       reach.emptied.push_back(member->oid);
-      if (!member->partitioning && ddl::has_rows(edit, member->oid)) {
+      if (is_filled(member)) {
         require_no_other_feed(env, subscription, *member, sqlstate::kObjectNotInPrerequisiteState,
                               "The publisher has truncated it. Delete that publisher's rows here, "
                               "make the other changes of its transaction, and then SKIP it. "

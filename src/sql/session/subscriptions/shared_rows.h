@@ -2,6 +2,8 @@
 // subscriptions follow, and by the partitions here.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <set>
 
 #include "sql/session/environment.h"
@@ -22,13 +24,18 @@ struct TruncationReach {
   std::vector<catalog::Oid> emptied;
   // For a named table, a partition with rows that is followed under its own name, and not named.
   std::multimap<catalog::Oid, catalog::Oid> spared;
+  // Named tables that are not emptied, since rows that came under the name of one above may be
+  // there.
+  std::vector<catalog::Oid> shared;
 };
 
 // Locks the tables that a streamed TRUNCATE names, and finds what it is sure to cover. Throws 55000
-// if that may hold another subscription's rows.
-TruncationReach reach_of_truncation(Environment& env, const catalog::Subscription& subscription,
-                                    const stream::TableStarts& starts,
-                                    std::vector<catalog::Oid> named);
+// if that may hold another subscription's rows. `has_other_rows` says whether a followed table
+// above a named one may have rows that are not that one's.
+TruncationReach reach_of_truncation(
+    Environment& env, const catalog::Subscription& subscription, const stream::TableStarts& starts,
+    std::vector<catalog::Oid> named,
+    absl::FunctionRef<bool(catalog::Oid above, catalog::Oid named)> has_other_rows);
 
 // Whether the table holds rows that may have come under one of those names. It may lock the table.
 bool has_rows_from(Environment& env, catalog::Oid table, const std::set<catalog::Oid>& names);

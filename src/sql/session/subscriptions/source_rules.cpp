@@ -60,17 +60,34 @@ void judge_memberships(Fingerprint& fingerprint, const TableLook& look) {
   }
 }
 
+// None of the partition's changes has been applied yet.
+void count_partition(Fingerprint& fingerprint, const TableLook& look, Oid partition,
+                     const Doubt& doubt, stream::Lookout& lookout) {
+  Oid root = partition;
+  while (look.parts.at(root).parent != catalog::kNoOid) {
+    root = look.parts.at(root).parent;
+  }
+  const bool may_filter = std::ranges::any_of(
+      look.memberships, [](const Membership& each) { return !each.selection.empty(); });
+  const auto count = stream::count_rows(lookout.connection(), look.parts.at(partition),
+                                        may_filter ? lookout.filter_of(root) : "");
+  if (!count) {
+    throw Doubt(doubt);
+  }
+  fingerprint.window.counted[partition] = {
+      doubt.reason, stream::read_bounds(lookout.connection(), partition), *count};
+}
+
 void judge_attachment(Fingerprint& fingerprint, const TableLook& look, Oid partition,
-                      stream::Publisher& publisher) {
+                      stream::Lookout& lookout) {
   const std::string& name = look.parts.at(partition).name;
-  const stream::Attachment attachment =
-      stream::read_attachment(publisher, look, partition, fingerprint.window.was_replayed);
-  if (attachment.may_have_brought_rows) {
+  const stream::Attachment attachment = stream::read_attachment(
+      lookout.connection(), look, partition, fingerprint.window.was_replayed);
+  if (attachment == stream::Attachment::kWithRows) {
     throw attached_with_rows(name);
   }
-  if (attachment.oldest_writer != 0 &&
-      is_within({.kinds = catalog::kInsertChange | catalog::kUpdateChange}, look.memberships)) {
-    fingerprint.window.awaited_rows[partition] = {name, attachment.oldest_writer};
+  if (attachment == stream::Attachment::kUnsure) {
+    count_partition(fingerprint, look, partition, attached_with_rows(name), lookout);
   }
 }
 
@@ -106,7 +123,10 @@ void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookou
   for (const auto& [oid, part] : look.parts) {
     const bool is_new = !has_stayed(oid);
     if (is_new && has_stayed(part.parent) && (look.kinds() & catalog::kInsertChange) != 0) {
-      judge_attachment(fingerprint, look, oid, lookout.connection());
+      judge_attachment(fingerprint, look, oid, lookout);
+    }
+    if (is_new && !is_baton && part.file != 0 && (look.kinds() & catalog::kTruncateChange) != 0) {
+      fingerprint.window.unwritten.insert(oid);
     }
     // PostgreSQL names a table's first file by its OID.
     const std::uint64_t file_before = !is_new    ? before.parts.at(oid).file
@@ -385,12 +405,37 @@ bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added,
   return fingerprint.window.unsent.has_value();
 }
 
+// The transaction that makes a table truncates it in place, with no trace in the catalog. Its ID is
+// that of the attacher, or an earlier one if that was a savepoint.
+bool take_first_change(Fingerprint& fingerprint, Oid partition, stream::Xid transaction,
+                       stream::Lookout& lookout) {
+  Fingerprint::Window& window = fingerprint.window;
+  const auto part = fingerprint.look.parts.find(partition);
+  const bool counts = window.unwritten.erase(partition) != 0 &&
+                      part != fingerprint.look.parts.end() &&
+                      !stream::precedes(part->second.attached.writer, transaction) &&
+                      !window.counted.contains(partition);
+  if (counts) {
+    count_partition(fingerprint, fingerprint.look, partition,
+                    Doubt(fmt::format(R"(partition "{}" may have been truncated there by the )"
+                                      "transaction that made it",
+                                      part->second.name)),
+                    lookout);
+  }
+  if (const auto counted = window.counted.find(partition); counted != window.counted.end()) {
+    counted->second.is_described = true;
+  }
+  return counts;
+}
+
 void judge_window(Fingerprint& fingerprint) {
   if (fingerprint.window.unsent && fingerprint.window.unsent->rows != 0) {
     throw Doubt("since its TRUNCATE there, it has other rows than were sent");
   }
-  if (!fingerprint.window.awaited_rows.empty()) {
-    throw attached_with_rows(fingerprint.window.awaited_rows.begin()->second.partition);
+  for (const auto& [oid, partition] : fingerprint.window.counted) {
+    if (partition.sent != partition.there.rows) {
+      throw Doubt(partition.doubt);
+    }
   }
   if (!fingerprint.window.doubt.empty()) {
     throw Doubt(fingerprint.window.doubt);

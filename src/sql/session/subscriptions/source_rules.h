@@ -28,6 +28,11 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
 bool take_truncation(Fingerprint& fingerprint, Oid remote, std::int64_t added,
                      stream::Lookout& lookout);
 
+// Call before PostgreSQL's first change to that partition in a stream is applied. Returns whether
+// it has counted the rows there, which needs a longer window.
+bool take_first_change(Fingerprint& fingerprint, Oid partition, stream::Xid transaction,
+                       stream::Lookout& lookout);
+
 // Call when the stream has reached the window's end.
 void judge_window(Fingerprint& fingerprint);
 

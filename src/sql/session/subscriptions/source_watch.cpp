@@ -189,9 +189,7 @@ void SourceWatch::look(Lsn position) {
       open_window(fingerprint, *end);
       take_look(fingerprint, now, *catalog_, *lookout_);
       fingerprint.taken_name = std::move(taken_name);
-      if (!session_.subscription().any_origin) {  // Not all rows are sent.
-        fingerprint.window.awaited_rows.clear();
-      } else if (!fingerprint.window.awaited_rows.empty()) {  // They were read after that end.
+      if (!fingerprint.window.counted.empty()) {  // That was after that end.
         open_window(fingerprint, lookout_->end_of_visible_commits());
         tallies_.try_emplace(table.oid);
       }
@@ -261,16 +259,17 @@ void SourceWatch::begin_transaction(const stream::input::Begin& begin) {
 
 void SourceWatch::take_tallies() {
   for (auto& [table, each] : tallies_) {
-    const Tally tally = std::exchange(each, {});
+    Tally tally = std::exchange(each, {});
     if (!tally.is_truncated && !tally.has_rows) {
       continue;
     }
     update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
       Fingerprint& fingerprint = *origin.fingerprint;
-      // A row that is written under a savepoint has a later ID than its transaction.
-      std::erase_if(fingerprint.window.awaited_rows, [&](const auto& row) {
-        return row.second.is_described && !stream::precedes(row.second.writer, transaction_.id);
-      });
+      for (auto& [oid, partition] : fingerprint.window.counted) {
+        if (partition.there.sight.has(transaction_.id)) {
+          partition.sent = (tally.is_truncated ? 0 : partition.sent) + tally.added_to[oid];
+        }
+      }
       if (std::optional<stream::RowCount>& unsent = fingerprint.window.unsent;
           !tally.is_truncated) {
         if (unsent && unsent->sight.has(transaction_.id)) {
@@ -287,7 +286,7 @@ void SourceWatch::take_tallies() {
   }
   std::erase_if(tallies_, [&](const auto& each) {
     const Fingerprint::Window& window = find(each.first)->fingerprint->window;
-    return !window.unsent && window.awaited_rows.empty();
+    return !window.unsent && window.counted.empty();
   });
 }
 
@@ -382,12 +381,29 @@ void SourceWatch::admit_partition(Oid table, const stream::input::Relation& part
     throw Doubted({{table, fmt::format(R"(a waiting row is of partition "{}", which has left it)",
                                        partition.name)}});
   }
-  if (known != nullptr && known->fingerprint &&
-      known->fingerprint->window.awaited_rows.contains(partition.oid)) {
+  if (known != nullptr && known->fingerprint && goes_by_number_ &&
+      (known->fingerprint->window.unwritten.contains(partition.oid) ||
+       known->fingerprint->window.counted.contains(partition.oid))) {
     update(table, [&](Origin& origin, const catalog::Table& /*own*/) {
-      origin.fingerprint->window.awaited_rows.at(partition.oid).is_described = true;
+      if (take_first_change(*origin.fingerprint, partition.oid, transaction_.id, *lookout_)) {
+        open_window(*origin.fingerprint, lookout_->end_of_visible_commits());
+        tallies_.try_emplace(table);
+      }
     });
   }
+}
+
+bool SourceWatch::may_have_own_rows(Oid table, Oid besides) {
+  const Origin* known = find(table);
+  if (known == nullptr || !known->fingerprint) {
+    return true;
+  }
+  const stream::TableLook& look = known->fingerprint->look;
+  if (look.is_partitioned) {
+    return !look.parts.contains(besides);
+  }
+  return !goes_by_number_ ||
+         stream::may_have_own_rows(lookout_->connection(), look.parts.at(known->source.remote));
 }
 
 std::vector<Oid> SourceWatch::parts_of(Oid table) const {

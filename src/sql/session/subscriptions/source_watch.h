@@ -57,6 +57,10 @@ class SourceWatch {
                                       absl::FunctionRef<bool(Oid)> was_described) const;
   // For a change that PostgreSQL sends under its root's name.
   void admit_partition(Oid table, const stream::input::Relation& partition);
+  // Whether rows that came under the table's name may be of another than the publisher's table
+  // `besides`. If it has none now, then the stream has yet to delete any that are here, and stops
+  // if they are missing.
+  bool may_have_own_rows(Oid table, Oid besides);
   // The publisher's, with those below it.
   std::vector<Oid> parts_of(Oid table) const;
   // Runs a check of the table, and has a Doubt or a 55000 name the cure.
@@ -74,9 +78,12 @@ class SourceWatch {
   void note_change(Oid table, catalog::ChangeKind kind) {
     if (const auto found = tallies_.find(table); found != tallies_.end()) [[unlikely]] {
       found->second.has_rows = true;
-      found->second.added +=
-          int{kind == catalog::kInsertChange} - int{kind == catalog::kDeleteChange};
+      found->second.added += rows_added_by(kind);
     }
+  }
+  // For a change that the table's guard has found within a counted partition.
+  void note_change(Oid table, Oid partition, catalog::ChangeKind kind) {
+    tallies_.at(table).added_to[partition] += rows_added_by(kind);
   }
 
   stream::Xid transaction() const { return transaction_.id; }
@@ -91,11 +98,15 @@ class SourceWatch {
   // What the open transaction has done to a table.
   struct Tally {
     bool is_truncated = false;
-    bool has_rows = false;   // Since then.
-    std::int64_t added = 0;  // Since then.
+    bool has_rows = false;                 // Since then.
+    std::int64_t added = 0;                // Since then.
+    std::map<Oid, std::int64_t> added_to;  // Of those, to each counted partition.
   };
   using Origins = std::map<Oid, Origin>;
 
+  static int rows_added_by(catalog::ChangeKind kind) {
+    return int{kind == catalog::kInsertChange} - int{kind == catalog::kDeleteChange};
+  }
   const Origin* find(Oid table) const;
   // Gives `change` a copy, which is kept if it differs. Leaves out tables that have been dropped.
   void update(Oid table, absl::FunctionRef<void(Origin&, const catalog::Table&)> change);

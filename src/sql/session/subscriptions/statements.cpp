@@ -10,6 +10,7 @@
 #include "sql/session/subscriptions/copy_guard.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/first_copy.h"
+#include "sql/session/subscriptions/formulas.h"
 #include "sql/session/subscriptions/list_change.h"
 #include "sql/session/subscriptions/options.h"
 #include "sql/session/subscriptions/shared_rows.h"
@@ -187,6 +188,35 @@ class SubscriptionEditor {
     return fed;
   }
 
+  // Release 0.5.0 forgot the tables that had left, so then any row may be from before.
+  bool may_have_stale_rows(Oid table, std::set<Oid> fed, const stream::Progress& progress) {
+    if (progress.listed != Lsn{} &&
+        !stream::remembers_departures(env_.transaction.newest_view(), subscription_)) {
+      fed.insert(table);
+    }
+    return has_rows_from(env_, table, fed);
+  }
+
+  // Of new tables that are not to be copied. A copy judges its own.
+  stream::Doubts judge_formulas(const stream::TableSources& tables) {
+    const catalog::CatalogPtr newest = edit_.catalog();
+    std::vector<Oid> oids;
+    for (const auto& [table, source] : tables) {
+      if (newest->find_table(table) != nullptr) {
+        oids.push_back(table);
+      }
+    }
+    const PublishersFormulas formulas(*publisher_, *newest, oids);
+    stream::Doubts doubts;
+    for (const Oid table : oids) {
+      if (std::string reason = formulas.find_doubt(newest->table(table), tables.at(table));
+          !reason.empty()) {
+        doubts[table] = std::move(reason);
+      }
+    }
+    return doubts;
+  }
+
   // A new table is doubted, and not copied, if it has rows from one of the `fed`.
   void record(Listing listing, stream::Progress progress, bool copies,
               const std::set<Oid>& fed = {}) {
@@ -208,12 +238,13 @@ class SubscriptionEditor {
                                      listing.position};
       }
     }
-    std::vector<Oid> stale;
+    stream::Doubts doubts =
+        !copies && publisher_ ? judge_formulas(listing.tables) : stream::Doubts();
     for (const auto& [table, source] : listing.tables) {
       gone.erase(table);
-      const bool is_stale = copies && has_rows_from(env_, table, fed);
+      const bool is_stale = copies && may_have_stale_rows(table, fed, progress);
       if (is_stale) {
-        stale.push_back(table);
+        doubts[table] = "it has joined with rows that this subscription may have left";
       }
       const auto left = history.departures.find(table);
       stream::write_table_start(env_.transaction, subscription_, table,
@@ -232,9 +263,8 @@ class SubscriptionEditor {
     if (publisher_) {
       take_missing_fingerprints(env_, subscription_, *publisher_);
     }
-    for (const Oid table : stale) {
-      doubt_table(env_, subscription_, table,
-                  "it has joined with rows that this subscription left");
+    for (const auto& [table, reason] : doubts) {
+      doubt_table(env_, subscription_, table, reason);
     }
   }
 
@@ -271,6 +301,7 @@ class SubscriptionEditor {
     env_.transaction.lock_table(subscription_.oid, txn::TableLock::kExclusive);
     subscription_.cluster = cluster_;
     subscription_.progress = env_.transaction.create_tree();
+    stream::start_remembering_departures(env_.transaction, subscription_);
     record(std::move(listing), start, wishes.copy_data);
     if (!wishes.create_slot) {
       publisher_.reset();

@@ -24,7 +24,7 @@ class TargetTable {
   // view. Throws P0002 if the row to update or delete is missing, and 21000 if several have its
   // key.
   bool apply(const txn::View& view, const RowChange& change);
-  // After an insert or an update: the values that were sent, in the table's positions.
+  // The values that were sent, in the table's positions. Of a deleted row, only its identity.
   std::span<const types::Value> last_row() const { return row_; }
   // Adds keys whose leaves it will need for the change.
   void foresee(const RowChange& change, std::vector<txn::KeyInTree>& keys);
