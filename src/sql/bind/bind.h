@@ -28,6 +28,7 @@ struct BindContext {
   const catalog::Authority* author = nullptr;
   // For a restore: a literal of regproc or its kin that names nothing stays as it is.
   bool keeps_unknown_names = false;
+  bool is_of_restore = false;  // So it may be a definition that only an earlier release took.
 };
 
 // For a statement that cannot have parameters, as in the simple protocol.

@@ -30,6 +30,7 @@ Binder::Binder(const BindContext& bind_context)
       session(bind_context.session),
       variables(bind_context.variables),
       keeps_unknown_names(bind_context.keeps_unknown_names),
+      is_of_restore(bind_context.is_of_restore),
       author_(bind_context.author) {
   session.arena = &statement.arena;
 }

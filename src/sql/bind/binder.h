@@ -134,6 +134,7 @@ class Binder {
   types::Context session;  // Allocates in the statement's arena.
   Variables* variables;
   const bool keeps_unknown_names;
+  const bool is_of_restore;
   Recording* recording = nullptr;
   catalog::Oid inside_view = catalog::kNoOid;  // The innermost one.
   std::uint64_t labels = 0;                    // Subquery::labels of the innermost one, so far.

@@ -237,6 +237,37 @@ ExprPtr convert(Binder& binder, const ExprPtr& expr, Type to, CastContext how) {
   return plan ? apply_cast(*plan, settle_fields(binder, expr, to, false), to) : nullptr;
 }
 
+// Where all the typed ones are arrays of one domain, or elements of those, an untyped one is taken
+// for one too, and so has that domain's length or scale. `role` gives an operand's place:
+// kAnyArray, kAnyElement, or another type for none.
+void fit_by_roles(Binder& binder, ExprList& exprs, absl::FunctionRef<TypeId(std::size_t)> role) {
+  const auto is_array_of_domain = [](const ExprPtr& each) {
+    return each->type.has_domain() && types::is_array(each->type.domain) && each->type.typmod >= 0;
+  };
+  const auto model = std::ranges::find_if(exprs, is_array_of_domain);
+  if (model == exprs.end()) {
+    return;
+  }
+  const auto wanted = [&, array = (*model)->type](std::size_t i) {
+    return role(i) == TypeId::kAnyArray     ? array
+           : role(i) == TypeId::kAnyElement ? types::element_type_of(array)
+                                            : Type();
+  };
+  for (std::size_t i = 0; i < exprs.size(); ++i) {
+    if (wanted(i).has_domain() && exprs[i]->type.id != TypeId::kUnknown &&
+        exprs[i]->type.domain != wanted(i).domain) {
+      return;
+    }
+  }
+  for (std::size_t i = 0; i < exprs.size(); ++i) {
+    if (wanted(i).has_domain() && exprs[i]->type.id == TypeId::kUnknown) {
+      exprs[i] = exprs[i]->as<bound::Constant>()
+                     ? read_fitted_literal(binder, exprs[i], wanted(i).base())
+                     : coerce(binder, exprs[i], wanted(i).base(), CastContext::kAssignment);
+    }
+  }
+}
+
 // Operands are cast before the expression that holds them, so theirs are in its text already.
 void show_cast(Recording& recording, const ExprPtr& expr, TypeId to) {
   const auto source = recording.sources.extract(expr);
@@ -361,6 +392,10 @@ ExprPtr settle_literal(Binder& binder, const ExprPtr& expr) {
   return settle_type(binder, expr);
 }
 
+void fit_to_array_of_domain(Binder& binder, ExprList& exprs) {
+  fit_by_roles(binder, exprs, [](std::size_t) { return TypeId::kAnyArray; });
+}
+
 Type common_type(const ExprList& exprs, std::string_view construct) {
   const Type first = exprs.front()->type;
   if (first.id != TypeId::kUnknown && std::ranges::all_of(exprs, [&](const ExprPtr& expr) {
@@ -375,6 +410,7 @@ Type common_type(const ExprList& exprs, std::string_view construct) {
 }
 
 Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view construct) {
+  fit_to_array_of_domain(binder, exprs);
   Type type = common_type(exprs, construct);
   if (type == TypeId::kRecord && !have_like_fields(binder, exprs)) {
     type.typmod = kUnlikeShapes;
@@ -444,6 +480,12 @@ void coerce_arguments(Binder& binder, const types::Resolution& resolution, ExprL
   if (resolution.function->comparison != types::Comparison::kNone) {
     match_records(binder, args[0], args[1]);
   }
+  fit_by_roles(binder, args, [&](std::size_t i) {
+    const TypeId param = declared[std::min(i, declared.size() - 1)];
+    return !types::is_polymorphic(param)         ? param
+           : types::is_array(resolution.args[i]) ? TypeId::kAnyArray
+                                                 : TypeId::kAnyElement;
+  });
   for (std::size_t i = 0; i < args.size(); ++i) {
     const bool takes_anything = declared[std::min(i, declared.size() - 1)] == TypeId::kAny;
     args[i] = takes_anything

@@ -40,6 +40,9 @@ ExprPtr settle_type(Binder& binder, const ExprPtr& expr);
 // The same where any type would do, which tells nothing about a parameter: that gives 42P18.
 ExprPtr settle_literal(Binder& binder, const ExprPtr& expr);
 
+// Gives the untyped ones the length or scale of an array of a domain, if all the others are that.
+void fit_to_array_of_domain(Binder& binder, ExprList& exprs);
+
 // Keeps a type modifier that all of them have.
 Type common_type(const ExprList& exprs, std::string_view construct);
 Type coerce_to_common_type(Binder& binder, ExprList& exprs, std::string_view construct);

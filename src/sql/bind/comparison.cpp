@@ -354,6 +354,9 @@ ExprPtr bind_node(Scope& scope, const ast::InList& in) {
   if (const auto common =
           fixed.size() > 1 ? type_of_list(left.single_value(), fixed) : std::nullopt) {
     const ExprPtr value = varying.empty() ? left.single_value() : left.next_use().front();
+    fixed.push_back(value);
+    fit_to_array_of_domain(scope.binder, fixed);
+    fixed.pop_back();
     tests.push_back(
         negate_if(in.negated, is_in_list(scope.binder, value, std::move(fixed), *common)));
     if (varying.empty()) {

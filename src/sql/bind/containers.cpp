@@ -195,6 +195,14 @@ ExprPtr bind_node(Scope& scope, const ast::ArrayConstructor& array) {
   ExprList items = bind_exprs(scope, array.elements);
   const Type type = coerce_to_common_type(scope.binder, items, "ARRAY");
   const bool nested = nests_in_array(type);
+  // Each would be one element. What earlier releases stored or dumped makes two dimensions of them.
+  const Binder& binder = scope.binder;
+  const bool is_new_definition =
+      binder.recording != nullptr && binder.session.host != nullptr && !binder.is_of_restore;
+  if (nested && type.has_domain() && !types::is_array(type.domain) &&
+      (is_new_definition || !binder.binds_a_definition())) {
+    throw unsupported("an array of a domain over an array");
+  }
   return make_array(array_type_of(nested ? Type(types::element_of(type.id), type.typmod) : type),
                     std::move(items), nested);
 }

@@ -95,7 +95,8 @@ Recording record_stored_view(const catalog::Table& view, const catalog::Catalog&
 BindContext for_stored_text(const BindContext& context) {
   return {.catalog = context.catalog,
           .session = context.session,
-          .keeps_unknown_names = context.keeps_unknown_names};
+          .keeps_unknown_names = context.keeps_unknown_names,
+          .is_of_restore = context.is_of_restore};
 }
 
 struct RecordedText {

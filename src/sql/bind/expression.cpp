@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "catalog/domains.h"
 #include "sql/bind/call.h"
 #include "sql/bind/coerce.h"
 #include "sql/bind/comparison.h"
@@ -155,10 +156,20 @@ ExprPtr bind_node(Scope& scope, const ast::SessionValue& value) {
                                         : call_scalar(binder, keyword, {});
 }
 
+// Beneath any domains over it.
+bool is_array_of_domain(Type type, const catalog::Catalog& catalog) {
+  return type.has_domain() &&
+         (types::is_array(type.domain) ||
+          std::ranges::any_of(catalog::domains_of(type, catalog), [](const catalog::Table* domain) {
+            const Type beneath = domain->columns[0].type;
+            return beneath.has_domain() && types::is_array(beneath.domain);
+          }));
+}
+
 // The text of an array of a domain is read as input of that domain, which refuses what is too long.
 ExprPtr cast_explicitly(Binder& binder, const ExprPtr& value, Type type) {
   const TypeId from = value->type.id;
-  if (type.has_domain() && types::is_array(type.domain) && types::may_have_a_length(type.id) &&
+  if (is_array_of_domain(type, binder.catalog) && types::may_have_a_length(type.id) &&
       (from == TypeId::kUnknown || types::type_info(from).category == types::Category::kString)) {
     return coerce(binder, coerce(binder, value, type.id, CastContext::kExplicit), type,
                   CastContext::kAssignment);

@@ -17,6 +17,7 @@
 #include "types/kernel.h"
 #include "types/range.h"
 #include "types/record.h"
+#include "types/typmod.h"
 
 namespace baton::sql::binding {
 namespace {
@@ -289,6 +290,24 @@ ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type) {
     }
   }
   return make_expr(bound::Constant{value}, type);
+}
+
+ExprPtr read_fitted_literal(Binder& binder, const ExprPtr& literal, Type type) {
+  if (literal->as<bound::Constant>()->is_stored) {
+    return literal;
+  }
+  const bool has_intervals =
+      type.id == TypeId::kInterval || type.id == types::array_of(TypeId::kInterval);
+  ExprPtr read = read_literal(binder, literal, has_intervals ? type : Type(type.id));
+  const auto* constant = read->as<bound::Constant>();
+  if (constant == nullptr || constant->value.is_null()) {
+    return read;
+  }
+  const Value value = types::apply_typmod(constant->value, type, false, binder.statement.arena);
+  if (binder.recording != nullptr && (has_intervals || !value.identical(constant->value))) {
+    record_literal(binder, literal, types::to_text(value, type.id, types::Context{}), type.id);
+  }
+  return make_expr(bound::Constant{value}, type.id);
 }
 
 }  // namespace baton::sql::binding

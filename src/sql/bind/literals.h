@@ -11,4 +11,8 @@ bool depends_on_session(std::string_view text, TypeId type);
 
 ExprPtr read_literal(Binder& binder, const ExprPtr& literal, Type type);
 
+// Reads it with the type's modifier, which may round it, or refuse it as too long. Stored text has
+// been rounded already, or is from a release that did not.
+ExprPtr read_fitted_literal(Binder& binder, const ExprPtr& literal, Type type);
+
 }  // namespace baton::sql::binding

@@ -38,7 +38,8 @@ BindContext Edit::binding(const catalog::Catalog& catalog) const {
           context_.functions,
           nullptr,
           context_.is_restoring ? nullptr : &authority(newest),
-          context_.keeps_unknown_names};
+          context_.keeps_unknown_names,
+          context_.is_of_restore || context_.keeps_unknown_names};
 }
 
 const catalog::Authority& Edit::authority(const catalog::Catalog& catalog) const {
