@@ -73,6 +73,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A change of type moved times, and the subscriber was not told](retyped-times-went-unnoticed.md)
 - [A check that raised stopped a restore](check-that-raises-stops-the-restore.md)
 - [A check's sequence could be dropped](check-does-not-depend-on-its-sequence.md)
+- [A child's TRUNCATE erased its parent's rows on a subscriber](childs-truncate-erases-its-parents-rows.md)
 - [A chosen partition could not be restored](chosen-partition-cannot-be-restored.md)
 - [A chosen table came without its domain's sequence](chosen-table-lacked-its-domains-sequence.md)
 - [A chosen table lacked its types](chosen-table-lacks-its-types.md)
@@ -463,6 +464,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A subquery could not read a grouped tableoid](grouped-tableoid-in-a-subquery.md)
 - [A subquery tested only the first branch of a set operation](subquery-test-over-a-union.md)
 - [A subscriber at version 5 forgot a stop](stop-forgotten-at-version-5.md)
+- [A subscriber computed a generated column by another formula](another-formula-from-the-start.md)
 - [A subscriber deleted another row than its publisher](subscriber-deleted-another-row.md)
 - [A subscriber emptied rows that it should keep, and kept rows that it should empty](emptied-and-stale-rows.md)
 - [A subscriber kept copied rows that its publisher had lost](lost-first-copy-goes-unnoticed.md)
@@ -472,8 +474,10 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A subscriber kept values that ALTER TABLE had changed](rewritten-rows-never-reach-the-subscriber.md)
 - [A subscriber of PostgreSQL 18 skipped changes whose publication was missing](postgresql-18-skips-a-missing-publication.md)
 - [A subscriber of PostgreSQL kept the values of a column that had been replaced](column-replaced-on-postgresql.md)
+- [A subscriber of PostgreSQL missed rows that a new partition gained or lost](new-partitions-rows-are-missed.md)
 - [A subscriber stayed on a replica that was cut off](subscriber-stays-on-a-cut-off-replica.md)
 - [A subscriber stayed on a replica whose disk was full or hung](subscriber-stays-on-a-stuck-replica.md)
+- [A subscriber stopped for its own partition, and refused the comparison that the manual advises](needless-stops-of-a-subscriber.md)
 - [A subscriber went on after its source had changed in a way that no stream carries](source-changed-unnoticed.md)
 - [A subscription jammed on its own confirmation](subscription-jams-on-its-own-feedback-after-recover.md)
 - [A subscription never got past its first host](subscription-never-gets-past-a-cut-off-first-host.md)
@@ -486,6 +490,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A table replaced between making a slot and subscribing went unnoticed](earlier-slot-hid-a-replacement.md)
 - [A table swapped as its copy began got the old table's rows](swap-just-after-a-copys-snapshot.md)
 - [A table that joined again was not copied](table-that-rejoins-is-not-copied.md)
+- [A table that left under 0.5.0 was copied onto its stale rows](table-that-left-under-0-5-0.md)
 - [A table that moved to an older publication lost its waiting changes](moved-table-lost-its-backlog.md)
 - [A table that was renamed on both sides lost its waiting changes](renamed-table-loses-waiting-changes.md)
 - [A table with large pg_lsn keys lost its replica identity in the upgrade](upgrade-lost-replica-identity.md)
@@ -855,6 +860,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [The wrong listener was disconnected](wrong-listener-is-disconnected.md)
 - [ThreadSanitizer ended a node that archived its log](archiver-thread-exit-race.md)
 - [Three more routes round the stops of a stream](small-stream-finds.md)
+- [Three wrong answers where arrays and domains nest](arrays-of-domains-answer-otherwise.md)
 - [Throttling counted as damage](throttling-counted-as-damage.md)
 - [Through pgbouncer, a saved commit was answered with an error](pooler-answers-a-saved-commit-with-an-error.md)
 - [Time zones that clients made up were kept for good](made-up-time-zones-are-kept.md)
