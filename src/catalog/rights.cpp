@@ -32,7 +32,9 @@ std::vector<Role> predefined_roles() {
           {kCheckpointRole, "pg_checkpoint"},
           {kDatabaseOwnerRole, "pg_database_owner"},
           {kReadAllDataRole, "pg_read_all_data"},
-          {kWriteAllDataRole, "pg_write_all_data"}};
+          {kWriteAllDataRole, "pg_write_all_data"},
+          {kKeepSnapshotsRole, "pg_keep_snapshots"},
+          {kReadHistoryRole, "pg_read_history"}};
 }
 
 SqlError lacks_attribute(std::string_view attribute, std::string_view action) {

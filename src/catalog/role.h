@@ -22,6 +22,10 @@ inline constexpr Oid kReadAllDataRole = 6181;
 inline constexpr Oid kWriteAllDataRole = 6182;
 inline constexpr Oid kAuthIdTable = 1260;
 inline constexpr Oid kShadowTable = 12005;
+// Baton's own predefined roles, which have no members before this version.
+inline constexpr Oid kKeepSnapshotsRole = 9901;
+inline constexpr Oid kReadHistoryRole = 9902;
+inline constexpr ClusterVersion kVersionOfSnapshotRoles{6};
 
 // What ALTER DEFAULT PRIVILEGES has set for the objects that a role creates.
 struct DefaultGrants {

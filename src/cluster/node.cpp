@@ -336,7 +336,7 @@ void Node::answer(replication::Channel& channel) {
     }
     return;
   }
-  const bool from_operator = call.purpose >= Purpose::kStatus;
+  const bool from_operator = call.purpose >= Purpose::kStatus && call.purpose != Purpose::kSnapshot;
   from_operator ? converse(call, channel)
                 : peers_.admit(call, channel, [&] { converse(call, channel); });
 }
@@ -353,6 +353,9 @@ void Node::converse(const Call& call, replication::Channel& channel) {
       return replication::converse_on_thread(channel, [&] { pages_.serve(channel); });
     case Purpose::kSlot:
       return request_threads_.converse(channel, [&] { role_runner_.answer_about_slot(channel); });
+    case Purpose::kSnapshot:
+      return snapshot_threads_.converse(channel,
+                                        [&] { role_runner_.answer_about_snapshot(channel); });
     case Purpose::kLog:
       return request_threads_.converse(channel, [&] { role_runner_.answer_about_log(channel); });
     case Purpose::kRescue:

@@ -126,6 +126,7 @@ class Node {
   // The relay tree seats at most half as many here. The others only ask for a place, and leave.
   replication::ThreadQuota follower_threads_{32};
   replication::ThreadQuota request_threads_{4};
+  replication::ThreadQuota snapshot_threads_{16};  // Every import by name comes here.
   replication::ThreadQuota status_threads_{2};
   std::optional<replication::Acceptor> acceptor_;
   std::jthread registrar_;

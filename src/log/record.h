@@ -18,6 +18,7 @@ enum class RecordType : std::uint8_t {
   kFloor = 6,            // txn
   kVersionsDropped = 7,  // txn
   kShortWrite = 8,       // tree: a kWrite in fewer bytes.
+  kKeptSnapshot = 9,     // txn
   // txn, for change streams. They change no page.
   kChanges = 32,
   kChangeShape = 33,

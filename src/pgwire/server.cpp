@@ -102,6 +102,12 @@ class Server::Service {
     return engine_ ? engine_->store.slots().table().list() : std::vector<txn::Slot>();
   }
 
+  std::vector<txn::KeptStatus> kept_snapshots() {
+    const std::scoped_lock lock(mutex_);
+    return engine_ ? txn::list_kept(engine_->store, txn::Store::Count::kRough)
+                   : std::vector<txn::KeptStatus>();
+  }
+
   std::size_t stopped_subscriptions() {
     const std::scoped_lock lock(mutex_);
     return engine_ ? engine_->subscribers->count_failing() : 0;
@@ -470,6 +476,7 @@ std::uint16_t Server::port() const { return service_->port(); }
 std::size_t Server::connection_count() const { return service_->connection_count(); }
 Traffic::Totals Server::traffic() const { return service_->traffic(); }
 std::vector<txn::Slot> Server::slots() const { return service_->slots(); }
+std::vector<txn::KeptStatus> Server::kept_snapshots() const { return service_->kept_snapshots(); }
 std::size_t Server::stopped_subscriptions() const { return service_->stopped_subscriptions(); }
 void Server::set_nodes(std::vector<sql::NodeRow> nodes) { service_->set_nodes(std::move(nodes)); }
 void Server::set_password(const std::string& verifier) { service_->set_password(verifier); }

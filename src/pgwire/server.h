@@ -19,6 +19,7 @@
 #include "sql/exec/workspace.h"
 #include "sql/session/monitoring/node_row.h"
 #include "sql/session/settings/settings.h"
+#include "txn/kept_snapshots.h"
 #include "txn/slot_table.h"
 #include "txn/store.h"
 
@@ -61,6 +62,7 @@ class Server {
   Traffic::Totals traffic() const;
   // The attached store's, if there is one.
   std::vector<txn::Slot> slots() const;
+  std::vector<txn::KeptStatus> kept_snapshots() const;
   std::size_t stopped_subscriptions() const;
 
   // What baton_nodes shows from now on, whichever store is attached.

@@ -107,6 +107,26 @@ void add_slots(Families& to, const Readings& readings) {
       [](const txn::Slot& slot) { return slot.lost; });
 }
 
+void add_kept_snapshots(Families& to, const std::vector<txn::KeptStatus>& snapshots) {
+  using Status = txn::KeptStatus;
+  const auto add = [&](const std::string& name, const std::string& help, const auto& value_of) {
+    for (const Status& each : snapshots) {
+      to.gauge(name, help, value_of(each)).label = {{"snapshot", each.kept.name}};
+    }
+  };
+  const auto seconds = [](std::int64_t micros) { return static_cast<double>(micros) / 1e6; };
+  add("snapshot_position_bytes", "Where in the log a kept snapshot reads.",
+      [](const Status& each) { return raw(each.kept.snapshot.position); });
+  add("snapshot_kept_timestamp_seconds", "When it was kept.",
+      [&](const Status& each) { return seconds(each.kept.kept_at); });
+  add("snapshot_expiry_timestamp_seconds", "When it ends.",
+      [&](const Status& each) { return seconds(each.kept.expires_at); });
+  add("snapshot_retained_bytes", "Old versions that it keeps.",
+      [](const Status& each) { return each.retained_bytes; });
+  add("snapshot_lost", "1 if the retention limit has ended it.",
+      [](const Status& each) { return each.state == txn::KeptSnapshots::State::kLost; });
+}
+
 void add_clients(Families& to, const cluster::NodeStatus& node, const Traffic::Totals& traffic) {
   to.gauge("connections", "Sessions that are open.", node.connections);
   to.counter("errors", "Errors sent to sessions.", traffic.events[Traffic::kError]);
@@ -159,6 +179,7 @@ std::string format_metrics(const Readings& readings) {
   add_role(families, readings.status);
   add_store(families, readings.status);
   add_slots(families, readings);
+  add_kept_snapshots(families, readings.kept_snapshots);
   families.gauge("subscriptions_stopped", "Those that an error has stopped.",
                  readings.stopped_subscriptions);
   add_clients(families, readings.status, readings.traffic);

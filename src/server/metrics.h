@@ -9,6 +9,7 @@
 
 #include "cluster/status.h"
 #include "pgwire/traffic.h"
+#include "txn/kept_snapshots.h"
 #include "txn/slot_table.h"
 
 namespace baton::server {
@@ -20,6 +21,7 @@ struct Readings {
   std::optional<std::time_t> certificate_expiry;
   std::vector<txn::Slot> slots;
   std::size_t stopped_subscriptions = 0;
+  std::vector<txn::KeptStatus> kept_snapshots;
 };
 
 std::string format_metrics(const Readings& readings);

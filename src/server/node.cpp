@@ -150,6 +150,7 @@ class SqlDoor : public cluster::Door {
   }
   pgwire::Traffic::Totals traffic() const { return server_.traffic(); }
   std::vector<txn::Slot> slots() const { return server_.slots(); }
+  std::vector<txn::KeptStatus> kept_snapshots() const { return server_.kept_snapshots(); }
   std::size_t stopped_subscriptions() const { return server_.stopped_subscriptions(); }
   // The node ends every session before it is gone.
   void belong_to(cluster::Node& node) { node_ = &node; }
@@ -329,9 +330,13 @@ void run_node(const Config& config) {
   const auto watch_until_the_end = [&](const std::function<cluster::NodeStatus()>& status) {
     const absl::Cleanup lets_the_node_end = [&] { disk.stop_waiting(); };
     Monitor monitor(config.metrics_token, [&] {
-      return Readings{status(),        door.traffic(),
-                      config.data_dir, tls ? std::optional(tls->expiry()) : std::nullopt,
-                      door.slots(),    door.stopped_subscriptions()};
+      return Readings{status(),
+                      door.traffic(),
+                      config.data_dir,
+                      tls ? std::optional(tls->expiry()) : std::nullopt,
+                      door.slots(),
+                      door.stopped_subscriptions(),
+                      door.kept_snapshots()};
     });
     std::optional<HttpServer> http;
     if (config.http_port != 0) {

@@ -41,6 +41,7 @@ Cleanup::Cleanup(Core& core)
 }
 
 bool Cleanup::step() {
+  core_.kept.expire();
   raise_floor();
   const TxnId floor = core_.order.logged_floor();
   stranded_ = core_.order.published()->stranded;

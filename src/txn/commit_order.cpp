@@ -9,13 +9,9 @@
 namespace baton::txn {
 namespace {
 
-std::int64_t wall_time() {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-}
-
 std::chrono::milliseconds time_since(std::int64_t commit_time) {
   return std::chrono::floor<std::chrono::milliseconds>(std::chrono::microseconds(
-      commit_time == 0 ? 0 : std::max<std::int64_t>(wall_time() - commit_time, 0)));
+      commit_time == 0 ? 0 : std::max<std::int64_t>(wall_micros() - commit_time, 0)));
 }
 
 Epoch loss_up_to(Epoch epoch, const log::History& history) {

@@ -55,6 +55,8 @@ bool is_same_setting(ClockSetting one, ClockSetting other) {
 
 }  // namespace
 
+std::int64_t wall_micros() { return read_micros(CLOCK_REALTIME); }
+
 void stamp_commit(Ending& commit, const Snapshot& before, ClusterVersion version) {
   commit.commit_time = read_micros(CLOCK_REALTIME);
   if (version < kVersionOfClockSteps ||

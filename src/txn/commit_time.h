@@ -15,6 +15,9 @@
 
 namespace baton::txn {
 
+// By this machine's clock, since 1970.
+std::int64_t wall_micros();
+
 // Gives a commit its time. `before` is the log up to it, to which nothing may be added meanwhile.
 void stamp_commit(Ending& commit, const Snapshot& before, ClusterVersion version);
 

@@ -9,6 +9,7 @@
 #include "txn/bulk_locks.h"
 #include "txn/change_log.h"
 #include "txn/commit_order.h"
+#include "txn/kept_snapshots.h"
 #include "txn/outcomes.h"
 #include "txn/participants.h"
 #include "txn/pins.h"
@@ -30,7 +31,8 @@ struct Core {
                {storage.pool(), start.versions_begin, start.versions_end, start.deletions}},
         order(log, start.snapshot, [this](TxnId id) { mark_as_aborted(*this, id); }),
         pins(order, start.floor),
-        slots(*this, start.slots) {}
+        slots(*this, start.slots),
+        kept(*this, start.kept) {}
 
   // On a primary, what is read is often written next, which needs its leaf.
   bool reads_excerpts() const { return forest.pool.bypass().borrows() && !order.leading(); }
@@ -51,6 +53,7 @@ struct Core {
   std::atomic<int> holds_on_writers = 0;  // See write_room.h.
   LoggedShapes logged_shapes{log};
   Slots slots;
+  KeptSnapshots kept;
 
   runtime::Mutex confirmer_mutex;
   std::function<bool(TxnId)> confirm_pin GUARDED_BY_LOCK(confirmer_mutex);

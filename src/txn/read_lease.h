@@ -55,13 +55,14 @@ class ReadLease {
       wanted_.advance(raw(round));
     }
   }
-  // Asks for it too. Interruptible.
-  void await_confirmation(Round round) {
-    if (!is_confirmed(round)) {
-      ask_for(round);
-      const runtime::Waiting waiting(kWait);
-      confirmed_.wait(raw(round), kNever, runtime::Interruptible::kYes);
+  // Asks for it too, and returns whether it came in time. Interruptible.
+  bool await_confirmation(Round round, Deadline deadline = kNever) {
+    if (is_confirmed(round)) {
+      return true;
     }
+    ask_for(round);
+    const runtime::Waiting waiting(kWait);
+    return confirmed_.wait(raw(round), deadline, runtime::Interruptible::kYes);
   }
 
   // For those who ask the voters. Until the first call, every round counts as confirmed.

@@ -101,8 +101,8 @@ std::string ReplayState::encode() const {
   for (const auto& [id, span] : writers) {
     to.varint(span.undo_log_bytes);
   }
-  if (snapshot.clock.boot != 0) {
-    to.fixed(snapshot.clock);
+  if (snapshot.clock.boot != 0 || !kept.empty()) {
+    to.fixed(snapshot.clock).bytes(kept);
   }
   return bytes;
 }
@@ -136,6 +136,7 @@ ReplayState ReplayState::decode(std::string_view bytes) {
     span.undo_log_bytes = from.done() ? 0 : from.varint();
   }
   state.snapshot.clock = from.done() ? ClockSetting{} : from.fixed<ClockSetting>();
+  state.kept = from.rest();
   return state;
 }
 

@@ -49,6 +49,7 @@ struct ReplayState {
   std::string slots;                     // As SlotTable encodes them. Exact too.
   std::string deletions;                 // As tree::DeletionTally encodes them.
   std::vector<SkippedIds> skipped;       // Exact too.
+  std::string kept;                      // As KeptTable encodes them. Exact too.
 
   std::string encode() const;
   // Empty bytes are the state of an empty log.

@@ -123,6 +123,8 @@ void Replay::apply(const log::Record& record, const tree::WriteRecord& write) {
       return;
     case RecordType::kSlot:
       return core_.slots.table().replay(record);
+    case RecordType::kKeptSnapshot:
+      return core_.kept.table().replay(record);
     case RecordType::kWrite:
     case RecordType::kShortWrite:
       return apply_write(write, record);
@@ -168,7 +170,8 @@ pages::Checkpoint Replay::checkpoint() {
                           writers_.all(),
                           core_.slots.table().freeze().encoded,
                           core_.forest.versions.deletions().encode(),
-                          core_.order.skipped()};
+                          core_.order.skipped(),
+                          core_.kept.table().freeze().encoded};
   return {Lsn{position_.value()}, state.encode()};
 }
 

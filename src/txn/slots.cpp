@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "txn/archive_slot.h"
 #include "txn/core.h"
+#include "txn/forwarded_error.h"
 #include "txn/retention.h"
 
 namespace baton::txn {
@@ -42,28 +43,6 @@ SqlError lost_slot(const Slot& slot) {
                   "can no longer get changes from replication slot \"{}\"", slot.name)
       .with_detail("The slot was invalidated, because the log that it kept passed the limit.")
       .with_hint("Drop the slot, and start the consumer again from a new copy of the tables.");
-}
-
-void encode_error(const SqlError& error, ByteWriter& out) {
-  out.sized(error.state.code).sized(error.message).sized(error.detail).sized(error.hint);
-}
-
-SqlError decode_error(ByteReader& in) {
-  const std::string_view code = in.sized();
-  if (code == sqlstate::kTransactionResolutionUnknown.code) {
-    return slot_outcome_unknown();
-  }
-  for (const SqlState known :
-       {kAskAgain, sqlstate::kUndefinedObject, sqlstate::kObjectInUse, sqlstate::kDuplicateObject,
-        sqlstate::kObjectNotInPrerequisiteState, sqlstate::kConfigurationLimitExceeded}) {
-    if (code == known.code) {
-      SqlError error(known, "{}", in.sized());
-      error.detail = in.sized();
-      error.hint = in.sized();
-      return error;
-    }
-  }
-  return primary_unavailable();
 }
 
 }  // namespace
@@ -172,7 +151,7 @@ SlotReply Slots::forward(const SlotRequest& request) {
       throw primary_unavailable();
     }
     if (!in.varint<bool>()) {
-      throw decode_error(in);
+      throw decode_forwarded_error(in).value_or(primary_unavailable());
     }
     return {Slot::decode(in), in.varint<TxnId>(), in.varint<Lsn>()};
   } catch (const SqlError& error) {
@@ -202,7 +181,7 @@ std::string Slots::answer(std::string_view request) {
     reply.slot.encode(out.varint(true));
     out.varint(reply.mark).varint(reply.saved);
   } catch (const SqlError& error) {
-    encode_error(error, out.varint(false));
+    encode_forwarded_error(error, out.varint(false));
   }
   return bytes;
 }

@@ -130,6 +130,8 @@ log::Log& Store::log() { return core_->log; }
 
 Slots& Store::slots() { return core_->slots; }
 
+KeptSnapshots& Store::kept() { return core_->kept; }
+
 std::uint64_t Store::identifier() const { return cluster_number(core_->forest); }
 
 void Store::promote(std::chrono::milliseconds least_lost) {
@@ -148,6 +150,7 @@ void Store::promote(std::chrono::milliseconds least_lost) {
     core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
     core_->slots.inherit_claims();
+    core_->kept.table().pin_all();
     storage_.borrower().allow_parts();
     core_->order.lead(state, least_lost);
   }
@@ -189,8 +192,10 @@ pages::Checkpoint Store::capture_checkpoint() {
   const tree::VersionStore& versions = core_->forest.versions;
   pages::Checkpoint checkpoint;
   const SlotTable::Frozen slots = core_->slots.table().freeze();
+  const KeptTable::Frozen kept = core_->kept.table().freeze();
   core_->order.at_appended_end([&](Lsn position, ReplayState state) {
     state.slots = slots.encoded;
+    state.kept = kept.encoded;
     state.versions_begin = versions.begin();
     state.versions_end = versions.end();
     state.deletions = core_->forest.versions.deletions().encode();

@@ -56,6 +56,7 @@ struct KeyInTree {
 struct Core;
 class ReadLease;
 class Cleanup;
+class KeptSnapshots;
 class Orphans;
 class Replay;
 class Slots;
@@ -72,6 +73,7 @@ class Store {
   pages::Storage& storage();
   log::Log& log();
   Slots& slots();
+  KeptSnapshots& kept();
   std::uint64_t identifier() const;  // Of the cluster.
 
   // Call once Log::lead()'s record is saved. Finishes replay, opens for writes, and rolls back

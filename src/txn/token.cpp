@@ -7,10 +7,11 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "tree/descent.h"
+#include "txn/kept_snapshots.h"
 #include "txn/transaction.h"
 
 // A token is the prefix, then in base64: the cluster's tag, the snapshot, the epoch of its
-// position with its nonce, the log's checksum there, and their code.
+// position with its nonce, the log's checksum there, its last commit's time, and their code.
 
 namespace baton::txn {
 namespace {
@@ -36,18 +37,23 @@ std::string authenticate(std::string_view bytes, std::string_view key, std::size
 
 std::string tag_of(std::string_view key) { return authenticate({}, key, kTagBytes); }
 
-SqlError invalid_token(std::string detail) {
-  return SqlError(sqlstate::kInvalidParameterValue, "invalid snapshot identifier")
-      .with_detail(std::move(detail));
+// Empty if it is not one.
+std::string bytes_of_token(std::string_view token) {
+  std::string bytes;
+  const bool is_whole =
+      looks_like_token(token) &&
+      absl::WebSafeBase64Unescape(std::string(token.substr(kTokenPrefix.size())), &bytes) &&
+      bytes.size() >= kTagBytes + kCodeBytes;
+  return is_whole ? bytes : "";
 }
 
 // Saved log changes only when an operator gives some up, and another epoch then has its positions.
-void require_in_log(log::Log& log, Lsn position, ByteReader writer) {
+void require_in_log(log::Log& log, Lsn position, ByteReader& writer, Deadline deadline) {
   const auto epoch = writer.varint<Epoch>();
   const auto nonce = writer.done() ? log::Nonce{} : writer.fixed<log::Nonce>();
   const auto checksum = writer.done() ? log::Checksum{} : writer.fixed<log::Checksum>();
   const bool has_moved_on = log.history().epoch_at(std::min(position, log.saved())) > epoch;
-  if (!has_moved_on && !log.wait_saved(position, after(kLogWait), runtime::Interruptible::kYes)) {
+  if (!has_moved_on && !log.wait_saved(position, deadline, runtime::Interruptible::kYes)) {
     throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
                    "could not import the requested snapshot")
         .with_detail("This node has not received the log up to the snapshot's position.");
@@ -91,16 +97,28 @@ std::string make_token(tree::Forest& forest, const Snapshot& snapshot) {
   snapshot.encode(to);
   const log::EpochStart writer = forest.log.history().writer_of(snapshot.position);
   to.varint(writer.epoch).fixed(writer.nonce).fixed(forest.log.mark_at(snapshot.position).checksum);
+  if (forest.log.version() >= kVersionOfKeptSnapshots) {
+    to.varint(snapshot.commit_time);
+  }
   to.bytes(authenticate(bytes, key, kCodeBytes));
   return std::string(kTokenPrefix) + absl::WebSafeBase64Escape(bytes);
 }
 
-Snapshot read_token(tree::Forest& forest, std::string_view token) {
+bool looks_like_token(std::string_view text) { return text.starts_with(kTokenPrefix); }
+
+bool is_own_token(tree::Forest& forest, std::string_view token) {
+  return bytes_of_token(token).starts_with(tag_of(read_key(forest)));
+}
+
+SqlError invalid_token(std::string detail) {
+  return SqlError(sqlstate::kInvalidParameterValue, "invalid snapshot identifier")
+      .with_detail(std::move(detail));
+}
+
+Snapshot read_token(tree::Forest& forest, std::string_view token, Deadline deadline) {
   const std::string key = read_key(forest);
-  std::string bytes;
-  if (!token.starts_with(kTokenPrefix) ||
-      !absl::WebSafeBase64Unescape(std::string(token.substr(kTokenPrefix.size())), &bytes) ||
-      bytes.size() < kTagBytes + kCodeBytes) {
+  const std::string bytes = bytes_of_token(token);
+  if (bytes.empty()) {
     throw invalid_token("It is not a whole value returned by pg_export_snapshot().");
   }
   if (!bytes.starts_with(tag_of(key))) {
@@ -113,7 +131,8 @@ Snapshot read_token(tree::Forest& forest, std::string_view token) {
   }
   ByteReader from(body.substr(kTagBytes));
   Snapshot snapshot = Snapshot::decode(from);
-  require_in_log(forest.log, snapshot.position, from);
+  require_in_log(forest.log, snapshot.position, from, std::min(deadline, after(kLogWait)));
+  snapshot.commit_time = from.done() ? 0 : from.varint<std::int64_t>();
   return snapshot;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/clock.h"
 #include "tree/page_change.h"
 #include "txn/snapshot.h"
 
@@ -27,7 +28,15 @@ std::uint64_t cluster_number(tree::Forest& forest);
 std::string make_token(tree::Forest& forest, const Snapshot& snapshot);
 
 // Throws 22023 for a token that is mangled, from another cluster, or from log that was given up.
-// Waits for this node to have the log that would show that.
-Snapshot read_token(tree::Forest& forest, std::string_view token);
+// Waits for this node to have the log that would show that, for 30 s at most, and then throws
+// 55000.
+Snapshot read_token(tree::Forest& forest, std::string_view token, Deadline deadline = kNever);
+
+// Whether it starts as every token does, and no snapshot's name may.
+bool looks_like_token(std::string_view text);
+// Whether a sound token is this cluster's.
+bool is_own_token(tree::Forest& forest, std::string_view token);
+// 22023.
+SqlError invalid_token(std::string detail);
 
 }  // namespace baton::txn

@@ -88,10 +88,15 @@ class Story:
                                 views=[view_of([1, 2, 3], 45)])
         self.listener = read(ALL, 55, 2, "listen", listened_from=[0] * model.LANES, heard=[1, 5])
         self.writes[1].form = self.writes[5].form = "by_function"
+        self.kept = [read(ALL[:n], at, 3, "keep_snapshot", "name", name="n", lifetime=30)
+                     for n, at in [(1, 12), (2, 25)]]
+        self.dropped = Operation("name", "drop_snapshot", 0, True, 22, 23, "ok", name="n")
+        self.by_name = read([1, 2], 40, 1, "import_by_name", "import", name="n")
         self.history = History(
             [*self.writes.values(), self.refused, self.lost, self.report, self.export,
              self.imported, self.waiter, self.subscribed, *self.visits, self.inspected, self.let_in,
-             self.kept_out, *self.purse, *self.asked.values(), self.backup, self.listener],
+             self.kept_out, *self.purse, *self.asked.values(), self.backup, self.listener,
+             *self.kept, self.dropped, self.by_name],
             [Final(node, entries_of(ALL), view_of(ALL, 100), 7, [9] * 4) for node in (0, 1)])
         self.add = self.history.operations.append
         self.replica = self.history.finals[1]
@@ -219,6 +224,32 @@ def move_a_snapshot(story):
 @breaks("imports_are_exact")
 def import_a_later_snapshot(story):
     story.imported.views = [view_of(ALL[:4], 61)]
+
+
+@breaks("names_show_what_was_kept")
+def take_a_reused_name_for_the_old_snapshot(story):
+    story.by_name.views = [view_of([1], 41)]
+
+
+@breaks("names_show_what_was_kept")
+def import_an_expired_snapshot(story):
+    story.kept[1].lifetime = 5
+
+
+@breaks("names_show_what_was_kept")
+def keep_a_snapshot_that_was_refused(story):
+    story.kept[1].outcome, story.kept[1].sqlstate = "failed", "08006"
+
+
+@breaks("kept_snapshots_last")
+def forget_a_kept_snapshot(story):
+    story.add(Operation("import", "import_by_name", 1, False, 30, 31, sqlstate="22023", name="n"))
+
+
+@breaks("kept_snapshots_last")
+def doubt_a_name_with_no_recovery(story):
+    story.add(Operation("import", "import_by_name", 1, False, 30, 31, sqlstate="55000", name="n",
+                        message='the name of snapshot "n" is in doubt'))
 
 
 @breaks("held_snapshots_can_be_imported")

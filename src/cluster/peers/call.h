@@ -34,6 +34,7 @@ enum class Purpose : std::uint8_t {
   kReaders,    // Of share_calls.h. The same.
   kShares,     // The same, with any number of requests.
   kPassword,   // Sealed (etcd/password.h). Only nodes ask this.
+  kSnapshot,   // As kSlot, of txn/kept_snapshots.h. It is no operator's, but came later.
 };
 
 struct Call {

@@ -6,12 +6,13 @@ namespace baton::cluster {
 
 constexpr Duration kSlotAnswerLimit = std::chrono::seconds(2);
 
-std::string ask_about_slot(Peers& peers, const std::string& primary, const std::string& request) {
+std::string ask_primary(Peers& peers, const std::string& primary, Purpose purpose,
+                        const std::string& request) {
   bool is_sent = false;
   try {
     replication::Channel channel = Peers::connect(peers.find(primary));
     channel.set_interruptible(runtime::Interruptible::kYes);
-    peers.introduce(channel, Purpose::kSlot, primary);
+    peers.introduce(channel, purpose, primary);
     channel.set_interruptible(runtime::Interruptible::kNo);
     is_sent = true;
     channel.send(request, after(kSlotAnswerLimit));

@@ -1,4 +1,4 @@
-// How a replica's request about a change stream's slot reaches the primary (txn/slots.h).
+// How a replica's request about a slot or a kept snapshot reaches the primary.
 #pragma once
 
 #include <string>
@@ -7,7 +7,9 @@
 
 namespace baton::cluster {
 
-// As txn::Slots::Forwarder. It can be cancelled until the request is sent.
-std::string ask_about_slot(Peers& peers, const std::string& primary, const std::string& request);
+// As the Forwarder of txn::Slots or txn::KeptSnapshots. It can be cancelled until the request is
+// sent.
+std::string ask_primary(Peers& peers, const std::string& primary, Purpose purpose,
+                        const std::string& request);
 
 }  // namespace baton::cluster

@@ -57,6 +57,9 @@ class RoleRunner {
   void set_vouched(bool vouched) { keeper_.set_vouched(vouched); }
   void send_backup(replication::Channel& channel) { keeper_.send_backup(channel); }
   void answer_about_slot(replication::Channel& channel) { keeper_.answer_about_slot(channel); }
+  void answer_about_snapshot(replication::Channel& channel) {
+    keeper_.answer_about_snapshot(channel);
+  }
   void answer_about_log(replication::Channel& channel) { keeper_.answer_about_log(channel); }
 
  private:

@@ -11,6 +11,7 @@
 #include "replication/backup.h"
 #include "runtime/restart.h"
 #include "tree/misfit.h"
+#include "txn/kept_snapshots.h"
 #include "txn/slots.h"
 
 namespace baton::cluster {
@@ -66,7 +67,9 @@ void StoreKeeper::open() {
       store->log().numbering().set_stranded(folder_.stranded());
       pages_.attach(*store);
       store->slots().set_forwarder(
-          [this](const std::string& request) { return ask_primary_about_slot(request); });
+          [this](const std::string& request) { return forward(Purpose::kSlot, request); });
+      store->kept().set_forwarder(
+          [this](const std::string& request) { return forward(Purpose::kSnapshot, request); });
       follower_ = std::make_unique<replication::Follower>(*store, peers_.self().name);
       was_restored_ || options_.storage.keeping != pages::Keeping::kEverything
           ? probation_.clear()
@@ -361,6 +364,16 @@ void StoreKeeper::answer_about_slot(replication::Channel& channel) {
                after(replication::kPatience));
 }
 
+void StoreKeeper::answer_about_snapshot(replication::Channel& channel) {
+  const std::string request(channel.receive(after(replication::kPatience)));
+  const std::shared_lock keeps_store(lending_);
+  RoleLock lock(role_state_);
+  txn::Store* store = writable_ ? store_.get() : nullptr;
+  lock.unlock();
+  channel.send(store != nullptr ? store->kept().answer(request) : "",
+               after(replication::kPatience));
+}
+
 void StoreKeeper::answer_about_log(replication::Channel& channel) {
   const std::string request(channel.receive(after(replication::kPatience)));
   const std::scoped_lock keeps_store(describing_);
@@ -384,11 +397,11 @@ void StoreKeeper::with_store(const std::function<void(txn::Store&)>& work) {
   }
 }
 
-std::string StoreKeeper::ask_primary_about_slot(const std::string& request) {
+std::string StoreKeeper::forward(Purpose purpose, const std::string& request) {
   RoleLock lock(role_state_);
   const std::string primary = role_state_.duty.follow;
   lock.unlock();
-  return ask_about_slot(peers_, primary, request);
+  return ask_primary(peers_, primary, purpose, request);
 }
 
 // A restart ends its sessions, loans and votes in one step. It then has a folder that does not

@@ -102,6 +102,7 @@ class StoreKeeper {
   void feed(const Member& follower, Epoch epoch, replication::Channel& channel);
   void send_backup(replication::Channel& channel);
   void answer_about_slot(replication::Channel& channel);
+  void answer_about_snapshot(replication::Channel& channel);
   void answer_about_log(replication::Channel& channel);
   // Runs `work` if the store is open, and keeps it so meanwhile.
   void with_store(const std::function<void(txn::Store&)>& work);
@@ -113,7 +114,7 @@ class StoreKeeper {
   void note_damage();
   bool checkpoint_past_damage() REQUIRES_ROLE_LOCK;
   std::string mend_log(Lsn from, const log::History& history);
-  std::string ask_primary_about_slot(const std::string& request);
+  std::string forward(Purpose purpose, const std::string& request);
 
   pages::KeptPages kept_pages_;
   txn::StoreOptions options_;

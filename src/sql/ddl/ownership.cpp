@@ -92,6 +92,11 @@ Oid find_role(const Edit& edit, const ast::RoleSpec& role) {
 }
 
 Oid rely_on_role(Edit& edit, Oid role) {
+  if ((role == catalog::kKeepSnapshotsRole || role == catalog::kReadHistoryRole) &&
+      edit.transaction().store().log().version() < catalog::kVersionOfSnapshotRoles) {
+    throw unsupported(
+        fmt::format("role {} before cluster version 6", edit.catalog()->rights().name_of(role)));
+  }
   if (role >= catalog::kFirstUserOid) {
     edit.hold(role);
     if (edit.catalog()->rights().find(role) == nullptr) {

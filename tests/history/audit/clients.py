@@ -30,6 +30,7 @@ class Shared:
     # Writes that have ended, and whose IDs are known.
     latest: deque[Operation] = field(default_factory=lambda: deque(maxlen=20))
     unanswered: deque[Operation] = field(default_factory=deque)
+    names: list[str] = field(default_factory=list)  # Of kept snapshots, with the newest last.
 
 
 def read_view(session: Session, with_scans: bool = False, query: str = statements.VIEW) -> View:

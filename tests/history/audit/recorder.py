@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, guards, outcomes, postings, purses, statements
+from . import clients, guards, names, outcomes, postings, purses, statements
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -73,8 +73,8 @@ def caught_up(host: str, lsn: str) -> Session:
 
 def any_of(hosts: list[str]) -> str:
     """A connection string."""
-    names, _, ports = zip(*(host.rpartition(":") for host in hosts))
-    return f"host={','.join(names)} port={','.join(ports)} connect_timeout=2"
+    machines, _, ports = zip(*(host.rpartition(":") for host in hosts))
+    return f"host={','.join(machines)} port={','.join(ports)} connect_timeout=2"
 
 
 def pgbench(load: Load, *arguments: str) -> list[str]:
@@ -132,6 +132,9 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
     if load.postings:
         roles += [postings.Closer, *[postings.Poster, postings.Examiner, postings.Listener] * 2]
     team += [role(shared, next(seeds)) for role in roles[number::load.processes]]
+    if number == load.processes - 1:
+        team += [role(shared, next(seeds))
+                 for role in (names.Namer, names.NameReader, names.NameReader)]
     run_team(team, stopping, parent)
 
 

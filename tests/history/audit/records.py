@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 Outcome = Literal["ok", "failed", "unknown"]
 Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse", "outcome",
-               "copy", "posting"]
+               "copy", "posting", "name"]
 Why = Literal["stopped or led", "replaced its data"]
 
 
@@ -62,6 +62,9 @@ class Operation:
     waited_for: int = 0  # WAIT FOR LSN succeeded with this, before the first view.
     token: str = ""  # Exported or imported.
     status: str = ""  # What pg_xact_status said of `txn`.
+    # Kept snapshots, as names.py describes them.
+    name: str = ""
+    lifetime: float = 0
     # The change stream.
     subscription: str = ""  # One life of a slot.
     position: int = 0  # Where the slot starts, was asked to resume, or was to be drained to.

@@ -2,6 +2,7 @@
 
 #include "sql/session/functions/check_functions.h"
 #include "sql/session/functions/functions.h"
+#include "sql/session/functions/snapshot_functions.h"
 #include "sql/session/functions/table_ranges.h"
 #include "sql/session/routines/calls.h"
 #include "sql/session/subscriptions/comparison.h"
@@ -17,6 +18,7 @@ struct AllFunctions {
     add_activity_functions(registry);
     add_range_functions(registry);
     add_transaction_functions(registry);
+    add_snapshot_functions(registry);
     routines::add_functions(registry);
     check::add_functions(registry);
     subscriptions::add_comparison_function(registry);

@@ -6,6 +6,8 @@
 
 #include "sql/ddl/temporary.h"
 #include "sql/session/commands/commands.h"
+#include "txn/kept_snapshots.h"
+#include "txn/token.h"
 
 namespace baton::sql {
 namespace {
@@ -350,7 +352,9 @@ void TransactionBlock::import_snapshot(std::string_view token) {
                    "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
                    "REPEATABLE READ");
   }
-  env_.transaction.import_snapshot(token);
+  env_.transaction.import_snapshot(txn::looks_like_token(token)
+                                       ? std::string(token)
+                                       : env_.engine.store.kept().token_named(token));
   queried_ = true;
 }
 

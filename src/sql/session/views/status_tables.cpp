@@ -3,6 +3,7 @@
 #include <array>
 
 #include "sql/session/environment.h"
+#include "sql/session/functions/snapshot_functions.h"
 #include "types/array.h"
 #include "types/datetime/interval.h"
 
@@ -131,6 +132,16 @@ void add_status_tables(std::vector<catalog::Table>& tables) {
        {"is_holdable", kBool},
        {"is_binary", kBool},
        {"is_scrollable", kBool}});
+  add("baton_snapshots", kept_snapshot_rows,
+      {{"name", kText},
+       {"owner", kName},
+       {"state", kText},
+       {"position", kLsn},
+       {"last_commit", kTimestampTz},
+       {"kept_at", kTimestampTz},
+       {"expires_at", kTimestampTz},
+       {"retained_bytes", kInt8},
+       {"token", kText}});
 }
 
 }  // namespace baton::sql
