@@ -287,6 +287,11 @@ void write_archive(const Config& config, const fs::path& file, toml::table& tabl
   }
 }
 
+std::optional<std::chrono::milliseconds> time_with_unit(const std::string& text) {
+  return !text.empty() && absl::ascii_isalpha(text.back()) ? sql::parse_milliseconds(text)
+                                                           : std::nullopt;
+}
+
 Config from_toml(toml::table table, const fs::path& folder) {
   Config config;
   TableReader top(std::move(table), "");
@@ -303,6 +308,7 @@ Config from_toml(toml::table table, const fs::path& folder) {
   top.size("memory", config.memory_bytes);
   top.size("retention", config.retention_bytes);
   top.size("slot_retention", config.slot_retention_bytes);
+  top.text("history", config.history);
   top.number("workers", config.workers, 256U);
   top.flag("pin_workers", config.pin_workers);
   top.number("max_connections", config.max_connections, 1'000'000U);
@@ -374,6 +380,8 @@ void validate(const Config& config) {
           "above 0% and at most 90%");
   require(config.slot_retention_bytes >= 32 << 20, "slot_retention", "at least 32MB");
   require(config.retention_bytes >= 1 << 20, "retention", "at least 1MB");
+  require(config.history == "off" || history_of(config) >= std::chrono::seconds(1), "history",
+          R"(a time from "1s" to "24d", such as "1h", or "off")");
   require(config.max_connections != 0, "max_connections", "at least 1");
   const auto slow = sql::parse_milliseconds(config.log_min_duration_statement);
   require(slow && slow->count() >= -1, "log_min_duration_statement",
@@ -405,8 +413,11 @@ std::uint64_t memory_of(const Config& config) {
 }
 
 std::optional<std::chrono::milliseconds> backup_interval_of(const Config& config) {
-  const std::string text = config.backup_interval.empty() ? "1d" : config.backup_interval;
-  return absl::ascii_isalpha(text.back()) ? sql::parse_milliseconds(text) : std::nullopt;
+  return time_with_unit(config.backup_interval.empty() ? "1d" : config.backup_interval);
+}
+
+std::chrono::milliseconds history_of(const Config& config) {
+  return time_with_unit(config.history).value_or(std::chrono::milliseconds());
 }
 
 bool is_url(const std::string& text) {
@@ -462,6 +473,9 @@ void write_config(const Config& config, const fs::path& file) {
                     {"password_verifier", config.password_verifier}};
   if (!config.log_dir.empty()) {
     table.insert("log_dir", config.log_dir.string());
+  }
+  if (config.history != Config().history) {
+    table.insert("history", config.history);
   }
   if (config.temp_file_bytes) {
     table.insert("temp_file_limit", format_size(*config.temp_file_bytes));

@@ -45,6 +45,10 @@ struct Config {
   // disk (journal/retention-limit.md).
   std::uint64_t retention_bytes = kAsTheDiskAllows;
   std::uint64_t slot_retention_bytes = kAsTheDiskAllows;
+  // Lets baton_snapshot_at() give any moment so far back. It is off because it holds back disk, and
+  // keeps deleted rows readable. Set it where mistakes must be undone quickly
+  // (journal/recent-past.md).
+  std::string history = "off";
   unsigned workers = 0;      // Zero is one for each core that the process may run on.
   bool pin_workers = false;  // See runtime::Pinned.
   unsigned max_connections = 10'000;
@@ -72,6 +76,8 @@ std::uint64_t memory_of(const Config& config);
 
 // Nothing unless `backup_interval` is empty, or a time with a unit.
 std::optional<std::chrono::milliseconds> backup_interval_of(const Config& config);
+// Zero if it is off.
+std::chrono::milliseconds history_of(const Config& config);
 
 // What a caller on the peer port must know. A standalone node has only the one secret.
 inline replication::Secret peer_secret(const Config& config) {

@@ -302,7 +302,8 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
                   .disk = &disk,
                   .packing = always_packs ? pages::Packing::kAlways : pages::Packing::kWhenShort},
       .retention_bytes = config.retention_bytes,
-      .slot_log_bytes = config.slot_retention_bytes};
+      .slot_log_bytes = config.slot_retention_bytes,
+      .history = history_of(config)};
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "txn/participants.h"
 #include "txn/pins.h"
 #include "txn/read_lease.h"
+#include "txn/recent_past.h"
 #include "txn/slots.h"
 #include "txn/store.h"
 
@@ -54,6 +55,7 @@ struct Core {
   LoggedShapes logged_shapes{log};
   Slots slots;
   KeptSnapshots kept;
+  std::optional<RecentPast> past;  // Made as it becomes the primary, from cluster version 6 on.
 
   runtime::Mutex confirmer_mutex;
   std::function<bool(TxnId)> confirm_pin GUARDED_BY_LOCK(confirmer_mutex);

@@ -12,14 +12,15 @@ inline void encode_forwarded_error(const SqlError& error, ByteWriter& out) {
   out.sized(error.state.code).sized(error.message).sized(error.detail).sized(error.hint);
 }
 
-// None if it tells of the primary's own trouble, and not of the request.
+// None if it only says that the primary could not answer.
 inline std::optional<SqlError> decode_forwarded_error(ByteReader& in) {
   const std::string_view code = in.sized();
   for (const SqlState known :
        {sqlstate::kLockNotAvailable, sqlstate::kUndefinedObject, sqlstate::kObjectInUse,
         sqlstate::kDuplicateObject, sqlstate::kObjectNotInPrerequisiteState,
         sqlstate::kConfigurationLimitExceeded, sqlstate::kInvalidParameterValue,
-        sqlstate::kSerializationFailure, sqlstate::kTransactionResolutionUnknown}) {
+        sqlstate::kSerializationFailure, sqlstate::kDataCorrupted, sqlstate::kDiskFull,
+        sqlstate::kTransactionResolutionUnknown}) {
     if (code == known.code) {
       SqlError error(known, "{}", in.sized());
       error.detail = in.sized();

@@ -61,13 +61,13 @@ bool is_live(const KeptSnapshot& kept) {
 }  // namespace
 
 struct KeptSnapshots::Request {
-  enum class Kind : std::uint8_t { kFind, kKeep, kDrop };
+  enum class Kind : std::uint8_t { kFind, kKeep, kDrop, kAt };
 
   bool has_effect() const { return kind == Kind::kKeep || kind == Kind::kDrop; }
 
   Kind kind;
   KeptSnapshot kept;
-  std::int64_t micros = 0;  // The lifetime.
+  std::int64_t micros = 0;  // The lifetime, or the time that is asked for.
 };
 
 struct KeptSnapshots::Reply {
@@ -149,6 +149,13 @@ std::string KeptSnapshots::token_named(std::string_view name) {
             "the same name lifts the doubt.");
   }
   return kept.token;
+}
+
+std::string KeptSnapshots::token_at(std::int64_t time) {
+  if (core_.log.version() < kVersionOfKeptSnapshots) {
+    throw unsupported("reading the past before cluster version 6");
+  }
+  return perform({.kind = Request::Kind::kAt, .micros = time}).kept.token;
 }
 
 KeptSnapshots::State KeptSnapshots::state_of(const KeptSnapshot& kept) const {
@@ -270,6 +277,10 @@ bool KeptSnapshots::await_certainty(bool has_logged, Deadline deadline,
 }
 
 KeptSnapshots::Reply KeptSnapshots::decide(const Request& request, Deadline deadline) {
+  if (request.kind == Request::Kind::kAt) {
+    const std::optional<Snapshot> then = core_.past->snapshot_at(request.micros, deadline);
+    return then ? Reply{{.token = make_token(core_.forest, *then)}} : throw no_keeper();
+  }
   expire();
   const KeptSnapshot& asked = request.kept;
   if (request.kind == Request::Kind::kFind) {

@@ -1,4 +1,5 @@
-// Keeps, finds and drops named snapshots, from any node. Thread-safe.
+// Keeps, finds and drops named snapshots, and finds those of past moments, from any node.
+// Thread-safe.
 //
 // The primary decides everything, and a replica passes requests on to it, so no replica that lags
 // takes a name for the snapshot that it once had. An answer leaves only once all that it rests on
@@ -52,6 +53,9 @@ class KeptSnapshots {
   // Throws 22023 if the name is unknown, 42704 if it has ended, and 55000 if it is not
   // State::kKept.
   std::string token_named(std::string_view name);
+
+  // For a time in microseconds since 1970. Throws as RecentPast::snapshot_at().
+  std::string token_at(std::int64_t time);
 
   // As far as this node has replayed.
   State state_of(const KeptSnapshot& kept) const;

@@ -3,14 +3,14 @@
 #include "tree/descent.h"
 #include "tree/latched_entry.h"
 #include "txn/core.h"
+#include "txn/counter_keys.h"
+
+// The entry under the prefix alone has the first ID that is vouched for.
 
 namespace baton::txn {
 namespace {
 
 constexpr std::uint64_t kBlocks = kIdsInRing / kIdsInBlock;
-
-// No counter's key starts so. Its own value is the first ID that is vouched for.
-constexpr std::string_view kOutcomePrefix = "\xff\xff";
 
 struct Block {
   std::uint64_t number = 0;

@@ -72,24 +72,24 @@ std::optional<Pin> PinRegistry::pin(std::shared_ptr<const Snapshot> snapshot,
   return add(shard, std::move(snapshot), owner);
 }
 
-bool PinRegistry::hold(const std::string& replica, TxnId xmin) {
+bool PinRegistry::hold(const std::string& holder, TxnId xmin) {
   const std::scoped_lock lock(holds_mutex_);
   const TxnId held = std::max(xmin, floor_.load());
-  const auto [hold, added] = holds_.try_emplace(replica);
+  const auto [hold, added] = holds_.try_emplace(holder);
   if (added || hold->second.xmin != held) {
     hold->second = {held, Clock::now()};
   }
   return held == xmin;
 }
 
-void PinRegistry::release(const std::string& replica) {
+void PinRegistry::release(const std::string& holder) {
   const std::scoped_lock lock(holds_mutex_);
-  holds_.erase(replica);
+  holds_.erase(holder);
 }
 
 TxnId PinRegistry::least_xmin(TxnId published_xmin) const {
   TxnId least = published_xmin;
-  for (const auto& [replica, hold] : holds_) {
+  for (const auto& [holder, hold] : holds_) {
     least = std::min(least, hold.xmin);
   }
   for (const Shard& shard : shards_) {
@@ -142,8 +142,8 @@ std::vector<PinRegistry::Holder> PinRegistry::holders() {
     }
   }
   const std::scoped_lock lock(holds_mutex_);
-  for (const auto& [replica, hold] : holds_) {
-    holders.push_back({"replica " + replica, hold.xmin, hold.since});
+  for (const auto& [holder, hold] : holds_) {
+    holders.push_back({holder, hold.xmin, hold.since});
   }
   return holders;
 }

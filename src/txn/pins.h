@@ -50,9 +50,11 @@ class PinRegistry {
   // None if the floor has passed the snapshot.
   std::optional<Pin> pin(std::shared_ptr<const Snapshot> snapshot, const std::string& owner);
 
-  // A replica's oldest snapshot. Returns false if the floor has passed `xmin`.
-  bool hold(const std::string& replica, TxnId xmin);
-  void release(const std::string& replica);
+  // Keeps the floor at or below `xmin`, in place of that holder's last call, as for a replica's
+  // oldest snapshot. If the floor has passed that, holds it where it is and returns false.
+  bool hold(const std::string& holder, TxnId xmin);
+  // Ends that hold, if there is one.
+  void release(const std::string& holder);
 
   TxnId floor() const { return floor_; }
   // The least xmin of the pins, the holds and the published snapshot.

@@ -149,6 +149,9 @@ void Store::promote(std::chrono::milliseconds least_lost) {
     orphans_ = std::make_unique<Orphans>(*core_, state);
     core_->orphans = orphans_.get();
     cleanup_ = std::make_unique<Cleanup>(*core_);
+    if (log().version() >= kVersionOfKeptSnapshots) {
+      core_->past.emplace(*core_, state.snapshot, Lsn{replay_->position().value()});
+    }
     core_->slots.inherit_claims();
     core_->kept.table().pin_all();
     storage_.borrower().allow_parts();
@@ -163,6 +166,13 @@ void Store::promote(std::chrono::milliseconds least_lost) {
   stranded_thread_ = std::jthread([this](const std::stop_token& stop) {
     repeat_until_stopped("late rollback", stop, [&] { return orphans_->stranded().settle(stop); });
   });
+  if (core_->options.background_cleanup && core_->past) {
+    history_thread_ = std::jthread([this](const std::stop_token& stop) {
+      repeat_until_stopped("history", stop, [&] {
+        return core_->chores_paused ? kIdleInterval : core_->past->step();
+      });
+    });
+  }
   if (core_->options.background_cleanup) {
     cleanup_thread_ = std::jthread([this](const std::stop_token& stop) {
       repeat_until_stopped("cleanup", stop, [&] {
@@ -263,10 +273,10 @@ void Store::limit_replay(Lsn position) { replay_->set_limit(position); }
 TxnId Store::oldest_xmin() { return core_->pins.horizon(); }
 
 bool Store::hold_floor(const std::string& replica, TxnId xmin) {
-  return core_->pins.hold(replica, xmin);
+  return core_->pins.hold("replica " + replica, xmin);
 }
 
-void Store::release_floor(const std::string& replica) { core_->pins.release(replica); }
+void Store::release_floor(const std::string& replica) { core_->pins.release("replica " + replica); }
 
 TxnId Store::floor() const { return core_->pins.floor(); }
 

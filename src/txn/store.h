@@ -31,6 +31,8 @@ struct StoreOptions {
   std::uint64_t retention_bytes = 32ULL << 30;
   // Log kept for a consumer of changes. Past this, its slot is invalidated.
   std::uint64_t slot_log_bytes = 16ULL << 30;
+  // How far back any moment's snapshot can be had (recent_past.h). The primary's counts.
+  Duration history{};
   // A snapshot this many transactions old gets a shortcut to its version of each changed row.
   std::uint64_t old_snapshot_transactions = 1 << 17;
   // Off only in tests that call Store::clean_up() themselves.
@@ -184,6 +186,7 @@ class Store {
   std::unique_ptr<Cleanup> cleanup_ GUARDED_BY_LOCK(cleanup_mutex_);
   std::jthread rollback_thread_;
   std::jthread stranded_thread_;
+  std::jthread history_thread_;
   std::jthread cleanup_thread_;
 };
 

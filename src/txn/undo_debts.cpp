@@ -6,6 +6,7 @@
 #include "tree/descent.h"
 #include "tree/latched_entry.h"
 #include "tree/structure.h"
+#include "txn/counter_keys.h"
 #include "txn/types.h"
 
 namespace baton::txn {
@@ -13,8 +14,7 @@ namespace {
 
 using tree::kValuePieceBytes;
 
-// No counter's key starts so, nor one of outcomes.h. Then come the writer's ID and one of these.
-constexpr std::string_view kDebtPrefix = "\xff\xff\x01";
+// A key is the prefix, the writer's ID and one of these.
 constexpr std::string_view kGap = "g";
 constexpr std::string_view kRow = "r";      // And a hash of the value, which is the tree and key.
 constexpr std::string_view kVersion = "v";  // And an address, and the number of a piece.

@@ -92,11 +92,12 @@ class Story:
                      for n, at in [(1, 12), (2, 25)]]
         self.dropped = Operation("name", "drop_snapshot", 0, True, 22, 23, "ok", name="n")
         self.by_name = read([1, 2], 40, 1, "import_by_name", "import", name="n")
+        self.rewound = read([1, 2], 35, 1, "rewind", "import", moment=25)
         self.history = History(
             [*self.writes.values(), self.refused, self.lost, self.report, self.export,
              self.imported, self.waiter, self.subscribed, *self.visits, self.inspected, self.let_in,
              self.kept_out, *self.purse, *self.asked.values(), self.backup, self.listener,
-             *self.kept, self.dropped, self.by_name],
+             *self.kept, self.dropped, self.by_name, self.rewound],
             [Final(node, entries_of(ALL), view_of(ALL, 100), 7, [9] * 4) for node in (0, 1)])
         self.add = self.history.operations.append
         self.replica = self.history.finals[1]
@@ -250,6 +251,22 @@ def forget_a_kept_snapshot(story):
 def doubt_a_name_with_no_recovery(story):
     story.add(Operation("import", "import_by_name", 1, False, 30, 31, sqlstate="55000", name="n",
                         message='the name of snapshot "n" is in doubt'))
+
+
+@breaks("past_moments_are_exact")
+def rewind_too_far(story):
+    story.rewound.moment = 32
+
+
+@breaks("past_moments_are_exact")
+def rewind_too_little(story):
+    story.rewound.moment = 19
+
+
+@breaks("the_history_has_no_gap")
+def refuse_a_recent_moment(story):
+    story.add(Operation("import", "rewind", 1, False, 30, 31, sqlstate="55000", moment=25,
+                        message="there is no snapshot for that time"))
 
 
 @breaks("held_snapshots_can_be_imported")

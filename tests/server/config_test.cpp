@@ -52,11 +52,13 @@ TEST_F(ConfigFile, WhatIsWrittenIsReadBack) {
   written.user = "o'Brien \"é\"";
   written.memory_bytes = (40 << 20) + 1;
   written.retention_bytes = 3ULL << 40;
+  written.history = "90min";
   write_config(written, file);
   const Config config = read_config(file);
   EXPECT_EQ(config.user, written.user);
   EXPECT_EQ(config.memory_bytes, written.memory_bytes);
   EXPECT_EQ(config.retention_bytes, written.retention_bytes);
+  EXPECT_EQ(history_of(config), std::chrono::minutes(90));
   EXPECT_THAT(config.cluster->first_voters, ElementsAre("a", "b"));
 }
 
@@ -100,6 +102,7 @@ TEST_F(ConfigFile, AMistakeIsRefusedByName) {
            {"memory = 'nan%'", "\"memory\""},
            {"memory = 1024", "\"memory\""},
            {"memory = '1MB'", "\"memory\""},
+           {"history = '60'", "\"history\""},
            {"retention = '99999999999TB'", "\"retention\""},
            {"cluster = 'ledger'", "\"cluster\""},
            {"port =", "line 4"},

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, pairwise
 from operator import le
 
-from . import model, names, stream_checks
+from . import model, names, past, stream_checks
 from .evidence import Evidence, name
 from .records import History, Operation, View
 
@@ -30,7 +30,8 @@ ALLOWED_ERRORS = {
 }
 ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "55000"},
                           "drop_slot": {"42704"}, "drop_snapshot": {"42704"},
-                          "import_by_name": {"08006", "22023"}, "peek": {"42501"},
+                          "import_by_name": {"08006", "22023"}, "rewind": {"08006"},
+                          "peek": {"42501"},
                           "against_a_deferred_key": {"23503"}, "post_a_lone_leg": {"P0004"}}
 
 
@@ -355,7 +356,7 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     snapshots_see_their_own_shape, whole_tables_add_up, constraints_hold, grants_bind_open_sessions,
     a_lock_shows_its_last_holders_commit, outcomes_are_told_truly, transaction_ids_never_repeat,
     finished_copies_can_be_restored, postings_add_up, notifications_follow_commits,
-    nodes_end_equal, *names.CHECKS, *stream_checks.CHECKS]
+    nodes_end_equal, *names.CHECKS, *past.CHECKS, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -391,6 +392,7 @@ def tally(history: History) -> Counter[str]:
         if op.outcome == "ok" and op.kind in ("write", "copy", "posting", "name"):
             counts[f"{op.kind} ok, {op.form}"] += 1
         counts["imports by name"] += op.form == "import_by_name" and bool(op.views)
+        counts["past moments read"] += op.form == "rewind" and bool(op.views)
         counts["streamed commits"] += len(op.deliveries)
         counts["slots"] += op.form == "first_snapshot" and bool(op.views)
     for _, granted in steady_peeks(history.operations):

@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, guards, names, outcomes, postings, purses, statements
+from . import clients, guards, names, outcomes, past, postings, purses, statements
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -35,6 +35,7 @@ class Load:
     pgbench_rate: int
     stream: bool
     postings: bool
+    history: bool = False
 
 
 def retry(attempt: Callable[[], Result]) -> Result:
@@ -131,6 +132,8 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
              guards.Guest, guards.Offender, guards.Offender, *[purses.Withdrawer] * 4]
     if load.postings:
         roles += [postings.Closer, *[postings.Poster, postings.Examiner, postings.Listener] * 2]
+    if load.history:
+        roles += [past.Rewinder] * 2
     team += [role(shared, next(seeds)) for role in roles[number::load.processes]]
     if number == load.processes - 1:
         team += [role(shared, next(seeds))

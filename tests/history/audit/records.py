@@ -65,6 +65,7 @@ class Operation:
     # Kept snapshots, as names.py describes them.
     name: str = ""
     lifetime: float = 0
+    moment: float = 0  # Whose snapshot it asked for, as past.py describes.
     # The change stream.
     subscription: str = ""  # One life of a slot.
     position: int = 0  # Where the slot starts, was asked to resume, or was to be drained to.

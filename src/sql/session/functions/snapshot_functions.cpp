@@ -66,9 +66,20 @@ Value drop_snapshot(const Call& call, std::string_view name) {
   return Value::of_bytes("");
 }
 
+std::string snapshot_at(const Call& call, std::int64_t time) {
+  Environment& env = env_of(call);
+  require_role(env, catalog::kReadHistoryRole, "read the history");
+  constexpr std::int64_t kFarOff = INT64_MAX / 4;  // Infinite times must not overflow.
+  return env.engine.store.kept().token_at(std::clamp(time, -kFarOff, kFarOff) + kUnixMicrosAtEpoch);
+}
+
 }  // namespace
 
 void add_snapshot_functions(types::Registry& registry) {
+  registry
+      .function("baton_snapshot_at", {kTimestampTz}, kText,
+                [](const Call& call, std::int64_t time) { return snapshot_at(call, time); })
+      .varying();
   registry
       .function("baton_keep_snapshot", {kText, kInterval}, kText,
                 [](types::Row row) { return keep_snapshot(row); })

@@ -6,7 +6,7 @@
 
 namespace baton::sql {
 
-// baton_keep_snapshot and baton_drop_snapshot.
+// baton_keep_snapshot, baton_drop_snapshot and baton_snapshot_at.
 void add_snapshot_functions(types::Registry& registry);
 // Of baton_snapshots.
 void kept_snapshot_rows(const catalog::VirtualContext& context, catalog::RowSink& sink);
