@@ -98,6 +98,14 @@ def test_a_ledger_of_triggers_and_partitions_holds_through_faults(build, tmp_pat
         assert counts[wanted] > 0, wanted
 
 
+def test_past_moments_are_exact_through_faults(build, tmp_path):
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=13", "--once", "--history",
+        "--faults=kill_primary,empty_disk_sync,switchover,kill_all", f"--nodes={NODES}",
+        f"--port={free_ports(ports_needed(NODES))}")
+    assert checker.tally(records.load(out))["past moments read"] > 0
+
+
 def test_nodes_end_equal_after_faults_within_faults(build, tmp_path):
     out, faults = tmp_path / "history", "broken_replay,broken_recover"
     run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=11", "--once", "--stream",

@@ -18,6 +18,7 @@ from .disks import Folders, LoopDisks
 from .faults import Nemesis
 from .lab import ETCD, Lab, node_names
 from .network import Loopback, Namespaces
+from .past import HISTORY_SECONDS
 from .records import Fault, History, Journal
 
 ROOT = Path(__file__).resolve().parents[3]
@@ -58,6 +59,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--memory", default="64MB")
     local.add_argument("--retention",
                        help="such as 8MB, to end snapshots; use --pgbench-scale 1")
+    local.add_argument("--history", action="store_true", help="also read past moments")
     local.add_argument("--faults", type=lambda text: text.split(","), metavar="NAME,...",
                        help="from audit/faults.py, * for any part; by default not damage_*")
     local.add_argument("--once", action="store_true", help="each fault once, whatever the time")
@@ -81,7 +83,7 @@ def parse_arguments() -> argparse.Namespace:
 def load_for(options: argparse.Namespace, hosts: list[str]) -> recorder.Load:
     return recorder.Load(hosts, options.out, options.seed, options.processes,
                          options.pgbench_scale, options.pgbench_rate, options.stream,
-                         options.postings)
+                         options.postings, getattr(options, "history", False))
 
 
 def schedule(options: argparse.Namespace, nemesis: Nemesis) -> Iterator[str]:
@@ -105,6 +107,8 @@ def run_local(options: argparse.Namespace, journal: Journal) -> bool:
     network = Namespaces(nodes + servers + ETCD) if options.partitions else Loopback()
     disks = LoopDisks(folder, nodes + servers, options.disks) if options.disks else Folders(folder)
     sizes = {"memory": options.memory}
+    if options.history:
+        sizes["history"] = f"{HISTORY_SECONDS}s"
     if options.retention:
         sizes["retention"] = options.retention
         journal.add(Fault("small_retention", 0, math.inf, may_end_snapshots=True))
