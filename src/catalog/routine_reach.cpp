@@ -226,7 +226,8 @@ std::vector<Oid> objects_reached(const Catalog& catalog, std::vector<Oid> object
   return {found.begin(), found.end()};
 }
 
-bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& newest) {
+bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& newest,
+                        DomainRules rules) {
   std::vector<Oid> used;
   for (const Table* member : family_of(seen, table)) {
     std::ranges::copy(objects_used_by(*member), std::back_inserter(used));
@@ -241,8 +242,8 @@ bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& 
   const auto keeps_rules = [&](Oid oid) {
     const Table* was = seen.find_table(oid);
     const Table* now = newest.find_table(oid);
-    return was == nullptr || now == nullptr || was->kind != TableKind::kDomain ||
-           has_same_rules(*was, *now);
+    return rules == DomainRules::kMayDiffer || was == nullptr || now == nullptr ||
+           was->kind != TableKind::kDomain || has_same_rules(*was, *now);
   };
   // A computed name could find any routine, but none whose name is new.
   const auto is_unchanged = [&](const Routine* was) {

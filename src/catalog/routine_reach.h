@@ -50,8 +50,10 @@ std::vector<Oid> relations_reached(const Catalog& catalog, const Routine& routin
 // The objects, with all that their domains and composite types use and their routines may call.
 std::vector<Oid> objects_reached(const Catalog& catalog, std::vector<Oid> objects);
 
+enum class DomainRules : std::uint8_t { kSame, kMayDiffer };
 // Whether a write to the table, or to a partition of it, runs the same functions in both catalogs.
-bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& newest);
+bool runs_same_routines(const Table& table, const Catalog& seen, const Catalog& newest,
+                        DomainRules rules = DomainRules::kSame);
 
 // Of all that decides the results of routines_reached().
 std::size_t hash_of_routines(const Catalog& catalog, std::vector<Oid> objects,

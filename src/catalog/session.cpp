@@ -140,10 +140,16 @@ void Session::require_same_routines(const Catalog& catalog, const Table& table) 
                            : routines_checked_[table.oid] == newest_version_) {
     return;
   }
-  if (!runs_same_routines(table, catalog, *newest)) {
+  if (!runs_same_routines(table, catalog, *newest,
+                          table.is_temporary() ? DomainRules::kMayDiffer : DomainRules::kSame)) {
     throw outdated_shape(table.name);
   }
   routines_checked_[table.oid] = newest_version_;
+}
+
+bool Session::may_have_newer_rules() const {
+  return transaction_.isolation() == txn::Isolation::kRepeatableRead &&
+         transaction_.newest_schema_version() != version_ && transaction_.store().is_primary();
 }
 
 void Session::refuse_tables_being_filled(const Catalog& newest, std::span<const Oid> tables) const {

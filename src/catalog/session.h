@@ -122,6 +122,9 @@ class Session {
   // So it calls this for each that it does, or with the table that had none for a key. Throws
   // 40001.
   void require_same_partition(const Catalog& catalog, const Table& table);
+  // Whether a temporary table's new rows must keep rules that the snapshot lacks (newer_rules.h).
+  // On a replica they need not, since none of them can reach another table.
+  bool may_have_newer_rules() const;
 
   // Whether that has given the transaction a shape that its snapshot lacks.
   bool has_newer_shapes() const { return !adopted_.empty(); }

@@ -133,6 +133,9 @@ void TableWriter::Impl::check_update(const WriteContext& context, const txn::Ent
     if (values[i].is_null() && table_.refuses_null(assigned_[i])) [[unlikely]] {
       throw violations(context).null_in(assigned_[i], whole_row());
     }
+    if (newer_rules_.apply(context)) [[unlikely]] {
+      newer_rules_.require_kept(context, assigned_[i], values[i]);
+    }
   }
   for (CompiledCheck* check : update_->checks) {
     if (!passes(*check, after_, context.arena)) {

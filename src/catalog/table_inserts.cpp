@@ -33,6 +33,9 @@ TableWriter::Impl::Row TableWriter::Impl::prepare_new_row(const WriteContext& co
   if (context.admission != nullptr) [[unlikely]] {
     context.admission->admit(table_, row, context.arena);
   }
+  if (newer_rules_.apply(context)) [[unlikely]] {
+    newer_rules_.require_kept(context, row);
+  }
   for (const ColumnPosition column : required_) {
     if (row[column].is_null()) [[unlikely]] {
       throw violations(context).null_in(column, row);
@@ -141,7 +144,8 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
 bool TableWriter::Impl::try_append(const WriteContext& context, BatchEncoder& encoder,
                                    std::span<const types::Argument> columns, std::size_t rows) {
   if (!may_hold_back() || !table_.indexes.empty() || !generated_.empty() || !checks_.empty() ||
-      !parents_.empty() || bounds_ || rows_.is_published() || context.admission != nullptr) {
+      !parents_.empty() || bounds_ || rows_.is_published() || context.admission != nullptr ||
+      newer_rules_.apply(context)) {
     return false;
   }
   for (const ColumnPosition column : required_) {

@@ -11,6 +11,7 @@
 #include "catalog/column_set.h"
 #include "catalog/generated_columns.h"
 #include "catalog/index_entries.h"
+#include "catalog/newer_rules.h"
 #include "catalog/parent_check.h"
 #include "catalog/partitions.h"
 #include "catalog/row_reader.h"
@@ -192,6 +193,7 @@ class TableWriter::Impl {
   std::vector<Check> domain_checks_;
   std::vector<IndexEntries> indexes_;  // The secondary ones.
   std::vector<CompiledCheck> checks_;
+  NewerRules newer_rules_{catalog_, table_, compiler_};
   std::optional<PartitionCheck> bounds_;
   std::vector<ParentCheck> parents_;
   std::vector<ChildAction> children_;

@@ -1,5 +1,5 @@
 // Runs domains' constraints, as the statement's catalog has them. A writer whose catalog has older
-// rules than the newest gets 40001 (catalog::Session::lock_for_write).
+// rules than the newest gets 40001 (catalog/newer_rules.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
