@@ -45,6 +45,10 @@ The subscriber's own side needs no position. Each label and partition here remem
 A PostgreSQL publication that is dropped and made again stops its tables. The old one's rows are gone from the catalog, so a past in which it lost a table for a while
 looks like one in which it did not. Letting it through would have kept one more silent loss. A comparison lifts both stops without a copy.
 
+Two more were thought through, and left. `TRUNCATE`, then `REINDEX` and a `GRANT`, leave no row with the truncator's ID, just as a later rewrite would. A count excuses only an empty table,
+since an update while the table was unlogged keeps the count. And two labels that were added leave the same OIDs, and stamps in the same order, as two that were added, used by an open transaction, and swapped.
+Only the rows can tell either pair of pasts apart, so an automatic comparison of that table would be the fix.
+
 ## After a TRUNCATE
 
 Within one transaction, `xmin` cannot tell a `TRUNCATE`'s file from a later one, and a second `TRUNCATE` of one partition is done in place with no trace in the catalog.

@@ -48,6 +48,46 @@ def test_it_does_not_empty_a_publisher_that_follows_back(standalone, start_clust
     assert standalone.rows(IDS) == other.rows(IDS) == [([1],)]
 
 
+@pytest.mark.parametrize("is_written", [True, False])
+def test_a_row_from_here_does_not_come_back_twice(standalone, start_cluster, is_written):
+    other = start_cluster(replicas=0)
+    for server in standalone, other:
+        server.psql("CREATE TABLE t (id int); INSERT INTO t VALUES (1);" + PUBLISH)
+    for ours, theirs in (standalone, other), (other, standalone):
+        subscribe(ours, theirs, "origin = none, copy_data = false")
+    standalone.psql(f"ALTER SUBSCRIPTION s DISABLE; {REFRESH} WITH (copy_again = 't')")
+    if is_written:
+        standalone.psql("INSERT INTO t VALUES (2)")
+    catch_up(other, standalone)
+    standalone.psql("ALTER SUBSCRIPTION s ENABLE")
+    if is_written:
+        assert "rows from here" in await_error(standalone, "55000")[1]
+        standalone.psql(f"{REFRESH} WITH (copy_again = 't')")
+    catch_up(standalone, other)
+    assert standalone.rows(IDS) == other.rows(IDS) == [([1, 2] if is_written else [1],)]
+
+
+def test_a_row_that_was_deleted_here_does_not_come_back(standalone, start_cluster):
+    other = start_cluster(replicas=0)
+    for server in standalone, other:
+        server.psql(TABLE + "INSERT INTO t VALUES (1);" + PUBLISH)
+    for ours, theirs in (standalone, other), (other, standalone):
+        subscribe(ours, theirs, "origin = none, copy_data = false")
+    standalone.psql(f"""ALTER SUBSCRIPTION s DISABLE; {REFRESH} WITH (copy_again = 't');
+                        INSERT INTO t VALUES (2)""")
+    catch_up(other, standalone)
+    other.psql("ALTER SUBSCRIPTION s DISABLE")
+    standalone.psql("DELETE FROM t WHERE id = 2; ALTER SUBSCRIPTION s ENABLE")
+    started = """SELECT FROM pg_stat_activity WHERE query = 'copying tables'
+                 UNION SELECT FROM baton_subscriptions WHERE state <> 'copying'"""
+    wait_until(lambda: standalone.rows(started), "it wants to copy")
+    assert standalone.rows("TABLE t") == []
+    other.psql("ALTER SUBSCRIPTION s ENABLE")
+    catch_up(standalone, other)
+    catch_up(other, standalone)
+    assert standalone.rows(IDS) == other.rows(IDS) == [([1],)]
+
+
 def assert_refused(subscriber, code, name="s"):
     before = subscriber.rows("TABLE t ORDER BY id")
     with pytest.raises(psycopg.Error) as refusal:

@@ -1,7 +1,6 @@
 #include "sql/session/subscriptions/copy_guard.h"
 
-#include <set>
-
+#include "catalog/partitions.h"
 #include "runtime/task.h"
 #include "sql/ddl/edit.h"
 #include "sql/session/commands/commands.h"
@@ -111,6 +110,40 @@ void await_own_rows_delivered(Environment& env, const catalog::Subscription& sub
           .with_hint("Let its consumer catch up first.");
     }
   }
+}
+
+std::set<Oid> take_snapshot_for_copy(Environment& env, const catalog::Subscription& subscription,
+                                     const stream::TableSources& tables,
+                                     absl::FunctionRef<void()> take_snapshot) {
+  const catalog::CatalogPtr newest = env.catalogs.newest_catalog();
+  const auto is_published = [](const catalog::Table* each) { return !each->listings.empty(); };
+  std::set<Oid> exposed;
+  std::vector<const catalog::Table*> held;
+  for (const auto& [oid, source] : tables) {
+    const catalog::Table* table = newest->find_table(oid);
+    if (subscription.any_origin || table == nullptr ||
+        std::ranges::none_of(relatives_of(*newest, *table), is_published)) {
+      continue;
+    }
+    // A table that is only listed has not been emptied, and its source is assumed.
+    const bool was_emptied = source.basis == stream::TableSource::Basis::kKnown;
+    if (was_emptied) {
+      std::ranges::copy(catalog::family_of(*newest, *table), std::back_inserter(held));
+    }
+    if (was_emptied || table->primary_key() == nullptr) {
+      exposed.insert(oid);
+    }
+  }
+  if (!held.empty()) {
+    await_own_rows_delivered(env, subscription);  // So a consumer that is away holds up no writer.
+    for (const catalog::Table* table : held) {
+      env.transaction.lock_table(table->oid, txn::TableLock::kShare);
+    }
+    await_own_rows_delivered(env, subscription);
+  }
+  take_snapshot();
+  std::erase_if(exposed, [&](Oid table) { return !has_rows_from(env, table, {table}); });
+  return exposed;
 }
 
 }  // namespace baton::sql::subscriptions

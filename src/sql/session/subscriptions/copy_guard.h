@@ -1,7 +1,10 @@
 // Makes sure that copy_again empties only what the copy will bring back.
 //
-// The caller holds the lock on the subscription's OID. After an error it rolls back.
+// The caller of the first two holds the lock on the subscription's OID. After an error it rolls
+// back.
 #pragma once
+
+#include <set>
 
 #include "sql/session/environment.h"
 #include "sql/session/subscriptions/options.h"
@@ -22,5 +25,14 @@ void prepare_to_copy_again(Environment& env, const catalog::Subscription& subscr
 // back only in the copy, so the publisher must have them by then. This waits some seconds for every
 // slot here to pass them, and otherwise throws 55000.
 void await_own_rows_delivered(Environment& env, const catalog::Subscription& subscription);
+
+// Runs `take_snapshot` for a copy of the `tables`, in the caller's transaction. With origin = none,
+// the publisher may have rows from here, whose later changes it never sends back. So a table that
+// is copied again takes no write until those have been delivered and the snapshot is taken. Returns
+// the tables with rows that the copy may bring back unnoticed.
+std::set<catalog::Oid> take_snapshot_for_copy(Environment& env,
+                                              const catalog::Subscription& subscription,
+                                              const stream::TableSources& tables,
+                                              absl::FunctionRef<void()> take_snapshot);
 
 }  // namespace baton::sql::subscriptions

@@ -9,6 +9,7 @@
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
 #include "sql/session/queries/query_run.h"
+#include "sql/session/subscriptions/copy_guard.h"
 #include "sql/session/subscriptions/doubts.h"
 #include "sql/session/subscriptions/formulas.h"
 #include "sql/session/subscriptions/snapshot_readers.h"
@@ -179,7 +180,9 @@ std::vector<ReadingJob> plan_first_copy(SubscriberSession& session, stream::Publ
     });
     const stream::TableSource source =
         table.remote.as_source_of(own, slot.position, stream::TableSource::Basis::kKnown);
-    table.doubt = formulas.find_doubt(own, source);
+    if (table.doubt.empty()) {
+      table.doubt = formulas.find_doubt(own, source);
+    }
     table.origin = origin_at(look, *catalog, own, source);
     std::vector<std::string> ranges =
         stream::cut_into_ranges(publisher, table.remote, slot.snapshot);
@@ -268,7 +271,16 @@ void copy_new_tables(SubscriberSession& session, stream::Publisher& publisher,
   spdlog::info("subscription \"{}\" copies {} tables", session.subscription().name, tables.size());
   session.describe("copying tables");
   const stream::Publisher::Route route = publisher.route_for_copies();
-  const stream::SnapshotSlot slot = stream::create_snapshot_slot(publisher);
+  stream::TableSources awaited = sources;
+  std::erase_if(awaited, [&](const auto& each) { return !tables.contains(each.first); });
+  stream::SnapshotSlot slot;
+  session.begin();
+  for (const Oid table :
+       take_snapshot_for_copy(session.env(), session.subscription(), awaited,
+                              [&] { slot = stream::create_snapshot_slot(publisher); })) {
+    tables.at(table).doubt = "its copy may have brought back rows from here";
+  }
+  session.commit([] {});
   session.change_progress([&](stream::Progress& progress) { timeline.update(progress); });
   try {
     const std::vector<ReadingJob> jobs =
