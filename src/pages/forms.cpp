@@ -21,7 +21,8 @@ constexpr std::size_t kSpareBytesOnGrowth = 32;
 struct FormBuffers {
   std::array<char, kMostOverlayBytes> overlay;
   alignas(kCacheLineBytes) std::array<char, kPageBytes> page;
-  std::array<char, kMostHeldBytes> packed;
+  std::array<char, kMostRepackedBytes> packed;
+  std::array<char, kMostHeldBytes> shared;
 };
 
 FormBuffers& form_buffers() {
@@ -77,8 +78,13 @@ void Forms::fill(Frame& frame, std::string_view packed, std::string_view overlay
 
 bool Forms::try_hold(Frame& frame, std::string_view packed, std::string_view overlay,
                      std::size_t spare_bytes) {
-  if (packed.size() > kMostHeldBytes ||
-      !frames_.try_reshape(frame, packed, overlay, overlay.size() + spare_bytes, spare_bytes / 4)) {
+  if (packed.size() > kMostHeldBytes) {
+    return false;
+  }
+  if (!packed.empty()) {
+    packed = format_->share(packed, form_buffers().shared.data());
+  }
+  if (!frames_.try_reshape(frame, packed, overlay, overlay.size() + spare_bytes, spare_bytes / 4)) {
     return false;
   }
   frame.set_lists_changes(true);
@@ -94,7 +100,9 @@ bool Forms::try_pack(Frame& frame, std::string_view known) {
   FormBuffers& mine = form_buffers();
   char* page = frame.data();
   if (frame.is_packed()) {
-    format_->expand(frame.packed_bytes(), page, mine.page.data());
+    if (!format_->repack(frame.packed_bytes(), page, mine.page.data())) {
+      format_->expand(frame.packed_bytes(), page, mine.page.data());
+    }
     page = mine.page.data();
   }
   store(page + sizeof(Lsn), frame.page());

@@ -51,16 +51,22 @@ std::optional<Lsn> copy_for_peer(const PageFormat* format, const ReadGuard& page
   Lsn position{};
   lent.resize(sizeof header);
   if (page.is_packed()) {
+    thread_local std::string packed;
+    thread_local std::string overlay;
     {
       const RacyReads racy;
-      const std::string_view overlay = page.overlay();
-      lent.append(page.packed_bytes()).append(overlay);
-      header.overlay_bytes = overlay.size();
-      position = page_lsn(page.data());
+      packed = page.packed_bytes();
+      overlay = page.overlay();
     }
     if (!page.valid()) {
       return std::nullopt;
     }
+    if (!page.is_part()) {
+      format->append_standalone(packed, lent);
+    }
+    lent += overlay;
+    header.overlay_bytes = overlay.size();
+    position = page_lsn(overlay.data());
     header.extent.checksum = checksum_of_lent(
         page.id(), std::string_view(lent).substr(sizeof header), header.overlay_bytes);
   } else {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 namespace baton::pages {
@@ -51,6 +52,12 @@ struct PageFormat {
   // If that is quick, gives the page packed instead. It starts as a page does, and is good only for
   // pack(), which copies it.
   bool (*repack)(std::string_view packed, const char* overlay, char* page) = nullptr;
+
+  // Gives packed bytes as the pool holds them: as they are, or in `out` without what they share
+  // with other pages. The functions above take either, but only this process can read the second.
+  std::string_view (*share)(std::string_view packed, char* out) = nullptr;
+  // Appends such bytes so that any node can read them.
+  void (*append_standalone)(std::string_view packed, std::string& out) = nullptr;
 
   // Writes what a page means, however its bytes lie, in at most as many. Returns how many, or zero
   // if the page itself is that.

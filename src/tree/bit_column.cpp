@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <vector>
 
 #include "base/wide_vectors.h"
 
@@ -127,7 +129,7 @@ BATON_WIDE_VECTORS void add_eights(std::span<std::uint64_t> sums, const char* fr
   const int end = first + static_cast<int>(sums.size());
 #ifdef __x86_64__
   if (const int start = (first + 7) / 8 * 8, stop = end / 8 * 8;
-      is_sparse == 0 && start < stop && has_wide_vectors()) {
+      form == Form::kDense && start < stop && has_wide_vectors()) {
     add_singly(first, start);
     add_eights(sums.subspan(start - first, stop - start),
                node + offset + std::min<std::size_t>(bits, 64) * start / 8, *this, shift);
@@ -137,30 +139,151 @@ BATON_WIDE_VECTORS void add_eights(std::span<std::uint64_t> sums, const char* fr
   add_singly(first, end);
 }
 
-BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& node) {
-  if (std::ranges::all_of(numbers, [](Word number) { return number == 0; })) {
-    return {.offset = static_cast<std::uint16_t>(node.size())};
+// Weighs the forms for some numbers that are not all zero, and appends one.
+class BitColumn::Writer {
+ public:
+  Writer(std::span<const Word> numbers, std::string& node)
+      : numbers_(numbers),
+        node_(node),
+        found_(with_wide_vectors([numbers] { return survey(numbers); })) {}
+
+  BitColumn write(Tight tight) {
+    const Word least = found_.least_less_one + 1;
+    consider(Form::kDense, dense_bytes(rows(), bits_for(found_.greatest)));
+    consider(Form::kSparse, sparse_bytes(rows(), found_.marked, found_.greatest - least));
+    if (tight == Tight::kYes && least_bytes_ > kLeastBytesToTighten) {
+      consider(Form::kSloped, fit_line());
+      consider(Form::kCoded, list_values());
+    }
+    switch (best_) {
+      case Form::kSparse:
+        return write_sparse(least);
+      case Form::kSloped:
+        return write_dense(best_, bytes_of(line_), rest_, spread_);
+      case Form::kCoded:
+        return write_coded();
+      default:
+        return write_dense(best_, {}, numbers_, found_.greatest);
+    }
   }
-  const auto [greatest, least_less_one, marked] =
-      with_wide_vectors([numbers] { return survey(numbers); });
-  const Word least = least_less_one + 1;
-  const std::size_t head = sparse_head_bytes(numbers.size());
-  const std::size_t if_dense = dense_bytes(numbers.size(), bits_for(greatest));
-  const std::size_t if_sparse = head + dense_bytes(marked, bits_for(greatest - least));
-  const std::size_t start = node.size();
-  const BitColumn column{.offset = static_cast<std::uint16_t>(start),
-                         .bits = bits_for(if_sparse < if_dense ? greatest - least : greatest),
-                         .is_sparse = if_sparse < if_dense};
-  const std::size_t end = start + std::min(if_dense, if_sparse);
-  node.resize(end + sizeof(Word));
-  char* to = &node[start];
-  if (column.is_sparse != 0) {
+
+  BitColumn write_scaled(Word unit) {
+    return write_dense(Form::kScaled, bytes_of(unit), numbers_, found_.greatest);
+  }
+
+ private:
+  static constexpr std::size_t kLeastBytesToTighten = 2 * sizeof(Line);
+
+  static std::string_view bytes_of(const auto& value) {
+    return {reinterpret_cast<const char*>(&value), sizeof value};
+  }
+  static std::vector<Word>& scratch() {
+    thread_local std::vector<Word> mine;
+    return mine;
+  }
+  std::size_t rows() const { return numbers_.size(); }
+
+  // A tight form is slower to read, so it must save an eighth.
+  void consider(Form form, std::optional<std::size_t> bytes) {
+    if (bytes && *bytes + (form > Form::kSparse ? *bytes / 8 : 0) < least_bytes_) {
+      best_ = form;
+      least_bytes_ = *bytes;
+    }
+  }
+
+  // Through the first number and the last. Any line gives the right numbers, since sums wrap.
+  std::optional<std::size_t> fit_line() {
+    const Word rise = numbers_.back() - numbers_.front();
+    if (numbers_.back() <= numbers_.front() || rise < found_.greatest / 2) {
+      return std::nullopt;
+    }
+    const Word steps = rows() - 1;
+    line_ = {numbers_.front(), rise / steps,
+             static_cast<std::uint16_t>((rise % steps << 16) / steps)};
+    if (const std::size_t middle = rows() / 2;
+        numbers_[middle] - line_.at(middle) + rise / 4 > rise / 2) {
+      return std::nullopt;
+    }
+    rest_.resize(rows());
+    std::int64_t lowest = 0;
+    std::int64_t highest = 0;
+    for (std::size_t row = 0; row < rows(); ++row) {
+      const auto above = static_cast<std::int64_t>(rest_[row] = numbers_[row] - line_.at(row));
+      lowest = std::min(lowest, above);
+      highest = std::max(highest, above);
+    }
+    for (Word& each : rest_) {
+      each -= lowest;
+    }
+    line_.start += lowest;
+    spread_ = static_cast<Word>(highest) - lowest;
+    return sizeof line_ + dense_bytes(rows(), bits_for(spread_));
+  }
+
+  std::optional<std::size_t> list_values() {
+    if (found_.greatest < 4 || 8 * least_bytes_ < 2 * rows()) {
+      return std::nullopt;
+    }
+    values_.fill(numbers_.front());
+    const bool are_few = with_wide_vectors([this] {
+      return std::ranges::all_of(numbers_, [this](Word number) {
+        if (matches(number) != 0) {
+          return true;
+        }
+        values_[value_count_ % values_.size()] = number;
+        return ++value_count_ <= values_.size();
+      });
+    });
+    const int bits = bits_for(value_count_ - 1);
+    return are_few ? std::optional(1 + (value_width() << bits) + dense_bytes(rows(), bits))
+                   : std::nullopt;
+  }
+  // A bit for each of the values that is this one. A search would mostly guess wrong.
+  Word matches(Word number) const {
+    Word found = 0;
+    for (std::size_t code = 0; code < values_.size(); ++code) {
+      found |= -static_cast<Word>(values_[code] == number) & kCodeBits[code];
+    }
+    return found;
+  }
+  std::size_t value_width() const { return (std::bit_width(found_.greatest) + 7) / 8; }
+
+  BitColumn write_coded() {
+    std::string head(1, static_cast<char>(value_width() - 1));
+    for (const Word value : std::span(values_).first(std::bit_ceil(value_count_))) {
+      head += bytes_of(value).substr(0, value_width());
+    }
+    rest_.resize(rows());
+    with_wide_vectors([this] {
+      std::ranges::transform(numbers_, rest_.begin(),
+                             [this](Word number) { return std::countr_zero(matches(number)); });
+    });
+    return write_dense(Form::kCoded, head, rest_, value_count_ - 1);
+  }
+
+  BitColumn write_dense(Form form, std::string_view head, std::span<const Word> numbers,
+                        Word greatest) {
+    const BitColumn column{static_cast<std::uint16_t>(node_.size()), bits_for(greatest), form};
+    const std::size_t start = node_.append(head).size();
+    const std::size_t end = start + dense_bytes(rows(), column.bits);
+    node_.resize(end + sizeof(Word));
+    with_wide_vectors([=, to = &node_[start]] { BitWriter(to, column.bits).add(numbers); });
+    node_.resize(end);
+    return column;
+  }
+
+  BitColumn write_sparse(Word least) {
+    const std::size_t start = node_.size();
+    const BitColumn column{static_cast<std::uint16_t>(start), bits_for(found_.greatest - least),
+                           Form::kSparse};
+    node_.resize(start + least_bytes_ + sizeof(Word));
+    char* to = &node_[start];
     store(to, least);
-    BitWriter writer(to + head, column.bits);
+    BitWriter writer(to + sparse_head_bytes(rows()), column.bits);
     // A branch for each row would mostly be guessed wrong.
-    for (std::size_t first = 0; first < numbers.size(); first += kMarksInWord) {
+    for (std::size_t first = 0; first < rows(); first += kMarksInWord) {
       const auto some =
-          numbers.subspan(first, std::min<std::size_t>(kMarksInWord, numbers.size() - first));
+          numbers_.subspan(first, std::min<std::size_t>(kMarksInWord, rows() - first));
       Word word = 0;
       for (std::size_t row = some.size(); row-- > 0;) {
         word = 2 * word + (some[row] != 0 ? 1 : 0);
@@ -170,16 +293,75 @@ BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& 
         writer.add(some[std::countr_zero(word)] - least);
       }
     }
-  } else {
-    with_wide_vectors([=] { BitWriter(to, column.bits).add(numbers); });
+    node_.resize(start + least_bytes_);
+    return column;
   }
-  node.resize(end);
-  return column;
+
+  using Values = std::array<Word, 1 << kMostCodeBits>;
+  static constexpr Values kCodeBits = [] {
+    Values bits{};
+    for (std::size_t code = 0; code < bits.size(); ++code) {
+      bits[code] = Word{1} << code;
+    }
+    return bits;
+  }();
+
+  const std::span<const Word> numbers_;
+  std::string& node_;
+  const Survey found_;
+  Form best_ = Form::kDense;
+  std::size_t least_bytes_ = SIZE_MAX;
+  Line line_{};
+  Word spread_ = 0;
+  std::vector<Word>& rest_ = scratch();  // What each row stores, if that is not its number.
+  Values values_{};
+  std::size_t value_count_ = 1;
+};
+
+BitColumn BitColumn::write(std::span<const std::uint64_t> numbers, std::string& node, Tight tight) {
+  if (std::ranges::all_of(numbers, [](Word number) { return number == 0; })) {
+    return {.offset = static_cast<std::uint16_t>(node.size())};
+  }
+  return Writer(numbers, node).write(tight);
+}
+
+BitColumn BitColumn::write_scaled(std::span<const std::uint64_t> units, std::uint64_t unit,
+                                  std::string& node) {
+  return Writer(units, node).write_scaled(unit);
+}
+
+std::size_t BitColumn::sparse_bytes(std::size_t rows, std::size_t marked, std::uint64_t spread) {
+  return sparse_head_bytes(rows) + dense_bytes(marked, bits_for(spread));
+}
+
+std::size_t BitColumn::head_bytes(const char* from, int rows) const {
+  switch (form) {
+    case Form::kSparse:
+      return sparse_head_bytes(rows);
+    case Form::kSloped:
+      return sizeof(Line);
+    case Form::kCoded:
+      return 1 + (value_bytes(from) << codes().bits);
+    case Form::kScaled:
+      return sizeof(Word);
+    default:
+      return 0;
+  }
 }
 
 std::size_t BitColumn::bytes(const char* node, int rows) const {
-  return is_sparse != 0 ? sparse_head_bytes(rows) + dense_bytes(rank(node + offset, rows), bits)
-                        : dense_bytes(rows, bits);
+  const char* from = node + offset;
+  return head_bytes(from, rows) +
+         dense_bytes(form == Form::kSparse ? rank(from, rows) : rows, bits);
+}
+
+bool BitColumn::lies_within(const char* node, int rows, std::size_t end) const {
+  if (bits > 64 || form > Form::kScaled || offset > end) {
+    return false;
+  }
+  const std::size_t numbers_at = offset + head_bytes(node + offset, rows);
+  return numbers_at + dense_bytes(rows, bits) <= end ||
+         (numbers_at <= end && offset + bytes(node, rows) <= end);
 }
 
 }  // namespace baton::tree

@@ -121,7 +121,7 @@ void write_packed_leaf(std::string_view packed, const char* overlay, const Wish&
       .sized({overlay, PackedLeafView::overlay_bytes(overlay)});
   if (!wish.wanted || !can_be_trimmed(view, *wish.wanted, wish.seen_below) ||
       !view.node().append_trimmed(*wish.wanted, lent)) {
-    lent += packed;
+    view.node().append_standalone(lent);
   }
 }
 

@@ -16,6 +16,7 @@
 #include "base/bytes.h"
 #include "base/cpu.h"
 #include "base/ids.h"
+#include "base/release.h"
 #include "pages/page.h"
 
 namespace baton::tree {
@@ -26,6 +27,9 @@ inline constexpr std::size_t kMaxKeyBytes = 2704;
 inline constexpr std::size_t kMaxValueBytes = 8000;
 // For whatever is stored as a series of values. Four fit in a page. Stored data depends on it.
 inline constexpr std::size_t kValuePieceBytes = 4000;
+
+// From which NodeView::settled_below() may be set.
+inline constexpr ClusterVersion kVersionOfTightLeaves{6};
 
 struct Entry {
   std::string_view key;
@@ -107,6 +111,11 @@ class NodeView {
     return header().run_length >= kLongRun && slot == header().run_next;
   }
 
+  // In a leaf, stamps whose writers are below this may be settled (stamp.h), and nodes may differ
+  // in whether they are. It is zero until the page is made or settled under cluster version 6, and
+  // only a page where it is not may be packed tightly (packed_node.h).
+  TxnId settled_below() const { return settled_below(header()); }
+
   // The bytes that matter: the page without its free middle and the page layer's header.
   std::string_view front() const;
   std::string_view back() const;
@@ -126,8 +135,9 @@ class NodeView {
     std::uint8_t run_length;
     std::uint8_t level;
     std::uint8_t has_upper;
-    std::uint8_t packing;  // Zero, but in a packed node (packed_node.h).
-    std::uint8_t unused[6];
+    std::uint8_t packing;        // Zero, but in a packed node (packed_node.h).
+    std::uint16_t settled_high;  // Of settled_below().
+    std::uint32_t settled_low;
   };
   // A cell is the payload's length, the key, then the payload.
   struct Slot {
@@ -135,6 +145,17 @@ class NodeView {
     std::uint16_t offset;
     std::uint16_t key_bytes;
   };
+
+  static TxnId settled_below(const Header& header) {
+    return TxnId{std::uint64_t{header.settled_high} << 32 | header.settled_low};
+  }
+  // Never lowers it.
+  static void raise_settled(Header& header, TxnId below) {
+    constexpr std::uint64_t kMost = (std::uint64_t{1} << 48) - 1;
+    const std::uint64_t id = std::clamp(raw(below), raw(settled_below(header)), kMost);
+    header.settled_high = id >> 32;
+    header.settled_low = id;
+  }
 
   // Call when an entry has been inserted.
   static void extend_run(Header& header, int slot) {
@@ -185,6 +206,8 @@ class Node : public NodeView {
   void insert(int slot, std::string_view key, std::string_view payload);
   void replace(int slot, std::string_view payload);
   void remove(int first, int removed);
+  // Raises settled_below(), and changes no stamp.
+  void raise_settled(TxnId below) { NodeView::raise_settled(header(), below); }
 
   char* payload_data(int slot) { return bytes_ + (payload(slot).data() - page_); }
 

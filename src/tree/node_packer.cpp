@@ -10,6 +10,7 @@
 
 #include "base/short_bytes.h"
 #include "base/wide_vectors.h"
+#include "tree/outliers.h"
 #include "tree/packed_node.h"
 #include "tree/stamp.h"
 
@@ -34,7 +35,8 @@ class PackedParts : protected NodeView {
 
   struct Buffers {
     std::vector<const char*> sources;
-    std::vector<Number> numbers;
+    std::vector<Number> numbers, usual, outliers;
+    std::vector<Number> kept_masks;  // Zero for a row whose stamp is being settled.
     std::vector<Field> fields;
     std::string model, columns, plain_tails, tails;
   };
@@ -43,7 +45,8 @@ class PackedParts : protected NodeView {
     return *mine;
   }
 
-  explicit PackedParts(const char* page) : NodeView(page), rows_(count()) {
+  explicit PackedParts(const char* page)
+      : NodeView(page), rows_(count()), tight_(BitColumn::Tight{settled_below() != TxnId{}}) {
     mine_.columns.clear();
     mine_.fields.clear();
     mine_.model.clear();
@@ -88,13 +91,68 @@ class PackedParts : protected NodeView {
     for (Number& number : numbers) {
       any |= number -= least;
     }
-    const int shift = std::countr_zero(any);
-    for (Number& number : numbers.first(shift > 0 ? rows_ : 0)) {
-      number >>= shift;
+    Field field{part == Part::kKey, static_cast<std::uint8_t>(first),
+                static_cast<std::uint8_t>(bytes), static_cast<std::uint8_t>(std::countr_zero(any))};
+    for (Number& number : numbers.first(field.shift > 0 ? rows_ : 0)) {
+      number >>= field.shift;
     }
-    mine_.fields.push_back({part == Part::kKey, static_cast<std::uint8_t>(first),
-                            static_cast<std::uint8_t>(bytes), static_cast<std::uint8_t>(shift),
-                            BitColumn::write(numbers, mine_.columns)});
+    const std::size_t start = mine_.columns.size();
+    field.column = add_column(numbers);
+    if (!is_tight() || part == Part::kKey || field.column.offset != start || !try_split(field)) {
+      mine_.fields.push_back(field);
+    }
+  }
+
+  bool is_tight() const { return tight_ == BitColumn::Tight::kYes; }
+
+  BitColumn add_column(std::span<const Number> numbers) {
+    return unless_repeated(BitColumn::write(numbers, mine_.columns, tight_));
+  }
+  // Takes the last column back if an earlier one has its bytes, as a text's end has its row's
+  // length's.
+  BitColumn unless_repeated(BitColumn last) {
+    const std::string_view all(mine_.columns);
+    const auto is_same = [&](BitColumn other) {
+      return other.bits == last.bits && other.form == last.form &&
+             all.substr(0, last.offset).substr(other.offset).starts_with(all.substr(last.offset));
+    };
+    if (!is_tight() || last.is_zero()) {
+      return last;
+    }
+    const auto same = std::ranges::find_if(mine_.fields, is_same, &Field::column);
+    const BitColumn found = same != mine_.fields.end()        ? same->column
+                            : is_same(layout_.payloads.above) ? layout_.payloads.above
+                                                              : last;
+    mine_.columns.resize(found.offset != last.offset ? last.offset : all.size());
+    return found;
+  }
+
+  // Replaces the last column, which is the field's, by one for its usual numbers and one for its
+  // outliers, if those take fewer bytes.
+  bool try_split(Field field) {
+    constexpr std::size_t kMostFieldsBeforeSplit = 64;
+    const std::size_t start = field.column.offset;
+    const std::size_t bytes = mine_.columns.size() - start;
+    if (field.column.form != BitColumn::Form::kDense ||
+        mine_.fields.size() >= kMostFieldsBeforeSplit) {
+      return false;
+    }
+    const auto split = split_numbers(mine_.numbers, field.column.bits, field.shift,
+                                     bytes - std::min(bytes, sizeof field + bytes / 8), mine_.usual,
+                                     mine_.outliers);
+    if (!split) {
+      return false;
+    }
+    mine_.columns.resize(start);
+    const auto add = [&](BitColumn column) {
+      if (field.column = column; !column.is_zero()) {
+        mine_.fields.push_back(field);
+      }
+    };
+    add(*split > 1 ? BitColumn::write_scaled(mine_.usual, *split, mine_.columns)
+                   : BitColumn::write(mine_.usual, mine_.columns, tight_));
+    add(BitColumn::write(mine_.outliers, mine_.columns, tight_));
+    return true;
   }
 
   // Until now, offsets were from the start of their part.
@@ -116,7 +174,7 @@ class PackedParts : protected NodeView {
     layout_.tails_at += symbols_at;
     layout_.tails_end = symbols_at + tails.size();
     Header packed_header = header();
-    packed_header.packing = PackedNode::kPacking;
+    packed_header.packing = is_tight() ? PackedNode::kTightPacking : PackedNode::kPacking;
 
     char* to = copy_bytes({page_, kTreeOffset}, out.data());
     const auto put = [&](const auto& value) {
@@ -138,6 +196,7 @@ class PackedParts : protected NodeView {
   }
 
   const int rows_;
+  const BitColumn::Tight tight_;
   Buffers& mine_ = buffers();
   PackedNode::Layout layout_{};
 };
@@ -170,8 +229,7 @@ class NodePacker : PackedParts {
     }
     const auto [shortest, longest] = std::ranges::minmax(mine_.numbers);
     std::ranges::for_each(mine_.numbers, [least = shortest](Number& each) { each -= least; });
-    lengths = {static_cast<std::uint16_t>(shortest),
-               BitColumn::write(mine_.numbers, mine_.columns)};
+    lengths = {static_cast<std::uint16_t>(shortest), add_column(mine_.numbers)};
     if (part == Part::kKey) {
       const bool is_fixed = shortest == longest && shortest <= kLongestKeyInFields;
       return add_head(part, is_fixed ? shortest : 0, std::min(shortest, kLongestKeyHead));
@@ -214,6 +272,9 @@ class NodePacker : PackedParts {
       std::size_t end = at + 1;
       if (differences[at] != 0) {
         end = end_of_field(part, differences, at, most);
+        if (is_tight() && part == Part::kPayload) {
+          end = shared_end_within(differences, at, end);
+        }
         with_wide_vectors([&] {
           load_numbers(at, most);
           add_field(part, at, end - at, &mine_.model[model_start]);
@@ -230,6 +291,20 @@ class NodePacker : PackedParts {
     mine_.columns.resize(best.column_bytes);
     mine_.fields.resize(best.fields);
     return best.head;
+  }
+
+  // A row says in two bytes where each of its texts ends (wanted.h). If all agree on a place within
+  // the field, a short code probably ends there, and is better off without what follows it.
+  std::size_t shared_end_within(const Differences& differences, std::size_t first,
+                                std::size_t end) const {
+    std::size_t found = end;
+    for (std::size_t at = Stamp::kLongBytes; at + sizeof(std::uint16_t) <= first; ++at) {
+      if (const std::size_t named = Stamp::kLongBytes + load<std::uint16_t>(mine_.sources[0] + at);
+          named > first && named < found && load<std::uint16_t>(&differences[at]) == 0) {
+        found = named;
+      }
+    }
+    return found;
   }
 
   // Only the first `readable` bytes of each source may be read.
@@ -257,12 +332,12 @@ class NodePacker : PackedParts {
     }
     layout_.tail_form = packed.form;
     layout_.tails_at = packed.table_bytes;
-    layout_.tail_ends = BitColumn::write(mine_.numbers, mine_.columns);
+    layout_.tail_ends = add_column(mine_.numbers);
   }
 };
 
-// Makes again only the columns in which a byte has changed. It counts on their order: all that is
-// about keys, the payloads' lengths, their fields, and the tails' ends.
+// Makes again only the columns in which a byte has changed. They stay in their order, on which a
+// release that knows no tight nodes counts.
 class HeadReplacer : PackedParts {
  public:
   HeadReplacer(const char* overlay, const PackedNode& earlier, std::span<const NewHead> heads)
@@ -270,26 +345,30 @@ class HeadReplacer : PackedParts {
 
   std::size_t pack(std::span<char> out) {
     layout_ = old_;
+    layout_.payloads.above = {};
     layout_.tails_at -= old_.symbols_at;
     mine_.model = earlier_.model();
-    const std::size_t start = old_.keys.above.offset;
+    layout_.keys.above = keep(old_.keys.above);
     for (; next_ < old_.fields && earlier_.field(next_).in_key != 0; ++next_) {
-      mine_.fields.emplace_back(earlier_.field(next_)).column.offset -= start;
+      keep(earlier_.field(next_));
     }
-    layout_.keys.above = keep(old_.keys.above, column_offset(next_));
-    layout_.payloads.above.offset -= start;
+    layout_.payloads.above = keep(old_.payloads.above);
     add_payload_fields();
-    layout_.tail_ends = keep(old_.tail_ends, old_.symbols_at);
-    return assemble(earlier_.fences(), earlier_.bytes(old_.symbols_at, old_.tails_end), out);
+    layout_.tail_ends = keep(old_.tail_ends);
+    return assemble(earlier_.fences(), earlier_.bytes(old_.symbols_at, old_.tails_end),
+                    out.first(out.size() - std::min(out.size(), earlier_.shared_bytes())));
   }
 
  private:
-  std::size_t column_offset(int field) const {
-    return field < old_.fields ? earlier_.field(field).column.offset : old_.tail_ends.offset;
+  BitColumn keep(BitColumn column) {
+    const char* const node = earlier_.bytes(0, 0).data();
+    const std::size_t bytes = column.bytes(node, rows_);
+    mine_.columns.append(node + std::exchange(column.offset, mine_.columns.size()), bytes);
+    return unless_repeated(column);
   }
-  BitColumn keep(BitColumn column, std::size_t end) {
-    mine_.columns += earlier_.bytes(std::exchange(column.offset, mine_.columns.size()), end);
-    return column;
+  void keep(Field field) {
+    field.column = keep(field.column);
+    mine_.fields.push_back(field);
   }
 
   void add_payload_fields() {
@@ -305,35 +384,64 @@ class HeadReplacer : PackedParts {
     for (int index = next_; index < old_.fields; ++index) {
       std::fill_n(&differences[earlier_.field(index).first], earlier_.field(index).bytes, 1);
     }
+    const bool settles = head >= Stamp::kLongBytes && find_rows_to_settle();
+    for (std::size_t at = sizeof(TxnId); settles && at < Stamp::kLongBytes; ++at) {
+      changes[at] = differences[at] =
+          static_cast<char>(differences[at] | mine_.model[old_.key_head + at]);
+    }
     for (std::size_t at = 0, end = 1; at < head; at = end++) {
       if (differences[at] != 0) {
         end = end_of_field(Part::kPayload, differences, at, head);
         const bool is_same = std::all_of(changes.begin() + at, changes.begin() + end,
                                          [](char byte) { return byte == 0; });
-        if (!is_same || !try_keep_field(at, end - at)) {
-          remake_field(at, end - at);
+        if (!is_same || !try_keep_fields(at, end - at)) {
+          remake_field(at, end - at, settles && at >= sizeof(TxnId) && at < Stamp::kLongBytes);
         }
       }
     }
   }
 
-  bool try_keep_field(std::size_t first, std::size_t bytes) {
-    for (; next_ < old_.fields && earlier_.field(next_).first <= first; ++next_) {
-      if (Field field = earlier_.field(next_); field.first == first && field.bytes == bytes) {
-        field.column = keep(field.column, column_offset(next_ + 1));
-        mine_.fields.push_back(field);
-        return true;
-      }
+  // Returns whether there are any.
+  bool find_rows_to_settle() {
+    const TxnId below = settled_below();
+    if (below <= TxnId{1}) {
+      return false;
     }
-    return false;
+    read_newest(0, sizeof(TxnId));
+    mine_.kept_masks = mine_.numbers;
+    read_newest(Stamp::kFlagsOffset, 1);
+    for (int row = 0; row < rows_; ++row) {
+      Number& mask = mine_.kept_masks[row];
+      mask = Stamp::may_settle(TxnId{mask}, mine_.numbers[row], below) ? 0 : ~Number{0};
+    }
+    return std::ranges::count(mine_.kept_masks, 0) > 0;
   }
 
-  void remake_field(std::size_t first, std::size_t bytes) {
+  bool try_keep_fields(std::size_t first, std::size_t bytes) {
+    const std::size_t before = mine_.fields.size();
+    for (; next_ < old_.fields && earlier_.field(next_).first <= first; ++next_) {
+      if (const Field field = earlier_.field(next_); field.first == first && field.bytes == bytes) {
+        keep(field);
+      }
+    }
+    return mine_.fields.size() > before;
+  }
+
+  void read_newest(std::size_t first, std::size_t bytes) {
     earlier_.read_column({false, first, bytes}, 0, mine_.numbers);
     for (const NewHead& each : heads_) {
       mine_.numbers[each.slot] = load<Number>(&each.after[first]);
     }
-    add_field(Part::kPayload, first, bytes, &mine_.model[old_.key_head]);
+  }
+
+  void remake_field(std::size_t first, std::size_t bytes, bool settles) {
+    read_newest(first, bytes);
+    with_wide_vectors([&] {
+      for (int row = 0; settles && row < rows_; ++row) {
+        mine_.numbers[row] &= mine_.kept_masks[row];
+      }
+      add_field(Part::kPayload, first, bytes, &mine_.model[old_.key_head]);
+    });
   }
 
   const PackedNode& earlier_;
@@ -344,7 +452,19 @@ class HeadReplacer : PackedParts {
 
 }  // namespace
 
-std::size_t pack_node(const char* page, std::span<char> out) { return NodePacker(page).pack(out); }
+std::size_t pack_node(const char* page, std::span<char> out) {
+  const NodeView node(page);
+  if (!node.is_leaf() || node.settled_below() <= TxnId{1}) {
+    return NodePacker(page).pack(out);
+  }
+  thread_local const auto copy = std::make_unique_for_overwrite<PageBuffer>();
+  std::memcpy(copy->bytes, page, pages::kPageBytes);
+  Node settled(copy->bytes);
+  for (int slot = 0; slot < settled.count(); ++slot) {
+    Stamp::settle({settled.payload_data(slot), settled.payload(slot).size()}, node.settled_below());
+  }
+  return NodePacker(copy->bytes).pack(out);
+}
 
 std::size_t replace_heads(const char* overlay, const PackedNode& earlier,
                           std::span<const NewHead> heads, std::span<char> out) {

@@ -201,6 +201,7 @@ void PackedLeafView::copy_progress(const char* overlay, char* page) {
   auto& made = *reinterpret_cast<Header*>(page + kTreeOffset);
   made.run_next = newest.run_next;
   made.run_length = newest.run_length;
+  raise_settled(made, settled_below(newest));
   std::memcpy(page, overlay, kTreeOffset);
 }
 

@@ -138,15 +138,18 @@ PackedNode::PackedNode(const char* packed)
       header_(load<Header>(packed + kTreeOffset)),
       layout_(load<Layout>(packed + kHeaderBytes)),
       rows_(header_.count & kSlotMask),
-      model_(packed + kHeaderBytes + sizeof(Layout) + layout_.fields * sizeof(Field)) {
+      model_(packed + kHeaderBytes + sizeof(Layout) + layout_.fields * sizeof(Field)),
+      shared_(layout_.tail_form == TailForm::kSharedSymbols
+                  ? SharedSymbols::find(layout_.shared_symbols)
+                  : nullptr),
+      symbols_(shared_ != nullptr ? &shared_->reader : nullptr) {
   if (layout_.tail_form == TailForm::kLz4) {
     inflated.node = nullptr;
   }
 }
 
 bool PackedNode::is_sound(std::string_view packed) {
-  if (packed.size() < kHeaderBytes + sizeof(Layout) + kPaddingBytes ||
-      load<Header>(&packed[kTreeOffset]).packing != kPacking) {
+  if (packed.size() < kHeaderBytes + sizeof(Layout) + kPaddingBytes || !is_packed(packed.data())) {
     return false;
   }
   const PackedNode node(packed.data());
@@ -165,7 +168,7 @@ bool PackedNode::is_sound(std::string_view packed) {
   for (int index = 0; is_sound && index < layout.fields; ++index) {
     is_sound = lies_within(node.field(index).column);
   }
-  return is_sound &&
+  return is_sound && (layout.tail_form != TailForm::kSharedSymbols || node.shared_ != nullptr) &&
          (layout.tail_form != TailForm::kSymbols ||
           layout.symbols_at + SymbolReader::stored_bytes(&packed[layout.symbols_at]) <= end);
 }
@@ -183,8 +186,8 @@ Fences PackedNode::fences() const {
 void PackedNode::expect_tails(std::size_t count) const {
   constexpr std::size_t kWorthWidening = 8;
   if (count >= kWorthWidening && layout_.tail_form == TailForm::kSymbols) {
-    has_symbols_ = true;
-    symbols_.open_for_many(page_ + layout_.symbols_at);
+    symbols_ = &own_symbols_;
+    own_symbols_.open_for_many(page_ + layout_.symbols_at);
   }
 }
 
@@ -192,11 +195,12 @@ bool PackedNode::read_tail(int slot, char* to, std::size_t bytes, const char* li
   const std::size_t start = slot == 0 ? 0 : layout_.tail_ends.at(page_, rows_, slot - 1) & 0xFFFF;
   std::string_view tails(page_ + layout_.tails_at,
                          std::max(layout_.tails_end - layout_.tails_at, 0));
-  if (layout_.tail_form == TailForm::kSymbols) {
-    if (!std::exchange(has_symbols_, true)) {
-      symbols_.open(page_ + layout_.symbols_at);
-    }
-    return start <= tails.size() && symbols_.decode(tails.substr(start), to, bytes, limit);
+  if (symbols_ == nullptr && layout_.tail_form == TailForm::kSymbols) {
+    symbols_ = &own_symbols_;
+    own_symbols_.open(page_ + layout_.symbols_at);
+  }
+  if (symbols_ != nullptr) {
+    return start <= tails.size() && symbols_->decode(tails.substr(start), to, bytes, limit);
   }
   if (layout_.tail_form == TailForm::kLz4) {
     Inflated& mine = inflated;
@@ -220,7 +224,7 @@ bool PackedNode::read_tail(int slot, char* to, std::size_t bytes, const char* li
 bool PackedNode::read_tails(std::span<const TailRead> reads, const char* limit) const {
   expect_tails(reads.size());
   const bool are_plain = layout_.tail_form == TailForm::kPlain;
-  if (!(has_symbols_ || are_plain) || 4 * std::ssize(reads) < rows_) {
+  if ((symbols_ == nullptr && !are_plain) || 4 * std::ssize(reads) < rows_) {
     return std::ranges::all_of(reads, [&](const TailRead& read) {
       return read.bytes == 0 || read_tail(read.slot, read.to, read.bytes, limit);
     });
@@ -236,13 +240,13 @@ bool PackedNode::read_tails(std::span<const TailRead> reads, const char* limit) 
       return read.bytes <= rest.size();
     });
   }
-  return with_wide_vectors([=, this] {
+  return with_wide_vectors([=, &symbols = *symbols_] {
     constexpr std::size_t kBytesAhead = 8 * kCacheLineBytes;
     bool are_whole = true;
     for (const TailRead read : reads) {
       const std::string_view codes = tails.substr(std::min(starts[read.slot], tails.size()));
       __builtin_prefetch(codes.data() + std::min(kBytesAhead, codes.size()));
-      are_whole &= symbols_.decode(codes, read.to, read.bytes, limit);
+      are_whole &= symbols.decode(codes, read.to, read.bytes, limit);
     }
     return are_whole;
   });
@@ -392,7 +396,7 @@ void PackedNode::measure(int first, int end, const Wanted* wanted, Cells& cells)
   const auto read_lengths = [&](const Lengths& lengths, std::size_t head, std::uint16_t* out) {
     const std::size_t least = lengths.least;
     std::fill(out + first, out + end, std::max(least, head));
-    if (lengths.above.bits > 0 || lengths.above.is_sparse != 0) {
+    if (!lengths.above.is_zero()) {
       lengths.above.spread(page_, rows_, first, end, [=](int row, Number above) {
         out[row] = std::max((least + above) & kOffsetMask, head);
       });
@@ -582,6 +586,41 @@ bool PackedNode::append_without_tails(const Wanted& wanted, std::string& out) co
   out.append(page_, layout.symbols_at + kPaddingBytes);
   store(&out[start + kHeaderBytes], layout);
   return true;
+}
+
+void PackedNode::append_standalone(std::string& out) const {
+  const std::size_t start = out.size();
+  out += bytes(0, layout_.symbols_at);
+  if (shared_ != nullptr) {
+    Layout layout = layout_;
+    layout.tail_form = TailForm::kSymbols;
+    layout.shared_symbols = {};
+    layout.tails_at += shared_bytes();
+    layout.tails_end += shared_bytes();
+    store(&out[start + kHeaderBytes], layout);
+    out += shared_->stored;
+  }
+  out += bytes(layout_.symbols_at, layout_.tails_end + kPaddingBytes);
+}
+
+std::string_view share_symbols(std::string_view packed, char* out) {
+  auto layout = load<PackedNode::Layout>(&packed[PackedNode::kHeaderBytes]);
+  const std::size_t table_bytes = layout.tails_at - layout.symbols_at;
+  const bool has_table = layout.tail_form == TailForm::kSymbols &&
+                         table_bytes == SymbolReader::stored_bytes(&packed[layout.symbols_at]);
+  const auto name =
+      has_table ? SharedSymbols::meet(packed.substr(layout.symbols_at, table_bytes)) : std::nullopt;
+  if (!name) {
+    return packed;
+  }
+  const char* end = copy_bytes(packed.substr(layout.tails_at),
+                               copy_bytes(packed.substr(0, layout.symbols_at), out));
+  layout.tail_form = TailForm::kSharedSymbols;
+  layout.shared_symbols = *name;
+  layout.tails_at -= table_bytes;
+  layout.tails_end -= table_bytes;
+  store(out + PackedNode::kHeaderBytes, layout);
+  return {out, end};
 }
 
 bool unpack_node(std::string_view packed, char* page) {

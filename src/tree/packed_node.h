@@ -14,6 +14,10 @@
 // bytes are in no field, and the column holds 0, 300 and 2 in nine bits each, less the low bit that
 // all lack. So a shared prefix, an untouched stamp and a number's high bytes cost nothing a row.
 //
+// A *tight* node may also have the tight forms of column, one column for several fields, and two
+// fields for the same bytes, of which each row uses one. That keeps a few outliers from widening
+// the rest. In the pool, a leaf may name a shared symbol table in place of holding its own.
+//
 // A PackedNode may be used on bytes that are changing. Its answers are then garbage, but it reads
 // within the slack that the buffer pool keeps, and writes only what it was given to.
 #pragma once
@@ -28,6 +32,8 @@
 
 #include "tree/bit_column.h"
 #include "tree/node.h"
+#include "tree/shared_symbols.h"
+#include "tree/stamp.h"
 #include "tree/symbols.h"
 #include "tree/tail_packer.h"
 #include "tree/wanted.h"
@@ -37,6 +43,8 @@ namespace baton::tree {
 // As in pages::PageFormat. The entries keep their slots, and their cells come back in key order.
 std::size_t pack_node(const char* page, std::span<char> out);
 bool unpack_node(std::string_view packed, char* page);
+// As in pages::PageFormat. The node must be sound.
+std::string_view share_symbols(std::string_view packed, char* out);
 
 inline constexpr std::size_t kLongestHead = 255;
 // What the model and the fields hold of one payload, with room for a load from its last byte.
@@ -53,8 +61,9 @@ std::size_t replace_heads(const char* overlay, const PackedNode& earlier,
 class PackedNode : NodeView {
  public:
   static constexpr std::uint8_t kPacking = 4;
+  static constexpr std::uint8_t kTightPacking = 5;
   static constexpr std::size_t kHeaderBytes = kSlotsOffset;
-  static constexpr std::size_t kFlagsOffset = 12;   // In a stamp.
+  static constexpr std::size_t kFlagsOffset = Stamp::kFlagsOffset;
   static constexpr std::size_t kPaddingBytes = 16;  // At the end, for reads that take too much.
 
   struct Lengths {
@@ -76,7 +85,7 @@ class PackedNode : NodeView {
     std::uint8_t key_head, payload_head;  // How much of each the model has.
     std::uint8_t fields;
     TailForm tail_form;
-    std::uint8_t unused[6];
+    SharedSymbols::Name shared_symbols;  // With TailForm::kSharedSymbols.
   };
 
   // Whether the bytes are in today's form, and all its parts lie within them.
@@ -107,9 +116,13 @@ class PackedNode : NodeView {
   }
   // The length of what starts at `page`, or zero if that is not a packed node.
   static std::size_t length_if_packed(const char* page) {
-    const bool is_packed = load<Header>(page + kTreeOffset).packing == kPacking;
-    return is_packed ? load<Layout>(page + kHeaderBytes).tails_end + kPaddingBytes : 0;
+    return is_packed(page) ? load<Layout>(page + kHeaderBytes).tails_end + kPaddingBytes : 0;
   }
+  // Appends the node as it is stored and lent: with a symbol table of its own, if it shares one.
+  // The bytes must not be changing.
+  void append_standalone(std::string& out) const;
+  // By how many bytes that is longer.
+  std::size_t shared_bytes() const { return shared_ != nullptr ? shared_->stored.size() : 0; }
   // Of a leaf. A snapshot that sees every writer up to this one sees all its entries.
   TxnId newest_writer() const { return layout_.newest_writer; }
 
@@ -124,8 +137,7 @@ class PackedNode : NodeView {
     return length(layout_.payloads, layout_.payload_head, slot);
   }
   bool keys_have_tails() const {
-    return layout_.keys.least > layout_.key_head || layout_.keys.above.bits > 0 ||
-           layout_.keys.above.is_sparse != 0;
+    return layout_.keys.least > layout_.key_head || !layout_.keys.above.is_zero();
   }
   // Fills `entry` with the key and then the payload. Those are as long as the calls above said.
   void read(int slot, std::size_t key_bytes, std::span<char> entry) const;
@@ -171,6 +183,10 @@ class PackedNode : NodeView {
  private:
   struct Cells;
   static Cells& scratch_cells();
+  static bool is_packed(const char* page) {
+    const std::uint8_t packing = load<Header>(page + kTreeOffset).packing;
+    return packing == kPacking || packing == kTightPacking;
+  }
 
   std::size_t length(const Lengths& lengths, std::size_t head, int slot) const {
     return std::max(head, (lengths.least + lengths.above.at(page_, rows_, slot)) & kOffsetMask);
@@ -192,9 +208,10 @@ class PackedNode : NodeView {
   const Layout layout_;
   const int rows_;
   const char* const model_;
-  // The tails are made ready when the first is read.
-  mutable bool has_symbols_ = false;
-  mutable SymbolReader symbols_;
+  const SharedSymbols* const shared_;
+  // Its own are made ready when the first tail is read.
+  mutable const SymbolReader* symbols_;
+  mutable SymbolReader own_symbols_;
 };
 
 }  // namespace baton::tree

@@ -114,6 +114,13 @@ void PageChange::edit(Page page, Edit kind, const WriteArguments& write_argument
 }
 
 void PageChange::set_node(Page page, const NodeView& contents) {
+  if (contents.settled_below() == TxnId{} && forest_.log.version() >= kVersionOfTightLeaves) {
+    const auto copy = std::make_unique_for_overwrite<PageBuffer>();
+    std::memcpy(copy->bytes, contents.front().data() - NodeView::kTreeOffset, kPageBytes);
+    Node marked(copy->bytes);
+    marked.raise_settled(TxnId{1});
+    return set_node(page, marked);
+  }
   if (contents.is_leaf() && contents.back().size() >= kShortestNodeToPack) {
     std::string packed(contents.back().size(), '\0');
     packed.resize(pack_node(contents.front().data() - NodeView::kTreeOffset, packed));

@@ -16,9 +16,12 @@ bool is_node(const char* page) {
 }
 
 std::size_t pack(const char* page, std::span<char> out) {
-  if (const std::size_t bytes = is_node(page) ? PackedNode::length_if_packed(page) : 0) {
-    CHECK(bytes <= out.size(), "a page was packed again to {} bytes", bytes);
-    return std::string_view(page, bytes).copy(out.data(), bytes);
+  if (is_node(page) && PackedNode::length_if_packed(page) > 0) {
+    thread_local std::string packed;
+    packed.clear();
+    PackedNode(page).append_standalone(packed);
+    CHECK(packed.size() <= out.size(), "a page was packed again to {} bytes", packed.size());
+    return packed.copy(out.data(), out.size());
   }
   return is_node(page) ? pack_node(page, out) : 0;
 }
@@ -52,6 +55,10 @@ bool repack(std::string_view packed, const char* overlay, char* page) {
   return PackedLeafView(packed.data(), overlay).repack({page, pages::kMostRepackedBytes}) > 0;
 }
 
+void append_standalone(std::string_view packed, std::string& out) {
+  PackedNode(packed.data()).append_standalone(out);
+}
+
 // Two lengths take less than an entry's slot, and the fences' less than the header that is left
 // out.
 std::size_t spell_out(const char* page, char* out) {
@@ -72,7 +79,11 @@ std::size_t spell_out(const char* page, char* out) {
   put(node.fences().upper.value_or(""));
   for (int slot = 0; slot < node.count(); ++slot) {
     put(node.key(slot));
+    char* const start = to;
     put(node.payload(slot));
+    if (node.is_leaf() && to != start) {
+      Stamp::settle({start + sizeof(std::uint16_t), to}, node.settled_below());
+    }
   }
   return to - out;
 }
@@ -97,13 +108,21 @@ void apply(std::string_view change, char* page) {
 }  // namespace
 
 const pages::PageFormat& page_format() {
-  static constexpr pages::PageFormat kFormat{pack,          unpack_node,
-                                             apply,         can_stay_packed,
-                                             make_overlay,  PackedLeaf::overlay_bytes,
-                                             expand,        repack,
-                                             spell_out,     is_inner,
-                                             free_bytes_of, part_serves,
-                                             complete_part};
+  static constexpr pages::PageFormat kFormat{.pack = pack,
+                                             .unpack = unpack_node,
+                                             .apply = apply,
+                                             .can_stay_packed = can_stay_packed,
+                                             .make_overlay = make_overlay,
+                                             .overlay_bytes = PackedLeaf::overlay_bytes,
+                                             .expand = expand,
+                                             .repack = repack,
+                                             .share = share_symbols,
+                                             .append_standalone = append_standalone,
+                                             .spell_out = spell_out,
+                                             .is_inner = is_inner,
+                                             .room = free_bytes_of,
+                                             .part_serves = part_serves,
+                                             .complete = complete_part};
   return kFormat;
 }
 

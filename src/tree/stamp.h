@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -57,6 +58,20 @@ struct Stamp {
   void unpack_flags(std::uint8_t packed) {
     flags = packed & 0xF;
     depth = packed >> 4;
+  }
+
+  // Nobody follows the chain of a live entry whose writer is below the floor. Settling its stamp
+  // zeroes all but the writer, which tells one version of the row from the next.
+  static constexpr std::size_t kFlagsOffset = 12;
+  static bool may_settle(TxnId writer, std::uint8_t packed_flags, TxnId below) {
+    return writer < below && (packed_flags & kDeleted) == 0;
+  }
+  // Settles the payload's stamp, if it may.
+  static void settle(std::span<char> payload, TxnId below) {
+    if (payload.size() >= kShortBytes &&
+        may_settle(load<TxnId>(payload.data()), payload[kFlagsOffset], below)) {
+      std::fill(&payload[sizeof(TxnId)], payload.data() + std::min(payload.size(), kLongBytes), 0);
+    }
   }
 
   static Stamp of(std::string_view payload) {

@@ -22,7 +22,7 @@ std::uint64_t first_bytes(std::uint64_t word, std::size_t length) {
 
 // Each round compresses the sample, and keeps the symbols and pairs of them that covered most.
 SymbolTable::SymbolTable(std::span<const std::string_view> sample, std::size_t copies) {
-  constexpr int kRounds = 5;
+  constexpr int kRounds = 10;
   set({});
   for (int round = 1; round <= kRounds; ++round) {
     improve(sample, copies, round < kRounds);
@@ -125,7 +125,7 @@ void SymbolTable::improve(std::span<const std::string_view> sample, std::size_t 
     }
   }
   // A byte without a symbol takes two, so single bytes count for more.
-  constexpr std::size_t kWorthOfSingle = 8;
+  constexpr std::size_t kWorthOfSingle = 4;
   std::vector<std::tuple<std::size_t, std::uint64_t, std::uint8_t>> candidates;
   for (const auto& [symbol, count] : uses) {
     const auto [bytes, length] = symbol;

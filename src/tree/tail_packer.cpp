@@ -18,6 +18,7 @@ constexpr std::size_t kLeastTailBytesForSymbols = 512;
 constexpr std::size_t kSampleBytes = 24 << 10;
 constexpr std::size_t kMostSampledNodes = 8;
 constexpr std::size_t kNodesBetweenSamples = 4096;
+constexpr double kLossForNewSymbols = 1.06;
 
 // LZ4 must save a fifth more than symbols do, and either a sixteenth, to be worth its slower reads.
 bool beats_symbols(double by_lz4, double by_symbols) { return by_lz4 < 0.8 * by_symbols; }
@@ -35,21 +36,32 @@ struct Lesson {
   double ratio = 1;
 };
 
-Lesson learn_from(TailSample sample) {
+// Leaves can share a table in memory only while it is kept, so it is unless it does clearly worse
+// than it did, and than a new one does.
+Lesson learn_from(TailSample sample, const Lesson& earlier) {
   const std::size_t bytes = sample.text.size();
   sample.text.append(kLongestSymbol, '\0');
+  const auto try_out = [&](std::shared_ptr<const SymbolTable> symbols) {
+    std::string codes;
+    std::vector<std::uint64_t> code_ends(sample.ends.size());
+    symbols->encode(sample.text, sample.ends, codes, code_ends);
+    const double packed = sample.nodes * symbols->stored().size() + codes.size();
+    return Lesson{std::move(symbols), packed / bytes};
+  };
+  const Lesson as_before = earlier.symbols ? try_out(earlier.symbols) : Lesson{};
+  if (earlier.symbols && as_before.ratio < kLossForNewSymbols * earlier.ratio &&
+      !beats_symbols(sample.bytes_by_lz4, as_before.ratio * bytes)) {
+    return {earlier.symbols, std::min(earlier.ratio, as_before.ratio)};
+  }
   std::vector<std::string_view> tails;
   for (std::size_t start = 0; const std::size_t end : sample.ends) {
     tails.emplace_back(&sample.text[start], end - start);
     start = end;
   }
-  auto symbols = std::make_shared<const SymbolTable>(tails, sample.nodes);
-  std::string codes;
-  std::vector<std::uint64_t> code_ends(tails.size());
-  symbols->encode(sample.text, sample.ends, codes, code_ends);
-  const double packed = sample.nodes * symbols->stored().size() + codes.size();
-  return beats_symbols(sample.bytes_by_lz4, packed) ? Lesson{}
-                                                    : Lesson{std::move(symbols), packed / bytes};
+  const Lesson fresh = try_out(std::make_shared<const SymbolTable>(tails, sample.nodes));
+  const Lesson& best =
+      earlier.symbols && as_before.ratio < kLossForNewSymbols * fresh.ratio ? as_before : fresh;
+  return beats_symbols(sample.bytes_by_lz4, best.ratio * bytes) ? Lesson{} : best;
 }
 
 class Lessons {
@@ -75,8 +87,9 @@ class Lessons {
     }
     known.nodes_to_pass = kNodesBetweenSamples;
     TailSample whole = std::exchange(sample, {});
+    const Lesson earlier = known.lesson;
     lock.unlock();
-    const Lesson lesson = learn_from(std::move(whole));
+    const Lesson lesson = learn_from(std::move(whole), earlier);
     lock.lock();
     return find(tree).lesson = lesson;
   }

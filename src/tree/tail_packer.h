@@ -1,8 +1,8 @@
 // Compresses the tails of a node's entries (packed_node.h). Thread-safe.
 //
 // Finding good symbols takes milliseconds, so the process remembers them for the trees that it has
-// lately packed most. Each node still carries its own copy, and is read without any other. Until a
-// tree has symbols, and where they do much worse, its tails go through LZ4 together.
+// lately packed most. Each stored node still carries its own copy, and is read without any other.
+// Until a tree has symbols, and where they do much worse, its tails go through LZ4 together.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +14,8 @@
 
 namespace baton::tree {
 
-enum class TailForm : std::uint8_t { kPlain, kSymbols, kLz4 };
+// The last is never stored or lent (shared_symbols.h).
+enum class TailForm : std::uint8_t { kPlain, kSymbols, kLz4, kSharedSymbols };
 
 struct PackedTails {
   TailForm form;

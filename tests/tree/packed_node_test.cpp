@@ -53,6 +53,9 @@ TailForm tail_form_of(std::string_view packed) {
   return load<PackedNode::Layout>(&packed[PackedNode::kHeaderBytes]).tail_form;
 }
 
+// Two thirds of the seeds give a page that may be packed tightly.
+TxnId tight_for(std::uint64_t seed) { return TxnId{seed % 23 < 16 ? 1U : 0U}; }
+
 // Each byte of an entry is constant, rarely different, within a small range or anything. Some
 // payloads end in words.
 class RandomNode {
@@ -62,6 +65,7 @@ class RandomNode {
     store(page.bytes + sizeof(Lsn), PageId{99});
     node.reset(TreeId{9 + seed % 3}, 0,
                {"shared", seed % 3 == 0 ? std::nullopt : std::optional("shared\xFF\xFF")});
+    node.raise_settled(tight_for(seed));
     for (std::uint64_t tries = seed % 7 == 0 ? seed % 4
                                              : 30000 / (20 + payload_bytes_ + payload_spread_ / 2);
          tries > 0; --tries) {
@@ -174,10 +178,187 @@ TEST(PackedNode, NumbersOfBothSignsTakeFewBits) {
   EXPECT_LT(pack(page).size(), 3U * node.count());
 }
 
+// Rows as a table has them: consecutive keys, a time in whole seconds, an amount that is seldom
+// large, a code, a name, and where those two end.
+class Accounts {
+ public:
+  static constexpr std::size_t kTimeAt = 2;
+  static constexpr std::size_t kAmountAt = 10;
+  static constexpr std::size_t kCodeAt = 22;
+
+  Accounts(std::uint64_t seed, TxnId settled_below) : random(seed) {
+    store(page.bytes + sizeof(Lsn), PageId{99});
+    node.reset(TreeId{33}, 0, {});
+    node.raise_settled(settled_below);
+    static constexpr std::array kCodes{"USD", "EUR", "GBP", "JPY"};
+    static constexpr std::array kNames{"Ann ", "Bogdan ", "Carla ", "Dmitri ", "Eve ", "Farouk "};
+    for (std::string payload, key(8, '\0'); node.free_bytes() > 600;) {
+      std::string value(kCodeAt, '\0');
+      store(&value[kTimeAt], (800'000'000 + random() % (1 << 24)) * 1'000'000);
+      store(&value[kAmountAt], random() % (random() % 20 == 0 ? 1ULL << 40 : 1 << 16));
+      store<std::uint16_t>(&value[18], value.append(kCodes.at(random() % 4)).size());
+      for (int names = 0; names < 3; ++names) {
+        value += kNames.at(random() % kNames.size());
+      }
+      store<std::uint16_t>(&value[20], value.size());
+      make_payload({TxnId{5}}, value, payload);
+      store(key.data(), __builtin_bswap64(1000 + node.count()));
+      node.insert(node.count(), key, payload);
+    }
+  }
+
+  // Gives a row the time now and another amount, and appends that to a queue.
+  void pay(std::string& list, std::uint8_t flags = Stamp::kOnSavedRow) {
+    const Lsn position = pages::page_lsn(page.bytes) + 1;
+    const int slot = random() % node.count();
+    std::string value(value_of(node.payload(slot)));
+    store(&value[kTimeAt], 900'000'000'000'000 + random() % (1 << 30));
+    store(&value[kAmountAt], random() % (1 << 16));
+    std::string delta;
+    append_delta(value_of(node.payload(slot)), value, delta);
+    const Stamp stamp{writer_at(position), 2, flags, 1, VersionAddress{random() % (1ULL << 36)}};
+    const LeafChange change{ChangeKind::kUpdateMakingBase, slot, stamp, {}, delta};
+    std::string encoded;
+    change.encode(encoded);
+    pages::add_change(position, encoded, list);
+    LeafChange::decode(encoded).apply(page.bytes);
+    store(page.bytes, position);
+  }
+  static TxnId writer_at(Lsn position) { return TxnId{raw(position) * 100'003}; }
+
+  std::mt19937_64 random;
+  PageBuffer page{};
+  Node node{page.bytes};
+};
+
+// Its tree has symbols by then.
+std::string pack_after_others(const Accounts& made) {
+  for (std::uint64_t seed = 100; seed < 110; ++seed) {
+    pack(Accounts(seed, TxnId{1}).page);
+  }
+  return pack(made.page);
+}
+
+std::string spelt_out(const char* page) {
+  std::string plain(pages::kPageBytes, '\0');
+  plain.resize(page_format().spell_out(page, plain.data()));
+  return plain;
+}
+
+TEST(TightNode, TakesLittleMoreThanItsRowsSay) {
+  Accounts made(1, TxnId{1});
+  const std::string packed = pack_after_others(made);
+  const PackedNode::Layout layout = PackedNode(packed.data()).layout();
+  // The time, the amount with its outliers, the code, one length and the tail's end.
+  constexpr int kBits = 24 + 19 + 2 + 4 + 4;
+  EXPECT_LT(layout.symbols_at, 350 + made.node.count() * kBits / 8);
+  EXPECT_EQ(layout.payload_head, Stamp::kLongBytes + Accounts::kCodeAt + 3);
+  PageBuffer copy;
+  ASSERT_TRUE(unpack_node(packed, copy.bytes));
+  expect_same(made.page, copy);
+}
+
+// That is all that release 0.5.0 can read, and its merges count on the order.
+TEST(TightNode, NoOtherHasItsForms) {
+  Accounts made(1, TxnId{});
+  std::string list;
+  std::string merged(pages::kPageBytes, '\0');
+  std::string overlay(pages::kMostOverlayBytes, '\0');
+  const std::string packed = pack_after_others(made);
+  made.pay(list);
+  ASSERT_GT(page_format().make_overlay(packed, list, overlay.data()), 0U);
+  ASSERT_TRUE(page_format().repack(packed, overlay.data(), merged.data()));
+  for (const std::string& each : {packed, merged}) {
+    constexpr std::size_t kPackingAt = 41;
+    EXPECT_EQ(each[kPackingAt], PackedNode::kPacking);
+    const PackedNode node(each.data());
+    std::vector<BitColumn> columns{node.layout().keys.above};
+    for (int index = 0; index < node.layout().fields; ++index) {
+      if (node.field(index).in_key == 0 && node.field(index - 1).in_key != 0) {
+        columns.push_back(node.layout().payloads.above);
+      }
+      columns.push_back(node.field(index).column);
+    }
+    columns.push_back(node.layout().tail_ends);
+    for (std::size_t next = columns[0].offset; const BitColumn& column : columns) {
+      EXPECT_LE(column.form, BitColumn::Form::kSparse);
+      EXPECT_EQ(column.offset, next);
+      next += column.bytes(each.data(), node.count());
+    }
+  }
+}
+
+TEST(TightNode, SharesItsSymbolsInThePoolAndHasItsOwnOutside) {
+  Accounts made(2, TxnId{1});
+  const std::string packed = pack_after_others(made);
+  ASSERT_EQ(tail_form_of(packed), TailForm::kSymbols);
+  PageBuffer room;
+  std::string_view held;
+  for (int meetings = 0; meetings < 10; ++meetings) {
+    held = page_format().share(packed, room.bytes);
+  }
+  ASSERT_EQ(tail_form_of(held), TailForm::kSharedSymbols);
+  EXPECT_LT(held.size(), packed.size());
+  std::string lent;
+  page_format().append_standalone(held, lent);
+  EXPECT_TRUE(lent == packed);
+
+  std::string list;
+  made.pay(list);
+  std::string overlay(pages::kMostOverlayBytes, '\0');
+  ASSERT_GT(page_format().make_overlay(held, list, overlay.data()), 0U);
+  PageBuffer copy;
+  page_format().expand(held, overlay.data(), copy.bytes);
+  expect_same(made.page, copy);
+  ASSERT_TRUE(page_format().repack(held, overlay.data(), copy.bytes));
+  std::string stored(pages::kPageBytes, '\0');
+  stored.resize(page_format().pack(copy.bytes, stored));
+  EXPECT_EQ(tail_form_of(stored), TailForm::kSymbols);
+  ASSERT_TRUE(unpack_node(stored, copy.bytes));
+  expect_same(made.page, copy);
+
+  std::string foreign(held);
+  foreign[PackedNode::kHeaderBytes + sizeof(PackedNode::Layout) - 1] ^= 1;
+  EXPECT_FALSE(PackedNode::is_sound(foreign));
+}
+
+TEST(TightNode, SettlesOnlyLiveStampsBelowItsMarkAndKeepsTheirWriters) {
+  Accounts made(3, TxnId{1});
+  std::string packed = pack_after_others(made);
+  std::string overlay(pages::kMostOverlayBytes, '\0');
+  for (int merges = 0; merges < 80; ++merges) {
+    SCOPED_TRACE(merges);
+    std::string list;
+    for (int left = 8; left > 0; --left) {
+      made.pay(list, made.random() % 40 == 0 ? Stamp::kDeleted : Stamp::kOnSavedRow);
+    }
+    ASSERT_GT(page_format().make_overlay(packed, list, overlay.data()), 0U);
+    const TxnId below = Accounts::writer_at(Lsn{raw(pages::page_lsn(made.page.bytes)) - 5});
+    made.node.raise_settled(below);
+    Node(overlay.data()).raise_settled(below);
+    PageBuffer merged;
+    ASSERT_TRUE(page_format().repack(packed, overlay.data(), merged.bytes));
+    packed.assign(merged.bytes, PackedNode::length_if_packed(merged.bytes));
+    for (const std::string& each : {packed, pack(made.page)}) {
+      PageBuffer copy;
+      ASSERT_TRUE(unpack_node(each, copy.bytes));
+      ASSERT_TRUE(spelt_out(copy.bytes) == spelt_out(made.page.bytes));
+      for (int slot = 0; auto [key, payload] : entries_of(made.page)) {
+        if (const Stamp stamp = Stamp::of(payload); stamp.writer < below && !stamp.deleted()) {
+          make_payload({stamp.writer}, std::string(value_of(payload)), payload);
+        }
+        ASSERT_EQ(NodeView(copy.bytes).payload(slot++), payload);
+      }
+    }
+  }
+  EXPECT_LE(packed.size(), pack(made.page).size() * 21 / 20);
+}
+
 // A row here is a lead, two numbers, two ends and two texts.
 constexpr std::size_t kTextAt = 21;
 void fill_with_rows(Node& node, std::uint64_t seed, std::mt19937_64& random) {
   node.reset(TreeId{20}, 0, {});
+  node.raise_settled(tight_for(seed));
   for (std::string payload; node.free_bytes() > 600;) {
     std::string value(kTextAt, seed % 9 == 0 && random() % 30 == 0 ? '\2' : '\1');
     store(&value[1], random() >> seed % 64);
@@ -404,6 +585,7 @@ TEST(PackedLeaf, MergingItAgainAndAgainKeepsItRightAndSmall) {
     store(page.bytes + sizeof(Lsn), PageId{99});
     Node node(page.bytes);
     node.reset(TreeId{9}, 0, {});
+    node.raise_settled(TxnId{seed / 2 % 2});
     std::string payload;
     for (int slot = 0; slot < 70; ++slot) {
       make_payload({TxnId{5}}, value_with(slot), payload);
