@@ -7,8 +7,14 @@
 
 namespace baton::catalog {
 
-bool LargeTables::includes(txn::Store& store, const Table& table, std::size_t new_bytes) {
+bool is_large_now(txn::Store& store, const Table& table) {
   constexpr std::uint64_t kLargeTableBytes = 64 << 20;
+  const std::uint64_t pages = tree::estimate_pages(store.forest(), table.tree) +
+                              tree::estimate_pages(store.forest(), table.large_value_tree);
+  return pages * pages::kPageBytes > kLargeTableBytes;
+}
+
+bool LargeTables::includes(txn::Store& store, const Table& table, std::size_t new_bytes) {
   constexpr std::size_t kMostTables = 4096;
   constexpr std::int64_t kBytesBetweenLooks = 1 << 20;
   {
@@ -23,10 +29,9 @@ bool LargeTables::includes(txn::Store& store, const Table& table, std::size_t ne
     }
     known.bytes_to_go = kBytesBetweenLooks;
   }
-  const std::uint64_t pages = tree::estimate_pages(store.forest(), table.tree) +
-                              tree::estimate_pages(store.forest(), table.large_value_tree);
+  const bool is_large = is_large_now(store, table);
   const std::scoped_lock lock(mutex_);
-  return tables_[table.tree].is_large = pages * pages::kPageBytes > kLargeTableBytes;
+  return tables_[table.tree].is_large = is_large;
 }
 
 }  // namespace baton::catalog

@@ -14,6 +14,9 @@ class Store;
 
 namespace baton::catalog {
 
+// Measures it. The caller keeps the table's trees from being freed.
+bool is_large_now(txn::Store& store, const Table& table);
+
 class LargeTables {
  public:
   // It measures again once it has been told of enough `new_bytes`. The caller keeps the table's

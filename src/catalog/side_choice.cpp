@@ -13,21 +13,6 @@ namespace {
 
 constexpr std::uint32_t kWideBytes = 64;
 
-// BATON_DEBUG_SIDE=all keeps every value apart that can be, and =half those of about every other
-// row, so that tests with small tables meet side entries on every path. Off, since each such value
-// costs a second lookup (journal/side-tree.md).
-enum class SideDebugging : std::uint8_t { kOff, kAll, kHalf };
-
-SideDebugging side_debugging() {
-  static const SideDebugging chosen = [] {
-    const char* setting = ::secure_getenv("BATON_DEBUG_SIDE");
-    return setting == nullptr                    ? SideDebugging::kOff
-           : setting == std::string_view("half") ? SideDebugging::kHalf
-                                                 : SideDebugging::kAll;
-  }();
-  return chosen;
-}
-
 // Foreign keys and rechecks read these on hot paths.
 std::vector<ColumnPosition> columns_of_keys(const Table& table) {
   std::vector<ColumnPosition> columns = key_columns(table);
@@ -39,10 +24,30 @@ std::vector<ColumnPosition> columns_of_keys(const Table& table) {
 
 }  // namespace
 
+SideDebugging side_debugging() {
+  static const SideDebugging chosen = [] {
+    const char* setting = ::secure_getenv("BATON_DEBUG_SIDE");
+    return setting == nullptr                     ? SideDebugging::kOff
+           : setting == std::string_view("half")  ? SideDebugging::kHalf
+           : setting == std::string_view("later") ? SideDebugging::kLater
+                                                  : SideDebugging::kAll;
+  }();
+  return chosen;
+}
+
+bool SideChoice::is_worth_a_look(txn::Store& store, const Table& table) {
+  return side_debugging() != SideDebugging::kOff ||
+         std::ranges::count(table.columns, ColumnStorage::kExternal, &Column::storage) != 0 ||
+         is_large_now(store, table);
+}
+
 // A materialized view has only the columns that its readers want.
-SideChoice::SideChoice(const Table& table, const Table& measured)
+SideChoice::SideChoice(const Table& table, const Table& measured, Of rows)
     : table_(table), measured_(measured), least_bytes_(table.columns.size(), UINT32_MAX) {
   const bool is_debugging = side_debugging() != SideDebugging::kOff;
+  if (side_debugging() == SideDebugging::kLater && rows == Of::kNewRows) {
+    return;
+  }
   const Columns primary = table.primary_key() != nullptr ? table.primary_key()->uses : Columns();
   const std::vector<ColumnPosition> keys = columns_of_keys(table);
   for (const ColumnPosition position : table.live_columns()) {
@@ -89,7 +94,7 @@ std::span<const ColumnPosition> SideChoice::choose(Manager& manager, txn::Store&
     const std::uint64_t coin =
         types::hash_bytes(key) ^ types::hash_bytes(cells[chosen_.back()].value.as_bytes());
     return std::span(chosen_).first(
-        debugging == SideDebugging::kAll || coin % 2 != 0 ? chosen_.size() : 0);
+        debugging != SideDebugging::kHalf || coin % 2 != 0 ? chosen_.size() : 0);
   }
   if (2 * wide_bytes < row_bytes || chosen_.size() == columns_outside_key_ ||
       !is_large(manager, store, row_bytes)) {

@@ -17,12 +17,23 @@ namespace baton::catalog {
 
 class Manager;
 
+// These let tests with small tables meet side entries on every path. BATON_DEBUG_SIDE=all keeps
+// every value apart that can be, and =half those of about every other row. With =later writers keep
+// none apart, and all are moved in the background within moments. Off, since each such value costs
+// a second lookup (journal/side-tree.md).
+enum class SideDebugging : std::uint8_t { kOff, kAll, kHalf, kLater };
+SideDebugging side_debugging();
+
 // Not thread-safe.
 class SideChoice {
  public:
+  // False if no row of the table would give up a value now. It reads a few inner nodes.
+  static bool is_worth_a_look(txn::Store& store, const Table& table);
+
+  enum class Of : bool { kNewRows, kStoredRows };
   // `measured` is the table whose size counts: itself, or the one that it is a rewrite of. Both
   // must outlive this.
-  SideChoice(const Table& table, const Table& measured);
+  SideChoice(const Table& table, const Table& measured, Of rows = Of::kNewRows);
 
   // Whether a value of that size may be wide, in any column or in this one.
   bool may_be_wide(std::size_t bytes) const { return bytes >= least_of_any_; }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/schedule_point.h"
+#include "catalog/side_mover.h"
 #include "sql/session/old_releases/upgrade.h"
 #include "sql/session/subscriptions/subscribers.h"
 
@@ -37,7 +38,27 @@ void UpgradeGate::start(runtime::Scheduler& scheduler, sql::Engine& engine) {
   if (!task_) {
     task_ = scheduler.spawn([this, &engine] { run(engine); });
     ++running_;
+    mover_ = scheduler.spawn([&, this] { move_values(scheduler, engine); });
+    ++running_;
   }
+}
+
+void UpgradeGate::move_values(runtime::Scheduler& scheduler, sql::Engine& engine) {
+  try {
+    for (std::unique_lock lock(mutex_); !is_open_;) {
+      changed_.wait_until(lock, kNever, runtime::Interruptible::kYes);
+    }
+    catalog::keep_moving_values_apart(engine.catalogs, engine.store, engine.rows_moved_apart);
+  } catch (const SqlError& interrupt) {
+    spdlog::debug("wide values are no longer moved: {}", interrupt.message);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (mover_.get() == &runtime::Task::current()) {  // It was ended as the oldest writer.
+    mover_ = scheduler.spawn([&, this] { move_values(scheduler, engine); });
+    return;
+  }
+  --running_;
+  changed_.notify_all();
 }
 
 void UpgradeGate::run(sql::Engine& engine) {
@@ -74,6 +95,7 @@ void UpgradeGate::stop(const SqlError& reason) {
   const std::scoped_lock lock(mutex_);
   if (const auto task = std::exchange(task_, nullptr); task) {
     task->interrupt(reason);
+    std::exchange(mover_, nullptr)->interrupt(reason);
     failure_.reset();
     changed_.notify_all();
   }

@@ -1,6 +1,6 @@
 // Runs an engine's upgrade (sql/session/old_releases/upgrade.h) in the background, and holds logins
 // back until it is done or postponed. So it needs no client to start it, and none that hangs up can
-// undo it. Thread-safe.
+// undo it. Behind the gate it also moves wide values apart (catalog/side_mover.h). Thread-safe.
 #pragma once
 
 #include <memory>
@@ -25,6 +25,7 @@ class UpgradeGate {
 
  private:
   void run(sql::Engine& engine);
+  void move_values(runtime::Scheduler& scheduler, sql::Engine& engine);
 
   runtime::Mutex mutex_;
   runtime::ConditionVariable changed_;
@@ -33,6 +34,7 @@ class UpgradeGate {
   std::uint64_t attempts_ GUARDED_BY_LOCK(mutex_) = 0;  // Begun so far.
   std::uint64_t failed_attempt_ GUARDED_BY_LOCK(mutex_) = 0;
   std::shared_ptr<runtime::Task> task_ GUARDED_BY_LOCK(mutex_);
+  std::shared_ptr<runtime::Task> mover_ GUARDED_BY_LOCK(mutex_);
   std::size_t running_ GUARDED_BY_LOCK(mutex_) = 0;  // Counts stopped tasks too, until they end.
 };
 

@@ -178,17 +178,19 @@ bool merge_pair(Forest& forest, PageChange& change, Page parent, int left_slot, 
 
 enum class Merge { kDone, kNotNeeded, kRetry };
 
-Merge merge_with_neighbour(Forest& forest, const Path& path, int step) {
+Merge merge_with_neighbour(Forest& forest, const Path& path, int step, Thin thin) {
+  const bool is_eager = thin == Thin::kIfBothFit;
   const Size mine = size_of(path.node);
   const PageId neighbour_id = child_of(*path.parent, path.slot_in_parent + step);
   if (!path.node.valid() || !path.parent->valid()) {
     return Merge::kRetry;
   }
-  if (mine.entry_bytes >= kThinBytes || neighbour_id == PageId{}) {
+  if ((mine.entry_bytes >= kThinBytes && !is_eager) || neighbour_id == PageId{}) {
     return Merge::kNotNeeded;
   }
   const pages::ReadGuard neighbour = forest.pool.read(neighbour_id);
-  if (mine.count > 0 && mine.entry_bytes + size_of(neighbour).entry_bytes > kMostMergedBytes) {
+  if (mine.count > 0 && mine.entry_bytes + size_of(neighbour).entry_bytes >
+                            (is_eager ? kPageBytes - kPageBytes / 32 : kMostMergedBytes)) {
     return Merge::kNotNeeded;
   }
   PageChange change(forest);
@@ -222,7 +224,8 @@ Merge shrink_root(Forest& forest, const Path& path) {
 }
 
 // Each side has a descent of its own, because latching a page, even in vain, spoils its guards.
-Merge merge_to_side(Forest& forest, TreeId tree, std::string_view key, int level, int step) {
+Merge merge_to_side(Forest& forest, TreeId tree, std::string_view key, int level, int step,
+                    Thin thin) {
   const std::optional<Path> path = descend(forest, tree, {key}, level);
   if (!path || !path->parent) {
     return Merge::kNotNeeded;
@@ -232,12 +235,12 @@ Merge merge_to_side(Forest& forest, TreeId tree, std::string_view key, int level
     return size_of(path->node).entry_bytes <= kMostMergedBytes ? shrink_root(forest, *path)
                                                                : Merge::kNotNeeded;
   }
-  return merge_with_neighbour(forest, *path, step);
+  return merge_with_neighbour(forest, *path, step, level == 0 ? thin : Thin::kIfMostlyEmpty);
 }
 
-Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level) {
-  const Merge result = merge_to_side(forest, tree, key, level, -1);
-  return result == Merge::kNotNeeded ? merge_to_side(forest, tree, key, level, 1) : result;
+Merge merge_once(Forest& forest, TreeId tree, std::string_view key, int level, Thin thin) {
+  const Merge result = merge_to_side(forest, tree, key, level, -1, thin);
+  return result == Merge::kNotNeeded ? merge_to_side(forest, tree, key, level, 1, thin) : result;
 }
 
 bool is_damaged(Forest& forest, PageId id) {
@@ -321,11 +324,11 @@ void start_leaf_between(Forest& forest, TreeId tree, std::string_view last, std:
   });
 }
 
-void merge_if_thin(Forest& forest, TreeId tree, std::string_view key) {
+void merge_if_thin(Forest& forest, TreeId tree, std::string_view key, Thin thin) {
   // Merging inner nodes gives their children new neighbours, so each success starts at the bottom.
   int highest_touched = 0;
   for (int level = 0; level <= highest_touched;) {
-    switch (with_maps(forest, [&] { return merge_once(forest, tree, key, level); })) {
+    switch (with_maps(forest, [&] { return merge_once(forest, tree, key, level, thin); })) {
       case Merge::kDone:
         highest_touched = std::max(highest_touched, level + 1);
         level = 0;

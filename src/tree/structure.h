@@ -17,8 +17,11 @@ namespace baton::tree {
 // and checks again afterwards.
 void make_room(Forest& forest, TreeId tree, std::string_view key, std::size_t bytes, int level = 0);
 
-// Merges the leaf that covers `key` with a neighbour if it is thin, and so on up the tree.
-void merge_if_thin(Forest& forest, TreeId tree, std::string_view key);
+// Merges the leaf that covers `key` with a neighbour if it is thin, and so on up the tree. A leaf
+// whose entries have shrunk for good is thin whenever it and a neighbour fit in one.
+enum class Thin : bool { kIfMostlyEmpty, kIfBothFit };
+void merge_if_thin(Forest& forest, TreeId tree, std::string_view key,
+                   Thin thin = Thin::kIfMostlyEmpty);
 
 // Adds a leaf after the one that covers its lower fence, which must lie above every key in that
 // one.

@@ -417,10 +417,15 @@ bool RowAccess::insert_now(std::string_view value) {
 }
 
 std::size_t RowAccess::insert_run(std::span<const Entry> rising) {
+  const std::size_t count = insert_absent(rising);
+  return count == 0 && insert(rising.front().value) ? 1 : count;
+}
+
+std::size_t RowAccess::insert_absent(std::span<const Entry> rising) {
   latch(rising.front().value.size(), rising.size() > 1 ? tree::Scope::kLeaf : tree::Scope::kEntry);
   if (entry_->exists()) {
     entry_.reset();
-    return insert(rising.front().value) ? 1 : 0;
+    return 0;
   }
   return std::move(*entry_).insert_run(begin_write(0), rising, transaction_.writes_,
                                        [&](auto shelf, tree::VersionAddress address) {

@@ -30,6 +30,8 @@ class RowAccess {
   std::optional<bool> try_insert(std::string_view value, std::string& unfinished);
   bool insert_unused(std::string_view value) { return try_insert_unread(value) || insert(value); }
   std::size_t insert_run(std::span<const Entry> rising);
+  // The same, but it gives zero at once if the first key has an entry of any kind.
+  std::size_t insert_absent(std::span<const Entry> rising);
   Outcome update(std::string_view value, LockMode mode, Basis basis, std::string& newest);
   Outcome erase(std::optional<std::string_view> moved_to, Basis basis, std::string& newest);
   Outcome lock(LockMode mode, WaitPolicy policy, Basis basis, std::string& newest);

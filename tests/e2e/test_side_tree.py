@@ -16,7 +16,7 @@ def share_apart(node, table):
 
 
 def test_only_a_large_table_with_narrow_columns_gives_up_its_wide_values(standalone):
-    """The first 64 MB stay where they are."""
+    """The first 64 MB are left to the background."""
     for table, columns, values, rows in (
             ("mixed", "n int, body text", f"g, {WIDE}", 140_000),
             ("small", "n int, body text", f"g, {WIDE}", 30_000),
@@ -40,6 +40,34 @@ def test_a_dump_keeps_the_setting_and_a_restore_obeys_it(start_cluster, tmp_path
                   "SELECT attstorage FROM pg_attribute WHERE attrelid = 't'::regclass"):
         assert target.rows(query) == source.rows(query)
     assert share_apart(target, "t") > 0.8
+
+
+@pytest.mark.sanitize
+def test_existing_rows_move_unnoticed_through_a_failover(cluster):
+    def moved():
+        return dict(cluster.rows("SELECT name, value FROM baton_counters"))["rows_moved_apart"]
+
+    cluster.psql(f"""
+        CREATE TABLE t (id int PRIMARY KEY, n int, body text);
+        INSERT INTO t SELECT g, g, {WIDE} FROM generate_series(1, 8000) g;
+        CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'fired'; END$$;
+        CREATE TRIGGER refuse BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION refuse()""")
+    same = ("SELECT count(DISTINCT ctid), min(ctid), max(ctid), baton_digest('t'), "
+            "baton_check('t'), sum(hashtext(body)), "
+            "(SELECT sum(id) FROM t TABLESAMPLE BERNOULLI (9) REPEATABLE (1)) FROM t")
+    before = cluster.rows(same)
+    with cluster.connect() as old:
+        old.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.psql("ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
+        wait_until(lambda: share_apart(cluster, "t") > 0.3, "the values are copied")
+        assert moved() == 0 and cluster.rows(same) == before
+        cluster.kill(primary := cluster.primary())
+        old.close()
+    cluster.start_node(primary)
+    cluster.wait_until_all_serve()
+    wait_until(lambda: cluster.rows(same) == before and share_apart(cluster, "t") > 0.9,
+               "the new primary has moved them, and merged the leaves")
+    assert cluster.rows(same) == before
 
 
 def test_nothing_moves_until_the_version_is_raised(start_cluster, build, baton, monkeypatch):

@@ -106,6 +106,16 @@ def test_past_moments_are_exact_through_faults(build, tmp_path):
     assert checker.tally(records.load(out))["past moments read"] > 0
 
 
+def test_promises_hold_while_values_are_moved_apart(build, tmp_path, monkeypatch):
+    monkeypatch.setenv("BATON_DEBUG_SIDE", "later")
+    out = tmp_path / "history"
+    run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=13", "--once", "--stream",
+        "--faults=kill_primary,old_disk_pages,switchover", "--nodes=4", "--page-servers=3",
+        "--memory=32MB", f"--port={free_ports(ports_needed(7))}")
+    assert checker.tally(records.load(out))["scans"] > 0
+    assert any("moving the wide values" in log.read_text() for log in out.rglob("*.log"))
+
+
 def test_nodes_end_equal_after_faults_within_faults(build, tmp_path):
     out, faults = tmp_path / "history", "broken_replay,broken_recover"
     run("local", f"--baton={build / 'baton'}", f"--out={out}", "--seed=11", "--once", "--stream",

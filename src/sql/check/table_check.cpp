@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "catalog/index_entries.h"
 #include "catalog/named_objects.h"
+#include "catalog/side_move.h"
 #include "runtime/heap.h"
 #include "runtime/idle_workers.h"
 #include "runtime/progress.h"
@@ -209,7 +210,7 @@ class SideCheck {
 
   // Once every row has been read and counted.
   void find_stray_entries() const {
-    if (without_row_ == 0) {
+    if (without_row_ == 0 || catalog::is_being_moved(subject_.view, table_)) {
       return;
     }
     catalog::RowLayouts layouts(table_);
@@ -301,12 +302,30 @@ bool check_structure(const Subject& subject, TreeId tree, std::string_view name)
                     });
 }
 
-std::uint64_t digest_of(const txn::View& view, TreeId tree) {
-  txn::Scan scan(view.of(tree), {}, txn::Direction::kForward);
+std::uint64_t digest_of(const txn::View& view, TreeId tree, const txn::KeyRange& range) {
+  txn::Scan scan(view.of(tree), range, txn::Direction::kForward);
   scan.only_read();
   std::uint64_t sum = 0;
   each_entry(scan, [&](const txn::Entry& entry) { sum += hash_of(entry); });
   return sum;
+}
+
+std::uint64_t digest_of(const txn::View& view, const Table& table) {
+  txn::Scan scan(view.of(table.tree), {}, txn::Direction::kForward);
+  scan.only_read();
+  catalog::SideScan sides(view, table, txn::Direction::kForward);
+  catalog::RowLayouts layouts(table);
+  std::uint64_t sum = 0;
+  each_entry(scan, [&](const txn::Entry& row) {
+    const catalog::RowLayout& layout = layouts.of(row.value);
+    const auto side =
+        catalog::has_side_entry(layout, row.value) ? sides.find(row.key) : std::nullopt;
+    sum += side ? hash_of({row.key, catalog::with_values_inline(layout, row.value, *side)})
+                : hash_of(row);
+  });
+  return sum + (table.large_value_tree == TreeId{}
+                    ? 0
+                    : digest_of(view, table.large_value_tree, {"", catalog::kSideKeyPrefix}));
 }
 
 void check_table(const Subject& subject, const Table& table,

@@ -74,6 +74,7 @@ class Engine {
   catalog::Manager catalogs;
   std::atomic<bool> has_upgraded_tables =
       false;  // As the primary. Only for old_releases/upgrade.h.
+  std::atomic<std::uint64_t> rows_moved_apart = 0;  // By catalog/side_mover.h.
   exec::Workspace workspace;
   TextMemory texts{workspace};
   plan::Statistics statistics;

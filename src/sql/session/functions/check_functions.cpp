@@ -91,9 +91,7 @@ std::int64_t digest_relation(const Call& call, types::Oid oid) {
   if (table == nullptr || table->tree == TreeId{}) {
     throw SqlError(sqlstate::kWrongObjectType, "the relation with OID {} stores no rows", oid);
   }
-  const TreeId values = table->large_value_tree;
-  return static_cast<std::int64_t>(digest_of(view, table->tree) +
-                                   (values == TreeId{} ? 0 : digest_of(view, values)));
+  return static_cast<std::int64_t>(digest_of(view, *table));
 }
 
 bool disown_data(const Call& call) {

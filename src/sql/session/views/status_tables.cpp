@@ -37,7 +37,10 @@ void horizon_rows(const VirtualContext& context, RowSink& sink) {
 }
 
 void counter_rows(const VirtualContext& context, RowSink& sink) {
-  for (const auto& [name, value] : table_env_of(context).engine.store.counters()) {
+  const Engine& engine = table_env_of(context).engine;
+  Engine::Counts counts = engine.store.counters();
+  counts["rows_moved_apart"] = engine.rows_moved_apart;
+  for (const auto& [name, value] : counts) {
     sink.add(std::array{text(context, name), Value::of_int(value)});
   }
 }
