@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "catalog/assigned_values.h"
 #include "catalog/deferrable_key.h"
 #include "catalog/misfit_index.h"
 #include "catalog/postponed.h"
@@ -171,16 +172,15 @@ void TableWriter::Impl::erase_entry(const WriteContext& context, IndexEntries& i
   }
 }
 
-Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::Entry& old,
-                                      Row values, Basis basis, std::string& newest) {
-  if (basis == Basis::kNewest && is_overtaken(context.view, old.key)) {
-    return Outcome::kSelfModified;
-  }
+Row TableWriter::Impl::prepare_update(const WriteContext& context, const txn::Entry& old,
+                                      Row values, Basis basis, std::string_view earlier) {
   if (!update_) [[unlikely]] {
     update_.emplace(plan_update());
   }
   if (update_->reader) {
     update_->reader->read_row(old, source_for(context, basis), context.arena, before_);
+    for_each_assigned(earlier,
+                      [&](ColumnPosition column, Value value) { before_[column] = value; });
   }
   if (!generated_.empty()) {
     values = add_generated_values(context, values);
@@ -188,6 +188,43 @@ Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::En
     assign(values);
   }
   check_update(context, old, values, basis);
+  return values;
+}
+
+std::optional<std::string> TableWriter::Impl::rehearse_update(const WriteContext& context,
+                                                              const txn::Entry& old,
+                                                              std::string_view earlier,
+                                                              Row values) {
+  if (!update_) {
+    update_.emplace(plan_update());
+  }
+  const auto can_clash = [](const IndexEntries* entries) {
+    const Index& index = entries->index();
+    return index.is_declared_unique() || index.is_exclusion();
+  };
+  const auto may_vary = [](const CompiledCheck* check) { return !check->check->immutable; };
+  if (update_->may_move || !update_->parents.empty() || !update_->children.empty() ||
+      std::ranges::any_of(update_->indexes, can_clash) ||
+      std::ranges::any_of(update_->checks, may_vary)) {
+    return std::nullopt;
+  }
+  values = prepare_update(context, old, values, Basis::kView, earlier);
+  for (IndexEntries* index : update_->indexes) {
+    index->for_each_entry(after_, old.key, context.arena, new_entry_, [](const txn::Entry&) {});
+  }
+  std::string packed(earlier);
+  for (std::size_t i = 0; i < assigned_.size(); ++i) {
+    add_assigned(assigned_[i], values[i], packed);
+  }
+  return packed;
+}
+
+Outcome TableWriter::Impl::update_row(const WriteContext& context, const txn::Entry& old,
+                                      Row values, Basis basis, std::string& newest) {
+  if (basis == Basis::kNewest && is_overtaken(context.view, old.key)) {
+    return Outcome::kSelfModified;
+  }
+  values = prepare_update(context, old, values, basis);
   const std::string_view key = update_->may_move ? rows_.encoder().key(context, after_) : old.key;
   const LargeValueSource source = source_for(context, basis);
   const txn::Entry changed =

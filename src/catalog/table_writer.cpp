@@ -185,6 +185,13 @@ Outcome TableWriter::update(const WriteContext& context, const txn::Entry& old,
                  : impl_->update(context, old, values, basis, newest);
 }
 
+std::optional<std::string> TableWriter::rehearse_update(const WriteContext& context,
+                                                        const txn::Entry& old,
+                                                        std::string_view earlier,
+                                                        std::span<const Value> values) {
+  return impl_->rehearse_update(context, old, earlier, values);
+}
+
 Outcome TableWriter::erase(const WriteContext& context, const txn::Entry& old, Basis basis,
                            std::string& newest, EntrySink* later) {
   return router_ ? router_->erase(context, old, basis, newest, later)

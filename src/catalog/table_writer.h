@@ -11,6 +11,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -86,6 +87,13 @@ class TableWriter {
   [[nodiscard]] txn::Outcome update(const WriteContext& context, const txn::Entry& old,
                                     std::span<const types::Value> values, txn::Basis basis,
                                     std::string& newest);
+  // Writes nothing, but throws what update() would for `old`, which the context's view sees, with
+  // the `earlier` values (assigned_values.h) given to it. Returns those with this update's added,
+  // or nothing if it would have to look at other rows, or run a check that may vary. Only for a
+  // table that is not partitioned, and has no triggers or users' functions.
+  std::optional<std::string> rehearse_update(const WriteContext& context, const txn::Entry& old,
+                                             std::string_view earlier,
+                                             std::span<const types::Value> values);
   // It may leave the row's index entries to `later`, for erase_entries() before finish().
   [[nodiscard]] txn::Outcome erase(const WriteContext& context, const txn::Entry& old,
                                    txn::Basis basis, std::string& newest,

@@ -54,6 +54,8 @@ class TableWriter::Impl {
     return triggers_ ? erase_with_triggers(context, old, basis, newest, move)
                      : erase_row(context, old, basis, newest, later, move);
   }
+  std::optional<std::string> rehearse_update(const WriteContext& context, const txn::Entry& old,
+                                             std::string_view earlier, Row values);
   void erase_entries(const WriteContext& context, std::size_t tree,
                      std::span<const std::string_view> keys);
   bool is_overtaken(const txn::View& view, std::string_view key) const {
@@ -141,6 +143,9 @@ class TableWriter::Impl {
   // Gives the row with its generated columns.
   Row prepare_new_row(const WriteContext& context, Row row);
   Row add_generated_values(const WriteContext& context, Row values);
+  // Sets `before_` and `after_`, checks them, and gives the values with the generated ones.
+  Row prepare_update(const WriteContext& context, const txn::Entry& old, Row values,
+                     txn::Basis basis, std::string_view earlier = {});
   bool passes(CompiledCheck& check, Row row, Arena& arena);
   void check_update(const WriteContext& context, const txn::Entry& old, Row values,
                     txn::Basis basis);
@@ -158,6 +163,8 @@ class TableWriter::Impl {
                     std::string_view row_key);
   void insert_entry(const WriteContext& context, IndexEntries& index, Row row,
                     const txn::Entry& entry);
+  void insert_new_rows_entry(const WriteContext& context, IndexEntries& index, Row row,
+                             std::string_view row_key, bool row_key_is_unused);
   std::optional<txn::Entry> old_entry_of(const WriteContext& context, IndexEntries& index,
                                          std::string_view row_key);
   void change_tokens(const WriteContext& context, IndexEntries& index, std::string_view old_key,

@@ -19,6 +19,7 @@
 #include "txn/change_log.h"
 #include "txn/outcomes.h"
 #include "txn/participants.h"
+#include "txn/saved_row.h"
 #include "txn/types.h"
 #include "txn/undo.h"
 #include "txn/view.h"
@@ -106,6 +107,13 @@ class Transaction {
   bool is_saved(Reveals reveals) const;
   // Makes replies that reveal contents, and the transaction's end, wait for `position` too.
   void depend_on(Lsn position) { dependencies_.add(Reveals::kContents, position); }
+
+  // Makes every reply wait as one that reveals contents does, for what has been read so far.
+  void reveal_contents() { dependencies_.add(Reveals::kExistence, dependencies_.contents); }
+  // For a row that the tree's view has just changed or erased.
+  SavedRow find_saved_row(const TreeView& changed, std::string_view key);
+  // Keeps that row's `own_changes` for its next change, unless they are long. It keeps only a few.
+  void note_own_changes(const TreeView& changed, std::string_view key, std::string changes);
 
   // For clients. An ID that one has seen never names another transaction, after any failover. The
   // first assigns one if need be.
@@ -254,6 +262,7 @@ class Transaction {
   std::vector<BulkLocks::Set*> bulk_locks_;
   std::uint64_t next_bulk_lock_ = 0;  // Numbers them. It only rises.
   AdvisoryLocks advisory_;
+  std::vector<OwnChanges> own_changes_;  // Oldest first. Some may be of earlier transactions.
 
   tree::WriteContext writes_;
   UndoList undo_;

@@ -8,6 +8,7 @@
 #include "txn/graveyard.h"
 #include "txn/private_row_access.h"
 #include "txn/row_access.h"
+#include "txn/seen_stored_tree.h"
 #include "txn/transaction.h"
 #include "txn/tree_build.h"
 #include "txn/write_room.h"
@@ -90,6 +91,59 @@ Outcome Transaction::follow(const View& view, TreeId tree, std::string& key, Loc
     if (outcome != Outcome::kMoved) {
       return outcome == Outcome::kChanged ? Outcome::kDone : outcome;
     }
+  }
+}
+
+SavedRow Transaction::find_saved_row(const TreeView& changed, std::string_view key) {
+  constexpr int kMostOwnVersions = 8;
+  using enum SavedRow::Kind;
+  if (is_private(changed.id())) {
+    return {.kind = kSame};
+  }
+  SavedRow row;
+  View& view = row.view.emplace(View(core_, self_.id, dependencies_, changed.view().statement_));
+  view.private_trees_ = &private_;
+  view.own_pin_.emplace(pin_published());
+  tree::Stamp stamp;
+  SeenStoredTree(view.of(changed.id())).copy([&](tree::Forest& forest, TreeId id) {
+    return tree::read_entry(forest, id, key, stamp, row.value);
+  });
+  std::optional<std::uint32_t> earlier_statement;
+  for (int versions = 0; view.is_own(stamp); ++versions) {
+    if (stamp.previous == tree::VersionAddress{} || versions == kMostOwnVersions) {
+      return {.kind = versions == kMostOwnVersions ? kUnknown : kSame};
+    }
+    earlier_statement = versions == 1 ? stamp.statement : earlier_statement;
+    view.step_back(stamp, row.value, false);
+  }
+  if (view.snapshot().finished(stamp.writer)) {
+    return {.kind = kSame};
+  }
+  if (earlier_statement) {
+    const auto noted = std::ranges::find_if(own_changes_, [&](const OwnChanges& each) {
+      return each.writer == id() && each.statement == earlier_statement &&
+             each.tree == changed.id() && each.key == key;
+    });
+    if (noted == own_changes_.end()) {
+      return {.kind = kUnknown};
+    }
+    row.own_changes = noted->changes;
+  }
+  row.kind =
+      stamp.has(tree::Stamp::kOnSavedRow) && view.resolve(stamp, row.value) ? kOlder : kUnknown;
+  return row;
+}
+
+void Transaction::note_own_changes(const TreeView& changed, std::string_view key,
+                                   std::string changes) {
+  constexpr std::size_t kMostRows = 4;
+  constexpr std::size_t kMostBytes = 1024;
+  if (own_changes_.size() == kMostRows) {
+    own_changes_.erase(own_changes_.begin());
+  }
+  if (key.size() + changes.size() <= kMostBytes) {
+    own_changes_.push_back(
+        {id(), changed.view().statement_, changed.id(), std::string(key), std::move(changes)});
   }
 }
 

@@ -56,6 +56,8 @@ struct Context {
   bool keeps_generated = false;  // These two are as in catalog::WriteContext.
   bool as_stored = false;
   const OtherReplicas* replicas = nullptr;
+  // If not, the reply will wait for the transaction's own commit, so it need not be hastened.
+  bool may_reply_before_commit = true;
   const Share* share = nullptr;  // What the scans with a spread_number read. Null for all.
 };
 

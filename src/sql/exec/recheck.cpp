@@ -1,5 +1,6 @@
 #include "sql/exec/recheck.h"
 
+#include "catalog/assigned_values.h"
 #include "catalog/table_writer.h"
 #include "sql/exec/table_access.h"
 
@@ -53,8 +54,8 @@ RowRecheck::RowRecheck(const Recheck& recheck, State& state, Layout input)
   }
   for (const bound::Scan* table : recheck.tables) {
     const std::vector<ColumnId> ids = table_columns(*table, ColumnSet(layout_) & stored);
-    tables_.push_back(
-        {{*table->table, column_positions(table->columns, ids)}, positions_of(layout_, ids)});
+    const std::vector<catalog::ColumnPosition> columns = column_positions(table->columns, ids);
+    tables_.push_back({{*table->table, columns}, columns, positions_of(layout_, ids)});
   }
   for (const Recheck::Step& step : recheck.steps) {
     steps_.push_back(compile(step));
@@ -85,6 +86,15 @@ void RowRecheck::replace(std::size_t table, const catalog::Table& holder, const 
   for (std::size_t i = 0; i < positions.size(); ++i) {
     row_[positions[i]] = decoded_[i];
   }
+}
+
+void RowRecheck::assign(std::size_t table, std::string_view packed) {
+  const Table& read = tables_[table];
+  catalog::for_each_assigned(packed, [&](catalog::ColumnPosition column, Value value) {
+    if (const auto found = std::ranges::find(read.columns, column); found != read.columns.end()) {
+      row_[read.positions[found - read.columns.begin()]] = value;
+    }
+  });
 }
 
 bool RowRecheck::passes(Arena& arena) {

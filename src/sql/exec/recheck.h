@@ -25,6 +25,8 @@ class RowRecheck {
   // Takes one table's columns from a locked entry. They point into it, or into the arena.
   void replace(std::size_t table, const catalog::Table& holder, const txn::Entry& entry,
                catalog::LargeValueSource source, Arena& arena);
+  // Then gives some of them other values (catalog/assigned_values.h), which point into `packed`.
+  void assign(std::size_t table, std::string_view packed);
   bool passes(Arena& arena);
 
   Batch batch() const { return {1, columns_.data()}; }
@@ -32,7 +34,8 @@ class RowRecheck {
  private:
   struct Table {
     catalog::PartitionReader reader;
-    std::vector<std::size_t> positions;
+    std::vector<catalog::ColumnPosition> columns;
+    std::vector<std::size_t> positions;  // Of those, in the row.
   };
   struct Step {
     const plan::Recheck::Step* plan;

@@ -2,9 +2,13 @@
 //
 // The new values are computed from the row that the view sees, before any lock is taken, and one
 // call both locks and writes. Only if the row has changed meanwhile is it evaluated under its lock.
+//
+// The count of a change by key may reach the client before the row's last commit is saved, but only
+// if it would be the same without that commit. So the statement is tried on the saved version too.
 #include <optional>
 #include <utility>
 
+#include "runtime/interrupts.h"
 #include "sql/exec/bulk_erase.h"
 #include "sql/exec/modify.h"
 #include "sql/exec/recheck.h"
@@ -59,6 +63,7 @@ class UpdateOrDelete final : public Modify {
       const Outcome outcome = write(old, assignments_, row, txn::Basis::kView);
       if (outcome == Outcome::kDone) {
         changed(table_row_, batch, row);
+        vouch_for_count(batch, row, old.key);
       } else if (outcome == Outcome::kChanged || outcome == Outcome::kMoved) {
         try_newest(batch, row, old.key, outcome);
       }
@@ -69,6 +74,9 @@ class UpdateOrDelete final : public Modify {
   }
 
   void end_changes() override {
+    if (state_.rows_changed == 0 && has_early_count() && has_condition()) {
+      state_.transaction().reveal_contents();
+    }
     if (bulk_) {
       bulk_->finish(next_write());
     }
@@ -115,7 +123,74 @@ class UpdateOrDelete final : public Modify {
     second_->assignments.evaluate(recheck.batch(), arena_);
     if (write(entry, second_->assignments, 0, txn::Basis::kNewest) == Outcome::kDone) {
       changed(table_row_, recheck.batch(), 0);
+      vouch_for_count(batch, row, entry.key);
     }
+  }
+
+  // The reply goes by the generic plan, even if this run has its own.
+  bool has_early_count() const {
+    const plan::Plan& plan = state_.plan->generic ? *state_.plan->generic : *state_.plan;
+    return plan.reveals == txn::Reveals::kExistence &&
+           !state_.transaction().is_saved(txn::Reveals::kContents);
+  }
+
+  // Whether more than its primary key decides if a row is changed.
+  bool has_condition() const {
+    const auto* scan = state_.plan->root->input().as<plan::TableScan>();
+    return scan == nullptr || scan->filter || scan->index == nullptr || !scan->index->is_primary();
+  }
+
+  void vouch_for_count(const Batch& batch, std::size_t row, std::string_view key) {
+    if (has_early_count() &&
+        !(state_.context->may_reply_before_commit && is_same_when_saved(batch, row, key))) {
+      state_.transaction().reveal_contents();
+    }
+  }
+
+  bool can_be_repeated() {
+    if (!can_be_repeated_) {
+      const auto is_volatile = [](const bound::Assignment& assignment) {
+        return bound::usage_of(*assignment.value).is_volatile;
+      };
+      can_be_repeated_ = table_.triggers.empty() && !state_.plan->writes.runs_user_code() &&
+                         !bound::usage_of(*step_.change->input).is_volatile &&
+                         std::ranges::none_of(step_.change->assignments, is_volatile);
+    }
+    return *can_be_repeated_;
+  }
+
+  bool is_same_when_saved(const Batch& batch, std::size_t row, std::string_view key) try {
+    using enum txn::SavedRow::Kind;
+    const txn::TreeView changed = state_.view().of(table_.tree);
+    txn::SavedRow saved = state_.transaction().find_saved_row(changed, key);
+    if (saved.kind != kOlder || !can_be_repeated()) {
+      return saved.kind == kSame;
+    }
+    if (!second_) {
+      second_.emplace(step_, input_scope());
+    }
+    const txn::Entry entry{key, saved.value};
+    RowRecheck& recheck = second_->recheck;
+    recheck.load(batch, row);
+    recheck.replace(0, table_, entry, *saved.view, arena_);
+    recheck.assign(0, saved.own_changes);
+    if (const bool passes = recheck.passes(arena_); !passes || deletes_) {
+      return passes;
+    }
+    second_->assignments.evaluate(recheck.batch(), arena_);
+    std::optional<std::string> changes =
+        writer_.rehearse_update({state_.context->session, *saved.view, arena_, state_.functions},
+                                entry, saved.own_changes, second_->assignments.values(0));
+    if (!changes) {
+      return false;
+    }
+    state_.transaction().note_own_changes(changed, key, *std::move(changes));
+    return true;
+  } catch (const SqlError& error) {
+    if (runtime::is_interrupt(error)) {
+      throw;
+    }
+    return false;
   }
 
   const bool deletes_;
@@ -126,6 +201,7 @@ class UpdateOrDelete final : public Modify {
   std::size_t rows_seen_ = 0;
   std::unique_ptr<BulkErase> bulk_;
   std::optional<SecondTry> second_;
+  std::optional<bool> can_be_repeated_;
 };
 
 }  // namespace

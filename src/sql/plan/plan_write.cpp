@@ -4,6 +4,7 @@
 
 #include "catalog/key_reach.h"
 #include "catalog/partitions.h"
+#include "catalog/upserts.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/implications.h"
 #include "sql/plan/recheck_builder.h"
@@ -26,8 +27,11 @@ bool is_list_of_values(const Node& node) {
 
 bool is_row_by_key(const Node& node) {
   const auto* scan = node.as<TableScan>();
-  return scan != nullptr && scan->is_lookup() && scan->index->is_primary() && !scan->filter &&
-         !has_subquery(node);
+  if (scan == nullptr || !scan->is_lookup() || has_subquery(node)) {
+    return false;
+  }
+  return (scan->index->is_primary() && !scan->filter) ||
+         std::ranges::all_of(scan->prefix, &KeyMatch::is_single);
 }
 
 catalog::RowChanges changes_of(const bound::Modify& change) {
@@ -63,6 +67,8 @@ std::vector<catalog::RowChanges> writers_of(const bound::Modify& change) {
   return {change.kind == bound::ModifyKind::kMerge ? 2U : 1U, changes_of(change)};
 }
 
+// An insert's checks see only its own values, and its foreign keys only whether parents exist. An
+// update or a delete makes sure of its row as it runs (exec/update.cpp).
 txn::Reveals what_count_reveals(const Plan& plan) {
   const Node& root = *plan.root;
   const auto* modify = root.as<Modify>();
@@ -71,16 +77,21 @@ txn::Reveals what_count_reveals(const Plan& plan) {
   }
   const bound::Modify& change = *modify->change;
   const catalog::Table& table = *change.table;
+  if (change.on_conflict || table.row_security.enabled) {
+    return txn::Reveals::kContents;
+  }
+  if (change.kind == bound::ModifyKind::kInsert) {
+    return is_list_of_values(root.input()) ? txn::Reveals::kExistence : txn::Reveals::kContents;
+  }
   const bool is_bounded = table.partitioning || table.partition_of != catalog::kNoOid;
-  const bool constrained =
-      change.on_conflict || table.row_security.enabled ||
-      (is_bounded && change.kind != bound::ModifyKind::kInsert) ||
-      std::ranges::any_of(catalog::family_of(*plan.catalog, table), [](const catalog::Table* each) {
-        return !each->checks.empty() || !each->foreign_keys.empty() || !each->referenced_by.empty();
-      });
-  const bool plain = change.kind == bound::ModifyKind::kInsert ? is_list_of_values(root.input())
-                                                               : is_row_by_key(root.input());
-  return plain && !constrained ? txn::Reveals::kExistence : txn::Reveals::kContents;
+  const bool looks_for_children =
+      !table.referenced_by.empty() &&
+      (change.kind == bound::ModifyKind::kDelete ||
+       catalog::lock_to_assign(table, changes_of(change).assigned) == txn::LockMode::kUpdate);
+  return change.kind != bound::ModifyKind::kMerge && !is_bounded && !looks_for_children &&
+                 is_row_by_key(root.input())
+             ? txn::Reveals::kExistence
+             : txn::Reveals::kContents;
 }
 
 void Planner::note_written(const catalog::Table& table) {

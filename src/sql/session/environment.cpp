@@ -383,6 +383,7 @@ exec::Context Environment::execution_context(const txn::View& view,
                         nullptr,
                         &engine.usage};
   context.replicas = replicas_;
+  context.may_reply_before_commit = replies.may_leave_before_commit();
   return context;
 }
 

@@ -30,7 +30,8 @@ bool only_adds_rows(const plan::Plan& plan) {
     return false;
   }
   const catalog::Table& table = plan.catalog->table(plan.target_tables.front());
-  return table.triggers.empty() && !table.partitioning;
+  return table.triggers.empty() && !table.partitioning && table.checks.empty() &&
+         table.foreign_keys.empty() && table.referenced_by.empty();
 }
 
 }  // namespace

@@ -95,7 +95,12 @@ void HeldReplies::reopen() {
   }
 }
 
+void HeldReplies::note_wait() {
+  whole_transactions_ = env_.transaction.id() != TxnId{} ? 0 : whole_transactions_;
+}
+
 void HeldReplies::await() {
+  note_wait();
   const ReplyGate::Action action = gate_.to_send(may_leave());
   if (action == ReplyGate::Action::kWaitOrWithdraw) [[unlikely]] {
     await_or_withdraw();
@@ -110,6 +115,7 @@ void HeldReplies::await() {
 // itself. A statement that changes the limit runs under the old one, which must not be too short
 // ever to be lifted.
 void HeldReplies::await_while_withdrawable() {
+  note_wait();
   if (gate_.to_send(may_leave()) != ReplyGate::Action::kWaitOrWithdraw) {
     return;
   }

@@ -14,6 +14,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -63,7 +64,10 @@ class HeldReplies {
   // Call at once after an unlock, a setval(), a change to a slot and the like. It puts off cancels
   // and timeouts, so that the statement can end.
   void note_irreversible();
-  void note_commit(bool wrote) { gate_.commit(wrote); }
+  void note_commit(bool wrote) {
+    gate_.commit(wrote);
+    whole_transactions_ = std::min(whole_transactions_ + (wrote ? 1 : 0), kHabit);
+  }
   // Call around a procedure's COMMIT. It puts off cancels and timeouts in the same way.
   void before_inner_commit();
   void after_inner_commit(bool had_effect);
@@ -77,6 +81,8 @@ class HeldReplies {
 
   const ReplyGate& gate() const { return gate_; }
   bool may_leave() const;
+  // A guess: no, if the client has lately sent each of its transactions in one piece.
+  bool may_leave_before_commit() const { return whole_transactions_ < kHabit; }
   // Throws the error that has taken the place of the running statement's replies, if one has.
   void require_not_withdrawn() const {
     if (withdrawal_) [[unlikely]] {
@@ -99,6 +105,9 @@ class HeldReplies {
   std::optional<SqlError> await_error(const SqlError& error);
 
  private:
+  static constexpr int kHabit = 8;
+
+  void note_wait();
   bool lacks_confirmation() const;
   void await_confirmation();
   void await_or_withdraw();
@@ -111,6 +120,7 @@ class HeldReplies {
   txn::ReadLease& lease_;
   ReplyGate gate_;
   txn::ReadLease::Round round_{};  // Of the newest request.
+  int whole_transactions_ = 0;     // Commits since a reply was last due in the middle of one.
   std::optional<Duration> time_limit_;
   std::unique_ptr<SqlError> withdrawal_;
   Deadline commits_spared_until_ = kNever;  // Set by the step's first inner commit.
