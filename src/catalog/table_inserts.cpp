@@ -126,19 +126,24 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
   insert_row(context, row, stored);
   const bool is_unused = context.transaction().found_key_unused();
   for (IndexEntries& index : indexes_) {
-    const Index& shape = index.index();
-    if (!is_unused || !shape.readable || shape.unique || shape.is_deferrable() ||
-        shape.is_exclusion()) {
-      insert_entry(context, index, row, stored.key);
-      continue;
-    }
-    index.for_each_entry(row, stored.key, context.arena, new_entry_, [&](const txn::Entry& entry) {
-      if (!context.transaction().insert_unused(context.view, shape.tree, entry)) {
-        throw stale_entry(shape);
-      }
-    });
+    insert_new_rows_entry(context, index, row, stored.key, is_unused);
   }
   finish_insert(context, row, stored);
+}
+
+void TableWriter::Impl::insert_new_rows_entry(const WriteContext& context, IndexEntries& index,
+                                              Row row, std::string_view row_key,
+                                              bool row_key_is_unused) {
+  const Index& shape = index.index();
+  if (!row_key_is_unused || !shape.readable || shape.unique || shape.is_deferrable() ||
+      shape.is_exclusion()) {
+    return insert_entry(context, index, row, row_key);
+  }
+  index.for_each_entry(row, row_key, context.arena, new_entry_, [&](const txn::Entry& entry) {
+    if (!context.transaction().insert_unused(context.view, shape.tree, entry)) {
+      throw stale_entry(shape);
+    }
+  });
 }
 
 bool TableWriter::Impl::try_append(const WriteContext& context, BatchEncoder& encoder,
@@ -258,6 +263,7 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
   row = prepare_new_row(context, row);
   const txn::Entry stored = encode_new(context, row);
   const txn::Savepoint start = context.transaction().savepoint();
+  bool is_unused = false;
   for (const Index* arbiter : arbiters) {
     if (arbiter->is_deferrable()) {
       throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
@@ -271,16 +277,18 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
       }
       return false;
     }
+    is_unused |= arbiter == primary_key_ && context.transaction().found_key_unused();
   }
   const auto claimed = [&](const Index* index) {
     return std::ranges::find(arbiters, index) != arbiters.end();
   };
   if (!claimed(primary_key_)) {
     insert_row(context, row, stored);
+    is_unused = context.transaction().found_key_unused();
   }
   for (IndexEntries& index : indexes_) {
     if (!claimed(&index.index()) || index.had_distinct_null()) {
-      insert_entry(context, index, row, stored.key);
+      insert_new_rows_entry(context, index, row, stored.key, is_unused);
     }
   }
   finish_insert(context, row, stored);
