@@ -233,7 +233,7 @@ void Store::without_cleanup(const std::function<void()>& work) {
   work();
 }
 
-void Store::fetch_leaves(std::span<const KeyInTree> keys) {
+std::size_t Store::fetch_leaves(std::span<const KeyInTree> keys) {
   constexpr std::size_t kUsualEntryOverhead = 48;  // With the row's key.
   pages::BufferPool& pool = core_->forest.pool;
   absl::InlinedVector<pages::Sought, 8> absent;
@@ -248,6 +248,7 @@ void Store::fetch_leaves(std::span<const KeyInTree> keys) {
   for (const auto& [leaf, key] : absent) {
     pool.read(leaf, pages::Form::kAny, key);  // One that is borrowed has only been asked for.
   }
+  return absent.size();
 }
 
 void Store::fetch_leaves(TreeId tree, std::span<const std::string_view> keys) {

@@ -144,7 +144,8 @@ class Store {
     return storage_.tally().misses.load(std::memory_order_relaxed);
   }
   // Brings the leaves of these keys into memory together. Needs no snapshot, as it reads no entry.
-  void fetch_leaves(std::span<const KeyInTree> keys);
+  // Returns how many were absent.
+  std::size_t fetch_leaves(std::span<const KeyInTree> keys);
   // The same for many keys of one tree, which are likely to share leaves.
   void fetch_leaves(TreeId tree, std::span<const std::string_view> keys);
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "catalog/column_set.h"
+#include "catalog/insert_leaves.h"
 #include "catalog/partition_reader.h"
 #include "catalog/upserts.h"
 #include "sql/exec/bulk_insert.h"
@@ -16,10 +17,46 @@ using txn::Outcome;
 
 constexpr std::size_t kBulkRows = 64;
 
-class Insert final : public Modify {
+// What the two kinds share.
+class Inserting : public Modify {
+ protected:
+  Inserting(const plan::Modify& step, const plan::Node& node, State& state,
+            std::span<const bound::Assignment> updated)
+      : Modify(step, node, state, updated),
+        assignments_(step.change->assignments, input_scope()),
+        leaves_(*state.plan->catalog, table_) {}
+
+  // Sets `table_row_`. Call it for each of the evaluated rows in turn, and before some it fetches
+  // the leaves of the next few.
+  void take_row(std::size_t row, std::size_t rows) {
+    if (row == 0 || row == fetched_end_) {
+      fetched_end_ = leaves_.is_worth_trying() ? fetch_leaves(row, rows) : row + kRowsUntried;
+    }
+    assignments_.apply(row, table_row_);
+  }
+
+  Assignments assignments_;
+
+ private:
+  static constexpr std::size_t kRowsUntried = 16;
+
+  std::size_t fetch_leaves(std::size_t row, std::size_t rows) {
+    for (bool has_room = true; has_room && row < rows; ++row) {
+      assignments_.apply(row, table_row_);
+      has_room = leaves_.add(table_row_);
+    }
+    leaves_.fetch(state_.transaction().store());
+    return row;
+  }
+
+  catalog::InsertLeaves leaves_;
+  std::size_t fetched_end_ = 0;
+};
+
+class Insert final : public Inserting {
  public:
   Insert(const plan::Modify& step, const plan::Node& node, State& state)
-      : Modify(step, node, state, {}), assignments_(step.change->assignments, input_scope()) {}
+      : Inserting(step, node, state, {}) {}
 
  private:
   void change(const Batch& batch) override {
@@ -31,7 +68,7 @@ class Insert final : public Modify {
       bulk_ = std::make_unique<BulkInsert>(writer_, state_.context->workspace, state_.rows_changed);
     }
     for (std::size_t row = 0; row < batch.rows; ++row) {
-      assignments_.apply(row, table_row_);
+      bulk_ ? assignments_.apply(row, table_row_) : take_row(row, batch.rows);
       bulk_ ? bulk_->add(next_write(), table_row_) : writer_.insert(next_write(), table_row_);
       changed(table_row_, batch, row);
     }
@@ -62,7 +99,6 @@ class Insert final : public Modify {
     return Modify::release();
   }
 
-  Assignments assignments_;
   std::unique_ptr<BulkInsert> bulk_;
   std::unique_ptr<catalog::BatchEncoder> encoder_;
 };
@@ -73,12 +109,11 @@ std::vector<ColumnId> existing_then_excluded(const bound::Modify& change) {
   return both;
 }
 
-class Upsert final : public Modify {
+class Upsert final : public Inserting {
  public:
   Upsert(const plan::Modify& step, const plan::Node& node, State& state)
-      : Modify(step, node, state, step.change->on_conflict->assignments),
+      : Inserting(step, node, state, step.change->on_conflict->assignments),
         clause_(*step.change->on_conflict),
-        assignments_(step.change->assignments, input_scope()),
         conflict_layout_(existing_then_excluded(*step.change)),
         condition_(make_evaluator(clause_.condition, {state, conflict_layout_})),
         updates_(clause_.assignments, {state, conflict_layout_}),
@@ -97,7 +132,7 @@ class Upsert final : public Modify {
   void change(const Batch& batch) override {
     assignments_.evaluate(batch, arena_);
     for (std::size_t row = 0; row < batch.rows; ++row) {
-      assignments_.apply(row, table_row_);
+      take_row(row, batch.rows);
       locked_key_.reset();
       for (bool settled = false, is_retry = false; !settled; is_retry = true) {
         if (writer_.try_insert(next_write(), table_row_, arbiters(), key_, is_retry)) {
@@ -175,7 +210,6 @@ class Upsert final : public Modify {
   }
 
   const bound::OnConflict& clause_;
-  Assignments assignments_;
   const std::vector<ColumnId> conflict_layout_;
   EvaluatorPtr condition_;
   Assignments updates_;
