@@ -16,7 +16,8 @@ InsertLeaves::InsertLeaves(const Catalog& catalog, const Table& table) {
   };
   for (const Index& index : table.indexes) {
     if (index.readable && index.fault == IndexFault::kNone && !index.is_inverted() &&
-        !index.is_partial() && !index.is_exclusion() && std::ranges::all_of(index.parts, is_given)) {
+        !index.is_partial() && !index.is_exclusion() &&
+        std::ranges::all_of(index.parts, is_given)) {
       indexes_.push_back(&index);
     }
   }

@@ -24,6 +24,9 @@ constexpr std::size_t kFramesInLargePool = 4096;
 // Whole inner nodes may take this share of the pool.
 constexpr std::size_t kInnerShareDivisor = 16;
 
+// More than the leaves of a thousand open transactions.
+constexpr std::size_t kMostNewcomers = 8192;
+
 // It must last through the clock's first turn, which frees nothing.
 std::size_t reserve_for(std::size_t capacity) {
   return std::max({std::clamp<std::size_t>(capacity / 16, 2, 256),
@@ -42,14 +45,15 @@ bool holds_inner_node(const Frame& frame) {
          format->is_inner != nullptr && format->is_inner(frame.data());
 }
 
-Visit visit(Frame& frame) {
+Visit visit(Frame& frame, const Newcomers& newcomers) {
   using enum FrameUsage::Holding;
   if (frame.page() == kNoPage) {
     return Visit::kUnwanted;
   }
   frame.set_lists_changes(true);
   const auto holding = frame.is_part() ? kPart : frame.is_packed() ? kPackedPage : kWholePage;
-  return frame.usage().visit(holding, holds_inner_node(frame));
+  const Visit verdict = frame.usage().visit(holding, holds_inner_node(frame));
+  return verdict == Visit::kUnwanted && newcomers.has(frame.page()) ? Visit::kUsed : verdict;
 }
 
 }  // namespace
@@ -64,6 +68,7 @@ Evictor::Evictor(Frames& frames, PageStore& store, ChunkPool& chunks, log::Log& 
       forms_(frames, packing, disk, tally),
       offers_(chunks),
       reserve_(reserve_for(frames.capacity())),
+      newcomers_(std::min(frames.capacity() / 8, kMostNewcomers)),
       sweepers_(std::min(1 + frames.capacity() / kFramesPerSweeper, kMostSweepers)) {
   for (Sweeper& sweeper : sweepers_) {
     sweeper.thread = io::start_thread("evictor", [this, &sweeper] { run(sweeper.doorbell); });
@@ -114,7 +119,7 @@ Frame* Evictor::try_take_frame() {
   Frame* taken = take_if_free();
   for (int visits = 0; taken == nullptr && visits < kMostVisits; ++visits) {
     Frame& frame = frames_[hand_.fetch_add(1, std::memory_order_relaxed) % frames_.used()];
-    if (visit(frame) == Visit::kUnwanted && try_free(frame)) {
+    if (visit(frame, newcomers_) == Visit::kUnwanted && try_free(frame)) {
       taken = take_if_free();
     }
   }
@@ -195,6 +200,7 @@ bool Evictor::admit(Frame& frame, PageId page) {
   frame.note_queued(0);
   frame.usage().forget_form();
   frame.usage().welcome();
+  newcomers_.note(page);
   return true;
 }
 
@@ -280,7 +286,7 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
       hand = hand_.fetch_add(stride_mask + 1, std::memory_order_relaxed) % count;
     }
     Frame& frame = frames_[hand < count ? hand : hand % count];
-    const Visit outcome = visit(frame);
+    const Visit outcome = visit(frame, newcomers_);
     if ((outcome == Visit::kUsed && frame.usage().has_credit() &&
          Forms::has_large_overlay(frame)) ||
         (!frame.is_packed() && holds_inner_node(frame) && counts_too_many_inner_nodes())) {

@@ -18,6 +18,7 @@
 #include "pages/forms.h"
 #include "pages/frames.h"
 #include "pages/merge_offers.h"
+#include "pages/newcomers.h"
 #include "pages/page_store.h"
 #include "pages/tally.h"
 #include "pages/write_batch.h"
@@ -88,6 +89,7 @@ class Evictor {
   MergeOffers offers_;
   mutable AbsentSpace absent_space_;
   const std::size_t reserve_;  // Free frames to keep.
+  Newcomers newcomers_;
   std::atomic<bool> has_evicted_ = false;
   alignas(kCacheLineBytes) std::atomic<std::size_t> hand_ = 0;
   std::atomic<std::size_t> counted_turn_ = 0;
