@@ -5,6 +5,7 @@
 // keys have to be computed, and partitioned tables.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -20,7 +21,10 @@ class InsertLeaves {
   InsertLeaves(const Catalog& catalog, const Table& table);
 
   // Call before each group of rows. While fetching has found nothing to overlap, it is mostly no.
-  bool is_worth_trying() { return rest_left_ == 0 || --rest_left_ == 0; }
+  bool is_worth_trying() {
+    rest_left_ = std::max(rest_left_ - 1, 0);
+    return rest_left_ == 0;
+  }
   // Notes the keys of a row, which has a value for each column position. Returns whether there is
   // room for another's.
   bool add(std::span<const types::Value> row);

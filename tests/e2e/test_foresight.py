@@ -56,3 +56,31 @@ def test_later_rows_are_in_memory_while_the_first_waits_for_its_lock(start_clust
                 early_misses += ask(MISSES) - before
             finish(results)
         assert early_misses >= 40
+
+
+@pytest.mark.parametrize("clause", ["", "ON CONFLICT DO NOTHING"])
+def test_an_inserts_computed_keys_are_fetched_while_its_first_row_waits(start_cluster, clause):
+    cluster = start_cluster(replicas=0, memory="32MB")
+    chance = random.Random(1)
+    with cluster.connect() as holder, cluster.connect() as watcher, cluster.connect() as writer:
+        def ask(query):
+            return int(watcher.execute(query).fetchone()[0])
+
+        holder.execute("CREATE TABLE t (id int PRIMARY KEY, filler bytea)")
+        with holder.cursor().copy("COPY t FROM STDIN") as copy:
+            for key in range(ROWS):
+                copy.write_row((2 * key + 1, os.urandom(1000)))
+        holder.execute("CHECKPOINT")
+        keys = chance.sample(range(1, ROWS), 160)
+        early_misses = 0
+        for first in range(0, len(keys), 8):
+            rows = ", ".join(f"(2 * {key})" for key in [-first, *keys[first:first + 8]])
+            with holder.transaction(force_rollback=True):
+                holder.execute(f"INSERT INTO t VALUES (2 * {-first})")
+                before = ask(MISSES)
+                writer.pgconn.send_query(f"INSERT INTO t VALUES {rows} {clause}".encode())
+                wait_until(lambda: ask(WAITERS) == 1, "the writer waits")
+                early_misses += ask(MISSES) - before
+            assert [each and each.command_tuples
+                    for each in (writer.pgconn.get_result() for _ in range(2))] == [9, None]
+        assert early_misses >= 40

@@ -127,6 +127,28 @@ def lose_a_commit_on_one_node(story):
     story.history.finals[1] = Final(1, entries_of(ALL[:4]), view_of(ALL[:4], 100), 5, [9] * 4)
 
 
+def pay(story, *paid, kept=(9,)):
+    for each in paid:
+        story.add(Operation("payment", "pay_in_one_piece", 0, True, 1, 2, "ok", key=9, paid=each))
+    for final in story.history.finals:
+        final.paid_keys = list(kept)
+
+
+@breaks("each_key_is_paid_once")
+def tell_two_clients_that_they_paid(story):
+    pay(story, True, True)
+
+
+@breaks("each_key_is_paid_once")
+def lose_a_payment_that_a_retry_found(story):
+    pay(story, False, kept=())
+
+
+@breaks("each_key_is_paid_once")
+def keep_a_payment_and_its_retry(story):
+    pay(story, True, False, kept=(9, 9))
+
+
 @breaks("failed_commits_never_appear")
 def keep_a_refused_commit(story):
     story.writes[5].outcome = "failed"

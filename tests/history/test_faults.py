@@ -94,7 +94,8 @@ def test_a_ledger_of_triggers_and_partitions_holds_through_faults(build, tmp_pat
         f"--port={free_ports(ports_needed(NODES))}")
     counts = checker.tally(records.load(out))
     for wanted in ["posting ok, post", "posting failed P0004", "books examined",
-                   "notifications heard", "copy ok, dump"]:
+                   "notifications heard", "keys paid", "keys found paid",
+                   "counts that rested on a payment", "copy ok, dump"]:
         assert counts[wanted] > 0, wanted
 
 

@@ -25,6 +25,7 @@ ALLOWED_ERRORS = {
     "purse": SESSION_ENDED | {"57014"},
     "outcome": SESSION_ENDED | {"22023"},
     "copy": {""},
+    "payment": SESSION_ENDED | {"57014"},
     "posting": SESSION_ENDED | {"40P01", "57014"},
     "name": SESSION_ENDED | {"08006"},
 }
@@ -32,7 +33,8 @@ ALLOWED_ERRORS_BY_FORM = {"in_vain": {"23514"}, "wait_then_glance": {"57014", "5
                           "drop_slot": {"42704"}, "drop_snapshot": {"42704"},
                           "import_by_name": {"08006", "22023"}, "rewind": {"08006"},
                           "peek": {"42501"},
-                          "against_a_deferred_key": {"23503"}, "post_a_lone_leg": {"P0004"}}
+                          "against_a_deferred_key": {"23503"}, "post_a_lone_leg": {"P0004"},
+                          "pay_step_by_step": {"23505"}, "rest_on_a_payment": {"23503", "23514"}}
 
 
 def progress(sighting: Sighting) -> int:
@@ -267,6 +269,18 @@ def postings_add_up(evidence: Evidence) -> Iterator[str]:
             yield f"{name(op)} found {odd}"
 
 
+def each_key_is_paid_once(evidence: Evidence) -> Iterator[str]:
+    done = [op for op in evidence.operations if op.key and op.outcome == "ok"]
+    for key, count in Counter(op.key for op in done if op.paid).items():
+        if count > 1:
+            yield f"{count} clients were told that they had paid {key}"
+    for final in evidence.history.finals:
+        kept = Counter(final.paid_keys)
+        for op in done:
+            if kept[op.key] != 1:
+                yield f"node {final.node} has {kept[op.key]} payments for the key of {name(op)}"
+
+
 def notifications_follow_commits(evidence: Evidence) -> Iterator[str]:
     """Each can be read once it is heard. In a lane none is left out, repeated or overtaken."""
     ledger = evidence.ledger
@@ -356,7 +370,7 @@ CHECKS: list[Callable[[Evidence], Iterator[str]]] = [
     snapshots_see_their_own_shape, whole_tables_add_up, constraints_hold, grants_bind_open_sessions,
     a_lock_shows_its_last_holders_commit, outcomes_are_told_truly, transaction_ids_never_repeat,
     finished_copies_can_be_restored, postings_add_up, notifications_follow_commits,
-    nodes_end_equal, *names.CHECKS, *past.CHECKS, *stream_checks.CHECKS]
+    each_key_is_paid_once, nodes_end_equal, *names.CHECKS, *past.CHECKS, *stream_checks.CHECKS]
 
 
 def check(history: History) -> dict[str, list[str]]:
@@ -385,7 +399,10 @@ def tally(history: History) -> Counter[str]:
         counts["shapes"] += op.lanes == [model.SHAPE_LANE] and op.outcome == "ok"
         counts["sums of whole tables"] += sum(len(view.totals) for view in op.views)
         counts["constraints seen in force"] += len(op.rules)
-        counts["books examined"] += bool(op.odd_rows)
+        counts["books examined"] += op.kind != "payment" and bool(op.odd_rows)
+        counts["keys paid"] += op.paid
+        counts["keys found paid"] += bool(op.key) and op.outcome == "ok" and not op.paid
+        counts["counts that rested on a payment"] += op.kind == "payment" and bool(op.odd_rows)
         counts["notifications heard"] += len(op.heard)
         counts["withdrawals"] += op.form == "withdraw" and op.outcome == "ok"
         counts["outcomes told"] += op.status in ("committed", "aborted")

@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import TypeVar
 
-from . import clients, guards, names, outcomes, past, postings, purses, statements
+from . import clients, guards, names, outcomes, past, payments, postings, purses, statements
 from .consumers import Consumer
 from .records import Final, Incident, Journal
 from .wire import Failure, Session, parse_lsn
@@ -87,7 +87,8 @@ def prepare(load: Load) -> None:
     subprocess.run(pgbench(load, "-i", "-I", "dtpG", f"--scale={load.pgbench_scale}"),
                    check=True, capture_output=True)
     lsn = on_primary(load.hosts, *statements.CREATE, *statements.routines(),
-                     *guards.CREATE, *purses.CREATE, *(postings.CREATE if load.postings else []),
+                     *guards.CREATE, *purses.CREATE,
+                     *([*postings.CREATE, *payments.create()] if load.postings else []),
                      *(statements.PUBLISH if load.stream else []))
     for host in load.hosts:
         retry(lambda: caught_up(host, lsn)).close()
@@ -132,6 +133,9 @@ def run_clients(load: Load, number: int, parent: Connection) -> None:
              guards.Guest, guards.Offender, guards.Offender, *[purses.Withdrawer] * 4]
     if load.postings:
         roles += [postings.Closer, *[postings.Poster, postings.Examiner, postings.Listener] * 2]
+        team += [role(shared, next(seeds)) for role in (payments.Cashier, payments.Cashier,
+                                                        payments.Follower)]
+        roles.append(payments.Bookkeeper)
     if load.history:
         roles += [past.Rewinder] * 2
     team += [role(shared, next(seeds)) for role in roles[number::load.processes]]
@@ -197,6 +201,8 @@ def read_final(host: str, node: int, lsn: str, token: str) -> Final:
                       int(session.row(statements.ENTRIES_BY_INDEX)[0]),
                       [int(total) for total in session.row(statements.BOOKS)],
                       int(session.row(statements.QUEUED_BYTES)[0]))
+        if session.row("SELECT to_regclass('till.payments') IS NULL") == ["f"]:
+            final.paid_keys = [int(key) for key, in session.ask(payments.PAID_KEYS)[0].rows]
         session.ask("COMMIT")
         session.ask(clients.BEGIN_READ, f"SET TRANSACTION SNAPSHOT '{token}'")
         final.tables = {table: " ".join(session.row(statements.digest(table)))

@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 Outcome = Literal["ok", "failed", "unknown"]
 Kind = Literal["write", "read", "import", "upkeep", "stream", "rule", "grant", "purse", "outcome",
-               "copy", "posting", "name"]
+               "copy", "posting", "payment", "name"]
 Why = Literal["stopped or led", "replaced its data"]
 
 
@@ -81,6 +81,9 @@ class Operation:
     odd_rows: dict[str, int] = field(default_factory=dict)
     listened_from: list[int] = field(default_factory=list)  # The lanes' counts, just after LISTEN.
     heard: list[int] = field(default_factory=list)  # Transactions, before its view.
+    # Payments, as payments.py describes them.
+    key: int = 0
+    paid: bool = False  # Its commit was acknowledged, and it had found the key unused.
 
 
 @dataclass
@@ -93,6 +96,7 @@ class Final:
     books: list[int]  # pgbench's four totals.
     queued_bytes: int = 0  # Of changes to pages that were not in memory, since it last started.
     tables: dict[str, str] = field(default_factory=dict)  # A digest of all the rows of each.
+    paid_keys: list[int] = field(default_factory=list)
 
 
 @dataclass
