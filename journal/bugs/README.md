@@ -129,6 +129,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A domain over a composite was not checked](domain-over-a-composite-is-not-checked.md)
 - [A domain's check stopped a restore](domain-check-stops-the-restore.md)
 - [A domain's comment was not shown](domains-comment-is-not-shown.md)
+- [A domain's newer rule cancelled a report's temporary copy](newer-rule-cancels-a-temporary-copy.md)
 - [A domain's newer rule changed an old snapshot](newer-domain-rule-changes-an-old-snapshot.md)
 - [A drop of under an eighth of the data left a full disk full](small-drop-gives-no-room.md)
 - [A drop passed a partition's deferred checks](drop-passes-a-partitions-deferred-checks.md)
@@ -398,6 +399,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A rolling upgrade needed `CHECKPOINT` by hand](clean-stop-took-no-checkpoint.md)
 - [A row of unknown origin got a new column's default](row-of-unknown-origin-gets-a-default.md)
 - [A row that was kept across a migration ended the node](row-kept-across-a-migration-kills-the-node.md)
+- [A row that was written here came back in a copy](own-row-comes-back-twice.md)
 - [A row variable could not be read after an undone change](row-variable-after-an-undone-change.md)
 - [A row's queue stopped for good, with no holder](free-row-never-granted.md)
 - [A schema change broke a policy](schema-change-breaks-a-policy.md)
