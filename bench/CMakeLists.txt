@@ -11,6 +11,7 @@ foreach(client IN ITEMS night_dump night_lag night_mirror night_payers night_str
   target_link_libraries(${client} PRIVATE night_client)
 endforeach()
 add_library(slow_machine MODULE clients/slow_machine.cpp)
+add_executable(delay_line clients/delay_line.cpp)
 
 find_package(CLI11 REQUIRED)
 add_executable(storage_bench storage/storage_bench.cpp)
