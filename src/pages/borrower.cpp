@@ -7,6 +7,7 @@
 #include "base/schedule_point.h"
 #include "pages/lent_page.h"
 #include "runtime/heap_sizes.h"
+#include "runtime/lock_holders.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -21,6 +22,10 @@ constexpr Duration kLongestExpectation = 2s;
 // An arrival whose queue grows past its limit is given up, and the page is asked for again.
 constexpr std::size_t kMostQueuedBytes = 4 << 20;
 constexpr std::size_t kMostQueuedBytesUnawaited = kPageBytes;
+
+// Parts of a wait for a loan.
+constexpr runtime::WaitEvent kLoanUnderLock{"IO", "LoanUnderLock"};
+constexpr runtime::WaitEvent kLoanAheadOfLog{"IO", "LoanAheadOfLog"};
 
 struct QueuedRecord {
   log::RecordType type;
@@ -213,9 +218,14 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
       throw SqlError(sqlstate::kAdminShutdown, "this node is closing its data");
     }
   };
-  while (loan.answered.value() == 0 &&
-         !loan.answered.wait(1, after(kStopCheck), runtime::Interruptible::kNo)) {
-    check_running();
+  if (loan.answered.value() == 0) {
+    const Deadline asked = Clock::now();
+    while (!loan.answered.wait(1, after(kStopCheck), runtime::Interruptible::kNo)) {
+      check_running();
+    }
+    if (runtime::is_holding_locks()) {
+      runtime::note_wait(kLoanUnderLock, Clock::now() - asked);
+    }
   }
   if (loan.error) {
     throw SqlError(*loan.error);
@@ -233,6 +243,7 @@ void Borrower::await(Loan& loan, runtime::Interruptible interruptible) {
       throw unusable(loan.page, "this node's log is too far behind it");
     }
   }
+  runtime::note_wait(kLoanAheadOfLog, Clock::now() - began);
   if (points_.at(loan.reflects.position) != loan.reflects || !agrees_with(loan.proof)) {
     throw unusable(loan.page, "that node has another log");
   }

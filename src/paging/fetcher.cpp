@@ -7,6 +7,7 @@
 
 #include "io/background.h"
 #include "pages/lent_page.h"
+#include "runtime/wait_event.h"
 #include "tree/excerpt.h"
 
 namespace baton::paging {
@@ -36,6 +37,10 @@ constexpr Duration kBetweenUrgentMessages = 200us;
 constexpr Duration kBetweenMessages = 1ms;
 constexpr std::size_t kQuestionsForEachPause = 12;
 constexpr std::size_t kMostPauses = 3;
+
+// From a question's dispatch to its answer.
+constexpr std::array<runtime::WaitEvent, io::kAskers> kLoanOf{
+    {{"IO", "LoanOfLookup"}, {"IO", "LoanOfScan"}, {"IO", "LoanOfDump"}}};
 
 // Whole pages that are asked for together are taken for a scan's.
 io::Asker asker_of(const Loan& loan, std::size_t asked_together) {
@@ -317,6 +322,7 @@ std::shared_ptr<Loan> Fetcher::take_answer(Peer& peer, const Answer& answer, Dea
   Peer::Service& service = peer.services[raw(job->asker)];
   service.latency += (now - asked.mapped().at - service.latency) / 16;
   --service.unanswered;
+  runtime::note_wait(kLoanOf[raw(job->asker)], now - asked.mapped().at);
   job->asked.erase(std::ranges::find(job->asked, &peer));
   if (!job->loan) {
     return nullptr;

@@ -8,6 +8,7 @@
 #include "io/background.h"
 #include "paging/answerer.h"
 #include "paging/urgency.h"
+#include "runtime/wait_event.h"
 
 namespace baton::paging {
 namespace {
@@ -18,6 +19,7 @@ using replication::Channel;
 constexpr std::size_t kMostDeferredAtOnce = 32;
 constexpr Duration kPatience = 30s;
 constexpr Duration kWaitStep = 2ms;
+constexpr runtime::WaitEvent kAheadOfReplay{"IPC", "LenderReplay"};
 
 Outbox::Owed owed_for(std::span<const Job> jobs) {
   Outbox::Owed owed;
@@ -123,8 +125,8 @@ void Lender::read_questions(Channel& channel, Sender& sender,
       sender.send({});
     }
     Answerer answerer(store_, points_, Answerer::Source::kMemory);
-    for (const Deadline expires = after(kLongestWait); !in.done();) {
-      Job job{outbox, Question::read(in), expires};
+    for (const Deadline now = Clock::now(); !in.done();) {
+      Job job{outbox, Question::read(in), now};
       urgency.set(job.question.is_from_primary);
       if (store_.published() < position_for(job.question) || !answerer.try_answer(job, answers)) {
         later.push_back(std::move(job));
@@ -201,19 +203,22 @@ void Lender::run_waiter() {
     const Lsn reached = store_.published();
     lock.lock();
     std::vector<Job> replayed;
+    const Deadline now = Clock::now();
     while (!waiting_.empty() && waiting_.begin()->first <= reached) {
-      replayed.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
+      Job& job = replayed.emplace_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
+      runtime::note_wait(kAheadOfReplay, now - std::exchange(job.waits_since, now));
     }
-    if (const Deadline now = Clock::now(); now >= next_expiry) {
+    if (now >= next_expiry) {
       std::erase_if(waiting_, [&](const auto& entry) {
         const Job& job = entry.second;
-        if (job.expires < now) {
+        const bool has_expired = job.waits_since + kLongestWait < now;
+        if (has_expired) {
           std::string answer;
           ByteWriter out(answer);
           Answer{job.question.ticket, Answer::Kind::kBehind}.write(out);
           job.outbox->put(std::move(answer), owed_for({&job, 1}));
         }
-        return job.expires < now;
+        return has_expired;
       });
       next_expiry = now + kLongestWait / 4;
     }

@@ -5,12 +5,16 @@
 #include "io/background.h"
 #include "io/disk_budget.h"
 #include "runtime/lock_holders.h"
+#include "runtime/wait_event.h"
 
 namespace baton::paging {
 namespace {
 
 constexpr std::size_t kMostThreadsForLookups = 4;
 constexpr std::size_t kScansOnEachThread = 4;
+
+constexpr std::array<runtime::WaitEvent, io::kAskers> kTurnOf{
+    {{"IO", "TurnOfLookup"}, {"IO", "TurnOfScan"}, {"IO", "TurnOfDump"}}};
 
 }  // namespace
 
@@ -99,6 +103,8 @@ void Readers::run(Crew& crew, Reader& reader, std::size_t number) {
       runtime::Task::current().park_until(kNever);
       continue;
     }
+    runtime::note_wait(kTurnOf[raw(reader.turn.asker())],
+ Clock::now() - reader.turn.jobs.front().waits_since);
     io::read_as(reader.turn.asker());
     answer_(reader.turn);
     reader.turn.jobs.clear();

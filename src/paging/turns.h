@@ -23,7 +23,7 @@ namespace baton::paging {
 struct Job {
   std::shared_ptr<Outbox> outbox;
   Question question;
-  Deadline expires;  // If replay has not reached it by then.
+  Deadline waits_since;  // For replay, and then for its turn.
 };
 
 // One borrower's questions of one asker, which are read together: a lookup, or about a run of

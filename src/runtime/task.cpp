@@ -157,6 +157,8 @@ void note_holding_locks(bool holds) {
   }
 }
 
+bool is_holding_locks() { return Fiber::running() != nullptr && Fiber::running()->holds_locks; }
+
 void let_holders_pass() {
   if (Fiber* fiber = Fiber::running()) {
     fiber->worker().yield_to_holders(*fiber);
