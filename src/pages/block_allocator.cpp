@@ -46,6 +46,7 @@ std::uint32_t BlockAllocator::size() const {
 void BlockAllocator::raise_limit(std::uint32_t blocks) {
   const std::size_t words = (std::max(blocks, limit_) + kWordBits - 1) / kWordBits;
   limit_ = words * kWordBits;
+  no_run_fits_ = UINT32_MAX;
   for (Bits* bits : {&live_, &pinned_, &newest_checkpoint_, &vacated_since_newest_, &vacated_}) {
     bits->resize(std::max(bits->size(), words));
   }
@@ -136,6 +137,20 @@ BlockAllocator::Run BlockAllocator::find_run(std::uint32_t least, std::uint32_t 
     ++end;
   }
   return {cursor_ * kSectorsInBlock, end * kSectorsInBlock};
+}
+
+std::optional<BlockAllocator::Run> BlockAllocator::find_long_run(std::uint32_t least,
+                                                                 std::uint32_t most) {
+  if (least >= no_run_fits_) {
+    return std::nullopt;
+  }
+  const std::uint32_t before = cursor_;
+  if (!seek_free_run(least) && (cursor_ = 0, !seek_free_run(least))) {
+    cursor_ = before;
+    no_run_fits_ = least;
+    return std::nullopt;
+  }
+  return find_run(least, most);
 }
 
 std::uint8_t BlockAllocator::free_sectors_in(std::uint32_t block) const {
@@ -231,7 +246,7 @@ void BlockAllocator::pin(Extent extent) {
 void BlockAllocator::end_checkpoint() {
   pinned_ = newest_checkpoint_;
   vacated_ = vacated_since_newest_;
-  no_gap_fits_ = UINT32_MAX;
+  no_gap_fits_ = no_run_fits_ = UINT32_MAX;
 }
 
 }  // namespace baton::pages

@@ -42,6 +42,8 @@ class BlockAllocator {
     std::uint32_t end_sector;
   };
   Run find_run(std::uint32_t least, std::uint32_t most);
+  // The same, but only where the file has such a run already.
+  std::optional<Run> find_long_run(std::uint32_t least, std::uint32_t most);
   // A gap that fits so many sectors well, if the file is wasteful enough to look for one.
   std::optional<Run> find_gap(std::uint32_t sectors);
   void mark_live(Extent extent);
@@ -93,6 +95,7 @@ class BlockAllocator {
   std::uint32_t cursor_ = 0;
   std::uint32_t gap_cursor_ = 0;
   std::uint32_t no_gap_fits_ = UINT32_MAX;  // So many sectors, until the next checkpoint.
+  std::uint32_t no_run_fits_ = UINT32_MAX;  // So many blocks, until then or until the file grows.
   std::uint32_t live_sectors_ = 0;
   std::uint32_t limit_ = 0;  // Whole words.
   std::uint32_t live_count_ = 0;

@@ -92,7 +92,7 @@ void Merger::call_helpers() {
 // One batch is read while the one before it is written.
 void Merger::run(std::size_t rank) {
   const std::size_t most = std::min(kBatchPages, frames_.capacity() / 16);
-  WriteBatch batch(store_, log_, most);
+  WriteBatch batch(store_, log_, most + kPagesInRun);
   std::vector<PageId> pages;
   std::vector<PageId> absent;  // Those of them that it has to load.
   io::Reads reads;
@@ -143,26 +143,59 @@ bool Merger::is_quiet() {
   return is_quiet_;
 }
 
+QueuedRun Merger::run_with(PageId page) const {
+  const std::shared_ptr<Slice> slice = local_.locate(page).slice;
+  return slice ? slice->queued_run(raw(page) - raw(slice_start(page))) : QueuedRun();
+}
+
+// Several pages of a run may call for it before it is written, and it should be written once.
+void Merger::add_new(std::span<const PageId> found, std::vector<PageId>& pages) {
+  for (const PageId page : found) {
+    if (under_way_.insert(page).second) {
+      pages.push_back(page);
+    }
+  }
+}
+
+// Such a page cannot wait for its run, but takes it along if that is halfway there. It may itself
+// have been taken along since it was listed.
+void Merger::add_long_queues(std::size_t most, std::vector<PageId>& pages) {
+  for (std::vector<PageId> next;
+       pages.size() < most && !(next = local_.take_long_queues(1)).empty();) {
+    const PageId page = next.front();
+    const QueuedRun run = run_with(page);
+    if (run.is_even() && run.worth(page) >= ChangeQueues::kLongBytes / 2) {
+      add_new(run.pages_worth(1), pages);
+    } else if (run.bytes[raw(page) % kPagesInRun] >= ChangeQueues::kLongBytes) {
+      add_new(next, pages);
+    }
+  }
+}
+
 void Merger::add_offered(std::size_t most, std::vector<PageId>& pages) {
   if (offers_.are_wanted() && Clock::now() >= next_survey_) {
     next_survey_ = after(kSurveyTime);
-    const std::scoped_lock lock(hand_mutex_);
     survey();
   }
-  std::ranges::copy_if(offers_.take(most - pages.size()), std::back_inserter(pages),
-                       [this](PageId page) { return pool_.is_cached(page); });
+  std::vector<PageId> offered = offers_.take(most - std::min(most, pages.size()));
+  std::erase_if(offered,
+                [this](PageId page) { return !pool_.is_cached(page) || run_with(page).is_even(); });
+  add_new(offered, pages);
 }
 
+// The last run may take it past `most`.
 std::vector<PageId> Merger::choose(std::size_t most, std::size_t rank) {
-  std::vector<PageId> pages = local_.take_long_queues(most);
+  const bool is_full = is_due(rank);
+  const bool goes_round = is_full || (rank == 0 && chunks_.used_bytes() != 0 && is_quiet());
+  std::vector<PageId> pages;
+  const std::scoped_lock lock(hand_mutex_);
+  add_long_queues(most, pages);
   if (rank == 0) {
     add_offered(most, pages);
   }
-  const bool is_full = is_due(rank);
-  if (!is_full && (rank != 0 || chunks_.used_bytes() == 0 || !is_quiet())) {
+  if (!goes_round) {
     return pages;
   }
-  const std::scoped_lock lock(hand_mutex_);
   for (std::size_t stripes = 0; pages.size() < most && stripes <= kStripesInSlice;) {
     if (slice_ == slices_.size()) {
       begin_stripe();
@@ -170,7 +203,9 @@ std::vector<PageId> Merger::choose(std::size_t most, std::size_t rank) {
       continue;
     }
     const std::size_t end = (stripe_ + 1) * kStripePages;
-    index_ = slices_[slice_]->list_queued(index_, end, is_full ? least_bytes_ : 1, most, pages);
+    for (; index_ < end && pages.size() < most; index_ += kPagesInRun) {
+      add_new(slices_[slice_]->queued_run(index_).pages_worth(is_full ? least_bytes_ : 1), pages);
+    }
     if (index_ == end) {
       index_ -= kStripePages;
       ++slice_;
@@ -202,7 +237,8 @@ std::size_t Merger::sample_long_queue() {
   std::vector<std::size_t> lengths;
   for (std::size_t each = 0; each < kSamples; ++each) {
     const Slice& slice = *slices_[random_() % slices_.size()];
-    if (const std::size_t bytes = slice.queued_bytes(random_() % pages_in_slice(PageId{}))) {
+    const std::size_t index = random_() % pages_in_slice(PageId{});
+    if (const std::size_t bytes = slice.queued_run(index).worth(PageId{index})) {
       lengths.push_back(bytes);
     }
   }
@@ -251,6 +287,10 @@ void Merger::write(std::span<const PageId> pages, WriteBatch& batch) {
   }
   if (!batch.write()) {
     runtime::sleep_for(kPauseWithoutRoom);
+  }
+  const std::scoped_lock lock(hand_mutex_);
+  for (const PageId page : pages) {
+    under_way_.erase(page);
   }
 }
 

@@ -2,11 +2,13 @@
 // helpers that join in, one after another, as it falls behind.
 //
 // It goes round the pages in order, and takes the eighth whose queues are longest. So under
-// even traffic a page is written once it has about twice its share of the queues' memory. It only
-// loads pages and has them written whole, as any task may, and so adds no rule of its own.
+// even traffic a page is written once it has about twice its share of the queues' memory. Neighbours
+// that are all being changed go together (queued_run.h). It only loads pages and has them written whole, as any task may, and so adds no rule of its own.
 // Those that it loaded leave at once, or they would push out the pages that are in use.
 // Where writers load pages, the evictor offers it enough of those, and it need not go round.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <mutex>
@@ -38,7 +40,10 @@ class Merger {
   std::size_t sample_long_queue() REQUIRES_LOCK(hand_mutex_);
   bool is_quiet();
   std::vector<PageId> choose(std::size_t most, std::size_t rank);
-  void add_offered(std::size_t most, std::vector<PageId>& pages);
+  QueuedRun run_with(PageId page) const;
+  void add_new(std::span<const PageId> found, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
+  void add_long_queues(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
+  void add_offered(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
   void begin_stripe() REQUIRES_LOCK(hand_mutex_);
   void survey() REQUIRES_LOCK(hand_mutex_);
   void mark_for_writing(PageId page);
@@ -62,6 +67,7 @@ class Merger {
   std::size_t index_ GUARDED_BY_LOCK(hand_mutex_) = 0;
   std::size_t least_bytes_ GUARDED_BY_LOCK(hand_mutex_) = 1;  // Of a queue that is worth merging.
   std::uint64_t merged_at_sample_ GUARDED_BY_LOCK(hand_mutex_) = UINT64_MAX;
+  absl::flat_hash_set<PageId> under_way_ GUARDED_BY_LOCK(hand_mutex_);  // Chosen, and not written.
   std::minstd_rand random_ GUARDED_BY_LOCK(hand_mutex_);
 
   // The first thread's own.

@@ -206,16 +206,22 @@ Slice::Queued Slice::queued() const {
   return {queues_.total_bytes(), queues_.count(), stored_pages_};
 }
 
-std::size_t Slice::queued_bytes(std::size_t index) const {
+QueuedRun Slice::queued_run(std::size_t index) const {
+  const std::size_t first = index - index % kPagesInRun;
+  QueuedRun run{PageId{raw(first_) + first}};
   const std::scoped_lock lock(mutex_);
-  return queues_.bytes(index);
+  for (std::size_t each = 0; each < kPagesInRun && first + each < map_.size(); ++each) {
+    run.bytes[each] = queues_.bytes(first + each);
+    run.is_stored[each] = run.bytes[each] > 0 || map_[first + each].sectors > 0;
+  }
+  return run;
 }
 
-std::size_t Slice::list_queued(std::size_t index, std::size_t end, std::size_t least_bytes,
-                               std::size_t most, std::vector<PageId>& found) const {
+std::size_t Slice::list_queued(std::size_t index, std::size_t end, std::size_t most,
+                               std::vector<PageId>& found) const {
   const std::scoped_lock lock(mutex_);
   for (index = queues_.count() > 0 ? index : end; index < end && found.size() < most; ++index) {
-    if (queues_.bytes(index) >= least_bytes) {
+    if (queues_.bytes(index) > 0) {
       found.push_back(PageId{raw(first_) + index});
     }
   }
@@ -235,7 +241,7 @@ void Slice::remap(std::size_t index, Extent extent) {
 }
 
 void Slice::write(std::span<const PageId> pages, std::span<Extent> extents, const char* packed) {
-  file_.write(extents, packed);
+  file_.write(extents, packed, SliceFile::Placing::kAnywhere, pages);
   const std::scoped_lock lock(mutex_);
   for (std::size_t each = 0; each < pages.size(); ++each) {
     sectors_to_move_ += kMostMovedForOneWritten * extents[each].sectors;

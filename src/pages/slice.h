@@ -28,6 +28,7 @@
 #include "base/spinning_mutex.h"
 #include "pages/change_queues.h"
 #include "pages/extent.h"
+#include "pages/queued_run.h"
 #include "pages/slice_file.h"
 #include "pages/slice_root.h"
 
@@ -108,11 +109,11 @@ class Slice {
     std::uint64_t stored_pages = 0;  // With or without a queue.
   };
   Queued queued() const;
-  std::size_t queued_bytes(std::size_t index) const;
-  // Adds pages with so many bytes queued, from one index up to another, until there are `most`.
-  // Returns the index that it reached.
-  std::size_t list_queued(std::size_t index, std::size_t end, std::size_t least_bytes,
-                          std::size_t most, std::vector<PageId>& found) const;
+  // Of the run that has the page at that index.
+  QueuedRun queued_run(std::size_t index) const;
+  // Adds pages that have a queue, from one index up to another, until there are `most`. Returns the
+  // index that it reached.
+  std::size_t list_queued(std::size_t index, std::size_t end, std::size_t most, std::vector<PageId>& found) const;
 
   // The most that a checkpoint may do to the journal. After kNothing the log must still be replayed
   // from the last checkpoint's position.

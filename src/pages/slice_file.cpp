@@ -15,6 +15,7 @@
 #include "io/memory.h"
 #include "io/waiting_disk.h"
 #include "log/file_format.h"
+#include "pages/shards.h"
 #include "runtime/task.h"
 
 namespace baton::pages {
@@ -40,15 +41,46 @@ struct Placed {
   std::vector<Extent> padding;
 };
 
-// Puts the extents side by side, in gaps or in runs of free blocks.
-Placed place(std::span<Extent> extents, bool may_fill_gaps, BlockAllocator& blocks) {
+// The sectors of the first pages, if enough of one run come together to be worth keeping so.
+std::uint32_t sectors_together(std::span<const Extent> extents, std::span<const PageId> pages) {
+  constexpr std::size_t kFewestTogether = 4;
+  std::size_t count = 0;
+  std::uint32_t sectors = 0;
+  for (; count < std::min(extents.size(), pages.size()) &&
+         raw(pages[count]) / kPagesInRun == raw(pages.front()) / kPagesInRun;
+       ++count) {
+    sectors += extents[count].sectors;
+  }
+  return count >= kFewestTogether ? sectors : 0;
+}
+
+// For all of them, or else for a half or a quarter.
+std::optional<Run> find_room_together(std::uint32_t sectors, std::uint32_t first_sectors,
+                                      std::uint32_t most_sectors, BlockAllocator& blocks) {
+  std::optional<Run> room;
+  for (std::uint32_t parts = 1; parts <= 4 && !room && sectors / parts > first_sectors; parts *= 2) {
+    room = blocks.find_long_run(blocks_for(sectors / parts), blocks_for(most_sectors));
+  }
+  return room;
+}
+
+// Puts the extents side by side, in gaps or in runs of free blocks. `pages` may be empty.
+Placed place(std::span<Extent> extents, std::span<const PageId> pages, bool may_fill_gaps,
+             BlockAllocator& blocks) {
   std::uint32_t left = 0;
   std::ranges::for_each(extents, [&](Extent extent) { left += extent.sectors; });
   Placed placed;
   for (auto next = extents.begin(); left > 0;) {
     next = std::find_if(next, extents.end(), [](Extent extent) { return extent.sectors > 0; });
-    const std::optional<Run> gap = may_fill_gaps ? blocks.find_gap(next->sectors) : std::nullopt;
-    const Run room = gap ? *gap : blocks.find_run(blocks_for(next->sectors), blocks_for(left));
+    const std::size_t done = next - extents.begin();
+    const std::optional<Run> together = find_room_together(
+        sectors_together(extents.subspan(done), pages.subspan(std::min(done, pages.size()))),
+        next->sectors, left, blocks);
+    const std::optional<Run> gap =
+        may_fill_gaps && !together ? blocks.find_gap(next->sectors) : std::nullopt;
+    const Run room = together ? *together
+                     : gap    ? *gap
+                              : blocks.find_run(blocks_for(next->sectors), blocks_for(left));
     std::uint32_t end = room.first_sector;
     for (; next != extents.end() && end + next->sectors <= room.end_sector; ++next) {
       if (next->sectors > 0) {
@@ -154,7 +186,7 @@ bool SliceFile::make_room(std::uint64_t wanted, std::uint64_t& spare_bytes) {
       [&] { grow_to(end + io::round_up_to_block(growth) / kBlockBytes); });
 }
 
-void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing) {
+void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing, std::span<const PageId> pages) {
   const bool may_fill_gaps = placing == Placing::kAnywhere && can_fill_gaps_;
   const std::uint32_t longest_step = growth_step_for(extents);
   std::size_t placed = 0;
@@ -167,7 +199,7 @@ void SliceFile::write(std::span<Extent> extents, const char* packed, Placing pla
         extents.subspan(placed, std::min(extents.size() - placed, kMostPagesInOneWrite));
     Placed chosen;
     const std::uint32_t limit = with_blocks([&](BlockAllocator& blocks) {
-      chosen = place(part, may_fill_gaps, blocks);
+      chosen = place(part, pages.subspan(std::min(placed, pages.size())), may_fill_gaps, blocks);
       return blocks.limit();
     });
     const absl::Cleanup frees_padding = [&] { free(chosen.padding); };

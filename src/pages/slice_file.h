@@ -34,8 +34,10 @@ class SliceFile {
   std::string read(Extent extent) const;
   // Chooses each extent's first sector and marks it live. They lie one after another in `packed`.
   // If it throws, none is live. With kOwnBlocks they share no block with what was written before.
+  // Given their pages, in order, it tries to keep those of one run (shards.h) together.
   enum class Placing : bool { kAnywhere, kOwnBlocks };
-  void write(std::span<Extent> extents, const char* packed, Placing placing = Placing::kAnywhere);
+  void write(std::span<Extent> extents, const char* packed, Placing placing = Placing::kAnywhere,
+ std::span<const PageId> pages = {});
   // Cuts a few megabytes of free blocks off the end. Returns false if there are none.
   bool cut();
 

@@ -45,7 +45,7 @@ bool rewrite_and_commit(LocalStore& store, std::span<const PageId> pages) {
 
 bool merge_loaded_from(LocalStore& store, Slice& slice, std::size_t index) {
   for (std::vector<PageId> pages; index < slice.loaded_end(); pages.clear()) {
-    index = slice.list_queued(index, slice.loaded_end(), 1, kSurplusPagesInCommit, pages);
+    index = slice.list_queued(index, slice.loaded_end(), kSurplusPagesInCommit, pages);
     if (!pages.empty() && (slice.file().is_disk_full() || !rewrite_and_commit(store, pages))) {
       spdlog::warn("the disk is full, so the other queued changes stay in memory, past its limit");
       return false;

@@ -1,12 +1,18 @@
 #include "pages/write_batch.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
+#include "base/check.h"
 #include "io/background.h"
 #include "io/waiting_disk.h"
+#include "pages/shards.h"
 
 namespace baton::pages {
 namespace {
+
+constexpr Duration kWaryAfterRefusal = std::chrono::seconds(10);
 
 // Takes no latch, so the page's users never wait for this thread.
 bool try_copy(const Frame& frame, char* copy) {
@@ -25,7 +31,7 @@ WriteBatch::WriteBatch(PageStore& store, const log::Log& log, std::size_t capaci
     : store_(store),
       log_(log),
       capacity_(capacity),
-      copies_(std::make_unique_for_overwrite<char[]>(capacity * kPageBytes)) {}
+      copies_(std::make_unique_for_overwrite<char[]>((capacity + kPagesInRun - 1) * kPageBytes)) {}
 
 void WriteBatch::give_up() {
   for (Frame* frame : frames_) {
@@ -35,6 +41,11 @@ void WriteBatch::give_up() {
 }
 
 WriteBatch::Outcome WriteBatch::add(Frame& frame, Lsn limit) {
+  CHECK(!is_full(), "a page is added to a full batch");
+  return add_regardless(frame, limit);
+}
+
+WriteBatch::Outcome WriteBatch::add_regardless(Frame& frame, Lsn limit) {
   if (frame.page() == kNoPage) {
     return Outcome::kClean;
   }
@@ -44,6 +55,31 @@ WriteBatch::Outcome WriteBatch::add(Frame& frame, Lsn limit) {
   const Outcome outcome = copy_claimed(frame, limit, &copies_[frames_.size() * kPageBytes]);
   if (outcome != Outcome::kAdded) {
     frame.unclaim();
+  }
+  return outcome;
+}
+
+// A page that is still changing would only be written twice. After a refusal, smaller writes are
+// likelier to fit.
+WriteBatch::Outcome WriteBatch::add_with_run(Frames& frames, Frame& frame, Lsn limit) {
+  constexpr std::size_t kFewestOthers = kPagesInRun * 3 / 4;
+  constexpr std::uint64_t kLogSinceLastChange = 2 << 20;
+  const Outcome outcome = add(frame, limit);
+  if (outcome != Outcome::kAdded || is_version_page(images_.back().id) ||
+      (refusals_ > 0 && Clock::now() < last_refusal_ + kWaryAfterRefusal)) {
+    return outcome;
+  }
+  const std::uint64_t own = raw(images_.back().id);
+  const Lsn saved = log_.saved();
+  absl::InlinedVector<Frame*, kPagesInRun> others;
+  for (std::uint64_t step = 1; step < kPagesInRun; ++step) {
+    Frame* other = frames.find_quickly(PageId{own ^ step});
+    if (other != nullptr && other->is_dirty() && peek_lsn(*other) + kLogSinceLastChange <= saved) {
+      others.push_back(other);
+    }
+  }
+  if (others.size() >= kFewestOthers) {
+    std::ranges::for_each(others, [&](Frame* other) { add_regardless(*other, saved); });
   }
   return outcome;
 }
@@ -112,6 +148,7 @@ bool WriteBatch::write() {
   } else {
     give_up();
     ++refusals_;
+    last_refusal_ = Clock::now();
   }
   frames_.clear();
   images_.clear();

@@ -39,9 +39,13 @@ class WriteBatch {
   };
   // Never waits, because the latch's holder may be waiting for a frame that this batch has claimed.
   Outcome add(Frame& frame, Lsn limit);
+  // The same, but a page whose whole run (shards.h) is dirty and no longer changing takes that
+  // along, so that they lie together. A load leaves such runs all over the pool.
+  Outcome add_with_run(Frames& frames, Frame& frame, Lsn limit);
 
   std::span<Frame* const> frames() const { return frames_; }
-  bool is_full() const { return frames_.size() == capacity_; }
+  // Then nothing may be added. The last run may have taken it past its capacity.
+  bool is_full() const { return frames_.size() >= capacity_; }
   // The position that must be saved before write().
   Lsn newest() const { return newest_; }
 
@@ -54,6 +58,7 @@ class WriteBatch {
 
  private:
   void give_up();
+  Outcome add_regardless(Frame& frame, Lsn limit);
   Outcome queue_changes(Frame& frame, Lsn limit);
   Outcome copy_claimed(Frame& frame, Lsn limit, char* copy);
 
@@ -65,6 +70,7 @@ class WriteBatch {
   std::vector<PageImage> images_;
   Lsn newest_{};
   std::uint64_t refusals_ = 0;
+  Deadline last_refusal_{};
   std::uint64_t pages_written_ = 0;
 };
 
