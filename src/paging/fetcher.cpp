@@ -42,11 +42,18 @@ constexpr std::size_t kMostPauses = 3;
 constexpr std::array<runtime::WaitEvent, io::kAskers> kLoanOf{
     {{"IO", "LoanOfLookup"}, {"IO", "LoanOfScan"}, {"IO", "LoanOfDump"}}};
 
-// Whole pages that are asked for together are taken for a scan's.
-io::Asker asker_of(const Loan& loan, std::size_t asked_together) {
+// A whole page is taken for a scan's if it is asked for next to another of its run.
+io::Asker asker_of(std::span<const std::shared_ptr<Loan>> loans, std::size_t index) {
+  const Loan& loan = *loans[index];
+  const auto is_in_run = [&](std::size_t other) {
+    return other < loans.size() &&
+           raw(loans[other]->page) / pages::kPagesInRun == raw(loan.page) / pages::kPagesInRun;
+  };
   const bool is_lookup =
-      loan.more_pages.empty() && (asked_together == 1 || pages::key_wished_by(loan.wish) ||
-                                  (!loan.wish.empty() && tree::Wish::decode(loan.wish).key));
+      loan.wish.empty()
+          ? !is_in_run(index - 1) && !is_in_run(index + 1)
+          : loan.more_pages.empty() &&
+                (pages::key_wished_by(loan.wish) || tree::Wish::decode(loan.wish).key);
   return io::asker_of_loan(is_lookup ? io::Sought::kLookup : io::Sought::kRun);
 }
 
@@ -164,8 +171,8 @@ void Fetcher::ask(std::span<const std::shared_ptr<Loan>> loans) {
   const Deadline now = Clock::now();
   std::unique_lock lock(mutex_);
   note_asker(runtime::Task::current());
-  for (const auto& loan : loans) {
-    dispatch(std::make_shared<Job>(Job{loan, asker_of(*loan, loans.size()), now, now}), now);
+  for (std::size_t each = 0; each < loans.size(); ++each) {
+    dispatch(std::make_shared<Job>(Job{loans[each], asker_of(loans, each), now, now}), now);
   }
   flush();
   const bool alone = peers_.empty();
