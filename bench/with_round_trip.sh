@@ -1,8 +1,9 @@
 #!/bin/bash
 # Runs a command in a network of its own, where every round trip over 127.0.0.1 takes so long.
+# Connections to the range of ports in NEAR_PORTS are spared. One thread carries all the rest.
 # It needs root, and `cmake --build build --target delay_line`.
 #
-#   bench/with_round_trip.sh MICROSECONDS bench/run_night.py --size 10gb --only writes
+#   NEAR_PORTS=5500-5520 bench/with_round_trip.sh 2000 bench/run_night.py --size 10gb --port 5500
 set -euo pipefail
 
 if [ -z "${IN_OWN_NETWORK:-}" ]; then
@@ -22,7 +23,10 @@ trap 'kill $!' EXIT
 
 # What this machine sends goes out through the device, and what comes back in is delivered.
 ip route add 127.0.0.1 dev far src 127.0.0.1 table 100
-ip rule add preference 2 lookup local
-ip rule add preference 1 iif lo to 127.0.0.1 lookup 100
+ip rule add preference 3 lookup local
+ip rule add preference 2 iif lo to 127.0.0.1 lookup 100
+for end in ${NEAR_PORTS:+sport dport}; do
+  ip rule add preference 1 "$end" "$NEAR_PORTS" lookup local
+done
 ip rule del preference 0
 "$@"
