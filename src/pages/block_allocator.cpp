@@ -145,12 +145,15 @@ std::optional<BlockAllocator::Run> BlockAllocator::find_long_run(std::uint32_t l
     return std::nullopt;
   }
   const std::uint32_t before = cursor_;
-  if (!seek_free_run(least) && (cursor_ = 0, !seek_free_run(least))) {
-    cursor_ = before;
-    no_run_fits_ = least;
-    return std::nullopt;
+  for (const std::uint32_t start : {before, 0U}) {
+    cursor_ = start;
+    if (seek_free_run(least)) {
+      return find_run(least, most);
+    }
   }
-  return find_run(least, most);
+  cursor_ = before;
+  no_run_fits_ = least;
+  return std::nullopt;
 }
 
 std::uint8_t BlockAllocator::free_sectors_in(std::uint32_t block) const {

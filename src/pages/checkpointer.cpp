@@ -367,7 +367,7 @@ bool Checkpointer::try_write_group(std::size_t group, WriteBatch& batch, const G
   const std::size_t end = std::min((group + 1) * kGroupFrames, frames_.used());
   for (std::size_t index = group * kGroupFrames; index < end; ++index) {
     if ((batch.is_full() && !write_when_saved(batch, give_up)) ||
- !add_when_possible(frames_[index], batch, give_up)) {
+        !add_when_possible(frames_[index], batch, give_up)) {
       return false;
     }
   }
@@ -375,7 +375,9 @@ bool Checkpointer::try_write_group(std::size_t group, WriteBatch& batch, const G
 }
 
 bool Checkpointer::add_when_possible(Frame& frame, WriteBatch& batch, const GiveUp& give_up) {
-  const auto try_add = [&] { return batch.add_with_run(frames_, frame, kAnyPosition) != WriteBatch::Outcome::kBusy; };
+  const auto try_add = [&] {
+    return batch.add_with_run(frames_, frame, kAnyPosition) != WriteBatch::Outcome::kBusy;
+  };
   for (int tries = 0; tries < kPoliteTries; ++tries, relax_cpu()) {
     if (try_add()) {
       return true;

@@ -303,7 +303,8 @@ std::size_t Evictor::evict(WriteBatch& batch, std::size_t wanted) {
     if (!frame.is_packed() && frame.usage().is_worth_packing() && try_pack(frame)) {
       parts += kParts / 2;
     } else if (try_free(frame) ||
-               (batch.add_with_run(frames_, frame, limit()) == WriteBatch::Outcome::kClean && try_free(frame))) {
+               (batch.add_with_run(frames_, frame, limit()) == WriteBatch::Outcome::kClean &&
+                try_free(frame))) {
       parts += its_parts;
     }
   }

@@ -2,10 +2,11 @@
 // helpers that join in, one after another, as it falls behind.
 //
 // It goes round the pages in order, and takes the eighth whose queues are longest. So under
-// even traffic a page is written once it has about twice its share of the queues' memory. Neighbours
-// that are all being changed go together (queued_run.h). It only loads pages and has them written whole, as any task may, and so adds no rule of its own.
-// Those that it loaded leave at once, or they would push out the pages that are in use.
-// Where writers load pages, the evictor offers it enough of those, and it need not go round.
+// even traffic a page is written once it has about twice its share of the queues' memory.
+// Neighbours that are all being changed go together (queued_run.h). It only loads pages and has
+// them written whole, as any task may, and so adds no rule of its own. Those that it loaded leave
+// at once, or they would push out the pages that are in use. Where writers load pages, the evictor
+// offers it enough of those, and it need not go round.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -41,7 +42,8 @@ class Merger {
   bool is_quiet();
   std::vector<PageId> choose(std::size_t most, std::size_t rank);
   QueuedRun run_with(PageId page) const;
-  void add_new(std::span<const PageId> found, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
+  void add_new(std::span<const PageId> found, std::vector<PageId>& pages)
+      REQUIRES_LOCK(hand_mutex_);
   void add_long_queues(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
   void add_offered(std::size_t most, std::vector<PageId>& pages) REQUIRES_LOCK(hand_mutex_);
   void begin_stripe() REQUIRES_LOCK(hand_mutex_);

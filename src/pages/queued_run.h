@@ -1,8 +1,8 @@
 // The lengths of the queues of one run of neighbours (shards.h), and which of them to merge.
 //
 // A scan reads a run with one request only while its pages lie together, and a page that is written
-// alone leaves them. So a run whose pages are all being changed is judged by their mean, and written
-// whole. That writes hardly more pages, since each has then gathered many changes.
+// alone leaves them. So a run whose pages are all being changed is judged by their mean, and
+// written whole. That writes hardly more pages, since each has then gathered many changes.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -24,7 +24,9 @@ struct QueuedRun {
     return changed >= kFewestEven && changed >= count_stored() - 2;
   }
   // What merging that page would free, for each page that is then written.
-  std::size_t worth(PageId page) const { return is_even() ? mean() : bytes[raw(page) % kPagesInRun]; }
+  std::size_t worth(PageId page) const {
+    return is_even() ? mean() : bytes[raw(page) % kPagesInRun];
+  }
   // The pages that are worth so much, which is at least one.
   absl::InlinedVector<PageId, kPagesInRun> pages_worth(std::size_t least_bytes) const {
     absl::InlinedVector<PageId, kPagesInRun> pages;

@@ -113,7 +113,8 @@ class Slice {
   QueuedRun queued_run(std::size_t index) const;
   // Adds pages that have a queue, from one index up to another, until there are `most`. Returns the
   // index that it reached.
-  std::size_t list_queued(std::size_t index, std::size_t end, std::size_t most, std::vector<PageId>& found) const;
+  std::size_t list_queued(std::size_t index, std::size_t end, std::size_t most,
+                          std::vector<PageId>& found) const;
 
   // The most that a checkpoint may do to the journal. After kNothing the log must still be replayed
   // from the last checkpoint's position.

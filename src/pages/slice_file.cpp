@@ -58,7 +58,8 @@ std::uint32_t sectors_together(std::span<const Extent> extents, std::span<const 
 std::optional<Run> find_room_together(std::uint32_t sectors, std::uint32_t first_sectors,
                                       std::uint32_t most_sectors, BlockAllocator& blocks) {
   std::optional<Run> room;
-  for (std::uint32_t parts = 1; parts <= 4 && !room && sectors / parts > first_sectors; parts *= 2) {
+  for (std::uint32_t parts = 1; parts <= 4 && !room && sectors / parts > first_sectors;
+       parts *= 2) {
     room = blocks.find_long_run(blocks_for(sectors / parts), blocks_for(most_sectors));
   }
   return room;
@@ -186,7 +187,8 @@ bool SliceFile::make_room(std::uint64_t wanted, std::uint64_t& spare_bytes) {
       [&] { grow_to(end + io::round_up_to_block(growth) / kBlockBytes); });
 }
 
-void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing, std::span<const PageId> pages) {
+void SliceFile::write(std::span<Extent> extents, const char* packed, Placing placing,
+                      std::span<const PageId> pages) {
   const bool may_fill_gaps = placing == Placing::kAnywhere && can_fill_gaps_;
   const std::uint32_t longest_step = growth_step_for(extents);
   std::size_t placed = 0;

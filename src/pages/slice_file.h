@@ -37,7 +37,7 @@ class SliceFile {
   // Given their pages, in order, it tries to keep those of one run (shards.h) together.
   enum class Placing : bool { kAnywhere, kOwnBlocks };
   void write(std::span<Extent> extents, const char* packed, Placing placing = Placing::kAnywhere,
- std::span<const PageId> pages = {});
+             std::span<const PageId> pages = {});
   // Cuts a few megabytes of free blocks off the end. Returns false if there are none.
   bool cut();
 

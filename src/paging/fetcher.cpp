@@ -49,11 +49,10 @@ io::Asker asker_of(std::span<const std::shared_ptr<Loan>> loans, std::size_t ind
     return other < loans.size() &&
            raw(loans[other]->page) / pages::kPagesInRun == raw(loan.page) / pages::kPagesInRun;
   };
-  const bool is_lookup =
-      loan.wish.empty()
-          ? !is_in_run(index - 1) && !is_in_run(index + 1)
-          : loan.more_pages.empty() &&
-                (pages::key_wished_by(loan.wish) || tree::Wish::decode(loan.wish).key);
+  const bool is_lookup = loan.wish.empty()
+                             ? !is_in_run(index - 1) && !is_in_run(index + 1)
+                             : loan.more_pages.empty() && (pages::key_wished_by(loan.wish) ||
+                                                           tree::Wish::decode(loan.wish).key);
   return io::asker_of_loan(is_lookup ? io::Sought::kLookup : io::Sought::kRun);
 }
 

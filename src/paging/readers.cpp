@@ -104,7 +104,7 @@ void Readers::run(Crew& crew, Reader& reader, std::size_t number) {
       continue;
     }
     runtime::note_wait(kTurnOf[raw(reader.turn.asker())],
- Clock::now() - reader.turn.jobs.front().waits_since);
+                       Clock::now() - reader.turn.jobs.front().waits_since);
     io::read_as(reader.turn.asker());
     answer_(reader.turn);
     reader.turn.jobs.clear();
