@@ -70,8 +70,11 @@ Lsn Housekeeper::raise_oldest(const Positions& positions) {
   const auto back = [end = raw(positions.durable)](std::uint64_t bytes) {
     return Lsn{end - std::min(end, bytes)};
   };
-  const Lsn wanted = std::min(Lsn{raw(recovery_start_.load()) - 1}, back(keep_bytes_ + 1));
+  const bool spares_none = segments_.needs_old_file();
+  const Lsn wanted =
+      std::min(Lsn{raw(recovery_start_.load()) - 1}, back((spares_none ? 0 : keep_bytes_) + 1));
   const Lsn limit = back(segments_.allows(io::DiskUse::kSlack) ? limits_.held_bytes
+                         : spares_none                         ? segments_.bytes_in_each() / 2
                                                                : limits_.held_bytes_on_full_disk);
   return holds_.raise_oldest(segments_.segment_start(wanted),
                              std::min(limit, positions.consumers.value_or(limit)),

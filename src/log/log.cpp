@@ -45,7 +45,8 @@ Log::Log(const LogOptions& options, Lsn known_saved)
                new_control(options, {}, Checksum::kUnknown, kThisRelease.oldest),
                options.mirror_dir),
       segments_(*options.disk, options.dir, control_.get().segment_bytes,
-                [this](Lsn end) { note_file(end); }),
+                [this](Lsn end) { note_file(end); },
+                options.lives_on_its_files ? Segments::Awaits::kRoomOrOldFile : Segments::Awaits::kRoom),
       mirror_(options.mirror_dir.empty()
                   ? std::nullopt
                   : std::make_optional<Mirror>(*options.disk, options.mirror_dir, segments_)),
@@ -334,6 +335,8 @@ void Log::append_held_back() {
     held_back_.clear();
     throw_damaged_log(appended() + parsed.bytes);
   }
+  // A file is freed by a checkpoint, which waits until all the log that has come is durable.
+  segments_.await_file(appended() + parsed.bytes + kSealReachBytes);
   for (const Record& record : received_) {
     if (record.type == RecordType::kEpoch) {
       add_epoch(start_of(record), record.payload);

@@ -53,6 +53,8 @@ struct LogOptions {
   std::size_t segment_bytes = 16 << 20;  // For a new log. An existing one keeps its own.
   std::uint64_t keep_bytes = 0;          // The newest log that is always kept, for absent replicas.
   bool holds_all_at_first = false;       // See take_first_hold().
+  // With no room left it goes on in the files that it has, and keeps no log for other nodes.
+  bool lives_on_its_files = false;
   Housekeeper::Limits limits;
   io::Disk* disk = &io::system_disk();
   OnDamage on_damage;  // May be empty.

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/schedule_point.h"
+#include "io/background.h"
 #include "io/waiting_disk.h"
 #include "log/file_format.h"
 
@@ -22,15 +23,17 @@ constexpr std::size_t kPreparedAhead = 2;
 constexpr std::size_t kMostAhead = 12;
 
 constexpr auto kFillPause = std::chrono::microseconds(200);
+constexpr auto kOldFilePause = std::chrono::milliseconds(20);
 
 }  // namespace
 
 Segments::Segments(io::Disk& disk, Path dir, std::uint64_t segment_bytes,
-                   std::function<void(Lsn)> on_entering)
+                   std::function<void(Lsn)> on_entering, Awaits awaits)
     : disk_(disk),
       dir_(std::move(dir)),
       bytes_(segment_bytes),
       on_entering_(std::move(on_entering)),
+      awaits_(awaits),
       remover_(disk) {
   disk_.sync_folder(dir_);
   for (const std::string& name : disk_.list(dir_)) {
@@ -47,6 +50,27 @@ Segments::Path Segments::path_of(Lsn start) const { return dir_ / numbered_name(
 bool Segments::has(Lsn position) const {
   const std::scoped_lock lock(mutex_);
   return present_.contains(segment_start(position));
+}
+
+bool Segments::is_first(Lsn start) const {
+  const std::scoped_lock lock(mutex_);
+  return present_.lower_bound(start) == present_.begin();
+}
+
+void Segments::await_file(Lsn position) {
+  if (awaits_ == Awaits::kRoom) {
+    return;
+  }
+  const auto await = [this](Lsn start) {
+    if (!has(start)) {
+      io::stop_node_on_failure([&] { open_or_create(start); });
+    }
+  };
+  await(segment_start(position));
+  // With one file, none could ever become an old one.
+  if (is_first(segment_start(position)) && disk_.allows(io::DiskUse::kNewData)) {
+    await(segment_end(position));
+  }
 }
 
 std::optional<Lsn> Segments::first_after(Lsn position) const {
@@ -153,21 +177,37 @@ void Segments::overwrite(Lsn from, std::span<const char> blocks) {
   });
 }
 
+// Nothing was ready. An unwritten file syncs more slowly, but filling it would take far longer.
+bool Segments::try_create(Lsn start) {
+  const Path draft = dir_ / "urgent.new";
+  const auto create = [&] { create_draft(draft)->sync(); };
+  if (awaits_ == Awaits::kRoom) {
+    create();
+  } else if (!io::try_without_waiting(create)) {
+    return false;
+  }
+  disk_.rename(draft, path_of(start));
+  return true;
+}
+
 std::unique_ptr<io::File> Segments::open_or_create(Lsn start) {
   std::unique_lock adds(adding_);
   std::unique_lock lock(mutex_);
   last_entered_ = std::max(last_entered_, start);
-  const bool missing = !present_.contains(start) || !disk_.exists(path_of(start));
-  if (missing) {
-    // Nothing was ready. An unwritten file syncs more slowly, but filling it would take far longer.
-    const Path draft = dir_ / "urgent.new";
+  while (!present_.contains(start) || !disk_.exists(path_of(start))) {
     schedule_point("log.segment_missing");
     lock.unlock();
-    create_draft(draft)->sync();
-    disk_.rename(draft, path_of(start));
+    const bool is_created = try_create(start);
+    if (!is_created) {
+      adds.unlock();
+      std::this_thread::sleep_for(kOldFilePause);
+      adds.lock();
+    }
     lock.lock();
-    present_.insert(start);
-    unsynced_names_.insert(start);
+    if (is_created) {
+      present_.insert(start);
+      unsynced_names_.insert(start);
+    }
   }
   const bool name_is_durable = !unsynced_names_.contains(start);
   lock.unlock();

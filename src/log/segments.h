@@ -29,9 +29,12 @@ namespace baton::log {
 
 class Segments {
  public:
+  // What write() waits for if the next file is missing and the disk has no room for it.
+  enum class Awaits : bool { kRoom, kRoomOrOldFile };
+
   // Before write() first puts anything in a file, `on_entering` gets that segment's end.
   Segments(io::Disk& disk, std::filesystem::path dir, std::uint64_t segment_bytes,
-           std::function<void(Lsn)> on_entering = {});
+           std::function<void(Lsn)> on_entering = {}, Awaits awaits = Awaits::kRoom);
 
   // Each then stands in for the other's unreadable blocks. Call before anything is read.
   void pair_with(Segments& twin) {
@@ -44,6 +47,10 @@ class Segments {
   Lsn segment_end(Lsn position) const { return segment_start(position) + bytes_; }
   bool has(Lsn position) const;
   bool allows(io::DiskUse use) const { return disk_.allows(use); }
+  // With kRoomOrOldFile, waits until the file with `position` is there. Otherwise does nothing.
+  void await_file(Lsn position);
+  // Whether someone waits for an old file.
+  bool needs_old_file() const { return awaits_ == Awaits::kRoomOrOldFile && disk_.is_out_of_room(); }
   // The start of the first segment that is there, after the one with `position`.
   std::optional<Lsn> first_after(Lsn position) const;
 
@@ -84,6 +91,8 @@ class Segments {
   std::unique_ptr<io::File> open(Lsn start) const;
   std::unique_ptr<io::File> create_draft(const Path& path) const;
   std::unique_ptr<io::File> open_or_create(Lsn start);
+  bool is_first(Lsn start) const;
+  bool try_create(Lsn start);
   template <typename Bytes, typename Visit>
   void for_each_part(Lsn from, std::span<Bytes> blocks, Visit visit) const;
   bool read_from_twin(Lsn position, std::span<char> block) const;
@@ -95,6 +104,7 @@ class Segments {
   const Path dir_;
   const std::uint64_t bytes_;
   const std::function<void(Lsn)> on_entering_;
+  const Awaits awaits_;
   const Segments* twin_ = nullptr;
   mutable std::atomic<std::uint64_t> blocks_from_twin_ = 0;
 

@@ -162,6 +162,8 @@ log::LogOptions Folder::log_options() const {
           .segment_bytes = options_.log_segment_bytes,
           .keep_bytes = options_.keep_log_bytes,
           .holds_all_at_first = options_.keep_log_bytes != 0,
+          // It can read no borrowed page that is newer than its replay, so that must not stop.
+          .lives_on_its_files = keeping() == Keeping::kNothing,
           .disk = options_.disk,
           .on_damage = options_.on_damage};
 }
