@@ -393,6 +393,11 @@ void Node::converse(const Call& call, replication::Channel& channel) {
         const ThreadLock lock(mutex_);
         return json(call.generation == protocol_.record().generation ? sealed_password_ : "");
       });
+    case Purpose::kHotPages:
+      return request_threads_.converse(
+          channel, [&] { role_runner_.understudy().answer_about_hot_pages(channel); });
+    case Purpose::kWarmUp:
+      return role_runner_.understudy().warm_up(channel);
     case Purpose::kVouch:
       return take_operators_word(call, channel);
   }

@@ -15,6 +15,8 @@ void describe_store(txn::Store& store, NodeStatus& status) {
   status.durable = store.log().durable();
   status.appended = store.log().appended();
   status.refuses_writes = store.is_primary() && store.refuses_writes();
+  status.warming = store.storage().warmer().is_reloading();
+  status.mention(status.warming, "it is filling its cache");
   const TxnId next = store.order().published()->xmax;
   status.transactions = raw(next) - 1;
   for (const auto& [first, last, after_loss] : store.order().skipped()) {

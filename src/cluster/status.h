@@ -37,6 +37,7 @@ struct NodeStatus {
   bool record_went_back = false;  // The one in etcd is older than what this node knows.
   bool stranded = false;          // Its history has parted from the cluster's.
   bool refuses_writes = false;    // For lack of room, though it is the primary.
+  bool warming = false;           // It is reading the pages that it had in use before it started.
   bool cleared = false;           // Its pages are known to lack no log (recovery/probation.h).
   Epoch epoch{};
   Lsn appended{};
@@ -81,6 +82,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     unprotected, record_went_back, epoch, appended, durable, saved, published, holders,
     retained_bytes, cleanup_bytes, transactions, connections, requests, counters, damaged_pages,
     shards, shards_to_copy, archive_backlog_bytes, archive_broken, archived, zone, release,
-    cluster_version, newest_version, stranded, refuses_writes, cleared)
+    cluster_version, newest_version, stranded, refuses_writes, cleared, warming)
 
 }  // namespace baton::cluster

@@ -32,6 +32,7 @@ struct StorageOptions {
   std::uint64_t keep_log_bytes = 0;              // Newest log kept for absent replicas.
   std::size_t log_segment_bytes = 16 << 20;
   bool mirrors_log = false;  // For a node with no peers. Once a folder has a mirror, it is kept up.
+  bool remembers_hot_pages = false;  // For a node that serves, which reads them after a start.
   io::Disk* disk = &io::system_disk();
   log::OnDamage on_damage;
   const PageFormat* format = nullptr;  // Without one, no page is packed and no change is queued.

@@ -36,6 +36,8 @@ class FrameUsage {
   Verdict visit(Holding holding, bool is_inner);
   // Whether it could go unused for a turn of the clock and stay.
   bool has_credit() const { return credit_.load(kRelaxed) > 0; }
+  // The same, and it is no newcomer.
+  bool is_proven() const { return has_credit() && credit_.load(kRelaxed) != kNewcomer; }
   // Lets it stay for two more turns, however it is used.
   void reprieve() { credit_.store(1, kRelaxed); }
   // For a whole page that has spent its credit, and has been packed in place of being evicted.

@@ -68,7 +68,7 @@ Storage::Storage(const StorageOptions& options)
       borrower_(frames_, evictor_, store_, log_, options.peers, tally_),
       pool_(frames_, evictor_, local_, chunks_, borrower_, room_, tally_),
       merger_(frames_, evictor_, pool_, local_, store_, chunks_, log_, tally_),
-      warmer_(frames_, pool_, local_, tally_),
+      warmer_(frames_, pool_, local_, log_, tally_, options),
       checkpointer_(frames_, evictor_, store_, log_, room_, tally_, pace_of(options)) {
   local_.take_room_for_maps_from(frames_);
   store_.set_kept_pages(kept_);
@@ -77,16 +77,20 @@ Storage::Storage(const StorageOptions& options)
   store_.prepare();
   local_.prepare();
   merger_.start();
-  if (options.keeping == Keeping::kShards) {
+  if (options.keeping != Keeping::kNothing) {
     warmer_.start();
   }
 }
 
 void Storage::start_checkpoints(std::function<Checkpoint()> capture) {
   checkpointer_.start(std::move(capture));
+  warmer_.start();  // If it has to borrow, it needs replay too.
 }
 
-void Storage::stop_checkpoints() { checkpointer_.stop(); }
+void Storage::stop_checkpoints() {
+  checkpointer_.stop();
+  warmer_.stop();
+}
 
 bool Storage::checkpoint_now(Deadline deadline) {
   bool done = false;

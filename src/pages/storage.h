@@ -30,6 +30,7 @@ class Storage {
   Holdings& holdings() { return store_; }
   const LocalStore& local() const { return local_; }
   Borrower& borrower() { return borrower_; }
+  Warmer& warmer() { return warmer_; }
   const Tally& tally() const { return tally_; }
   std::uint64_t queued_change_bytes() const { return chunks_.used_bytes(); }
   Checkpoint last_checkpoint() const { return store_.last_checkpoint(); }
@@ -38,6 +39,7 @@ class Storage {
   // Starts continuous checkpoints. `capture` names a position whose records have all been applied
   // to their pages, or are being applied under a latch that is already held.
   void start_checkpoints(std::function<Checkpoint()> capture);
+  // The warmer's thread ends too, for good.
   void stop_checkpoints();
   // Takes one at full speed, after stop_checkpoints() too. Returns false if its position was not
   // saved by the deadline.

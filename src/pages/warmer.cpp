@@ -1,32 +1,210 @@
 #include "pages/warmer.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <utility>
 #include <vector>
+
+#include "io/asker.h"
+#include "io/disk_budget.h"
 
 namespace baton::pages {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr std::size_t kFewestFramesToWarm = 8192;
 constexpr std::size_t kPagesWarmedAtOnce = 256;
-constexpr std::size_t kShareLeftFreeDivisor = 8;
+constexpr Duration kTimeToReplacePool = 10min;
+constexpr double kLeastWarmingPace = 1.0 / 16;
+constexpr Duration kLongestWarmingNap = 50ms;
+
+// After this a balancer is better off with a cold replica than with none.
+constexpr Duration kLongestReload = 1min;
+constexpr Duration kBetweenReloads = 200ms;  // While the lenders cannot be reached.
+constexpr Duration kBetweenLists = 15s;
+constexpr Duration kBetweenStretches = 1s;
 
 }  // namespace
 
+class Warmer::Pass {
+ public:
+  Pass(Warmer& warmer, const Sweep& sweep)
+      : frames_(warmer.frames_),
+        pool_(warmer.pool_),
+        tally_(warmer.tally_),
+        sweep_(sweep),
+        blocks_left_(sweep.share * static_cast<double>(frames_.capacity())) {}
+
+  // Whether a page of that kind would be taken.
+  bool has_room(bool is_hot) const {
+    return (is_hot && blocks_left_ > 0) || !frames_.is_nearly_full();
+  }
+
+  // Returns false if the sweep is to end.
+  bool take(std::span<const PageId> pages, bool is_hot) {
+    for (auto next = pages.begin(); next != pages.end() && has_room(is_hot);) {
+      absent_.clear();
+      for (; next != pages.end() && absent_.size() < kPagesWarmedAtOnce && has_room(is_hot);
+           ++next) {
+        if (pool_.is_cached(*next)) {
+          keep(*next, is_hot);
+        } else if (borrows_ || !pool_.holdings().lacks(*next)) {
+          absent_.push_back(*next);
+        }
+      }
+      if (!load_absent(is_hot)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+ private:
+  // Replay uses only the pages that change, so the clock would take the others for unwanted.
+  void keep(PageId page, bool is_hot) {
+    if (Frame* frame = frames_.find_quickly(page); frame != nullptr && is_hot && blocks_left_ > 0) {
+      frame->usage().note_read();
+      blocks_left_ -= 1.0 / frame->usage().density();
+    }
+  }
+
+  bool load_absent(bool is_hot) {
+    const Deadline began = Clock::now();
+    io::Reads reads = pool_.start_fetching(absent_);
+    pool_.wait(reads);
+    std::size_t loaded = 0;
+    for (const PageId page : absent_) {
+      if (borrows_) {
+        pool_.read(page, Form::kAny);  // It has only been asked for.
+      }
+      loaded += pool_.is_cached(page) ? 1 : 0;
+      keep(page, is_hot);
+    }
+    loaded_ += loaded;
+    tally_.pages_warmed += loaded;
+    const Deadline now = Clock::now();
+    const double pace =
+        std::max(io::DiskBudget::of_this_node().spare_pace(now), kLeastWarmingPace);
+    Duration least = std::chrono::duration_cast<Duration>((now - began) / pace);
+    if (!sweep_.is_hurried && frames_.is_nearly_full()) {
+      least = std::max(least, kTimeToReplacePool / static_cast<Duration::rep>(frames_.capacity()) *
+                                  static_cast<Duration::rep>(absent_.size()));
+    }
+    while (sweep_.go_on(loaded_)) {
+      const Duration left = began + least - Clock::now();
+      if (left <= 0s) {
+        return true;
+      }
+      std::this_thread::sleep_for(std::min(left, kLongestWarmingNap));
+    }
+    return false;
+  }
+
+  Frames& frames_;
+  BufferPool& pool_;
+  Tally& tally_;
+  const Sweep& sweep_;
+  const bool borrows_ = pool_.holdings().keeping() == Keeping::kNothing;
+  double blocks_left_;
+  std::uint64_t loaded_ = 0;
+  std::vector<PageId> absent_;
+};
+
+Warmer::Warmer(Frames& frames, BufferPool& pool, const LocalStore& local, const log::Log& log,
+               Tally& tally, const StorageOptions& options)
+    : frames_(frames),
+      pool_(pool),
+      local_(local),
+      log_(log),
+      tally_(tally),
+      keeps_list_(options.remembers_hot_pages),
+      files_(*options.disk, options.dir) {}
+
+bool Warmer::is_worthwhile() const { return frames_.capacity() >= kFewestFramesToWarm; }
+
+HotPages Warmer::list(std::size_t stretch) const {
+  return HotPages::list(frames_, stretch, pool_.has_evicted());
+}
+
+bool Warmer::sweep(const Sweep& sweep) {
+  io::read_as(io::Asker::kBulkWork);
+  Pass pass(*this, sweep);
+  bool has_others = false;
+  for (const bool is_hot : {true, false}) {
+    for (std::size_t stretch = 0, stretches = 1;
+         stretch < stretches && pass.has_room(is_hot) && (is_hot || has_others); ++stretch) {
+      const std::optional<HotPages> listed = sweep.source(stretch);
+      if (!listed || !pass.take(is_hot ? listed->hot : listed->others, is_hot)) {
+        return false;
+      }
+      stretches = listed->stretches;
+      has_others = has_others || !listed->others.empty();
+    }
+  }
+  return true;
+}
+
 void Warmer::start() {
-  if (frames_.capacity() >= kFewestFramesToWarm) {
+  if (is_worthwhile() && !stopping_ && !thread_.joinable()) {
+    reloading_until_ = keeps_list_ && began_empty_ ? after(kLongestReload) : Deadline{};
     thread_ = io::start_thread("warmer", [this] { run(); });
   }
 }
 
-// One batch is read while the one before it enters the pool.
+void Warmer::stop() {
+  stopping_ = true;
+  doorbell_.ring();
+  thread_ = {};
+}
+
+bool Warmer::pause(Duration time) {
+  for (const Deadline until = after(time); !stopping_ && Clock::now() < until;) {
+    doorbell_.wait_until(until);
+  }
+  return !stopping_;
+}
+
 void Warmer::run() {
+  reload();
+  reloading_until_ = Deadline{};
+  if (pool_.holdings().keeping() == Keeping::kShards) {
+    read_stored_pages();
+  }
+  for (std::size_t stretch = 0;
+       keeps_list_ && pause(stretch == 0 ? kBetweenLists : kBetweenStretches);) {
+    if (log_.version() >= kVersionOfHotPages) {
+      const HotPages listed = list(stretch);
+      files_.write(stretch, listed);
+      stretch = (stretch + 1) % listed.stretches;
+    }
+  }
+}
+
+void Warmer::reload() {
+  while (is_reloading()) {
+    try {
+      sweep({.source = [this](std::size_t stretch) { return files_.read(stretch); },
+             .go_on = [this](std::uint64_t) { return !stopping_; }});
+      return;
+    } catch (const SqlError& error) {
+      spdlog::debug("the cache cannot be filled yet: {}", error.message);
+      if (!pause(kBetweenReloads)) {
+        return;
+      }
+    }
+  }
+}
+
+// One batch is read while the one before it enters the pool.
+void Warmer::read_stored_pages() {
   const Holdings& holdings = pool_.holdings();
   std::optional<PageId> page = local_.first_stored_from({});
   const auto has_more = [&] { return page && !is_version_page(*page); };
   io::Reads reads;
   std::vector<PageId> pages;
-  while (!stopping_ && has_more() &&
-         frames_.free_count() > frames_.capacity() / kShareLeftFreeDivisor) {
+  while (!stopping_ && has_more() && !frames_.is_nearly_full()) {
     for (pages.clear(); has_more() && pages.size() < kPagesWarmedAtOnce;
          page = local_.first_stored_from(successor(*page))) {
       if (!holdings.lacks(*page)) {

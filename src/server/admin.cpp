@@ -1,5 +1,7 @@
 #include "server/admin.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/error.h"
 #include "cluster/etcd/registry.h"
 #include "cluster/folder.h"
@@ -40,6 +42,42 @@ cluster::RegistryContents registry_or_own(const Config& config, const std::strin
   return alone;
 }
 
+// One that does not answer is left to the switchover, which says what is wrong with it.
+void warm_up(const Config& config, const Member& voter, Deadline deadline) try {
+  constexpr Duration kBetweenNotes = 2s;
+  cluster::Lines line;
+  Deadline next_note = after(kBetweenNotes);
+  for (nlohmann::json pages = ask(config, voter, {.purpose = Purpose::kWarmUp}, &line);
+       !pages.is_null() && Clock::now() < deadline;
+       pages = cluster::receive_answer(line.front(), after(kAnswerLimit))) {
+    if (Clock::now() >= next_note) {
+      fmt::print(stderr, "{} has read {} of the primary's pages so far\n", voter.name,
+                 pages.get<std::uint64_t>());
+      next_note = after(kBetweenNotes);
+    }
+  }
+} catch (const runtime::NetworkError& error) {
+  spdlog::debug("{} does not warm up: {}", voter.name, error.what());
+}
+
+void warm_up_heirs(const Config& config, const cluster::RegistryContents& contents,
+                   const std::string& target, Duration longest) {
+  const cluster::Record& record = contents.state.record;
+  std::vector<Member> heirs = members_of(contents);
+  std::erase_if(heirs, [&](const Member& member) {
+    return !cluster::contains(record.voters, member.name) || member.name == record.primary ||
+           (!target.empty() && member.name != target);
+  });
+  if (longest > 0s && record.version >= pages::kVersionOfHotPages) {
+    cluster::ask_each(heirs, [&, deadline = after(longest)](const Member& heir) {
+      if (status_of(config, heir).serving) {
+        warm_up(config, heir, deadline);
+      }
+      return heir.name;
+    });
+  }
+}
+
 }  // namespace
 
 NodeStatus query_node(const Config& config) {
@@ -62,7 +100,7 @@ std::vector<NodeStatus> query_cluster(const Config& config, const std::string& w
   return nodes;
 }
 
-std::string switchover(const Config& config, const std::string& target) {
+std::string switchover(const Config& config, const std::string& target, Duration longest_warming) {
   const cluster::RegistryContents contents = read_registry(config);
   const cluster::Record& record = contents.state.record;
   if (!takes_writes(status_of_primary(config, contents))) {
@@ -71,6 +109,7 @@ std::string switchover(const Config& config, const std::string& target) {
   if (target == record.primary) {
     return target;
   }
+  warm_up_heirs(config, contents, target, longest_warming);
   const std::string chosen = ask(config, contents.members.at(record.primary),
                                  {.purpose = Purpose::kSwitchover, .names = {target}});
   std::string primary = await_primary_after(config, record.epoch, 5s);

@@ -22,8 +22,9 @@ std::vector<cluster::NodeStatus> query_cluster(const Config& config,
                                                const std::string& wanted = "");
 
 // Makes a synchronous replica the primary, and returns its name once it takes writes. An empty
-// `target` picks either one.
-std::string switchover(const Config& config, const std::string& target);
+// `target` picks either one. The replica first reads the primary's hot pages, for at most
+// `longest_warming`, and standard error shows how that goes.
+std::string switchover(const Config& config, const std::string& target, Duration longest_warming);
 
 // Raises the cluster version as far as every member's release allows, by a switchover, and returns
 // it. Refuses if a member, running or not, keeps it from rising at all.

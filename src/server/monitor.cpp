@@ -51,7 +51,7 @@ HttpResponse Monitor::answer(const HttpRequest& request) {
   if (path == "/health/replica") {
     const cluster::NodeStatus status = read().status;
     return health(status.serving && (status.role == "sync" || status.role == "replica") &&
-                  !status.upstream.empty() && status.current);
+                  !status.upstream.empty() && status.current && !status.warming);
   }
   if (path == "/health/failover") {
     return health(read().status.unprotected.empty());

@@ -299,6 +299,7 @@ txn::StoreOptions store_options(const Config& config, io::Disk& disk) {
                   .log_home = config.log_dir,
                   .memory_bytes = cache_memory(config),
                   .keep_log_bytes = config.cluster ? kKeptLogBytes : 0,
+                  .remembers_hot_pages = true,
                   .disk = &disk,
                   .packing = always_packs ? pages::Packing::kAlways : pages::Packing::kWhenShort},
       .retention_bytes = config.retention_bytes,

@@ -35,6 +35,8 @@ enum class Purpose : std::uint8_t {
   kShares,     // The same, with any number of requests.
   kPassword,   // Sealed (etcd/password.h). Only nodes ask this.
   kSnapshot,   // As kSlot, of txn/kept_snapshots.h. It is no operator's, but came later.
+  kHotPages,   // Of roles/understudy.h. The same.
+  kWarmUp,     // Of the same, with many answers.
 };
 
 struct Call {

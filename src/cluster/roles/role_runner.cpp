@@ -34,6 +34,7 @@ RoleRunner::RoleRunner(txn::StoreOptions options, Folder& folder, Memory& memory
       following_(role_state_, keeper_, folder, peers, pages),
       leading_(role_state_, keeper_, peers),
       fresh_start_(role_state_, keeper_, following_, peers, pages),
+      understudy_(role_state_, keeper_, door, peers),
       thread_([this] { run(); }) {}
 
 RoleRunner::~RoleRunner() { stop(); }

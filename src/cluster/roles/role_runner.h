@@ -15,6 +15,7 @@
 #include "cluster/roles/leading.h"
 #include "cluster/roles/role_state.h"
 #include "cluster/roles/store_keeper.h"
+#include "cluster/roles/understudy.h"
 
 namespace baton::cluster {
 
@@ -44,6 +45,8 @@ class RoleRunner {
   // All that concerns the log.
   KnownPast tell_past();
   Inventory take_inventory() { return fresh_start_.take_inventory(); }
+
+  Understudy& understudy() { return understudy_; }
 
   // Empty unless this node leads.
   Door::Replicas replicas() { return keeper_.replicas(); }
@@ -78,6 +81,7 @@ class RoleRunner {
   Following following_;
   Leading leading_;
   FreshStart fresh_start_;
+  Understudy understudy_;
   std::jthread thread_;
 };
 
