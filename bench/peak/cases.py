@@ -15,10 +15,12 @@ from driver.cluster import Node, value_of
 from driver.processes import RunError
 
 from .lab import Lab, Status, wait_until
+from .limits import losing_packets, short_of_cpu
 
 WARM_UP_SECONDS = 6
 CAPACITY_SECONDS = 5
 FEW_SESSIONS = 512
+SICK_SECONDS = 16
 
 
 @dataclass
@@ -26,6 +28,7 @@ class Timing:
     start: float = field(default_factory=time.monotonic)
     remark: str = ""
     figures: str = ""
+    starts_at_gap: bool = False  # For a fault that comes some time after it is asked for.
 
     def __str__(self) -> str:
         return f"{self.figures:<{len(HEADING)}}  {self.remark}"
@@ -52,6 +55,8 @@ def timed(lab: Lab, sessions: int = FEW_SESSIONS) -> Iterator[Timing]:
     reports = payers.reports.where((ends >= last_from) & (ends < last_from + 3e6))
     reports_p99 = float(np.quantile(reports.latency, 0.99)) if len(reports) else math.inf
     before = record.p99(start - 3, start)
+    if timing.starts_at_gap:
+        start = record.start_of_longest_gap(start, end)
     target = max(lab.options.p99_ms / 1000, 1.5 * before)
     timing.figures = (f"{before * 1000:10.1f}{record.longest_gap(start, end):10.2f}"
                       f"{record.seconds_until_rate(0.9 * rate, start, end):10.2f}"
@@ -130,6 +135,68 @@ def failover(lab: Lab) -> Timing:
     return timing
 
 
+def fill_cache(lab: Lab, node: Status) -> None:
+    """As the day's payments would have, but sooner."""
+    lab.cluster.ask(address(node), "SELECT sum((SELECT balance FROM accounts WHERE id = n)) "
+                                   f"FROM generate_series(1, {lab.options.accounts}, 16) n")
+
+
+def cool_voters(lab: Lab) -> None:
+    fill_cache(lab, lab.primary())
+    for voter in lab.with_role("sync"):
+        lab.restart_cold(voter)
+
+
+def cold_failover(lab: Lab) -> Timing:
+    """The voters have been restarted, and run no reports."""
+    cool_voters(lab)
+    primary = lab.primary()
+    with timed(lab) as timing:
+        lab.end(primary, signal.SIGKILL)
+        lab.start(primary)
+        time.sleep(lab.options.recovery_seconds)
+    return timing
+
+
+def cold_switchover(lab: Lab) -> Timing:
+    cool_voters(lab)
+    with timed(lab) as timing:
+        timing.starts_at_gap = True
+        timing.remark = f"the command took {seconds_for(lambda: lab.baton('switchover')):.1f} s"
+        time.sleep(lab.options.recovery_seconds)
+    return timing
+
+
+def power_cut(lab: Lab) -> Timing:
+    """Nodes bypass the kernel's cache, so killing them all loses as much. etcd stays up."""
+    nodes = lab.up.status()
+    with timed(lab) as timing:
+        with lab.frozen(nodes):
+            for node in nodes:
+                lab.end(node, signal.SIGKILL)
+        for node in nodes:
+            lab.start(node)
+        lab.wait_until_all_serve()
+        time.sleep(lab.options.recovery_seconds)
+    return timing
+
+
+def sick(fault: Callable[[int], contextlib.AbstractContextManager[None]]) -> Callable[[Lab], Timing]:
+    """The fault takes the primary's process ID."""
+    def case(lab: Lab) -> Timing:
+        victim, voters = lab.primary(), lab.with_role("sync")
+        with timed(lab) as timing, fault(victim["pid"]):
+            end, timing.remark = timing.start + SICK_SECONDS, "no handover"
+            while time.monotonic() < end and all(answers_as_replica(lab, each) for each in voters):
+                time.sleep(0.1)
+            if time.monotonic() < end:
+                timing.remark = f"it handed over after {time.monotonic() - timing.start:.1f} s"
+                time.sleep(6)
+        timing.remark += f"; {lab.primary()['epoch'] - victim['epoch']} in all"
+        return timing
+    return case
+
+
 def answers_as_replica(lab: Lab, node: Status) -> bool:
     with contextlib.suppress(psycopg.OperationalError):
         return bool(lab.cluster.ask(address(node), "SELECT pg_is_in_recovery()"))
@@ -202,6 +269,29 @@ def lost_pages(lab: Lab) -> Timing:
                f"rebuilding, at a p99 of {record.p99(start, end) * 1000:.1f} ms")
 
 
+def rebuilt_pages(lab: Lab) -> Timing:
+    """A page server is lost, and the others rebuild its shards under the usual load."""
+    def count_shards() -> int:
+        return sum(len(node["shards"]) for node in lab.with_role("pages"))
+
+    victim, shards = lab.with_role("pages")[0], count_shards()
+    with lab.paying(FEW_SESSIONS) as payers:
+        payers.offer(lab.options.rate, lab.options.load_seconds)
+        lost = time.monotonic()
+        lab.end(victim, signal.SIGKILL)
+        wait_until(lambda: any(node["shards_to_copy"] for node in lab.with_role("pages")),
+                   "the rebuilding begins")
+        start = time.monotonic()
+        wait_until(lambda: count_shards() >= shards, "the shards are rebuilt")
+        end = time.monotonic()
+        lab.start(victim)
+    record = payers.record
+    return Timing(
+        figures=f"{record.p99(lost - 3, lost) * 1000:10.1f}{record.longest_gap(start, end):10.2f}",
+        remark=f"p99 was {record.p99(start - 4, start - 1) * 1000:.1f} ms just before, and "
+               f"{record.p99(start, end) * 1000:.1f} ms in the {end - start:.0f} s of rebuilding")
+
+
 def lost_zone(role: str) -> Callable[[Lab], Timing]:
     """That of a node with this role. Its machines all fall silent."""
     def case(lab: Lab) -> Timing:
@@ -235,4 +325,9 @@ CASES = {"overload": overload, "stall": stall, "failover": failover, "pause": pa
          "slow-disk": slow("primary", disk=True), "slow-link": slow("primary", link=True),
          "slow-voter": slow("sync", disk=True, link=True), "slow-relay": slow_relay,
          "slow-pages": slow("pages", disk=True, link=True), "lost-pages": lost_pages,
-         "lost-zone": lost_zone("primary"), "other-zone": lost_zone("sync"), "upgrade": upgrade}
+         "lost-zone": lost_zone("primary"), "other-zone": lost_zone("sync"), "upgrade": upgrade,
+         "cold-failover": cold_failover, "cold-switchover": cold_switchover,
+         "power-cut": power_cut, "rebuilt-pages": rebuilt_pages,
+         "lossy-link": sick(lambda pid: losing_packets(pid, 5)),
+         "short-cpu": sick(lambda pid: short_of_cpu(pid, 0.15))}
+NEED_ROOT = "lossy-link", "short-cpu"

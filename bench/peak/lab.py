@@ -7,6 +7,7 @@ import hashlib
 import hmac
 import logging
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -27,6 +28,7 @@ from driver.pgbench import Log, pgbench, read_logs, report_arguments
 from driver.processes import RunError, format_cores, on_cores, run, started
 from driver.slow_machine import SlowMachine
 
+from .limits import CappedDisks
 from .record import REQUEST, Record
 
 Status = dict[str, Any]
@@ -42,6 +44,11 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
             raise RunError(f"gave up waiting until {what}")
         time.sleep(0.1)
     logging.info("waited %.1f s until %s", time.monotonic() - deadline + PATIENCE_SECONDS, what)
+
+
+def resume(process: psutil.Process) -> None:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.resume()
 
 
 def quick_verifier(password: str) -> str:
@@ -81,7 +88,7 @@ class Lab:
             f"--memory={options.memory}", f"--primary-cores={format_cores(self.node_cores)}",
             f"--replica-cores={format_cores(self.node_cores)}", f"--replica-workers={workers}",
             *pages])
-        cleanup.callback(self.up.stop)
+        self.disks = CappedDisks(folder, cleanup) if options.disk_reads else None
         self.start_in_zones(ZONES + "abc" * options.page_servers, workers)
         self.cluster = cluster = self.up.cluster()  # Its roles go stale, but not its addresses.
         data.load(cluster, options.accounts, most_streams=4)
@@ -89,6 +96,11 @@ class Lab:
         with cluster.connect(cluster.primary) as session:
             session.execute(f"CREATE ROLE payer LOGIN PASSWORD '{verifier}'")
             session.execute("GRANT ALL ON accounts, transfers, holds TO payer")
+        if self.disks:
+            data.wait_for_replicas(cluster)
+            for node in cluster.nodes:
+                self.checkpoint(node)
+            self.disks.cap(options.disk_reads, options.disk_megabytes)
 
     def start_in_zones(self, zones: str, workers: int) -> None:
         """Any node may come to lead, so all share the cores, and get the same number of workers."""
@@ -97,10 +109,14 @@ class Lab:
         for number, zone in enumerate(zones):
             file = self.up.folder / f"node{number}.toml"
             rest = [line for line in file.read_text().splitlines()
-                    if not line.startswith(("workers", "max_connections"))]
+                    if not line.startswith(("workers", "max_connections", "memory"))]
+            memory = 3 <= number < len(ZONES) and self.options.replica_memory or self.options.memory
             file.write_text("\n".join([f"zone = '{zone}'", f"workers = {workers}",
                                        f"max_connections = {self.options.sessions + 1000}",
-                                       *rest, ""]))
+                                       f"memory = '{memory}'", *rest, ""]))
+            if self.disks:
+                self.disks.take_over(file.with_suffix(""))
+        self.cleanup.callback(self.up.stop)
         with mock.patch.dict(os.environ, self.slow.environment):
             self.up.start()
 
@@ -126,6 +142,14 @@ class Lab:
             wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE
                        and process.num_threads() == 1, f"{node['name']} has ended")
 
+    def restart_cold(self, node: Status) -> None:
+        """As if it had never used a page."""
+        self.checkpoint(Node(node["host"], node["port"]))
+        self.end(node, signal.SIGTERM)
+        shutil.rmtree(self.up.folder / node["name"] / "hot_pages", ignore_errors=True)
+        self.start(node)
+        self.wait_until_all_serve()
+
     def start(self, node: Status, program: str = "baton") -> None:
         log = self.cleanup.enter_context((self.up.folder / f"{node['name']}.log").open("a"))
         command = [self.options.build / program, "serve", "--config",
@@ -139,7 +163,7 @@ class Lab:
             for node in nodes:
                 process = psutil.Process(node["pid"])
                 process.suspend()
-                thaws.callback(process.resume)
+                thaws.callback(resume, process)
             yield
 
     def wait_until_all_serve(self) -> None:

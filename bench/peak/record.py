@@ -45,9 +45,15 @@ class Record:
         latencies = self.latencies[self.between(start, end)]
         return float(np.quantile(latencies, 0.99)) if len(latencies) else math.inf
 
+    def times(self, start: float, end: float) -> NDArray[Any]:
+        return np.concatenate([[start], self.ends[self.between(start, end)], [end]])
+
     def longest_gap(self, start: float, end: float) -> float:
-        times = np.concatenate([[start], self.ends[self.between(start, end)], [end]])
-        return float(np.diff(times).max())
+        return float(np.diff(self.times(start, end)).max())
+
+    def start_of_longest_gap(self, start: float, end: float) -> float:
+        times = self.times(start, end)
+        return float(times[np.diff(times).argmax()])
 
     def seconds_until_rate(self, rate: float, start: float, end: float) -> float:
         return first_steady([self.rate(at, at + STEP_SECONDS) >= rate
