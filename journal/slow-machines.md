@@ -57,3 +57,26 @@ carries the primary's time, a standing returns it, and whoever holds either back
 
 The primary names a replica whose round trip has grown, and that one then counts itself as behind. The rules for a relay that lags
 do the rest. Moving each child by an order of its own would be quicker by 3.5 s, and was not worth a second mechanism.
+
+## Loss, too little CPU, and slow from the start
+
+An audit found three primaries that stayed for good. With 5% loss the rate fell to a third, but each second's quickest round trip was as quick as ever. With 15% of a core it fell as far, and nothing looked at the CPU.
+
+| For loss | Verdict |
+|---|---|
+| A high percentile of round trips | Rejected, as above |
+| The kernel's count of resent segments | Not built. It says the same as the next, and is no use in the simulation |
+| **Count the beacons that took 150 ms longer than the last two** | Kept. TCP waits 200 ms before it resends a lone packet, so one loss is one late beacon |
+
+Where every link loses 1%, the primary's count sometimes beats the voters' by chance. With the same memory for both, we reckoned on a needless handover every 40 minutes. So the voters remember for a minute and the
+primary for ten seconds. A full link drops packets too, and gets the trial. The usual 300 ms hold only six beacons, too few to show 5%, so for this trial they go every 3 ms.
+
+The trial is no use for the CPU. Under a quota, a process that is given no statements is never throttled, and passes. Nor can the voters be compared, since they ask for little. What tells starvation from overload is how much it gets:
+both wait, but an overloaded primary is using all that its workers could. Waiting shows in two ways. A quota or a paused machine stops every thread, which the protocol's own thread sees as late wakings. Another program on the same cores delays only the workers,
+which the kernel counts. The second is ignored among nodes of one machine, or every crowded test would hand over.
+
+A quota that is too small on all three shows only on whoever leads. So a node says for ten minutes why it gave up, and its successor stays. If that lapsed, the lead would move every ten minutes for ever. If it never did, a successor that
+fell sick a day later would be stuck. So it lapses, unless the successor had the trouble in its first minute.
+
+"Slow from the start" was left alone on purpose above, for a primary at a distant site. That primary is now kept only by zones. Dropping the rule was not enough. For its first second a new primary is compared with times that its voters took to
+itself, which gave it a quick past, so a past now takes three seconds. And the simulation showed that with no past, any read counted as overload. Only a trial can tell then.

@@ -80,6 +80,7 @@ Node::Node(const NodeOptions& options, Door& door, std::function<void(const std:
       password_(options.password_verifier, options.cluster.secret, memory_),
       membership_(options.cluster, folder_, memory_, peers_, password_, receipts_),
       traffic_(options.store.storage.dir, options.store.storage.log_home),
+      cpu_(options.cores),
       etcd_watch_(options.cluster),
       pages_(options.cluster, folder_, memory_, peers_),
       role_runner_(options.store, folder_, memory_, receipts_, door, peers_, pages_,
@@ -116,6 +117,7 @@ NodeStatus Node::status() {
   status.zone = self.zone;
   status.release = kThisRelease.name;
   status.newest_version = self.newest_version;
+  std::string complaint;
   {
     const ThreadLock lock(mutex_);
     const Stance stance = protocol_.stance();
@@ -126,8 +128,10 @@ NodeStatus Node::status() {
     status.unprotected = registry_problem_.empty() ? protocol_.weakness() : registry_problem_;
     status.unprotected = status.unprotected.empty() ? etcd_watch_.problem() : status.unprotected;
     status.record_went_back = protocol_.record_went_back();
+    complaint = protocol_.complaint();
   }
   role_runner_.describe(status);
+  status.mention(!complaint.empty(), complaint);
   door_.describe(status);
   return status;
 }
@@ -151,6 +155,7 @@ void Node::drive(const std::stop_token& stop) {
     }
     if (is_voter()) {
       traffic_.add_facts(facts);
+      cpu_.add_facts(facts);
       facts.device_probes = (probe_ ? *probe_ : probe_.emplace(folder_.dir())).count();
     }
     Orders orders = protocol_.step(facts, ReadLease::now());
@@ -180,7 +185,7 @@ void Node::drive(const std::stop_token& stop) {
       send(*orders.beacon);
       lock.lock();
     }
-    changed_.wait_for(lock, stop, orders.longest_pause,
+    changed_.wait_for(lock, stop, is_voter() ? cpu_.plan_pause(orders.longest_pause) : orders.longest_pause,
                       [this]() REQUIRES_LOCK(mutex_) { return step_due_; });
   }
 }

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/thread_mutex.h"
+#include "cluster/cpu_meter.h"
 #include "cluster/device_probe.h"
 #include "cluster/door.h"
 #include "cluster/etcd/etcd_watch.h"
@@ -40,6 +41,7 @@ struct NodeOptions {
   std::string zone;
   bool never_votes = false;
   std::string password_verifier;  // The first superuser's, as this node's settings have it.
+  unsigned cores = 1;             // That its workers could fill.
 };
 
 class Node {
@@ -117,6 +119,7 @@ class Node {
   // Used by driver_ alone.
   std::deque<Link> links_;  // One for each other voter.
   TrafficMeter traffic_;
+  CpuMeter cpu_;
   std::optional<DeviceProbe> probe_;  // Once it has been a voter.
   std::string last_logged_;
 

@@ -359,7 +359,8 @@ void run_node(const Config& config) {
                         .page_server = config.page_server,
                         .zone = config.zone,
                         .never_votes = config.never_votes,
-                        .password_verifier = config.password_verifier},
+                        .password_verifier = config.password_verifier,
+ .cores = std::min(worker_count(config), runtime::allowed_cores())},
                        door, [&](const std::string& why) { ending.fail(why); });
     door.belong_to(node);
     watch_until_the_end([&] { return node.status(); });

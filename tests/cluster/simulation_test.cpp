@@ -27,7 +27,8 @@ class Storm {
     kSkipIds,
     kHaveZones,
     kAreUpgraded,
-    kGetSlow
+    kGetSlow,
+    kFallSick
   };
 
   Storm(World& world, Counts& counts, Machines machines)
@@ -104,6 +105,13 @@ class Storm {
         each.link_delay = leads && world_.chance(0.5) ? 5ms : 200us;
       }
       world_.traffic += world_.traffic / 3;
+    }
+    if (machines_ == Machines::kFallSick && world_.chance(0.3)) {
+      for (Machine& each : world_.machines) {
+        const bool leads = &each == world_.primary();
+        each.link_loss = leads && world_.chance(0.5) ? 0.1 : 0;
+        each.stopped = leads && world_.chance(0.5) ? 0.8 : 0;
+      }
     }
     switch (world_.random() % 19) {
       case 0:
@@ -394,6 +402,10 @@ TEST(Simulation, NorDoesRaisingTheVersionWhileReleasesComeAndGo) {
 
 TEST(Simulation, NorDoesAPrimaryThatHandsOverBecauseItIsSlow) {
   run_seeds(seed_count() / 8, Storm::Machines::kGetSlow);
+}
+
+TEST(Simulation, NorDoesOneThatLosesPacketsOrIsShortOfCpu) {
+  run_seeds(seed_count() / 8, Storm::Machines::kFallSick);
 }
 
 TEST(Simulation, CatchesAVoterThatIsTrustedAtTheSavedPosition) {

@@ -1,4 +1,5 @@
 // A slow machine against plain overload, in simulated time.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "cluster/simulation/world.h"
@@ -15,10 +16,10 @@ class SlowPrimary : public testing::Test {
   }
   void TearDown() override { EXPECT_EQ(world.violation, ""); }
 
-  void expect_one_handover() {
+  void expect_one_handover(Duration within = 8s, Duration then = 90s) {
     EXPECT_TRUE(
-        world.run_until([this] { return world.primary() && world.primary() != first; }, 8s));
-    world.run_for(90s);
+        world.run_until([this] { return world.primary() && world.primary() != first; }, within));
+    world.run_for(then);
     EXPECT_EQ(world.etcd.record.epoch, successor(epoch));
   }
   void expect_none_in(Duration time) {
@@ -139,6 +140,111 @@ TEST_F(SlowPrimary, StaysIfItsDiskIsFullOfReadsAtItsUsualTrafficAndSlowToDrain) 
 TEST_F(SlowPrimary, StaysIfItsLoadIsJustPastItsLimit) {
   world.queueing = 50ms;
   expect_none_in(5min);
+}
+
+TEST_F(SlowPrimary, HandsOverIfItWasSlowFromTheStartOfItsTerm) {
+  world.replicas_traffic = world.traffic;
+  for (Duration Machine::*part : {&Machine::sync_time, &Machine::link_delay}) {
+    Machine& heir = world.primary() == &world.machines[1] ? world.machines[2] : world.machines[1];
+    const Duration usual = std::exchange(heir.*part, 20ms);
+    world.run_for(3s);
+    world.primary()->process->protocol.begin_switchover(heir.name);
+    ASSERT_TRUE(world.run_until([&] { return world.primary() == &heir; }, 2s));
+    first = &heir;
+    epoch = world.etcd.record.epoch;
+    expect_one_handover();
+    heir.*part = usual;
+  }
+}
+
+TEST_F(SlowPrimary, StaysIfItWasOverloadedFromTheStartOfItsTerm) {
+  world.queueing = 50ms;
+  world.replicas_traffic = world.traffic;
+  first->process->protocol.begin_switchover("n1");
+  epoch = successor(epoch);
+  expect_none_in(10min);
+}
+
+TEST_F(SlowPrimary, HandsOverIfItsLinkLosesPacketsAndSaysSo) {
+  first->link_loss = 0.05;
+  expect_one_handover(15s);
+  EXPECT_THAT(first->process->protocol.complaint(), testing::HasSubstr("loses far more packets"));
+  world.run_for(kMemoryOfSickness);
+  EXPECT_EQ(first->process->protocol.complaint(), "");
+}
+
+TEST_F(SlowPrimary, HandsOverWithNoTrialIfLossHasHalvedItsTraffic) {
+  first->link_loss = 0.05;
+  world.traffic /= 3;
+  world.dumping = true;
+  expect_one_handover(15s);
+}
+
+TEST_F(SlowPrimary, StaysIfOnlyAVotersLinkLosesPackets) {
+  world.machines[1].link_loss = 0.1;
+  expect_none_in(10min);
+}
+
+TEST_F(SlowPrimary, StaysIfEveryLinkLosesPackets) {
+  for (const double loss : {0.002, 0.005, 0.01, 0.05}) {
+    for (Machine& machine : world.machines) {
+      machine.link_loss = loss;
+    }
+    expect_none_in(10min);
+  }
+}
+
+TEST_F(SlowPrimary, StaysIfItsFullLinkDropsPackets) {
+  world.link_dropping = 0.05;
+  expect_none_in(10min);
+  world.dumping = true;
+  expect_none_in(5min);
+}
+
+TEST_F(SlowPrimary, HandsOverIfAQuotaStopsIt) {
+  first->cpu = {.share = 0.05, .stopped = 0.8};
+  expect_one_handover();
+  EXPECT_THAT(first->process->protocol.complaint(), testing::HasSubstr("so little CPU"));
+}
+
+TEST_F(SlowPrimary, HandsOverIfAnotherProgramTakesItsCores) {
+  first->cpu = {.share = 0.15, .queued = 0.85};
+  expect_one_handover();
+}
+
+TEST_F(SlowPrimary, StaysIfThatProgramTakesTheVotersCoresToo) {
+  for (Machine& machine : world.machines) {
+    machine.kernel = "the same";
+  }
+  first->cpu = {.share = 0.15, .queued = 0.85};
+  expect_none_in(1min);
+}
+
+TEST_F(SlowPrimary, StaysIfItsLoadFillsItsCoresOrItsQuota) {
+  first->cpu = {.share = 0.9, .stopped = 0.5, .queued = 0.9};
+  expect_none_in(5min);
+}
+
+TEST_F(SlowPrimary, StaysIfAVoterIsStoppedAsOften) {
+  first->stopped = world.machines[2].stopped = 0.8;
+  expect_none_in(1min);
+}
+
+TEST_F(SlowPrimary, IsNotPassedAroundIfEachIsStarvedOnceItLeads) {
+  for (Machine& machine : world.machines) {
+    machine.cpu = {.share = 0.05, .stopped = 0.8};
+  }
+  expect_one_handover(8s, 3 * kMemoryOfSickness);
+  EXPECT_THAT(world.primary()->process->protocol.complaint(), testing::HasSubstr("but it stays"));
+}
+
+TEST_F(SlowPrimary, HandsOverAgainIfItsSuccessorFallsSickLater) {
+  first->cpu = {.share = 0.05, .stopped = 0.8};
+  expect_one_handover();
+  world.primary()->cpu = std::exchange(first->cpu, {});
+  first = world.primary();
+  epoch = world.etcd.record.epoch;
+  expect_one_handover(kMemoryOfSickness);
 }
 
 TEST(SlowWatch, SyncsOfSecondsCountForAsLongAsTheyTake) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 
 namespace baton::cluster {
@@ -22,6 +24,7 @@ void Link::add_round_trip(Facts& facts) {
   if (const std::optional<Duration> time = round_trip_.take()) {
     const ThreadLock lock(mutex_);
     facts.quickest_round_trips[to_] = *time;
+    facts.late_round_trips[to_] = late_round_trips_.exchange(0);
   }
 }
 
@@ -55,6 +58,9 @@ void Link::carry(const Member& peer, const std::stop_token& stop) {
   replication::Channel channel = Peers::connect(peer);
   const std::stop_callback hangs_up(stop, [&] { channel.shutdown(); });
   peers_.introduce(channel, Purpose::kBeacons, peer.name);
+  // TCP waits at least 200 ms before it sends a lone packet again.
+  constexpr Duration kLateness = std::chrono::milliseconds(150);
+  std::array<Duration, 2> last_times{kSilenceLimit, kSilenceLimit};
   while (true) {
     ThreadLock lock(mutex_);
     if (!posted_.wait(lock, stop, [this]() REQUIRES_LOCK(mutex_) { return !newest_.empty(); }) ||
@@ -66,7 +72,10 @@ void Link::carry(const Member& peer, const std::stop_token& stop) {
     const Deadline sent = Clock::now();
     channel.send(beacon, after(kSilenceLimit));
     channel.receive(after(kSilenceLimit));
-    round_trip_.note(Clock::now() - sent);
+    const Duration time = Clock::now() - sent;
+    late_round_trips_ += time > std::ranges::min(last_times) + kLateness ? 1 : 0;
+    last_times = {last_times.back(), time};
+    round_trip_.note(time);
   }
 }
 

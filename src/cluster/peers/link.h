@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <string>
@@ -33,6 +34,7 @@ class Link {
   std::string to_ GUARDED_BY_LOCK(mutex_);
   std::string newest_ GUARDED_BY_LOCK(mutex_);  // Empty once it is sent.
   LeastTime round_trip_;
+  std::atomic<int> late_round_trips_ = 0;
   std::jthread thread_;
 };
 

@@ -227,6 +227,8 @@ void Protocol::enter(const Record& record) {
   }
   if (tenure_ && tenure_->switching_over() && record.incarnation != incarnation_) {
     abstain_until_ = awake_ + kAbstention;  // Our unsaved tail would beat the target's log.
+    gave_up_for_ = tenure_->health().sickness();
+    gave_up_at_ = awake_;
   }
   tenure_.reset();
   stance_ = record.incarnation == incarnation_ ? Stance::kCandidate : Stance::kFollowing;
@@ -367,8 +369,7 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
       !device_probes_) {
     device_heard_ = awake_;
   }
-  sync_time_.step(facts.quickest_sync, awake_);
-  round_trip_.step(round_trip_to_a_replica(facts, record_), awake_);
+  measure(facts);
   Orders orders;
   std::optional<Record> proposal;
   obstacle_.clear();
@@ -417,6 +418,38 @@ Orders Protocol::step(const Facts& facts, Deadline now) {
   return orders;
 }
 
+void Protocol::measure(const Facts& facts) {
+  sync_time_.step(facts.quickest_sync, awake_);
+  round_trip_.step(round_trip_to_a_replica(facts, record_), awake_);
+  int late = 0;
+  for (const auto& [voter, count] : facts.late_round_trips) {
+    late += !tenure_ && voter != record_.primary ? count : 0;
+  }
+  losses_.add(late, awake_);
+  stopped_ = facts.cpu ? facts.cpu->stopped : stopped_;
+  if (awake_ > gave_up_at_ + kMemoryOfSickness) {
+    gave_up_for_ = Sickness::kNone;
+  }
+}
+
+bool Protocol::should_hand_over_for_health() const {
+  const Health& health = tenure_->health();
+  return health.sickness() != Sickness::kNone && !health.is_shared() &&
+         !would_crowd_any_heir(zones_, record_);
+}
+
+std::string Protocol::complaint() const {
+  if (!tenure_) {
+    return gave_up_for_ == Sickness::kNone
+               ? ""
+               : fmt::format("it handed over {} s ago, saying: {}", (awake_ - gave_up_at_) / 1s,
+                             cluster::describe(gave_up_for_));
+  }
+  const Health& health = tenure_->health();
+  return std::string(cluster::describe(health.sickness())) +
+         (health.is_shared() ? ", but it stays, since the last primary was no better off" : "");
+}
+
 // While the others could elect no successor, it goes on with what it has in memory.
 bool Protocol::hangs_alone() const {
   const auto is_well = [this](const auto& voter) {
@@ -435,8 +468,7 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
     }
     replace_lost_heir();
     // Giving up the lead closes the store, which must be able to open again.
-    const bool is_unfit =
-        facts.damaged || (!tenure_->slow_part().empty() && !would_crowd_any_heir(zones_, record_));
+    const bool is_unfit = facts.damaged || should_hand_over_for_health();
     if (((is_unfit && !facts.needs_damaged_log) || facts.full) && !last_request_failed_) {
       hand_over_if_others_can_elect();
     }
@@ -450,9 +482,8 @@ void Protocol::decide_stance(const Facts& facts, Deadline now) {
       obstacle_ = "the primary's log or data device does not answer";
     } else if (stance_ == Stance::kAiling) {
       obstacle_ = "the primary cannot save commits on a synchronous replica";
-    } else if (!tenure_->slow_part().empty()) {
-      obstacle_ =
-          fmt::format("its {} has become much slower than the voters'", tenure_->slow_part());
+    } else {
+      obstacle_ = complaint();
     }
   } else if (stance_ != Stance::kCandidate) {
     const bool silent = awake_ - primary_heard_ > kSilenceLimit;
@@ -576,12 +607,16 @@ Beacon Protocol::describe(const Facts& facts, Deadline now) const {
           .room = facts.room,
           .device_silence = (awake_ - device_heard_).count(),
           .stopping = facts.stopping,
-          .cleared = !facts.on_probation};
+          .cleared = !facts.on_probation,
+          .losses = losses_.value(),
+          .stopped = stopped_,
+          .kernel = facts.kernel,
+          .gave_up_for = gave_up_for_};
 }
 
 // A beacon is also how a voter finds that the primary's port is closed.
 Duration Protocol::beacon_interval(const Facts& facts, Deadline now) const {
-  if (now < hurry_until_) {
+  if (now < hurry_until_ || (tenure_ && tenure_->health().wants_more_beacons())) {
     return kHurriedBeaconInterval;
   }
   const bool settled = tenure_ ? stance_ == Stance::kLeading && !tenure_->switching_over()

@@ -58,6 +58,8 @@ class Protocol {
   Stance stance() const { return stance_; }
   // Why there is no primary, or why this one hands over, if this node knows.
   const std::string& obstacle() const { return obstacle_; }
+  // What ails this primary, or why this node has lately handed over by itself. Otherwise empty.
+  std::string complaint() const;
   // Why the voters could not replace the primary now, or empty.
   std::string weakness() const;
   // No swap can work then, since each names the revision that it replaces.
@@ -91,6 +93,8 @@ class Protocol {
   void hand_over_from_probation();
   void hand_over_if_others_can_elect();
   bool may_replace_damaged(const Facts& facts) const;
+  void measure(const Facts& facts);
+  bool should_hand_over_for_health() const;
   bool hangs_alone() const;
   void decide_stance(const Facts& facts, Deadline now);
   void count_votes(const Beacon& own);
@@ -142,6 +146,10 @@ class Protocol {
   Duration device_heard_{};
   Quickest sync_time_;
   Quickest round_trip_;
+  FadingCount losses_{kVotersMemoryOfLosses};
+  double stopped_ = 0;
+  Sickness gave_up_for_ = Sickness::kNone;
+  Duration gave_up_at_{};
 
   Beacon last_beacon_;
   Deadline last_beacon_at_{};

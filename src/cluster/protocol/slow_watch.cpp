@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr int kSlowFactor = 5;
 constexpr Duration kLeastSlowdown = 1500us;  // Less is not worth ending every session for.
 constexpr int kSlowSeconds = 5;
+// Fewer prove nothing, since a new primary's voters begin by giving their time to each other and it.
+constexpr int kSecondsOfQuickPast = 3;
 constexpr Duration kTrialLength = 300ms;  // Longer than TCP takes to send a lost beacon again.
 constexpr Duration kLongestToCalmDown = 400ms;
 // One may be passed by luck, as when a voter falters just then. So the pause starts short.
@@ -30,6 +32,8 @@ bool is_well_over(Traffic traffic, Traffic most) {
   return is_well_over(traffic.in, most.in) || is_well_over(traffic.out, most.out);
 }
 
+}  // namespace
+
 bool is_calm(Traffic traffic, Traffic capacity) {
   return traffic.in <= std::max(capacity.in / 2, kSlightTraffic) &&
          traffic.out <= std::max(capacity.out / 2, kSlightTraffic);
@@ -37,7 +41,25 @@ bool is_calm(Traffic traffic, Traffic capacity) {
 
 Traffic most_of(Traffic a, Traffic b) { return {std::max(a.in, b.in), std::max(a.out, b.out)}; }
 
-}  // namespace
+void Trials::begin_if_due(Traffic capacity, Duration awake) {
+  if (awake >= next_) {
+    trial_ = {.began = awake, .capacity = capacity};
+    const bool is_first = awake > next_ + kMostBetweenTrials;
+    between_ = std::clamp(is_first ? 0s : 2 * between_, kLeastBetweenTrials, kMostBetweenTrials);
+    next_ = awake + between_;
+  }
+}
+
+Duration Trials::go_on(Traffic just_now, Duration awake) {
+  if (!is_calm(just_now, trial_->capacity)) {
+    trial_->calm_since = awake;
+  }
+  const Duration calm = awake - trial_->calm_since;
+  if (trial_->calm_since >= trial_->began + kLongestToCalmDown) {
+    end();
+  }
+  return calm;
+}
 
 std::optional<Duration> round_trip_to_a_replica(const Facts& facts, const Record& record) {
   std::optional<Duration> least;
@@ -66,15 +88,17 @@ void SlowWatch::Voters::add(Duration its_time, Traffic its_traffic) {
 
 void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Voters& voters,
                      Duration awake) {
-  // The voters' time may be of other voters, or a fluke. So it must have slowed by its own too.
+  // The voters' time may be of other voters, or a fluke. So one that was quick must have slowed
+  // by its own too.
   const auto has_slowed = [&](Duration time) {
-    return is_much_slower(time, voters.time) && time / 2 > best_;
+    return is_much_slower(time, voters.time) &&
+           (time / 2 > best_ || quick_seconds_ < kSecondsOfQuickPast);
   };
   if (sample && !has_slowed(*sample)) {
     slow_seconds_ = 0;
-    trial_.reset();
+    trials_.end();
     is_slow_ = is_overloaded_ = false;
-  } else if (trial_) {
+  } else if (trials_.is_under_way()) {
     go_on_with_trial(load, awake);
   }
   if (own_.step(sample, awake) && voters.time != Duration::zero()) {
@@ -88,12 +112,9 @@ void SlowWatch::step(std::optional<Duration> sample, const Load& load, const Vot
 }
 
 void SlowWatch::go_on_with_trial(const Load& load, Duration awake) {
-  if (!is_calm(load.just_now, trial_->capacity)) {
-    trial_->calm_since = awake;
-  }
-  is_slow_ = awake >= trial_->calm_since + kTrialLength;
-  if (is_slow_ || trial_->calm_since >= trial_->began + kLongestToCalmDown) {
-    trial_.reset();
+  is_slow_ = trials_.go_on(load.just_now, awake) >= kTrialLength;
+  if (is_slow_) {
+    trials_.end();
   }
 }
 
@@ -101,6 +122,7 @@ void SlowWatch::note_quick_second(Traffic traffic) {
   const Traffic last = usual_.value_or(traffic);
   usual_ = {(3 * last.in + traffic.in) / 4, (3 * last.out + traffic.out) / 4};
   most_ = most_of(most_, *usual_);
+  quick_seconds_ = std::min(quick_seconds_ + 1, kSecondsOfQuickPast);
 }
 
 // A busy second takes only one off the count, since a checkpoint can make one.
@@ -111,21 +133,20 @@ void SlowWatch::note_slow_second(const Load& load, Traffic bearable, Duration aw
   // alone may be a hiccup, and is never enough.
   const auto seconds =
       static_cast<int>(std::chrono::ceil<std::chrono::seconds>(own_.value()).count());
-  const bool is_excused = is_overloaded_ && !load.is_tried_if_busy;
+  // With no quick past, nothing says how many reads are too many, and only a trial can tell.
+  const bool is_excused = !load.is_tried_if_busy && (quick_seconds_ < kSecondsOfQuickPast
+                                                         ? is_well_over(traffic.out, bearable.out)
+                                                         : is_overloaded_);
   slow_seconds_ = std::clamp(
       slow_seconds_ + (is_excused ? -1 : std::min(seconds, kSlowSeconds - 1)), 0, kSlowSeconds);
-  if (!usual_ || is_slow_ || slow_seconds_ < kSlowSeconds) {
+  if (is_slow_ || slow_seconds_ < kSlowSeconds) {
     return;
   }
   // One that has lost its bandwidth would pass the trial.
-  if (3 * (traffic.in + traffic.out) + kSlightTraffic < usual_->in + usual_->out) {
+  if (usual_ && 3 * (traffic.in + traffic.out) + kSlightTraffic < usual_->in + usual_->out) {
     is_slow_ = true;
-  } else if (awake >= next_trial_) {
-    trial_ = {.began = awake, .capacity = most_of(most_, traffic)};
-    const bool is_first = awake > next_trial_ + kMostBetweenTrials;
-    between_trials_ =
-        std::clamp(is_first ? 0s : 2 * between_trials_, kLeastBetweenTrials, kMostBetweenTrials);
-    next_trial_ = awake + between_trials_;
+  } else {
+    trials_.begin_if_due(most_of(most_, traffic), awake);
   }
 }
 

@@ -31,6 +31,32 @@ class Quickest {
 // The quickest to any voter but the primary.
 std::optional<Duration> round_trip_to_a_replica(const Facts& facts, const Record& record);
 
+// Whether that is at most half of what the device can carry.
+bool is_calm(Traffic traffic, Traffic capacity);
+Traffic most_of(Traffic a, Traffic b);
+
+// When new statements are held back, to see how a device does without them.
+class Trials {
+ public:
+  // Begins one, unless the last was too recent. The device can carry at least `capacity`.
+  void begin_if_due(Traffic capacity, Duration awake);
+  // For how long the device has been calm. Ends a trial in which it does not become so.
+  Duration go_on(Traffic just_now, Duration awake);
+  void end() { trial_.reset(); }
+  bool is_under_way() const { return trial_.has_value(); }
+
+ private:
+  struct Trial {
+    Duration began;
+    Traffic capacity;
+    Duration calm_since = began;
+  };
+
+  std::optional<Trial> trial_;
+  Duration next_{};
+  Duration between_{};
+};
+
 class SlowWatch {
  public:
   // How quick the slower is, or zero if that is not known, and the most that either carries.
@@ -49,17 +75,11 @@ class SlowWatch {
 
   void step(std::optional<Duration> sample, const Load& load, const Voters& voters, Duration awake);
 
-  bool holds_statements() const { return trial_.has_value(); }
+  bool holds_statements() const { return trials_.is_under_way(); }
   bool is_slow() const { return is_slow_; }
   bool is_overloaded() const { return is_overloaded_; }
 
  private:
-  struct Trial {
-    Duration began;
-    Traffic capacity;  // At least.
-    Duration calm_since = began;
-  };
-
   void go_on_with_trial(const Load& load, Duration awake);
   void note_quick_second(Traffic traffic);
   void note_slow_second(const Load& load, Traffic bearable, Duration awake);
@@ -68,10 +88,9 @@ class SlowWatch {
   std::optional<Traffic> usual_;     // Of late, while it was quick.
   Duration best_ = Duration::max();  // Its own time, in its best second.
   Traffic most_;                     // The highest that this has been.
+  int quick_seconds_ = 0;            // Up to a few.
   int slow_seconds_ = 0;
-  std::optional<Trial> trial_;
-  Duration next_trial_{};
-  Duration between_trials_{};
+  Trials trials_;
   bool is_slow_ = false;
   bool is_overloaded_ = false;
 };

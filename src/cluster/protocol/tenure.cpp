@@ -25,7 +25,7 @@ bool holds(const Facts& facts, const std::string& follower, Lsn position) {
 }  // namespace
 
 Tenure::Tenure(Record record, Duration awake)
-    : record_(std::move(record)), last_heard_(awake), last_granted_(awake), last_progress_(awake) {}
+    : record_(std::move(record)), last_heard_(awake), last_granted_(awake), last_progress_(awake), health_(awake) {}
 
 void Tenure::on_record(Record record) {
   record_ = std::move(record);
@@ -45,8 +45,7 @@ void Tenure::on_beacon(const Beacon& beacon, Duration awake) {
     hung_.erase(beacon.from);
   }
   replay_.on_beacon(beacon, awake);
-  speeds_[beacon.from] = {Duration(beacon.sync_time), Duration(beacon.round_trip),
-                          beacon.disk_traffic};
+  health_.on_beacon(beacon);
   const Deadline until = Deadline(Duration(beacon.lease_granted)) + kLease;
   if (Deadline& grant = grants_[beacon.from]; beacon.lease_granted != 0 && until > grant) {
     grant = until;
@@ -135,34 +134,7 @@ void Tenure::step(const Facts& facts, bool etcd_answers, Duration awake) {
     proposal_->version = std::max(record_.version, facts.version);
   }
   replay_.step(facts, counted(), awake);
-  watch_speed(facts, awake);
-}
-
-// Against the slower voter, since either may take over.
-void Tenure::watch_speed(const Facts& facts, Duration awake) {
-  SlowWatch::Voters disks;
-  SlowWatch::Voters links;
-  for (const std::string& voter : counted()) {
-    const Speed its = speeds_[voter];
-    disks.add(its.sync, its.disk_traffic);
-    links.add(its.round_trip);
-  }
-  if (facts.open) {
-    // Only reads must fall in a trial. Checkpoints go on through it, and the voters have those too.
-    disk_.step(facts.quickest_sync, {facts.disk_traffic, {.in = facts.disk_just_now.in}}, disks,
-               awake);
-    // If the load is too much for the disk as well, a trial would only hold clients up.
-    link_.step(round_trip_to_a_replica(facts, record_),
-               {facts.network_traffic, facts.network_just_now, !disk_.is_overloaded()}, links,
-               awake);
-  }
-}
-
-std::string_view Tenure::slow_part() const {
-  if (disk_.is_slow()) {
-    return "disk";
-  }
-  return link_.is_slow() ? "link" : "";
+  health_.step(facts, record_, counted(), awake);
 }
 
 void Tenure::on_proposal_sent() {
@@ -287,8 +259,7 @@ Names Tenure::fed() const {
 }
 
 Deadline Tenure::lease(Duration awake) const {
-  if ((switching_over() && awake - change_->began < kLongestDrain) || disk_.holds_statements() ||
-      link_.holds_statements()) {
+  if ((switching_over() && awake - change_->began < kLongestDrain) || health_.holds_statements()) {
     return {};
   }
   const Names voters = counted();

@@ -11,8 +11,8 @@
 #include <set>
 #include <string>
 
+#include "cluster/protocol/health.h"
 #include "cluster/protocol/replay_watch.h"
-#include "cluster/protocol/slow_watch.h"
 #include "cluster/protocol/types.h"
 
 namespace baton::cluster {
@@ -70,8 +70,7 @@ class Tenure {
   const std::optional<Record>& proposal() const { return proposal_; }
   // The proposal has gone to etcd, so it may take effect at any time.
   void on_proposal_sent();
-  // "disk" or "link", if its own has become much slower than the voters'. Otherwise empty.
-  std::string_view slow_part() const;
+  const Health& health() const { return health_; }
   bool lags(const std::string& voter, Duration awake) const;
 
  private:
@@ -84,17 +83,11 @@ class Tenure {
     std::optional<Lsn> mark;  // Past anything that `leaving` was sent or counted for.
     bool sent = false;        // It, or an earlier choice for the same place.
   };
-  struct Speed {
-    Duration sync;
-    Duration round_trip;
-    Traffic disk_traffic;
-  };
   struct Progress {
     Lsn target{};
     Duration since;
   };
 
-  void watch_speed(const Facts& facts, Duration awake);
   void watch_voters(const Facts& facts, bool may_replace, Duration awake);
   void spread_voters(const Facts& facts, Duration awake);
   bool saves_in_two_zones_without(const std::string& leaving, const Facts& facts,
@@ -118,9 +111,7 @@ class Tenure {
   std::set<std::string> hung_;  // Their data devices, when they were last voters.
   std::optional<Duration> crowded_since_;
   ReplayWatch replay_;
-  std::map<std::string, Speed> speeds_;
-  SlowWatch disk_;
-  SlowWatch link_;
+  Health health_;
   std::optional<Change> change_;
   std::optional<Record> proposal_;
 };

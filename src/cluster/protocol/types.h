@@ -128,6 +128,16 @@ struct Traffic {
   std::uint64_t out = 0;
 };
 
+// Why a primary would do better to hand over (health.h).
+enum class Sickness : std::uint8_t { kNone, kSlowDisk, kSlowLink, kLossyLink, kShortOfCpu };
+
+// What a process got of the CPU, in about a second.
+struct CpuUse {
+  double share = 0;    // Of the cores that its workers could fill.
+  double stopped = 0;  // The share of the time in which all of it stood still, as under a quota.
+  double queued = 0;   // The share of the time that its threads wanted to run, and others did.
+};
+
 // The only message between voters: the sender's whole state. Any may be lost, late or repeated.
 struct Beacon {
   std::string from;
@@ -161,6 +171,10 @@ struct Beacon {
   Duration::rep device_silence = 0;  // Since its data device last answered.
   bool stopping = false;
   bool cleared = false;  // It is past probation, which one that runs 0.4.0 never is.
+  double losses = 0;     // Of late, on its link to the other synchronous replica (loss_watch.h).
+  double stopped = 0;    // As in CpuUse.
+  std::string kernel;    // The same for processes that share their cores.
+  Sickness gave_up_for = Sickness::kNone;  // If it has lately handed over by itself.
 };
 
 // What the node's log is used for.
@@ -205,6 +219,9 @@ struct Facts {
   // Since the last Facts. The round trips are by voter.
   std::optional<Duration> quickest_sync;
   std::map<std::string, Duration> quickest_round_trips;
+  std::map<std::string, int> late_round_trips;  // They took as long as a lost packet makes them.
+  std::optional<CpuUse> cpu;                    // On a voter, once a second.
+  std::string kernel;                           // As in Beacon.
   // On a voter, in the last second.
   Traffic disk_traffic;
   Traffic network_traffic;

@@ -1,6 +1,7 @@
 // The simulation's stand-in for cluster::RoleRunner, replication::Feed and replication::Follower.
 // It keeps the contracts in protocol/types.h, and otherwise is as late and uneven as it may be.
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/recovery/fate.h"
 #include "cluster/simulation/world.h"
@@ -56,7 +57,7 @@ Facts World::facts(const Machine& machine) const {
       facts.followers[name] = position(*stream.durable);
     }
   }
-  const bool is_busy = process.open() && (clock(machine) < process.orders.lease || dumping);
+  const bool is_busy = this->is_busy(machine);
   const Duration wait = is_busy ? queueing + link_queueing : 0s;
   facts.quickest_sync = machine.sync_time + (is_busy ? queueing : 0s);
   const std::uint64_t bytes = process.open() ? traffic : replicas_traffic;
@@ -69,6 +70,37 @@ Facts World::facts(const Machine& machine) const {
   }
   facts.device_probes = machine.data_device_hung_since.value_or(now) / 500ms;
   return facts;
+}
+
+bool World::is_busy(const Machine& machine) const {
+  const Process& process = *machine.process;
+  return process.open() && (clock(machine) < process.orders.lease || dumping);
+}
+
+// A step is too long to show each of a trial's beacons, so it stands for as many as would fit.
+void World::add_sickness(Machine& machine, Facts& facts) {
+  Process& process = *machine.process;
+  facts.kernel = machine.kernel.empty() ? machine.address : machine.kernel;
+  if (now >= process.cpu_measured + 1s) {
+    process.cpu_measured = now;
+    facts.cpu = process.open() ? machine.cpu : CpuUse{};
+    facts.cpu->stopped = std::max(facts.cpu->stopped, machine.stopped);
+  }
+  const Duration interval = process.orders.longest_pause;
+  const bool hurries = interval > 0s && interval < 5ms && process.open();
+  const double round_trips = hurries ? 10 : process.orders.beacon ? 1 : 0;
+  for (const auto& [name, time] : facts.quickest_round_trips) {
+    const double loss =
+        machine.link_loss + find(name).link_loss + (is_busy(machine) ? link_dropping : 0);
+    if (const auto late = process.late_beacons.find(name); late == process.late_beacons.end()) {
+      if (loss > 0 && chance(1 - std::pow(1 - loss, 2 * round_trips))) {
+        process.late_beacons[name] = now + 200ms;
+      }
+    } else if (now >= late->second) {
+      process.late_beacons.erase(late);
+      facts.late_round_trips[name] = 1;
+    }
+  }
 }
 
 ClusterVersion World::version_of(const Records& log) const {

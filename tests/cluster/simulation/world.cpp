@@ -158,7 +158,9 @@ void World::tick(Machine& machine) {
 
 void World::step(Machine& machine) {
   Process& process = *machine.process;
-  process.orders = process.protocol.step(facts(machine), clock(machine));
+  Facts all_facts = facts(machine);
+  add_sickness(machine, all_facts);
+  process.orders = process.protocol.step(all_facts, clock(machine));
   for (const auto& [voter, serial] : process.protocol.holders()) {
     process.admits(voter, serial);
   }

@@ -56,6 +56,9 @@ struct Process {
   bool readable = false;
   bool stopping = false;
 
+  Duration cpu_measured{};
+  std::map<std::string, Duration> late_beacons;  // By voter: when its answer comes.
+
   // On a follower.
   std::uint64_t session = 0;
   std::optional<std::size_t> catch_up_to;  // Set while connected.
@@ -100,6 +103,10 @@ struct Machine {
   // What it measures. The messages themselves go by the weather.
   Duration sync_time = 300us;
   Duration link_delay = 200us;
+  double link_loss = 0;  // Each way.
+  CpuUse cpu;            // If it leads.
+  double stopped = 0;    // Whether or not it does.
+  std::string kernel;    // Empty for one of its own.
   Incarnation last_incarnation{};
   std::unique_ptr<Process> process;
 };
@@ -141,6 +148,7 @@ class World {
   std::uint64_t replicas_traffic = 0;
   Duration queueing{};        // Added to its times while it takes statements.
   Duration link_queueing{};   // The same, but only to its round trips.
+  double link_dropping = 0;   // Added to its loss while it takes statements.
   bool dumping = false;       // Its disk and link then stay as busy while it takes none.
   bool skipping_ids = false;  // The primary then wants a greater lead every two seconds.
   std::uint64_t beacons = 0;
@@ -179,6 +187,8 @@ class World {
 
   // The model of the role runner and of replication, in streams.cpp.
   Facts facts(const Machine& machine) const;
+  void add_sickness(Machine& machine, Facts& facts);
+  bool is_busy(const Machine& machine) const;
   ClusterVersion version_of(const Records& log) const;
   static Witness known_past_of(const Machine& machine);
   void check_voters();
