@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from typing import ContextManager
 
 import numpy as np
 import psutil
@@ -181,7 +182,7 @@ def power_cut(lab: Lab) -> Timing:
     return timing
 
 
-def sick(fault: Callable[[int], contextlib.AbstractContextManager[None]]) -> Callable[[Lab], Timing]:
+def sick(fault: Callable[[int], ContextManager[None]]) -> Callable[[Lab], Timing]:
     """The fault takes the primary's process ID."""
     def case(lab: Lab) -> Timing:
         victim, voters = lab.primary(), lab.with_role("sync")

@@ -31,7 +31,7 @@ def in_new_group(controller: str, pid: int) -> Iterator[Path]:
 
 
 class CappedDisks:
-    """A disk in memory for each node. Make it before the nodes start, since they inherit its group."""
+    """A disk in memory for each node. Nodes must start later, so as to inherit its group."""
 
     def __init__(self, folder: Path, cleanup: contextlib.ExitStack):
         self.cleanup, self.images = cleanup, folder / "disks"

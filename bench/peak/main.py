@@ -23,7 +23,8 @@ from .lab import Lab
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", nargs="+", choices=CASES, help="default: each that needs no root")
+    parser.add_argument("--cases", nargs="+", choices=CASES,
+                        help="default: all that need no root")
     parser.add_argument("--page-servers", action="store_true", help="three, with two copies")
     parser.add_argument("--rate", type=int, default=30_000, help="about half of the capacity")
     parser.add_argument("--report-rate", type=int, default=4_000)

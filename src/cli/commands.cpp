@@ -318,7 +318,8 @@ void add_switchover(CLI::App& app) {
   choice->add_to(command);
   command.add_option("--to", *target, "Which one (either)");
   auto seconds = std::make_shared<unsigned>(600);
-  command.add_option("--warm-seconds", *seconds, "How long it may take to fill its cache first (600)");
+  command.add_option("--warm-seconds", *seconds,
+                     "How long it may take to fill its cache first (600)");
   command.callback([choice, target, seconds] {
     fmt::print("{} is the primary\n",
                server::switchover(choice->any_node(), *target, std::chrono::seconds(*seconds)));

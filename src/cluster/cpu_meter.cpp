@@ -63,8 +63,8 @@ void CpuMeter::add_facts(Facts& facts) {
   if (passed < 1s) {
     return;
   }
-  const Totals before = std::exchange(
-      totals_, {cpu_used_so_far(), facts.open ? time_queued_so_far() : 0s, stopped_});
+  const Totals before =
+      std::exchange(totals_, {cpu_used_so_far(), facts.open ? time_queued_so_far() : 0s, stopped_});
   const std::chrono::duration<double> used = totals_.used - before.used;
   const Duration queued = before.queued > 0s ? totals_.queued - before.queued : 0s;
   facts.cpu = {.share = used / passed / cores_,

@@ -39,7 +39,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beacon, from, incarnation, seque
                                                 replayed, damaged, full, lapsed, lease_asked,
                                                 lease_granted, serial, holders, oldest_log, unheard,
                                                 lacks_etcd, sync_time, round_trip, disk_traffic,
-                                                room, device_silence, stopping, cleared, losses, stopped, kernel, gave_up_for)
+                                                room, device_silence, stopping, cleared, losses,
+                                                stopped, kernel, gave_up_for)
 
 // Users' text, such as a session's name in a status, need not be UTF-8.
 inline std::string to_text(const nlohmann::json& value) {

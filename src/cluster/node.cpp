@@ -185,7 +185,8 @@ void Node::drive(const std::stop_token& stop) {
       send(*orders.beacon);
       lock.lock();
     }
-    changed_.wait_for(lock, stop, is_voter() ? cpu_.plan_pause(orders.longest_pause) : orders.longest_pause,
+    changed_.wait_for(lock, stop,
+                      is_voter() ? cpu_.plan_pause(orders.longest_pause) : orders.longest_pause,
                       [this]() REQUIRES_LOCK(mutex_) { return step_due_; });
   }
 }

@@ -44,9 +44,10 @@ Log::Log(const LogOptions& options, Lsn known_saved)
       control_(*options.disk, options.dir,
                new_control(options, {}, Checksum::kUnknown, kThisRelease.oldest),
                options.mirror_dir),
-      segments_(*options.disk, options.dir, control_.get().segment_bytes,
-                [this](Lsn end) { note_file(end); },
-                options.lives_on_its_files ? Segments::Awaits::kRoomOrOldFile : Segments::Awaits::kRoom),
+      segments_(
+          *options.disk, options.dir, control_.get().segment_bytes,
+          [this](Lsn end) { note_file(end); },
+          options.lives_on_its_files ? Segments::Awaits::kRoomOrOldFile : Segments::Awaits::kRoom),
       mirror_(options.mirror_dir.empty()
                   ? std::nullopt
                   : std::make_optional<Mirror>(*options.disk, options.mirror_dir, segments_)),

@@ -50,7 +50,9 @@ class Segments {
   // With kRoomOrOldFile, waits until the file with `position` is there. Otherwise does nothing.
   void await_file(Lsn position);
   // Whether someone waits for an old file.
-  bool needs_old_file() const { return awaits_ == Awaits::kRoomOrOldFile && disk_.is_out_of_room(); }
+  bool needs_old_file() const {
+    return awaits_ == Awaits::kRoomOrOldFile && disk_.is_out_of_room();
+  }
   // The start of the first segment that is there, after the one with `position`.
   std::optional<Lsn> first_after(Lsn position) const;
 

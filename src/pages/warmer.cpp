@@ -85,8 +85,7 @@ class Warmer::Pass {
     loaded_ += loaded;
     tally_.pages_warmed += loaded;
     const Deadline now = Clock::now();
-    const double pace =
-        std::max(io::DiskBudget::of_this_node().spare_pace(now), kLeastWarmingPace);
+    const double pace = std::max(io::DiskBudget::of_this_node().spare_pace(now), kLeastWarmingPace);
     Duration least = std::chrono::duration_cast<Duration>((now - began) / pace);
     if (!sweep_.is_hurried && frames_.is_nearly_full()) {
       least = std::max(least, kTimeToReplacePool / static_cast<Duration::rep>(frames_.capacity()) *

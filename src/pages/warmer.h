@@ -2,8 +2,8 @@
 // pages, as any task may, and slows down while the log's syncs are slow.
 //
 // After a start the list is the node's own, which it saves as it runs. A page server then goes on
-// with its other pages, in order and in large requests. Loans would fill its cache too, but with one
-// disk read for each, under their borrowers' locks.
+// with its other pages, in order and in large requests. Loans would fill its cache too, but with
+// one disk read for each, under their borrowers' locks.
 #pragma once
 
 #include <atomic>
@@ -49,8 +49,8 @@ class Warmer {
   bool is_worthwhile() const;
   // This pool's own list. Never waits.
   HotPages list(std::size_t stretch) const;
-  // Blocks the thread, whose reads rank last from then on. Returns whether it got to the end. Throws SqlError if pages must be borrowed
-  // and are not to be had.
+  // Blocks the thread, whose reads rank last from then on. Returns whether it got to the end.
+  // Throws SqlError if pages must be borrowed and are not to be had.
   bool sweep(const Sweep& sweep);
 
  private:

@@ -360,7 +360,7 @@ void run_node(const Config& config) {
                         .zone = config.zone,
                         .never_votes = config.never_votes,
                         .password_verifier = config.password_verifier,
- .cores = std::min(worker_count(config), runtime::allowed_cores())},
+                        .cores = std::min(worker_count(config), runtime::allowed_cores())},
                        door, [&](const std::string& why) { ending.fail(why); });
     door.belong_to(node);
     watch_until_the_end([&] { return node.status(); });

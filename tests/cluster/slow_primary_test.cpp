@@ -144,7 +144,7 @@ TEST_F(SlowPrimary, StaysIfItsLoadIsJustPastItsLimit) {
 
 TEST_F(SlowPrimary, HandsOverIfItWasSlowFromTheStartOfItsTerm) {
   world.replicas_traffic = world.traffic;
-  for (Duration Machine::*part : {&Machine::sync_time, &Machine::link_delay}) {
+  for (Duration Machine::* part : {&Machine::sync_time, &Machine::link_delay}) {
     Machine& heir = world.primary() == &world.machines[1] ? world.machines[2] : world.machines[1];
     const Duration usual = std::exchange(heir.*part, 20ms);
     world.run_for(3s);

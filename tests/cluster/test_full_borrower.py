@@ -15,10 +15,10 @@ def test_a_full_replica_reads_pages_that_have_changed(start_cluster):
     with cluster.connect(3) as reader:
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM accounts WHERE id = 1")
         with filled(disk, leave=0):
-            cluster.psql("""SELECT count(pg_logical_emit_message(true, 'filler', repeat('x', 30000)))
+            cluster.psql("""SELECT count(pg_logical_emit_message(true, 'fill', repeat('x', 30000)))
                             FROM generate_series(1, 3000)""")
             cluster.psql("UPDATE accounts SET balance = 0 WHERE id % 5000 = 2000")
-            wait_until(lambda: cluster.rows("SELECT balance FROM accounts WHERE id = 2000", 3) == [(0,)],
+            wait_until(lambda: cluster.rows("SELECT FROM accounts WHERE balance = 0", 3),
                        "it has replayed that")
             assert reader.execute("SELECT sum(balance) FROM accounts").fetchone() == (5000000,)
             assert cluster.rows("SELECT sum(balance) FROM accounts", 3) == [(4999000,)]

@@ -4,16 +4,13 @@ import pytest
 from harness import wait_until
 
 ROWS = 100_000
+MOST_LEAVES = 900  # Of about 950.
 LOOK_UP = f"""SELECT sum((SELECT balance FROM accounts WHERE id = n))
               FROM generate_series(1, {ROWS}, 10) n"""
 
 
 def counter(cluster, node, name):
     return cluster.status()[node]["counters"].get(name, 0)
-
-
-def count_leaves(cluster):
-    return cluster.rows("SELECT pg_relation_size('accounts') / 8192", 0)[0][0]
 
 
 def misses_of_look_up(cluster, node):
@@ -23,6 +20,10 @@ def misses_of_look_up(cluster, node):
 
 
 def restart(cluster, node):
+    """Replay would make the pages again, and a checkpoint cannot pass a page server's log."""
+    loaded = cluster.status()[0]["saved"]
+    wait_until(lambda: all(each["durable"] >= loaded for each in cluster.status()), "all have it")
+    cluster.rows("SELECT pg_sleep(1)", node)  # Page servers report five times a second.
     cluster.psql("CHECKPOINT", node=node)
     cluster.kill(node)
     cluster.start_node(node)
@@ -32,7 +33,8 @@ def restart(cluster, node):
 def start_with_accounts(start_cluster, **options):
     cluster = start_cluster(memory="256MB", **options)
     cluster.psql(f"""CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text);
-        INSERT INTO accounts SELECT n, 100, repeat(md5(n::text), 3) FROM generate_series(1, {ROWS}) n""")
+        INSERT INTO accounts SELECT n, 100, repeat(md5(n::text), 3)
+        FROM generate_series(1, {ROWS}) n""")
     cluster.wait_for_replicas()
     return cluster
 
@@ -44,7 +46,7 @@ def loaded(start_cluster, request):
 
 def test_a_voter_reads_what_its_primary_uses(loaded):
     restart(loaded, 1)
-    wait_until(lambda: counter(loaded, 1, "pages_warmed") > count_leaves(loaded) * 0.95, "it has read them")
+    wait_until(lambda: counter(loaded, 1, "pages_warmed") > MOST_LEAVES, "it has read them")
     assert misses_of_look_up(loaded, 1) < 100
 
 
@@ -66,4 +68,4 @@ def test_a_restarted_node_reads_its_own_pages_and_survives_a_damaged_list(start_
     wait_until(lambda: listed.exists(), "it has saved a list")
     assert restart_and_count_misses() < 100
     listed.write_bytes(b"x" * listed.stat().st_size)
-    assert restart_and_count_misses() > count_leaves(cluster) * 0.8
+    assert restart_and_count_misses() > MOST_LEAVES

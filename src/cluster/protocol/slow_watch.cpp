@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 constexpr int kSlowFactor = 5;
 constexpr Duration kLeastSlowdown = 1500us;  // Less is not worth ending every session for.
 constexpr int kSlowSeconds = 5;
-// Fewer prove nothing, since a new primary's voters begin by giving their time to each other and it.
+// Fewer prove nothing, since a new primary's voters begin by giving their time to each other and
+// it.
 constexpr int kSecondsOfQuickPast = 3;
 constexpr Duration kTrialLength = 300ms;  // Longer than TCP takes to send a lost beacon again.
 constexpr Duration kLongestToCalmDown = 400ms;

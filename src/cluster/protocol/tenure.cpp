@@ -25,7 +25,11 @@ bool holds(const Facts& facts, const std::string& follower, Lsn position) {
 }  // namespace
 
 Tenure::Tenure(Record record, Duration awake)
-    : record_(std::move(record)), last_heard_(awake), last_granted_(awake), last_progress_(awake), health_(awake) {}
+    : record_(std::move(record)),
+      last_heard_(awake),
+      last_granted_(awake),
+      last_progress_(awake),
+      health_(awake) {}
 
 void Tenure::on_record(Record record) {
   record_ = std::move(record);

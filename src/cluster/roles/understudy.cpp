@@ -69,7 +69,8 @@ void Understudy::run(const std::stop_token& stop) {
     served_ = request;
     pause = pages_read_ > 0 || primary.empty() ? kLeastBetweenSweeps
                                                : std::min(2 * pause, kMostBetweenSweeps);
-    doorbell_.wait_until(after(std::max(pause, std::min<Duration>(kPausePerListing * time_listing_, 2min))));
+    doorbell_.wait_until(
+        after(std::max(pause, std::min<Duration>(kPausePerListing * time_listing_, 2min))));
   }
 }
 
@@ -84,7 +85,8 @@ std::string Understudy::primary_to_study() {
 bool Understudy::runs_queries() {
   NodeStatus status;
   door_.describe(status);
-  const std::uint64_t requests = status.requests - std::exchange(clients_requests_, status.requests);
+  const std::uint64_t requests =
+      status.requests - std::exchange(clients_requests_, status.requests);
   const Deadline now = Clock::now();
   bool has_snapshots = false;
   keeper_.with_store([&](txn::Store& store) { has_snapshots = !store.snapshot_holders().empty(); });

@@ -1,5 +1,5 @@
-// Keeps a synchronous replica's cache filled with what its primary uses, so that it can take over at
-// the full rate. Replay reads no leaves, so one that runs no queries would otherwise have none.
+// Keeps a synchronous replica's cache filled with what its primary uses, so that it can take over
+// at the full rate. Replay reads no leaves, so one that runs no queries would otherwise have none.
 // Thread-safe. Safety depends on none of this.
 #pragma once
 
