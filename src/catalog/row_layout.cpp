@@ -1,5 +1,6 @@
 #include "catalog/row_layout.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.h"
@@ -69,6 +70,9 @@ RowLayout::RowLayout(const Table& table, std::uint16_t layout_version) : version
       slot.missing = types::unpack_value(in);
     }
   }
+
+  std::ranges::stable_partition(
+      variable, [&](ColumnPosition position) { return table.columns[position].stored_first; });
 
   head_bytes = version_bytes + (stored + 7) / 8;
   for (const ColumnPosition position : fixed) {

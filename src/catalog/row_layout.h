@@ -8,6 +8,8 @@
 //
 // So an update of fixed columns moves no other byte, and the version store keeps only a short
 // difference. The integers that a primary key starts with are read from the key and not repeated.
+// Variable columns that are `stored_first` come before the others, so that a scan reaches a short
+// code without decoding long text.
 #pragma once
 
 #include <cstdint>

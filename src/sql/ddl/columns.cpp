@@ -70,6 +70,19 @@ void require_free_name(const Edit& edit, const Table& table, std::string_view co
   }
 }
 
+namespace {
+
+// As a currency or a country is. Release 0.5.0 would look for it in the order of the columns.
+bool is_short_code(const Edit& edit, Type type) {
+  constexpr std::int32_t kTypmodOfNoLength = 4;
+  constexpr std::int32_t kLongestCode = 8;
+  return (type.id == TypeId::kBpchar || type.id == TypeId::kVarchar) && type.typmod > 0 &&
+         type.typmod <= kTypmodOfNoLength + kLongestCode &&
+         edit.transaction().store().log().version() >= catalog::kVersionOfSideEntries;
+}
+
+}  // namespace
+
 ColumnPosition append_column(const Edit& edit, Table& table, const std::string& name, Type type,
                              bool is_copy) {
   if (!is_copy) {
@@ -85,7 +98,8 @@ ColumnPosition append_column(const Edit& edit, Table& table, const std::string& 
                    catalog::kMaxColumns);
   }
   require_storable(name, type);
-  table.columns.push_back({.name = name, .type = type});
+  table.columns.push_back(
+      {.name = name, .type = type, .stored_first = is_short_code(edit, type)});
   return table.columns.size() - 1;
 }
 

@@ -570,7 +570,8 @@ void Dropper::drop_column(Oid table, ColumnPosition position) {
             .type = column.type,
             .dropped = true,
             .added_in = column.added_in,
-            .dropped_in = ++shape.layout_version};
+            .dropped_in = ++shape.layout_version,
+            .stored_first = column.stored_first};
   edit_.save(shape);
   drop_owned_sequences(table, position);
   for (const Oid partition : catalog::partitions_of(shape)) {
