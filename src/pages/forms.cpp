@@ -150,11 +150,12 @@ void Forms::move_part_to_block(Frame& frame, Frame& spare) {
 }
 
 bool Forms::has_large_overlay(const Frame& frame) {
-  constexpr std::size_t kLeastWorthPacking = 640;
+  constexpr std::size_t kLeastWorthPacking = 512;
+  constexpr std::size_t kShareDivisor = 8;
   const io::RacyReads racy;
   const std::size_t room = frame.page_room();
   return room >= kLeastWorthPacking && frame.is_packed() && !frame.is_part() &&
-         room > frame.packed_bytes().size() / 2;
+         room > frame.packed_bytes().size() / kShareDivisor;
 }
 
 }  // namespace baton::pages

@@ -17,6 +17,8 @@ struct WriteContext {
   unsigned lane = 0;
   // Versions by writers below it are visible to all, so their chains are cut.
   TxnId floor{};
+  // The floor, or less while a stranded transaction's rows need their versions (Stamp::settle).
+  TxnId may_settle_below{};
   // An old snapshot is holding the floor back, so every changed row should have a base.
   bool floor_is_old = false;
   // How many versions that writer has put on the placed shelf.

@@ -13,6 +13,20 @@ namespace baton::tree {
 // As much as a split leaves behind rising keys.
 constexpr std::size_t kRoomLeftByRun = pages::kPageBytes / 32;
 
+namespace {
+
+// Raising a leaf's mark lengthens the record by about four bytes, so only some updates do.
+TxnId choose_mark_to_settle(const Forest& forest, const NodeView& leaf, int slot, TxnId writer,
+                            TxnId below) {
+  constexpr std::uint64_t kUpdatesForEach = 8;
+  constexpr std::uint64_t kLongestLag = std::uint64_t{1} << 40;
+  const bool is_due = (raw(writer) + slot) % kUpdatesForEach == 0 && below > leaf.settled_below() &&
+                      raw(writer) - raw(below) < kLongestLag;
+  return is_due && forest.log.version() >= kVersionOfTightLeaves ? below : TxnId{};
+}
+
+}  // namespace
+
 LatchedEntry::LatchedEntry(Forest& forest, pages::WriteGuard leaf, std::string_view key,
                            std::optional<std::size_t> value_bytes)
     : forest_(&forest), leaf_(std::move(leaf)), key_(key) {
@@ -137,6 +151,11 @@ pages::WriteGuard LatchedEntry::log_write(Stamp stamp, std::string_view new_valu
   version.delta = other_keys;
 
   if (exists_) {
+    const NodeView node(leaf.data());
+    // A record must not count on more of the old stamp than some node may have kept.
+    context.floor = std::max(context.floor, node.settled_below());
+    record.settles_below =
+        choose_mark_to_settle(*forest_, node, slot_, stamp.writer, context.may_settle_below);
     const std::string_view old_value = value_of(payload_);
     extend_chain(forest_->versions, {Stamp::of(payload_), old_value, new_value}, context, stamp,
                  version);

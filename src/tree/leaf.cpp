@@ -12,6 +12,8 @@ namespace {
 
 // About what a change takes in its frame's list, beside the bytes that it adds.
 constexpr std::size_t kUsualListedBytes = 56;
+// And at most, beside its own encoding: a position and a length.
+constexpr std::size_t kListedHeadBytes = 12;
 // Decoding so many whole entries costs about as much as one lookup.
 constexpr int kEntriesInUse = 16;
 
@@ -91,6 +93,25 @@ Lookup copy_packed_entry(const pages::ReadGuard& leaf, std::string_view key, Sta
   return Lookup::kFound;
 }
 
+// That takes a third of the memory of the changed entry, and decodes nothing.
+bool try_leave_pending(pages::BufferPool& pool, const LeafChange& change, Lsn position,
+                       pages::WriteGuard& leaf) {
+  if (!PackedLeaf(leaf.packed(), leaf.data()).may_leave_pending(change)) {
+    return false;
+  }
+  std::string encoded;
+  encoded.reserve(kUsualListedBytes);
+  change.encode(encoded);
+  pool.make_room(leaf,
+                 PackedLeaf::overlay_bytes(leaf.data()) + PackedLeaf::row_bytes(0, encoded.size()),
+                 kListedHeadBytes + encoded.size());
+  if (!leaf.is_packed() || !PackedLeaf(leaf.packed(), leaf.data()).add_pending(change, encoded)) {
+    return false;
+  }
+  leaf.mark_changed(position, [&](std::string& out) { out += encoded; });
+  return true;
+}
+
 }  // namespace
 
 Lookup copy_entry(const pages::ReadGuard& leaf, std::string_view key, Stamp& stamp,
@@ -166,6 +187,9 @@ std::string_view reach_entry(pages::BufferPool& pool, pages::WriteGuard& leaf, F
 
 void apply_change(pages::BufferPool& pool, const LeafChange& change, Lsn position,
                   pages::WriteGuard& leaf) {
+  if (leaf.is_packed() && try_leave_pending(pool, change, position, leaf)) [[unlikely]] {
+    return;
+  }
   if (leaf.is_packed()) [[unlikely]] {
     constexpr std::size_t kUsualHeadBytes = 32;
     PackedLeaf packed(leaf.packed(), leaf.data());

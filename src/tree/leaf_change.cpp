@@ -1,5 +1,7 @@
 #include "tree/leaf_change.h"
 
+#include <tuple>
+
 #include "base/bytes.h"
 #include "tree/delta.h"
 #include "tree/misfit.h"
@@ -37,6 +39,7 @@ void LeafChange::apply_in_place(std::string_view its_key, std::span<char> payloa
 template <typename Leaf>
 void LeafChange::apply_to(Leaf& node) const {
   thread_local std::string payload;
+  node.raise_settled(settles_below);
   if (kind == ChangeKind::kInsert) {
     make_payload(stamp, bytes, payload);
     const auto [place, exists] =
@@ -76,8 +79,8 @@ std::size_t LeafChange::most_growth_of(PackedLeaf& leaf) const {
 
 void LeafChange::encode(std::string& out) const {
   ByteWriter to(out);
-  to.fixed(kind).varint(slot).varint(stamp.writer).varint(stamp.statement);
-  to.fixed(stamp.packed_flags());
+  to.fixed(kind).varint(join_slot(slot, settles_below, stamp.writer));
+  to.varint(stamp.writer).varint(stamp.statement).fixed(stamp.packed_flags());
   if (kind == ChangeKind::kInsert) {
     to.sized(key);
   } else {
@@ -91,10 +94,10 @@ void LeafChange::encode(std::string& out) const {
 
 LeafChange LeafChange::decode(std::string_view change) {
   ByteReader from(change);
-  LeafChange decoded{.kind = from.fixed<ChangeKind>(),
-                     .slot = from.varint<int>(),
-                     .stamp = {from.varint<TxnId>(), from.varint<std::uint32_t>()}};
-  Stamp& stamp = decoded.stamp;
+  LeafChange decoded{.kind = from.fixed<ChangeKind>()};
+  const std::uint64_t joined = from.varint();
+  Stamp& stamp = decoded.stamp = {from.varint<TxnId>(), from.varint<std::uint32_t>()};
+  std::tie(decoded.slot, decoded.settles_below) = split_slot(joined, stamp.writer);
   stamp.unpack_flags(from.fixed<std::uint8_t>());
   if (decoded.kind != ChangeKind::kInsert) {
     stamp.previous = from.varint<VersionAddress>();

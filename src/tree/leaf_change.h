@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "tree/stamp.h"
 
@@ -26,12 +27,14 @@ class PackedLeaf;
 struct LeafChange {
   // For an insert that did not read its leaf. It replaces any entry with its key.
   static constexpr int kSlotOfKey = 4095;
+  static constexpr int kSlotBits = 12;
 
   ChangeKind kind;
   int slot;
   Stamp stamp;
   std::string_view key;    // For an update, any end of the key, as a check.
   std::string_view bytes;  // The new entry's value, or the delta to the new value.
+  TxnId settles_below{};   // If set, it raises the leaf's NodeView::settled_below().
 
   void apply(char* leaf) const;
   // The overlay must have room for as many more bytes as the second says.
@@ -41,6 +44,16 @@ struct LeafChange {
   // Whether it is an update that keeps the value's length. Such a one needs only the entry.
   bool is_in_place() const { return kind != ChangeKind::kInsert && is_reversible(bytes); }
   void apply_in_place(std::string_view its_key, std::span<char> payload) const;
+
+  // One number for a slot and that mark, here and in the log. With no mark, it is the slot.
+  static std::uint64_t join_slot(int slot, TxnId settles_below, TxnId writer) {
+    return slot | (settles_below == TxnId{} ? 0 : raw(writer) - raw(settles_below) + 1)
+                      << kSlotBits;
+  }
+  static std::pair<int, TxnId> split_slot(std::uint64_t joined, TxnId writer) {
+    const std::uint64_t lag = joined >> kSlotBits;
+    return {joined & kSlotOfKey, lag == 0 ? TxnId{} : TxnId{raw(writer) + 1 - lag}};
+  }
 
   void encode(std::string& out) const;
   static LeafChange decode(std::string_view change);

@@ -201,7 +201,7 @@ void PackedLeafView::copy_progress(const char* overlay, char* page) {
   auto& made = *reinterpret_cast<Header*>(page + kTreeOffset);
   made.run_next = newest.run_next;
   made.run_length = newest.run_length;
-  raise_settled(made, settled_below(newest));
+  NodeView::raise_settled(made, settled_below(newest));
   std::memcpy(page, overlay, kTreeOffset);
 }
 
@@ -228,11 +228,15 @@ std::size_t PackedLeaf::bytes_to_reach(int slot) {
              : row_bytes(node_.key_bytes(packed_slot), node_.payload_bytes(packed_slot));
 }
 
+bool PackedLeaf::may_leave_pending(const LeafChange& change) {
+  return change.is_in_place() && change.slot < count() && !locate(change.slot).is_here;
+}
+
 bool PackedLeaf::add_pending(const LeafChange& change, std::string_view encoded) {
-  if (!change.is_in_place() || encoded.size() > kLongestPending || change.slot >= count() ||
-      locate(change.slot).is_here) {
+  if (encoded.size() > kLongestPending || !may_leave_pending(change)) {
     return false;
   }
+  raise_settled(change.settles_below);
   const Row row{.packed_slot = static_cast<std::uint16_t>(change.slot - place_.new_before),
                 .is_pending = 1,
                 .payload_bytes = static_cast<std::uint16_t>(encoded.size())};

@@ -10,8 +10,9 @@
 // overlay has (new, before packed slot 1, 15) and (in place of packed slot 2, 30). An entry's slot
 // is its packed slot plus the new ones before it, so 30 is in slot 3.
 //
-// A leaf is loaded with a dozen queued changes, mostly to entries that nobody will ask for. So an
-// entry's only change, if it keeps its length, stays pending: it is applied when the entry is read.
+// Most changes that are replayed, or loaded with a leaf, are to entries that nobody will ask for.
+// So an entry's only change, if it keeps its length, stays pending: it is applied when the entry is
+// read.
 #pragma once
 
 #include <cstddef>
@@ -130,14 +131,18 @@ class PackedLeaf : public PackedLeafView {
 
   void insert(int slot, std::string_view key, std::string_view payload);
   void replace(int slot, std::string_view payload);
+  void raise_settled(TxnId below) { NodeView::raise_settled(header(), below); }
+
+  // Whether the change keeps its entry's length, and the overlay has nothing of that entry yet.
+  bool may_leave_pending(const LeafChange& change);
+  // Returns false, having done nothing, unless it may and the change is short.
+  bool add_pending(const LeafChange& change, std::string_view encoded);
 
  private:
   class SlotOrder;
   static constexpr std::size_t kLongestPending = 96;
 
   bool apply_queued(const LeafChange& change, std::string_view encoded);
-  // Returns false, having done nothing, if the change cannot be left pending.
-  bool add_pending(const LeafChange& change, std::string_view encoded);
   Header& header() { return *reinterpret_cast<Header*>(bytes_ + kTreeOffset); }
   const Place& locate(int slot);
   // Brings the entry into the overlay, and returns its offset.

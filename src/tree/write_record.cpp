@@ -1,5 +1,7 @@
 #include "tree/write_record.h"
 
+#include <tuple>
+
 #include "base/bytes.h"
 #include "pages/redo.h"
 #include "tree/leaf.h"
@@ -12,7 +14,7 @@ namespace baton::tree {
 void WriteRecord::encode(std::string& out) const {
   ByteWriter(out)
       .varint(leaf)
-      .varint(slot)
+      .varint(LeafChange::join_slot(slot, settles_below, version.writer))
       .varint(address)
       .varint(stamp.statement)
       .fixed(stamp.packed_flags())
@@ -30,12 +32,14 @@ WriteRecord WriteRecord::decode(const log::Record& logged, std::string& buffer) 
     from = ByteReader(buffer);
   }
   const auto leaf = from.varint<PageId>();
-  const auto slot = from.varint<int>();
+  const std::uint64_t joined = from.varint();
   const auto address = from.varint<VersionAddress>();
   Stamp stamp{.statement = from.varint<std::uint32_t>()};
   stamp.unpack_flags(from.fixed<std::uint8_t>());
   const std::string_view encoded = from.sized();
-  WriteRecord record{leaf, slot, address, stamp, Version::decode(encoded), encoded};
+  WriteRecord record{leaf, 0, address, stamp, Version::decode(encoded), encoded};
+  std::tie(record.slot, record.settles_below) =
+      LeafChange::split_slot(joined, record.version.writer);
   if (record.version.is_base) {
     record.stamp.base = {address, Margins::unpack(from.fixed<std::uint16_t>())};
   }
@@ -94,7 +98,7 @@ LeafChange WriteRecord::leaf_change() const {
                           : version.replaced->previous != VersionAddress{}
                               ? ChangeKind::kUpdateKeepingBase
                               : ChangeKind::kUpdate;
-  return {kind, slot, stamp, version.key, change.empty() ? version.delta : change};
+  return {kind, slot, stamp, version.key, change.empty() ? version.delta : change, settles_below};
 }
 
 void WriteRecord::apply_to_leaf(Forest& forest, Lsn position, pages::WriteGuard& page) const {

@@ -24,6 +24,7 @@ struct WriteRecord {
   // The value of a new key. Otherwise the delta to the new value, or empty if the version's own
   // delta leads there too.
   std::string_view change;
+  TxnId settles_below{};  // As in LeafChange.
 
   void encode(std::string& out) const;
   static bool is_in(const log::Record& record) {

@@ -336,6 +336,7 @@ Stamp RowAccess::begin_write(std::uint8_t flags) {
   const Stamp stamp{transaction_.writer_id(), view_.statement_, flags};
   tree::WriteContext& context = transaction_.writes_;
   context.floor = core_.order.logged_floor();
+  context.may_settle_below = std::min(context.floor, view_.snapshot().xmin());
   context.floor_is_old =
       raw(stamp.writer) >= raw(context.floor) + core_.options.old_snapshot_transactions;
   return stamp;

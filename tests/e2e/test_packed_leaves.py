@@ -7,6 +7,27 @@ def counter(node, name):
     return node.status()[0]["counters"][name]
 
 
+def test_short_codes_are_stored_first_and_rows_of_every_layout_are_read(start_cluster):
+    node = start_cluster(replicas=0, memory="32MB")
+    node.psql(f"""CREATE TABLE coded (id int PRIMARY KEY, name text, gone char(2), code char(3));
+        INSERT INTO coded SELECT id, md5(id::text) || repeat('x', id % 9), 'zz',
+            (ARRAY['USD', 'EUR', NULL])[id % 3 + 1] FROM generate_series(1, {ROWS}) id;
+        ALTER TABLE coded DROP gone, ADD land varchar(2) DEFAULT 'NL';
+        UPDATE coded SET code = 'åß€', land = 'D' WHERE id % 3000 = 0;
+        ALTER TABLE coded ALTER land TYPE text;
+        INSERT INTO coded VALUES (0, md5('0'), 'EUR', 'a longer land')""")
+    changed = ROWS // 3000
+    assert set(node.rows("SELECT code, land, count(*) FROM coded GROUP BY 1, 2")) == {
+        ("USD", "NL", ROWS // 3 - changed), ("EUR", "NL", ROWS // 3 + 1),
+        (None, "NL", ROWS // 3 + 1), ("åß€", "D", changed), ("EUR", "a longer land", 1)}
+    assert node.rows("SELECT count(*) FROM coded "
+                     "WHERE name = md5(id::text) || repeat('x', id % 9)") == [(ROWS + 1,)]
+    node.psql("CREATE TABLE one (name text, code char(3));"
+              "INSERT INTO one VALUES ('then the name', 'XTS'); CHECKPOINT")
+    with min((node.folder / "node0" / "pages").glob("?" * 16)).open("rb") as pages:
+        assert b"XTSthen the name" in pages.read()
+
+
 def test_scans_of_some_columns_and_joins_see_every_change(start_cluster):
     node = start_cluster(replicas=0, memory="32MB")
     node.psql(f"""CREATE TABLE wide (id int PRIMARY KEY, a text, n bigint, b text, m int, c text);

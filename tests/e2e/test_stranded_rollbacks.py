@@ -80,6 +80,11 @@ def test_a_page_of_versions_costs_only_the_rows_that_it_would_restore(standalone
     assert standalone.rows("SELECT * FROM hurt WHERE id = 6000") == []
     standalone.psql("CREATE TABLE churn AS SELECT generate_series(1, 100000); DELETE FROM churn")
     wait_until(lambda: standalone.status()[0]["retained_bytes"] < 1 << 20, "the floor has passed")
+    # These settle the leaf's old stamps as it is stored, but the stranded row still needs its own.
+    standalone.psql("UPDATE hurt SET n = 0 WHERE id IN "
+                    f"{(*range(1980, 2000), *range(2001, 2020))}; CHECKPOINT")
+    standalone.kill(0)
+    start_again(standalone)
     mend_marked_page(standalone, max)
     wait_until_it_ends(standalone)
     assert standalone.rows(DIGEST) == right

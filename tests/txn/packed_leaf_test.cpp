@@ -1,5 +1,8 @@
 // Changes to a leaf that stays packed meanwhile.
+#include "pages/copy_chunks.h"
+#include "tree/descent.h"
 #include "tree/page_format.h"
+#include "txn/core.h"
 #include "txn/harness.h"
 
 namespace baton::txn {
@@ -28,6 +31,48 @@ TEST_F(PackedLeafTest, AScanSeesEveryChangeAsTheOverlayGrowsToItsLimit) {
     }
   }
   EXPECT_GT(primary().storage().tally().pages_unpacked, 0U);
+}
+
+TEST_F(PackedLeafTest, OldStampsSettleAlikeOnEveryNodeAndKeepTheirWriters) {
+  constexpr std::uint64_t kRows = 600;
+  const auto stamp_of = [&](Store& store, std::uint64_t row) {
+    tree::Stamp stamp;
+    std::string value;
+    tree::read_entry(store.core().forest, tree_, key_of(row), stamp, value);
+    return stamp;
+  };
+  const auto set_every = [&](std::uint64_t step, char letter) {
+    for (std::uint64_t row = 0; row < kRows; row += step) {
+      Client client(primary(), tree_);
+      ASSERT_EQ(client.set(key_of(row), std::string(40, letter)), Outcome::kDone);
+      client.commit();
+    }
+  };
+  fill(0, kRows);
+  set_every(1, 'a');
+  const tree::Stamp first = stamp_of(primary(), 301);
+  ASSERT_NE(first.previous, tree::VersionAddress{});
+  Client reader(primary(), tree_, Isolation::kRepeatableRead);
+  const Rows before = reader.rows();
+  set_every(5, 'b');
+  primary().clean_up();
+  set_every(2, 'c');
+  catch_up();
+
+  // The primary's leaves are unpacked and packed again, and the replica's only unpacked.
+  for (std::uint64_t row = 0; row < kRows; row += 20) {
+    const PageId leaf = tree::guess_leaf(primary().core().forest, tree_, key_of(row)).value();
+    const auto fingerprint_on = [&](Store& store) {
+      return pages::fingerprint_of(&tree::page_format(), store.storage().pool().read(leaf).data());
+    };
+    fingerprint_on(primary());
+    stamp_of(primary(), row);
+    EXPECT_EQ(fingerprint_on(primary()), fingerprint_on(replica()));
+  }
+  EXPECT_EQ(stamp_of(primary(), 301).writer, first.writer);
+  EXPECT_EQ(stamp_of(primary(), 301).previous, tree::VersionAddress{});
+  EXPECT_TRUE(reader.rows() == before);
+  EXPECT_TRUE(Client(replica(), tree_).rows() == Client(primary(), tree_).rows());
 }
 
 // Such a page has no header. Its number there could pass for the tag of a row that was forgotten.

@@ -98,8 +98,7 @@ ColumnPosition append_column(const Edit& edit, Table& table, const std::string& 
                    catalog::kMaxColumns);
   }
   require_storable(name, type);
-  table.columns.push_back(
-      {.name = name, .type = type, .stored_first = is_short_code(edit, type)});
+  table.columns.push_back({.name = name, .type = type, .stored_first = is_short_code(edit, type)});
   return table.columns.size() - 1;
 }
 
