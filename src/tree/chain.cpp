@@ -11,6 +11,7 @@ namespace {
 // A transaction must list each of its placed versions. One that changes more rows than this mostly
 // goes in key order, so its versions lie together anyway.
 constexpr unsigned kMostPlacedVersions = 1024;
+constexpr std::size_t kMostLinkedBases = 8;
 
 // Links the new anchor to the chain's last one, if that can be reached without the disk.
 Anchor make_anchor(const VersionStore& versions, const Version& added, TxnId floor) {
@@ -36,6 +37,22 @@ Anchor make_anchor(const VersionStore& versions, const Version& added, TxnId flo
   return {};
 }
 
+// Adds links to the base that a new one takes over from, and to those that it has links to, if it
+// can be read without the disk.
+void link_to_bases(const VersionStore& versions, VersionAddress last, TxnId floor, Anchor& anchor) {
+  std::string buffer;
+  const std::optional<Version> base = versions.read(last, buffer, VersionStore::Source::kMemory);
+  if (!base) {
+    return;
+  }
+  anchor.links.push_back({last, base->writer});
+  for (const Anchor::Link& link : base->anchor->to_bases()) {
+    if (link.creator >= floor && anchor.to_bases().size() < kMostLinkedBases) {
+      anchor.links.push_back(link);
+    }
+  }
+}
+
 // The margins of the base that this change should be, or none if it should not be one.
 std::optional<Margins> choose_base(const VersionStore& versions, const Base& base,
                                    const Replacement& change, bool wanted) {
@@ -45,7 +62,8 @@ std::optional<Margins> choose_base(const VersionStore& versions, const Base& bas
   if (has_base && !base.margins.hold_between(change.old_value, change.new_value)) {
     return measure().narrowed_to(base.margins);
   }
-  if (has_base && versions.is_too_far(base.address)) {
+  if (has_base && (versions.is_too_far(base.address) ||
+ (wanted && page >= versions.begin() && versions.is_of_earlier_generation(base.address)))) {
     return base.margins;
   }
   if (wanted && (!has_base || page < versions.begin()) && change.old_value != change.new_value) {
@@ -82,6 +100,10 @@ void extend_chain(const VersionStore& versions, const Replacement& change, Write
     const bool may_link = before.narrowed_to(margins) == before &&
                           before.hold_between(change.old_value, change.new_value);
     version.anchor = may_link ? make_anchor(versions, version, context.floor) : Anchor{};
+    if (new_base && may_link && replaced.base.address != VersionAddress{} &&
+        versions.is_of_earlier_generation(replaced.base.address)) {
+      link_to_bases(versions, replaced.base.address, context.floor, *version.anchor);
+    }
     append_middle(change.old_value, margins, context.delta);
   } else {
     append_delta(change.new_value, change.old_value, context.delta);

@@ -13,8 +13,17 @@ constexpr ClusterVersion kVersionOfShortKeyLists = kFirstClusterVersion;
 
 }  // namespace
 
+std::span<const Anchor::Link> Anchor::to_anchors() const {
+  std::size_t levels = 0;
+  for (std::uint64_t earlier = ordinal - 1; earlier > 0; earlier /= kFanOut) {
+    ++levels;
+  }
+  return std::span(links).first(std::min(levels, links.size()));
+}
+
 Anchor Anchor::next(const Link& self) const {
-  Anchor next{.ordinal = ordinal + 1, .links = links};
+  const std::span<const Link> own = to_anchors();
+  Anchor next{.ordinal = ordinal + 1, .links = {own.begin(), own.end()}};
   std::size_t level = 0;
   for (std::uint64_t stride = 1; ordinal % stride == 0; stride *= kFanOut, ++level) {
     next.links.resize(std::max(next.links.size(), level + 1));

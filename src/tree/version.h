@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,11 +19,14 @@ namespace baton::tree {
 
 // Every sixteenth version of a chain is an anchor, and so is each base. It holds all of its value
 // between the chain's margins, so a reader can jump straight to it.
-// Link n leads to the nearest earlier anchor whose ordinal divides by 8^n.
+// Link n leads to the nearest earlier anchor whose ordinal divides by 8^n. After all of those, a base
+// that was made for a new generation (version_store.h) has links to the bases before it.
 struct Anchor {
   struct Link {
     VersionAddress address;
-    TxnId creator;  // Of the version that the linked anchor holds.
+    // A reader who does not see this one may go there. It made the version that the linked anchor
+    // holds, or in a link to an earlier base, replaced that.
+    TxnId creator;
   };
   static constexpr int kSpacing = 16;
   static constexpr int kFanOut = 8;
@@ -32,6 +36,9 @@ struct Anchor {
 
   // The anchor that comes after this one, which is stored at `self`.
   Anchor next(const Link& self) const;
+  // The two kinds of links, each with the nearest first.
+  std::span<const Link> to_anchors() const;
+  std::span<const Link> to_bases() const { return std::span(links).subspan(to_anchors().size()); }
 };
 
 // Rising keys after a first one. Each is sized, or after a leading zero, is told from the one

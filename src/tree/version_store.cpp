@@ -255,6 +255,11 @@ VersionPageNumber VersionStore::close_pages(TxnId floor) {
   return first_open;
 }
 
+void VersionStore::start_generation() {
+  generation_ = end_.load();
+  close_pages(TxnId{UINT64_MAX});
+}
+
 void VersionStore::drop_before(VersionPageNumber number) {
   if (number > begin_) {
     begin_ = number;

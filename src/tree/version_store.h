@@ -126,6 +126,13 @@ class VersionStore {
   bool is_too_far(VersionAddress base) const {
     return end_ > page_number_of(base) + farthest_base_pages_;
   }
+  // Has each row's next change make a base, for a snapshot of about now that will last though it is
+  // not the oldest.
+  void start_generation();
+  // Whether that base was made before the last such call.
+  bool is_of_earlier_generation(VersionAddress base) const {
+    return page_number_of(base) < generation_.load(std::memory_order_relaxed);
+  }
   // For tests, which cannot write 16 GiB of versions.
   void lower_farthest_base(VersionPageNumber pages) { farthest_base_pages_ = pages; }
 
@@ -157,6 +164,7 @@ class VersionStore {
   pages::BufferPool& pool_;
   std::atomic<VersionPageNumber> begin_;
   std::atomic<VersionPageNumber> end_;
+  std::atomic<VersionPageNumber> generation_ = 0;  // Its first page.
   std::array<Lanes, kShelves> shelves_;
   std::atomic<std::uint64_t> longest_span_ = 0;
   std::uint64_t longest_placed_span_ = 0;

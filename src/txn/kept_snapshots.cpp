@@ -306,7 +306,7 @@ void KeptSnapshots::decide_to_keep(KeptSnapshot kept, std::int64_t lifetime, Dea
   kept.expires_at = kept.kept_at + lifetime;
   switch (table_.keep(kept)) {
     case KeptTable::Outcome::kKept:
-      return;
+      return arrange_versions_for(kept.snapshot);
     case KeptTable::Outcome::kNameTaken:
       throw SqlError(sqlstate::kDuplicateObject, "snapshot \"{}\" already exists", kept.name);
     case KeptTable::Outcome::kTooMany:
@@ -316,6 +316,23 @@ void KeptSnapshots::decide_to_keep(KeptSnapshot kept, std::int64_t lifetime, Dea
       throw SqlError(sqlstate::kSerializationFailure, "snapshot too old")
           .with_detail("Cleanup on the primary has passed it.")
           .with_hint("Retry the transaction.");
+  }
+}
+
+// The oldest snapshot has its bases already, and they also serve one that is not much younger.
+void KeptSnapshots::arrange_versions_for(const Snapshot& snapshot) {
+  const std::scoped_lock lock(mutex_);
+  const TxnId served = std::max(arranged_for_, core_.pins.floor());
+  if (raw(snapshot.horizon()) > raw(served) + core_.options.old_snapshot_transactions) {
+    arranged_for_ = snapshot.horizon();
+    core_.forest.versions.start_generation();
+  }
+}
+
+void KeptSnapshots::take_over() {
+  table_.pin_all();
+  for (const KeptSnapshot& kept : table_.list()) {
+    arrange_versions_for(kept.snapshot);
   }
 }
 

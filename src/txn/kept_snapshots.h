@@ -62,6 +62,8 @@ class KeptSnapshots {
   // One that this cluster takes, even if it was restored from the one that kept the snapshot.
   std::string token_of(const KeptSnapshot& kept) const;
 
+  // Call once, as this node becomes the primary and before its floor can rise.
+  void take_over();
   // On a primary: ends those whose time is up.
   void expire();
   void set_forwarder(Forwarder forwarder);
@@ -76,12 +78,14 @@ class KeptSnapshots {
   Reply serve(const Request& request, Deadline deadline);
   Reply decide(const Request& request, Deadline deadline);
   void decide_to_keep(KeptSnapshot kept, std::int64_t lifetime, Deadline deadline);
+  void arrange_versions_for(const Snapshot& snapshot);
   bool await_certainty(bool has_logged, Deadline deadline, runtime::Interruptible interruptible);
 
   Core& core_;
   KeptTable table_;
   runtime::Mutex mutex_;
   Forwarder forwarder_ GUARDED_BY_LOCK(mutex_);
+  TxnId arranged_for_ GUARDED_BY_LOCK(mutex_){};  // The last such snapshot's horizon.
 };
 
 struct KeptStatus {

@@ -103,13 +103,21 @@ bool View::step_back(Stamp& stamp, std::string& value, bool may_skip,
     }
     version = read(stamp.previous, true);
   }
-  // That is not so of the transaction's own, which it may see though it misses those before them.
-  // From a base that was renewed, the one before it is the shorter way.
-  while (may_skip && version->anchor && !is_own(*version->replaced) &&
-         !(version->is_base && may_use_base(*version->replaced))) {
-    const auto farthest_first = version->anchor->links | std::views::reverse;
+  const auto farthest_unseen = [&](std::span<const tree::Anchor::Link> links) {
+    const auto farthest_first = links | std::views::reverse;
     const auto link = std::ranges::find_if(farthest_first, is_unseen, &tree::Anchor::Link::creator);
-    if (link == farthest_first.end()) {
+    return link != farthest_first.end() ? &*link : nullptr;
+  };
+  // That is not so of the transaction's own, which it may see though it misses those before them.
+  // From a base that was renewed, an earlier one is the shorter way. The next step takes that, so
+  // that a scan can fetch many together.
+  while (may_skip && version->anchor && !is_own(*version->replaced)) {
+    if (const auto bases = version->anchor->to_bases(); !bases.empty()) {
+      const tree::Anchor::Link* base = farthest_unseen(bases);
+      version->replaced->base.address = base != nullptr ? base->address : tree::VersionAddress{};
+    }
+    const tree::Anchor::Link* link = farthest_unseen(version->anchor->to_anchors());
+    if (link == nullptr || may_use_base(*version->replaced)) {
       break;
     }
     if (must_wait(link->address)) {

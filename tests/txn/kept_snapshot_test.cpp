@@ -138,5 +138,24 @@ TEST_F(KeptSnapshotTest, TheRetentionLimitEndsOnlyThoseThatReachIt) {
   EXPECT_EQ(list_kept(replica(), Store::Count::kRough).back().state, KeptSnapshots::State::kLost);
 }
 
+TEST_F(KeptSnapshotTest, EachOfEightReadsAtMostTwoVersionsOfARow) {
+  options_.old_snapshot_transactions = 0;
+  options_.retention_bytes = 1 << 30;
+  restart_primary();
+  change_all(1);
+  std::map<std::string, Rows> kept;
+  for (int number = 0; number < 8; ++number) {
+    keep_now(primary(), std::to_string(number));
+    kept[std::to_string(number)] = Client(primary(), tree_).rows();
+    change_all(number == 3 ? 200 : 5);
+  }
+  for (const auto& [name, rows] : kept) {
+    int reads = 0;
+    const ScheduleHook counts("view.before_version", [&] { ++reads; });
+    EXPECT_EQ(rows_named(primary(), name), rows);
+    EXPECT_EQ(reads, (name == "7" ? 1 : 2) * rows.size()) << name;
+  }
+}
+
 }  // namespace
 }  // namespace baton::txn

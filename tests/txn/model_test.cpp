@@ -25,6 +25,7 @@ struct Shape {
   pages::Packing packing = pages::Packing::kWhenShort;
   std::size_t memory_bytes = 6 << 20;
   bool cuts_power = false;
+  bool starts_generations = false;  // For each reader, as for a snapshot that is kept.
 };
 
 std::string differences(const Rows& got, const Rows& expected) {
@@ -223,6 +224,9 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
       readers_.push_back(
           {std::make_unique<Client>(store, tree_, Isolation::kRepeatableRead), committed_});
       check(*readers_.back().client, committed_);
+      if (GetParam().starts_generations) {
+        primary().core().forest.versions.start_generation();
+      }
     } else if (below(3) == 0) {
       readers_.pop_front();
     } else {
@@ -357,6 +361,17 @@ INSTANTIATE_TEST_SUITE_P(Shapes, ModelTest,
                                          Shape{7, 0, 400, 600, 0, true},
                                          Shape{8, 900, 1500, 150, 3, true},
                                          Shape{9, 900, 2, 300, 2}),
+                         [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
+
+Shape with_generations(Shape shape) {
+  shape.starts_generations = true;
+  return shape;
+}
+
+INSTANTIATE_TEST_SUITE_P(Generations, ModelTest,
+                         testing::Values(with_generations({15, 900, 400, 100, 0, true}),
+                                         with_generations({16, 900, 1500, 150, 3, true}),
+                                         with_generations({17, 1900, 60, 60, 0})),
                          [](const auto& shape) { return fmt::format("seed{}", shape.param.seed); });
 
 // The same histories with leaves in each form, in a pool that they overflow.
