@@ -99,7 +99,7 @@ std::span<const Entry> Scan::next(std::size_t limit) {
       pass_empty_leaf();
     }
   }
-  entries_given_ += entries_.size() + (columns_ != nullptr ? columns_->size() : 0);
+  tally_.entries += entries_.size() + (columns_ != nullptr ? columns_->size() : 0);
   return entries_;
 }
 
@@ -134,7 +134,7 @@ bool Scan::load_next_leaf() {
   const bool is_copied = SeenStoredTree(tree_).copy(
       [&](tree::Forest&, TreeId) { return stream_.copy_leaf(next, *leaf_, need(), reach()); });
   CHECK(is_copied, "tree {} was freed while a snapshot needs it", raw(tree_.id()));
-  is_settled_ = is_settled_ && !stream_.may_be_outdated();
+  tally_.is_settled = tally_.is_settled && !stream_.may_be_outdated();
 
   const tree::NodeView leaf(leaf_->bytes);
   const tree::Fences fences = leaf.fences();
@@ -180,7 +180,7 @@ bool Scan::load_short_range() {
 }
 
 bool Scan::sees(const Stamp& stamp) {
-  is_settled_ = is_settled_ && view().pin().snapshot().finished(stamp.writer);
+  tally_.is_settled = tally_.is_settled && view().pin().snapshot().finished(stamp.writer);
   return view().sees(stamp);
 }
 
@@ -243,6 +243,7 @@ void Scan::fetch_versions() const {
 // Takes one step along every chain at a time, so that their cache misses and disk reads overlap.
 void Scan::step_walks() {
   fetch_versions();
+  tally_.steps_back += walks_.size();
   auto kept = walks_.begin();
   for (Walk& walk : walks_) {
     Entry& entry = entries_[walk.entry];
@@ -309,7 +310,7 @@ void Scan::end_at_last_key() {
 }
 
 void Scan::pass_empty_leaf() {
-  if (empty_leaves_ >= kLeavesInGap && !is_settled_ && !is_cut_short_) {
+  if (empty_leaves_ >= kLeavesInGap && !tally_.is_settled && !is_cut_short_) {
     end_at_last_key();
   }
   if (!view().is_lasting_snapshot()) {
@@ -323,7 +324,7 @@ void Scan::pass_empty_leaf() {
     const tree::UnseenRanges::Range gap =
         view().core_->forest.unseen_ranges.add({tree_.id(), view().position(), lower, upper});
     reached = forward() ? gap.upper : gap.lower;
-    is_settled_ = false;
+    tally_.is_settled = false;
     std::atomic_ref(view().met_newer_version_).store(true, std::memory_order_relaxed);
   }
 }

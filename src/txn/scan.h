@@ -45,18 +45,21 @@ class Scan {
   // in such a pause.
   void pause_at(std::optional<std::string> key) {
     pause_ = std::move(key);
-    entries_given_ = 0;
-    is_settled_ = true;
+    tally_ = {};
   }
   // Once next() has been empty: the key that it would go on from. None at the end.
   std::optional<std::string_view> paused_at() const {
     return more_leaves_ && is_at_pause() ? std::optional<std::string_view>(lower_) : std::nullopt;
   }
-  // How many entries it has given since the start or pause_at(), if every version that it has met
-  // since then was by a writer that had finished in the view's saved snapshot.
-  std::optional<std::size_t> settled_entries() const {
-    const bool has_met_all = !is_cut_short_ || paused_at();
-    return is_settled_ && has_met_all ? std::optional(entries_given_) : std::nullopt;
+  struct Tally {
+    std::size_t entries = 0;
+    std::size_t steps_back = 0;  // To older versions.
+    // Every version that it met was by a writer that had finished in the view's saved snapshot.
+    bool is_settled = true;
+  };
+  // What it has read since the start or pause_at(). None if it has left out the end of its range.
+  std::optional<Tally> since_pause() const {
+    return !is_cut_short_ || paused_at() ? std::optional(tally_) : std::nullopt;
   }
 
   // Up to `limit` further entries, from one leaf or a few. Empty only at the end. They are valid
@@ -99,8 +102,7 @@ class Scan {
   std::optional<std::string> upper_;
   bool more_leaves_ = true;
   std::optional<std::string> pause_;
-  std::size_t entries_given_ = 0;
-  bool is_settled_ = true;
+  Tally tally_;
   bool is_cut_short_ = false;  // By end_at_last_key().
   std::size_t leaves_read_ = 0;
   bool notes_dead_leaves_ = true;  // Until a note only pushes another out.

@@ -1,5 +1,7 @@
 #include "txn/stripes.h"
 
+#include <xxhash.h>
+
 #include "log/file_format.h"
 #include "txn/core.h"
 #include "txn/scan.h"
@@ -12,6 +14,19 @@ namespace {
 // have read its rows.
 constexpr std::uint64_t kSteadyTag = 0;
 constexpr int kReadsOfAPopularStripe = 4;
+// With fewer steps back than that, an old snapshot's rows cost about what a new one's do.
+constexpr std::size_t kEntriesForAStep = 8;
+
+// Its name is a hash of the position and the keys, as long as a name and its count can hold.
+Stripe as_of(Lsn position, Stripe stripe) {
+  std::string bytes;
+  ByteWriter(bytes).fixed(position).sized(stripe.lower).bytes(stripe.upper.value_or(""));
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  stripe.parent = PageId{hash.low64};
+  stripe.number = 0;
+  stripe.changes = hash.high64;
+  return stripe;
+}
 
 }  // namespace
 
@@ -23,7 +38,7 @@ std::optional<Stripe> Stripes::at(std::string_view key) const {
       [&](tree::Forest& forest, TreeId id) { return tree::stripe_at(forest, id, key); });
 }
 
-std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
+std::optional<SteadyStripe> Stripes::find(const Stripe& stripe) const {
   tree::StripeCache& cache = view_.core_->forest.stripes;
   const auto note = cache.find(stripe, kSteadyTag);
   if (!note || static_cast<Lsn>(note->numbers[0]) > view_.pin().snapshot().position) {
@@ -35,16 +50,34 @@ std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
   return SteadyStripe(cache, stripe, note->numbers[1], is_popular);
 }
 
-void Stripes::note_read(const Stripe& stripe, const Scan& scan) const {
-  if (const std::optional<std::size_t> entries = scan.settled_entries()) {
-    tree::StripeCache& cache = view_.core_->forest.stripes;
-    const auto earlier = cache.find(stripe, kSteadyTag);
-    cache.keep(stripe, kSteadyTag,
-               {{static_cast<std::int64_t>(view_.pin().snapshot().position),
-                 static_cast<std::int64_t>(*entries)},
-                static_cast<std::uint16_t>(
-                    earlier ? std::min(earlier->kind + 1, kReadsOfAPopularStripe) : 1)});
+std::optional<SteadyStripe> Stripes::if_steady(const Stripe& stripe) const {
+  if (auto steady = find(stripe); steady || !view_.is_lasting_snapshot()) {
+    return steady;
   }
+  auto as_it_was = find(as_of(view_.position(), stripe));
+  if (as_it_was) {
+    std::atomic_ref(view_.met_newer_version_).store(true, std::memory_order_relaxed);
+  }
+  return as_it_was;
+}
+
+void Stripes::note_read(const Stripe& stripe, const Scan& scan) const {
+  const std::optional<Scan::Tally> read = scan.since_pause();
+  if (read && read->is_settled) {
+    note(stripe, read->entries);
+  } else if (read && view_.is_lasting_snapshot() && read->steps_back * kEntriesForAStep > read->entries) {
+    note(as_of(view_.position(), stripe), read->entries);
+  }
+}
+
+void Stripes::note(const Stripe& stripe, std::size_t entries) const {
+  tree::StripeCache& cache = view_.core_->forest.stripes;
+  const auto earlier = cache.find(stripe, kSteadyTag);
+  cache.keep(stripe, kSteadyTag,
+             {{static_cast<std::int64_t>(view_.pin().snapshot().position),
+               static_cast<std::int64_t>(entries)},
+              static_cast<std::uint16_t>(
+                  earlier ? std::min(earlier->kind + 1, kReadsOfAPopularStripe) : 1)});
 }
 
 double Stripes::steady_share(double entries) const {
@@ -60,7 +93,7 @@ double Stripes::steady_share(double entries) const {
   log::is_undamaged([&] {
     for (int sample = 0; sample < kSamples; ++sample) {
       const auto stripe = tree::stripe_near(forest, tree_.id(), (sample + 0.5) / kSamples);
-      steady += stripe && if_steady(*stripe) ? 1 : 0;
+      steady += stripe && find(*stripe) ? 1 : 0;
     }
   });
   return steady / kSamples;

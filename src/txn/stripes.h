@@ -4,6 +4,9 @@
 // was by a writer that had finished in its saved snapshot. Until the stripe changes, that snapshot
 // and all later ones see the same entries there, and so can share whatever is made of them.
 //
+// A stripe that has changed since a snapshot is still steady for that snapshot alone, under another
+// name that no change affects. It gets one if many of its rows had to be rebuilt from old versions.
+//
 // Invariant: only a view for which a stripe is steady finds or keeps anything else of it. The view
 // was taken before the Stripe was, so each change that it may see has been counted.
 #pragma once
@@ -19,7 +22,6 @@ namespace baton::txn {
 class Scan;
 using tree::Stripe;
 
-// The Stripe must outlive it.
 class SteadyStripe {
  public:
   using Note = tree::StripeCache::Note;
@@ -44,11 +46,11 @@ class SteadyStripe {
 
  private:
   friend class Stripes;
-  SteadyStripe(tree::StripeCache& cache, const Stripe& stripe, std::size_t entries, bool is_popular)
-      : cache_(cache), stripe_(stripe), entries_(entries), is_popular_(is_popular) {}
+  SteadyStripe(tree::StripeCache& cache, Stripe stripe, std::size_t entries, bool is_popular)
+      : cache_(cache), stripe_(std::move(stripe)), entries_(entries), is_popular_(is_popular) {}
 
   tree::StripeCache& cache_;
-  const Stripe& stripe_;
+  Stripe stripe_;
   std::size_t entries_;
   bool is_popular_;
 };
@@ -68,6 +70,9 @@ class Stripes {
   double steady_share(double entries) const;
 
  private:
+  std::optional<SteadyStripe> find(const Stripe& stripe) const;
+  void note(const Stripe& stripe, std::size_t entries) const;
+
   const View& view_;
   TreeView tree_;
 };

@@ -69,6 +69,33 @@ def test_every_snapshot_gets_its_own_rows(cluster):
             assert counter(session, "stripes_read") > 0 and counter(session, "stripes_skipped") > 0
 
 
+def test_kept_snapshots_get_chunks_of_their_own_which_changes_do_not_spoil(standalone):
+    random = Random(2)
+    standalone.psql(f"{TABLE}; {new_rows(f'0, {2 * ROWS}, 2')}")
+    report = "SELECT count(*), sum(amount), max(day) FROM payments"
+    kept = {}
+    with standalone.connect() as writer:
+        for name in "abc":
+            writer.execute(f"SELECT baton_keep_snapshot('{name}', '1 hour')")
+            kept[name] = writer.execute(report).fetchall()
+            writer.execute("UPDATE payments SET amount = coalesce(amount, 0) + 1")
+            for _ in range(5):
+                writer.execute(any_change(random))
+        for _ in range(4):
+            writer.execute("UPDATE payments SET amount = amount + 1")
+            made, read = counter(writer, "chunks_made"), counter(writer, "stripes_read")
+            for name, rows in kept.items():
+                with standalone.connect() as reader:
+                    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ;"
+                                   f"SET TRANSACTION SNAPSHOT '{name}'")
+                    assert reader.execute(report).fetchall() == rows
+        assert counter(writer, "chunks_made") == made and counter(writer, "stripes_read") > read
+        writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT 'a'")
+        writer.execute(new_rows("-5, -1"))
+        assert writer.execute(report).fetchone()[0] == kept["a"][0][0] + 5
+        assert_like_plain_rows(writer, random)
+
+
 def test_dumps_make_no_chunks(standalone):
     standalone.psql(f"{TABLE}; {new_rows(f'1, {ROWS}')}")
     for source in ("payments", "(SELECT * FROM payments WHERE id > 0 ORDER BY id)") * 3:
