@@ -12,6 +12,7 @@ after the settings were built, and only TLS and page servers were timed both way
 | `page_copies` | [Data larger than a machine](page-servers.md) | A miss costs a round trip | Before the first start, if the data will not fit |
 | `http_port` | Metrics and health checks | No port should open unasked | For Prometheus or a load balancer. `baton init` does |
 | `retention`, `slot_retention` | A cap below the disk's room | [No constant suits every disk](retention-limit.md) | If some node has less room than the primary |
+| `history` | [Any recent moment's snapshot](recent-past.md) | It holds back disk, and keeps deleted rows readable | Where a mistake must be undone with no restore |
 | `log_min_duration_statement` | The text of slow statements | That text can hold users' data | While looking for one |
 | `baton.report_commit_lsn` | A commit's position, with no extra round trip | It adds a message to every commit's reply | To read one's own writes on a replica |
 | The five timeouts | Stuck work lets go of its locks and snapshot | Any value would end somebody's dump or migration, and PostgreSQL's are off | For each application's role |

@@ -76,3 +76,18 @@ primary remembers which pages name none. After a restart or a failover it reads 
 
 Each of these was broken once, and a test failed: ignoring a change outside the margins; undoing a crashed
 transaction in page order; letting a transaction that has written use a remembered range.
+
+## Several old snapshots
+
+With [kept snapshots](kept-snapshots.md) or [the history](recent-past.md), the night's dump is never the oldest, so the last limit above became the usual case.
+
+| Option | Reads a row, in the oldest and the newest of eight | |
+|---|---|---|
+| As it was | 1, and one for each change since | |
+| Each keep starts a generation, whose first change to a row makes a base | 8 and 1 | It makes the oldest worse. Not built |
+| **The same, and a base links to the row's earlier ones** | 2 and 1 | The writer reads the last base, if that is in memory. No format changes: the links follow an anchor's own. Built |
+| Rebuilt leaves are cached for each snapshot | None, the second time | A dump would flood the pool. Not built |
+| **A stripe's columns are cached for each snapshot** | None, from the third time | It took only another name for the stripe. Built |
+
+A reader takes a link in its next step, not at once, so that a scan still fetches a leaf's versions together.
+Linking across a base that had narrowed its margins made the model test stop at a delta that did not fit.

@@ -1,12 +1,13 @@
 """The setting `history`, and baton_snapshot_at."""
 
 import re
+import shutil
 
 import pytest
 from handoffs.space import CHURNED_ROWS, MB, Space
 from harness import wait_until
 from psycopg import errors
-from test_backup import restart_with_clock
+from test_backup import restart_with_clock, vault  # noqa: F401
 from test_kept_snapshots import await_cleanup, rows_in
 from test_recover import lose_two_disks
 
@@ -102,6 +103,19 @@ def test_a_clock_that_stepped_ages_nothing_and_a_time_that_it_showed_twice_is_re
     restart_with_clock(standalone, 230, seconds_waited=260)
     assert "went back" in refusal_at(standalone, twice)
     assert rows_at(standalone, first) == [(1,)]
+
+
+def test_a_restored_cluster_has_it(standalone, vault, start_cluster):  # noqa: F811
+    restart_with_history(standalone, "1h")
+    moment = after(standalone, "CREATE TABLE t AS SELECT 1 AS n")
+    standalone.psql("DROP TABLE t")
+    vault.run("take", "--dir", standalone.folder)
+    restored = start_cluster(replicas=0)
+    restored.stop()
+    shutil.rmtree(restored.folder / "node0")
+    vault.run("restore", "--data-dir", restored.folder / "node0", "--memory=64MB")
+    restart_with_history(restored, "1h")
+    assert rows_at(restored, moment) == [(1,)]
 
 
 def test_a_moment_whose_commits_were_given_up_is_refused(cluster, baton):

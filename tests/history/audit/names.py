@@ -21,7 +21,24 @@ def is_undecided(op: Operation) -> bool:
     return op.outcome != "ok" and op.sqlstate in ("", "57P01")
 
 
-class Namer(Client):
+class NameReader(Client):
+    def step(self) -> None:
+        self.shared.rest(self.chance.uniform(0, 0.2))
+        if self.shared.names:
+            self.import_by_name(self.shared.names[-1])
+
+    def import_by_name(self, wanted: str) -> None:
+        with (contextlib.suppress(Failure),
+              self.operation("import", "import_by_name", self.any_node()) as (session, op)):
+            op.name = wanted
+            session.ask(BEGIN_READ, f"SET TRANSACTION SNAPSHOT '{op.name}'")
+            op.views.append(read_view(session, with_scans=True))
+            session.ask("COMMIT")
+
+
+class Namer(NameReader):
+    """Imports just after each step too, while some replica has yet to replay it."""
+
     def __init__(self, shared: Shared, seed: str):
         super().__init__(shared, seed)
         self.name = self.new_name()
@@ -39,8 +56,8 @@ class Namer(Client):
             if drop.outcome != "ok" and drop.sqlstate != "42704":
                 self.name = self.new_name()
                 return
-            self.to_drop.pop()
-        self.shared.rest(self.chance.choice([0, 0, 0, 1]))
+            self.import_by_name(self.to_drop.pop())
+        self.shared.rest(self.chance.choice([0] * 9 + [1]))
         with self.operation("name", "keep_snapshot", self.any_node()) as (session, keep):
             keep.name, keep.lifetime = self.name, self.chance.choice([0.5, 120, 120, 120])
             session.ask(BEGIN_READ)
@@ -49,20 +66,8 @@ class Namer(Client):
             session.ask(f"SELECT baton_keep_snapshot('{keep.name}', '{keep.lifetime} s')", "COMMIT")
         if keep.outcome != "ok":
             self.name = self.new_name()
-        self.shared.rest(self.chance.choice([0.05, 0.05, 0.3, 2, 8]))
-
-
-class NameReader(Client):
-    def step(self) -> None:
-        self.shared.rest(self.chance.uniform(0, 0.2))
-        if not self.shared.names:
-            return
-        with (contextlib.suppress(Failure),
-              self.operation("import", "import_by_name", self.any_node()) as (session, op)):
-            op.name = self.shared.names[-1]
-            session.ask(BEGIN_READ, f"SET TRANSACTION SNAPSHOT '{op.name}'")
-            op.views.append(read_view(session, with_scans=True))
-            session.ask("COMMIT")
+        self.import_by_name(keep.name)
+        self.shared.rest(self.chance.choice([0] * 12 + [0.3, 2, 8]))
 
 
 def lives(evidence: Evidence) -> dict[str, list[tuple[Operation, float, float]]]:
