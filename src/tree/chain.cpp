@@ -62,8 +62,9 @@ std::optional<Margins> choose_base(const VersionStore& versions, const Base& bas
   if (has_base && !base.margins.hold_between(change.old_value, change.new_value)) {
     return measure().narrowed_to(base.margins);
   }
-  if (has_base && (versions.is_too_far(base.address) ||
- (wanted && page >= versions.begin() && versions.is_of_earlier_generation(base.address)))) {
+  if (has_base &&
+      (versions.is_too_far(base.address) ||
+       (wanted && page >= versions.begin() && versions.is_of_earlier_generation(base.address)))) {
     return base.margins;
   }
   if (wanted && (!has_base || page < versions.begin()) && change.old_value != change.new_value) {

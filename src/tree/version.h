@@ -19,8 +19,8 @@ namespace baton::tree {
 
 // Every sixteenth version of a chain is an anchor, and so is each base. It holds all of its value
 // between the chain's margins, so a reader can jump straight to it.
-// Link n leads to the nearest earlier anchor whose ordinal divides by 8^n. After all of those, a base
-// that was made for a new generation (version_store.h) has links to the bases before it.
+// Link n leads to the nearest earlier anchor whose ordinal divides by 8^n. After all of those, a
+// base that was made for a new generation (version_store.h) has links to the bases before it.
 struct Anchor {
   struct Link {
     VersionAddress address;

@@ -207,7 +207,8 @@ KeptSnapshots::Reply KeptSnapshots::forward(const Request& request) {
   ByteWriter out(bytes);
   request.kept.encode(out.varint(request.kind));
   out.varint(request.micros);
-  bytes = forwarder ? forwarder(bytes) : "";
+  const auto put = [&] { return forwarder ? forwarder(bytes) : ""; };
+  bytes = request.kind == Request::Kind::kFind ? lookups_.ask(bytes, put) : put();
   if (bytes.empty()) {
     throw no_keeper();
   }

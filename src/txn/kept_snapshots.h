@@ -21,6 +21,7 @@
 
 #include "base/release.h"
 #include "txn/kept_table.h"
+#include "txn/shared_questions.h"
 #include "txn/store.h"
 
 namespace baton::txn {
@@ -83,6 +84,7 @@ class KeptSnapshots {
 
   Core& core_;
   KeptTable table_;
+  SharedQuestions lookups_;
   runtime::Mutex mutex_;
   Forwarder forwarder_ GUARDED_BY_LOCK(mutex_);
   TxnId arranged_for_ GUARDED_BY_LOCK(mutex_){};  // The last such snapshot's horizon.

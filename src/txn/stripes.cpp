@@ -65,7 +65,8 @@ void Stripes::note_read(const Stripe& stripe, const Scan& scan) const {
   const std::optional<Scan::Tally> read = scan.since_pause();
   if (read && read->is_settled) {
     note(stripe, read->entries);
-  } else if (read && view_.is_lasting_snapshot() && read->steps_back * kEntriesForAStep > read->entries) {
+  } else if (read && view_.is_lasting_snapshot() &&
+             read->steps_back * kEntriesForAStep > read->entries) {
     note(as_of(view_.position(), stripe), read->entries);
   }
 }

@@ -104,6 +104,30 @@ TEST_F(KeptSnapshotTest, AReplicaThatLagsNeverTakesAReusedNameForTheOldSnapshot)
   EXPECT_NE(replica().kept().token_named("a"), old);
 }
 
+TEST(SharedQuestions, ThoseWhoComeDuringOneShareTheNext) {
+  SharedQuestions questions;
+  std::latch first_is_put(1);
+  std::latch others_wait(3);
+  const ScheduleHook counts("questions.before_wait", [&] { others_wait.count_down(); });
+  std::atomic<int> rounds = 0;
+  const auto ask = [&] {
+    return questions.ask("?", [&] {
+      if (++rounds == 1) {
+        first_is_put.count_down();
+        others_wait.wait();
+      }
+      return std::to_string(rounds);
+    });
+  };
+  auto first = in_background(ask);
+  first_is_put.wait();
+  for (auto& other : std::array{in_background(ask), in_background(ask), in_background(ask)}) {
+    EXPECT_EQ(other.get(), "2");
+  }
+  EXPECT_EQ(first.get(), "1");
+  EXPECT_EQ(ask(), "3");
+}
+
 TEST_F(KeptSnapshotTest, APrimaryThatIsNotConfirmedResolvesNoName) {
   keep_now(primary(), "a");
   primary().read_lease().require_confirmations();

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "support/sim_disk.h"
+#include "tree/forest.h"
 #include "txn/harness.h"
 #include "txn/stripes.h"
 
@@ -225,7 +226,7 @@ class ModelTest : public StoreTest, public testing::WithParamInterface<Shape> {
           {std::make_unique<Client>(store, tree_, Isolation::kRepeatableRead), committed_});
       check(*readers_.back().client, committed_);
       if (GetParam().starts_generations) {
-        primary().core().forest.versions.start_generation();
+        primary().forest().versions.start_generation();
       }
     } else if (below(3) == 0) {
       readers_.pop_front();
