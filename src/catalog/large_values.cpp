@@ -61,8 +61,8 @@ void append_block(std::string_view block, std::string& out) {
                  pointer.number);
 }
 
-std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer pointer,
-                             Arena& arena) {
+std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer pointer, Arena& arena,
+                             SideScan* scan = nullptr) {
   if (pointer.length >= kBlockBytes) {
     runtime::heap::make_room(pointer.length);
   }
@@ -72,10 +72,15 @@ std::string_view read_chunks(const txn::View& view, TreeId tree, LargePointer po
   std::uint64_t chunks = 0;
   const auto fill = [&](std::size_t wanted) {
     while (unread.size() < wanted) {
-      if (!view.of(tree).read(chunk_key(pointer.number, chunks++), chunk)) {
+      const std::string key = chunk_key(pointer.number, chunks++);
+      const std::optional<std::string_view> found = scan != nullptr ? scan->find(key)
+                                                    : view.of(tree).read(key, chunk)
+                                                        ? std::optional<std::string_view>(chunk)
+                                                        : std::nullopt;
+      if (!found) {
         throw_damaged(pointer);
       }
-      unread += chunk;
+      unread += *found;
     }
   };
   for (std::size_t done = 0; done < pointer.length; done += kBlockBytes) {
@@ -131,10 +136,19 @@ bool may_have_large_values(const txn::View& view, const Table& table) {
          view.of(table.large_value_tree).estimate_entries({"", kSideKeyPrefix}) > 0;
 }
 
+std::uint64_t place_of_large_value(std::string_view cell) {
+  return LargePointer::decode(cell).number;
+}
+
+std::size_t length_of_large_value(std::string_view cell) {
+  return LargePointer::decode(cell).length;
+}
+
 std::string_view LargeValueSource::read(TreeId tree, std::string_view cell, Arena& arena) const {
   const LargePointer pointer = LargePointer::decode(cell);
   if (view_ != nullptr) {
-    return read_chunks(*view_, tree, pointer, arena);
+    return read_chunks(*view_, tree, pointer, arena,
+                       scan_ != nullptr ? scan_->for_chunks_of(pointer.number) : nullptr);
   }
   return read_chunks(transaction_->newest_view(), tree, pointer, arena);
 }
@@ -156,7 +170,7 @@ std::string_view LargeValueSource::read_side(TreeId tree, std::string_view row_k
 
 void LargeValueSource::read_sides(TreeId tree, std::span<std::string_view> keys,
                                   Arena& arena) const {
-  if (view_ == nullptr || scan_ != nullptr || keys.size() == 1) {
+  if (view_ == nullptr || scan_ != nullptr || keys.size() <= 1) {
     for (std::string_view& key : keys) {
       key = read_side(tree, key, arena);
     }

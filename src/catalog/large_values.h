@@ -31,6 +31,11 @@ inline constexpr std::size_t kLargeCellBytes = 12;
 // how many rows to decode at once.
 bool may_have_large_values(const txn::View& view, const Table& table);
 
+// Values are quickest to read in the order of this number, which a pointer has.
+std::uint64_t place_of_large_value(std::string_view cell);
+// Of the value that a pointer stands for.
+std::size_t length_of_large_value(std::string_view cell);
+
 // Where a row's large values and side entry are read from.
 class LargeValueSource {
  public:
@@ -80,6 +85,11 @@ class LargeValueChanges {
 
   // Notes that the row loses its side entry, unless side_entry() is filled in.
   void remove_side_entry() { had_side_ = true; }
+  // Takes that back, and the new entry.
+  void keep_side_entry() {
+    had_side_ = false;
+    side_.clear();
+  }
   bool loses_side_entry() const { return had_side_; }
   // The value of the row's new side entry. Empty if it gets none, or keeps the one that it has.
   std::string& side_entry() { return side_; }

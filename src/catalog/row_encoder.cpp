@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "catalog/keys.h"
+#include "log/file_format.h"
 
 namespace baton::catalog {
 namespace {
@@ -84,8 +85,11 @@ txn::Entry RowEncoder::encode_changed(const WriteContext& context, const txn::En
   }
   load_cells(old, context.arena);
   for (std::size_t i = 0; i < columns.size(); ++i) {
-    remove_if_large(cells_[columns[i]]);
-    cells_[columns[i]] = cell_of(columns[i], values[i], context.arena);
+    Cell& cell = cells_[columns[i]];
+    const Cell assigned = cell_of(columns[i], values[i], context.arena);
+    if (!points_to(cell, assigned.value, source, context.arena)) {
+      remove_if_large(std::exchange(cell, assigned));
+    }
   }
   if (!has_side_entry(layouts_.of(old.value), old.value)) [[likely]] {
     return {key, pack_cells(context, key)};
@@ -94,15 +98,32 @@ txn::Entry RowEncoder::encode_changed(const WriteContext& context, const txn::En
     return {key, store_cells(layout, bytes_in(layout))};
   }
   large_values_.remove_side_entry();
-  std::string_view side;
+  std::string_view side;  // If it is damaged, an update can still replace all its values.
+  log::is_undamaged(
+      [&] { side = source.read_side(table_.large_value_tree, old.key, context.arena); });
   for (const ColumnPosition position : layout.variable) {
     if (is_apart(cells_[position])) {
-      side =
-          side.empty() ? source.read_side(table_.large_value_tree, old.key, context.arena) : side;
       cells_[position] = {Value::of_bytes(side_value(side, position))};
     }
   }
-  return {key, pack_cells(context, key)};
+  const txn::Entry changed{key, pack_cells(context, key)};
+  if (keeps_key && !side.empty() && large_values_.side_entry() == side) {
+    large_values_.keep_side_entry();
+  }
+  return changed;
+}
+
+// Programs often assign every column. Reading a large value costs far less than logging it again.
+bool RowEncoder::points_to(const Cell& cell, Value stored, LargeValueSource source,
+                           Arena& arena) const {
+  const std::string_view pointer = cell.value.as_bytes();
+  bool does = false;
+  if (cell.large && !is_apart(cell) && length_of_large_value(pointer) == stored.as_bytes().size()) {
+    log::is_undamaged([&] {  // An update must be able to replace a damaged one.
+      does = source.read(table_.large_value_tree, pointer, arena) == stored.as_bytes();
+    });
+  }
+  return does;
 }
 
 // Not if it loses a value or may gain one, or if the row's size calls for a new choice.

@@ -68,6 +68,8 @@ class RowEncoder {
   Cell cell_of(ColumnPosition position, types::Value value, Arena& arena) const;
   void load_cells(const txn::Entry& old, Arena& arena);
   void remove_if_large(const Cell& cell);
+  bool points_to(const Cell& cell, types::Value stored, LargeValueSource source,
+                 Arena& arena) const;
   bool may_keep_side_entry(std::span<const ColumnPosition> changed) const;
   std::size_t move_wide_values_apart(const WriteContext& context, const RowLayout& layout,
                                      std::string_view key, std::size_t row_bytes);

@@ -52,8 +52,8 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
   }
 }
 
-[[gnu::always_inline]] inline Value RowReader::read_value(const Slot& slot, const txn::Entry& entry,
-                                                          LargeValueSource source, Arena& arena) {
+[[gnu::always_inline]] inline Value RowReader::read_value(const Slot& slot,
+                                                          const txn::Entry& entry) {
   if (slot.place == Slot::Place::kFixed) {
     return slot.load_fixed(entry.value.data());
   }
@@ -61,15 +61,11 @@ void RowReader::add_wanted(tree::Wanted& wanted) const {
     return slot.place == Slot::Place::kKey ? slot.load_key(entry.key.data()) : slot.missing;
   }
   const Cell cell = slot.load_variable(entry.value.data());
-  std::string_view bytes = cell.value.as_bytes();
   if (cell.large) [[unlikely]] {
-    if (is_apart(cell)) {
-      has_met_apart_ = true;
-      return Value::null();
-    }
-    bytes = source.read(large_value_tree_, bytes, arena);
+    has_left_some_out_ = !skips_side_tree_;
+    return cell.value;
   }
-  return cell.value.is_null() ? Value::null() : slot.storage.decode(bytes);
+  return cell.value.is_null() ? Value::null() : slot.storage.decode(cell.value.as_bytes());
 }
 
 bool RowReader::needs_side_entry(std::string_view row) {
@@ -78,33 +74,56 @@ bool RowReader::needs_side_entry(std::string_view row) {
       variable_, [&](std::size_t i) { return is_apart_in(layout.slots[columns_[i]], row); });
 }
 
-void RowReader::read_apart(std::span<const txn::Entry> entries, LargeValueSource source,
-                           Arena& arena, const auto& place) {
-  has_met_apart_ = false;
-  const std::span rows = arena.allocate_array<std::size_t>(entries.size());
+void RowReader::read_side_tree(std::span<const txn::Entry> entries, LargeValueSource source,
+                               Arena& arena, const auto& place) {
+  struct Wanted {
+    std::uint32_t row;
+    std::uint16_t column;
+    const Slot* slot;
+    std::string_view cell;
+  };
+  has_left_some_out_ = false;
+  has_read_side_tree_ = true;
+  const std::span wanted = arena.allocate_array<Wanted>(entries.size() * variable_.size());
   const std::span sides = arena.allocate_array<std::string_view>(entries.size());
-  std::size_t count = 0;
-  for (std::size_t row = 0; row < entries.size(); ++row) {
-    if (needs_side_entry(entries[row].value)) {
-      rows[count] = row;
-      sides[count++] = entries[row].key;
-    }
-  }
-  source.read_sides(large_value_tree_, sides.first(count), arena);
-  for (std::size_t i = 0; i < count; ++i) {
-    const std::string_view row = entries[rows[i]].value;
-    const RowLayout& layout = layouts_.of(row);
-    for (const std::size_t column : variable_) {
-      if (const Slot& slot = layout.slots[columns_[column]]; is_apart_in(slot, row)) {
-        place(rows[i], column) = slot.storage.decode(side_value(sides[i], columns_[column]));
+  auto apart_end = wanted.begin();
+  auto pointers = wanted.end();
+  std::size_t side_count = 0;
+  for (std::uint32_t row = 0; row < entries.size(); ++row) {
+    const RowLayout& layout = layouts_.of(entries[row].value);
+    const auto apart_before = apart_end;
+    for (const std::uint16_t column : variable_) {
+      const Slot& slot = layout.slots[columns_[column]];
+      if (const Cell cell = slot.place == Slot::Place::kVariable
+                                ? slot.load_variable(entries[row].value.data())
+                                : Cell{};
+          cell.large) {
+        *(is_apart(cell) ? apart_end++ : --pointers) = {row, column, &slot, cell.value.as_bytes()};
       }
     }
+    if (apart_end != apart_before) {
+      sides[side_count++] = entries[row].key;
+    }
+  }
+
+  source.read_sides(large_value_tree_, sides.first(side_count), arena);
+  auto side = sides.begin();
+  for (auto each = wanted.begin(); each != apart_end; ++each) {
+    side += each != wanted.begin() && each->row != (each - 1)->row ? 1 : 0;
+    place(each->row, each->column) =
+        each->slot->storage.decode(side_value(*side, columns_[each->column]));
+  }
+  std::ranges::sort(pointers, wanted.end(), {},
+                    [](const Wanted& each) { return place_of_large_value(each.cell); });
+  for (const Wanted& each : std::span(pointers, wanted.end())) {
+    place(each.row, each.column) =
+        each.slot->storage.decode(source.read(large_value_tree_, each.cell, arena));
   }
 }
 
 // The slot is a copy so that it stays in registers across the stores to `out`.
 [[gnu::flatten]] void RowReader::read_column(const Slot slot, std::span<const txn::Entry> entries,
-                                             LargeValueSource source, Arena& arena, Value* out) {
+                                             Value* out) {
   const auto read_each = [&](const auto& read) {
     for (const txn::Entry& entry : entries) {
       *out++ = read(entry);
@@ -123,10 +142,10 @@ void RowReader::read_apart(std::span<const txn::Entry> entries, LargeValueSource
              slot.storage.kind() == types::StorageKind::kBytes) {
     read_each([&](const txn::Entry& entry) {
       const Cell cell = slot.load_variable(entry.value.data());
-      return cell.large ? read_value(slot, entry, source, arena) : cell.value;
+      return cell.large ? read_value(slot, entry) : cell.value;
     });
   } else {
-    read_each([&](const txn::Entry& entry) { return read_value(slot, entry, source, arena); });
+    read_each([&](const txn::Entry& entry) { return read_value(slot, entry); });
   }
 }
 
@@ -143,13 +162,12 @@ void RowReader::read_batch(std::span<const txn::Entry> entries, LargeValueSource
       ++end;
     }
     for (std::size_t i = 0; i < columns_.size(); ++i) {
-      read_column(layout.slots[columns_[i]], entries.subspan(first, end - first), source, arena,
-                  out[i] + first);
+      read_column(layout.slots[columns_[i]], entries.subspan(first, end - first), out[i] + first);
     }
   }
-  if (has_met_apart_) {
-    read_apart(entries, source, arena,
-               [&](std::size_t row, std::size_t i) -> Value& { return out[i][row]; });
+  if (has_left_some_out_) {
+    read_side_tree(entries, source, arena,
+                   [&](std::size_t row, std::size_t i) -> Value& { return out[i][row]; });
   }
 }
 
@@ -218,11 +236,11 @@ void RowReader::read_run(tree::ColumnRun& run, std::size_t rows,
 void RowReader::read(const txn::Entry& entry, LargeValueSource source, Arena& arena, Value* out) {
   const RowLayout& layout = layouts_.of(entry.value);
   for (Value* next = out; const ColumnPosition position : columns_) {
-    *next++ = read_value(layout.slots[position], entry, source, arena);
+    *next++ = read_value(layout.slots[position], entry);
   }
-  if (has_met_apart_) [[unlikely]] {
-    read_apart({&entry, 1}, source, arena,
-               [&](std::size_t, std::size_t i) -> Value& { return out[i]; });
+  if (has_left_some_out_) [[unlikely]] {
+    read_side_tree({&entry, 1}, source, arena,
+                   [&](std::size_t, std::size_t i) -> Value& { return out[i]; });
   }
 }
 
@@ -235,12 +253,12 @@ void RowReader::read_row(const txn::Entry& entry, LargeValueSource source, Arena
         !slot.is_null(entry.value.data())) {  // The general way goes through the stack, and stalls.
       row[position] = Value::of_int(load<std::int64_t>(entry.value.data() + slot.offset));
     } else {
-      row[position] = read_value(slot, entry, source, arena);
+      row[position] = read_value(slot, entry);
     }
   }
-  if (has_met_apart_) [[unlikely]] {
-    read_apart({&entry, 1}, source, arena,
-               [&](std::size_t, std::size_t i) -> Value& { return row[columns_[i]]; });
+  if (has_left_some_out_) [[unlikely]] {
+    read_side_tree({&entry, 1}, source, arena,
+                   [&](std::size_t, std::size_t i) -> Value& { return row[columns_[i]]; });
   }
 }
 

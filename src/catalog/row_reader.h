@@ -42,25 +42,29 @@ class RowReader {
   void read_row(const txn::Entry& entry, LargeValueSource source, Arena& arena,
                 std::span<types::Value> row);
 
+  // From now on, a value in the side tree comes as some bytes that say only that it is not NULL.
+  void skip_side_tree() { skips_side_tree_ = true; }
+  bool has_read_side_tree() const { return has_read_side_tree_; }
+
   bool has_variable_columns() const { return !variable_.empty(); }
   // Whether a chosen column of the stored row is apart, and so can change while the row does not.
   bool needs_side_entry(std::string_view row);
 
  private:
-  // Fills in what read_value() has left out. `place` takes the number of an entry and of a chosen
-  // column.
-  void read_apart(std::span<const txn::Entry> entries, LargeValueSource source, Arena& arena,
-                  const auto& place);
-  types::Value read_value(const Slot& slot, const txn::Entry& entry, LargeValueSource source,
-                          Arena& arena);
-  void read_column(Slot slot, std::span<const txn::Entry> entries, LargeValueSource source,
-                   Arena& arena, types::Value* out);
+  // This leaves out what is in the side tree.
+  types::Value read_value(const Slot& slot, const txn::Entry& entry);
+  void read_column(Slot slot, std::span<const txn::Entry> entries, types::Value* out);
+  // And this fills it in. `place` takes the number of an entry and of a chosen column.
+  void read_side_tree(std::span<const txn::Entry> entries, LargeValueSource source, Arena& arena,
+                      const auto& place);
 
   TreeId large_value_tree_;
   std::vector<ColumnPosition> columns_;
   std::vector<std::uint16_t> variable_;  // The numbers of those whose size varies.
   RowLayouts layouts_;
-  bool has_met_apart_ = false;  // Since the last read_apart().
+  bool has_left_some_out_ = false;
+  bool has_read_side_tree_ = false;
+  bool skips_side_tree_ = false;
   std::vector<std::uint64_t> words_;
   std::vector<std::uint64_t> starts_;
 };

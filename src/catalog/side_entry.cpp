@@ -91,14 +91,14 @@ void SideScan::restart(const txn::KeyRange& rows) {
 }
 
 bool SideScan::is_before(const txn::Entry& entry, std::string_view row_key) const {
-  const std::string_view key = entry.key.substr(kSideKeyPrefix.size());
+  const std::string_view key = entry.key.substr(prefix_.size());
   return direction_ == txn::Direction::kForward ? key < row_key : key > row_key;
 }
 
 void SideScan::seek(std::string_view row_key) {
   const bool is_forward = direction_ == txn::Direction::kForward;
-  const std::string start = is_forward ? side_key(row_key) : side_key(row_key) + '\0';
-  const std::string end = side_key(end_.value_or(""));
+  const std::string start = std::string(prefix_).append(row_key).append(is_forward ? 0 : 1, '\0');
+  const std::string end = std::string(prefix_) + end_.value_or("");
   const txn::KeyRange range =
       is_forward ? txn::KeyRange{start, end_ ? std::optional<std::string_view>(end) : std::nullopt}
                  : txn::KeyRange{end, start};
@@ -119,7 +119,7 @@ std::optional<std::string_view> SideScan::find(std::string_view row_key) {
     seek(row_key);
   }
   for (int batches = 0;;) {
-    if (!ahead_.empty() && ahead_.front().key.substr(kSideKeyPrefix.size()) == row_key) [[likely]] {
+    if (!ahead_.empty() && ahead_.front().key.substr(prefix_.size()) == row_key) [[likely]] {
       return std::exchange(ahead_, ahead_.subspan(1)).front().value;
     }
     if (!ahead_.empty() && is_before(ahead_.front(), row_key)) {
@@ -136,6 +136,23 @@ std::optional<std::string_view> SideScan::find(std::string_view row_key) {
       batches = 0;
     }
   }
+}
+
+// Rows may take numbers from the same counter, and a filter may leave out a few.
+SideScan* SideScan::for_chunks_of(std::uint64_t number) {
+  constexpr std::uint64_t kNear = 3;
+  constexpr int kEnoughInARow = 3;
+  in_a_row_ = number - std::exchange(last_asked_, number) <= kNear ? in_a_row_ + 1 : 0;
+  if (in_a_row_ < kEnoughInARow && (!chunks_ || number - last_scanned_ > kNear)) {
+    return nullptr;
+  }
+  if (!chunks_) {
+    chunks_.reset(new SideScan(view_, tree_, txn::Direction::kForward, ""));
+    chunks_->restart({"", kSideKeyPrefix});
+  }
+  in_a_row_ = std::min(in_a_row_, kEnoughInARow);
+  last_scanned_ = number;
+  return chunks_.get();
 }
 
 void put_side_entry(txn::Transaction& transaction, const txn::View& view, TreeId tree,

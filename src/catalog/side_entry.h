@@ -13,6 +13,7 @@
 // A **joined** row is a stored row with its side entry's value after it. It is never stored.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -71,7 +72,7 @@ class SideScan {
  public:
   // The view must outlive it and stay where it is.
   SideScan(const txn::View& view, const Table& table, txn::Direction direction)
-      : view_(view), tree_(table.large_value_tree), direction_(direction) {}
+      : SideScan(view, table.large_value_tree, direction, kSideKeyPrefix) {}
 
   const txn::View& view() const { return view_; }
   // Says that the next keys lie in this range of the rows' keys. At first they may be any.
@@ -79,17 +80,29 @@ class SideScan {
   // The entry's value, until the next call. Keys are cheap in the scan's order, but any will do.
   std::optional<std::string_view> find(std::string_view row_key);
 
+  // For the chunks of a large value, if its number follows the last one's, as after a load. Its
+  // find() takes a chunk's key. Null if lookups are likely to be cheaper.
+  SideScan* for_chunks_of(std::uint64_t number);
+
  private:
+  SideScan(const txn::View& view, TreeId tree, txn::Direction direction, std::string_view prefix)
+      : view_(view), tree_(tree), direction_(direction), prefix_(prefix) {}
+
   void seek(std::string_view row_key);
   bool is_before(const txn::Entry& entry, std::string_view row_key) const;
 
   const txn::View& view_;
   const TreeId tree_;
   const txn::Direction direction_;
+  const std::string_view prefix_;
   std::optional<std::string> end_;  // The row's key that the range ends at, in its direction.
   std::optional<txn::Scan> scan_;
   bool is_placed_ = false;
   std::span<const txn::Entry> ahead_;
+  std::unique_ptr<SideScan> chunks_;
+  std::uint64_t last_scanned_ = 0;  // The numbers of large values.
+  std::uint64_t last_asked_ = 0;
+  int in_a_row_ = 0;
 };
 
 // Writes the side entry of a row that the transaction has just written, whether or not it has one.

@@ -174,6 +174,23 @@ TEST_F(Check, FindsALargeValueThatLacksAPiece) {
   EXPECT_THAT(findings(), HasSubstr("key 8000000000000002 cannot be read: large value"));
 }
 
+TEST_F(Check, ADamagedLargeValueFailsOnlyTheQueriesThatUseItsBytes) {
+  ask(node, R"(DROP INDEX t_note; UPDATE t SET note = repeat('a', 5000) WHERE id = 900;
+               UPDATE t SET note = repeat('b', 5000) WHERE id <> 900)");
+  erase_first(TreeId{raw(tree_of("t")) + 1});
+  EXPECT_THAT(ask(node, "SELECT max(note) FROM t"), HasSubstr("incomplete or damaged"));
+  EXPECT_EQ(ask(node, "SELECT id, note FROM t ORDER BY id % 1000 DESC, id LIMIT 1"), "999");
+  EXPECT_EQ(ask(node, "SELECT * FROM t ORDER BY id OFFSET 950 LIMIT 1"), "951");
+  EXPECT_EQ(ask(node, "SELECT DISTINCT ON (id % 2) id, note FROM t ORDER BY id % 2, id"), "2");
+  EXPECT_EQ(ask(node, "SELECT count(*) FROM t WHERE id % 2 = 1 AND right(note, 1) = 'b'"), "1000");
+  EXPECT_EQ(
+      ask(node,
+          "ALTER TABLE t ALTER note DROP NOT NULL; SELECT count(*) FROM t WHERE note IS NULL"),
+      "0");
+  EXPECT_EQ(ask(node, "UPDATE t SET note = repeat('c', 5000) WHERE id = 900"), "");
+  EXPECT_EQ(findings(), "");
+}
+
 TEST_F(Check, MatchesSideEntriesToTheirRows) {
   EXPECT_EQ(
       ask(node, R"(DROP INDEX t_note; ALTER TABLE t DROP code, ALTER note SET STORAGE EXTERNAL;

@@ -5,6 +5,7 @@
 
 #include "runtime/heap.h"
 #include "sql/bound/walk.h"
+#include "sql/plan/late_values.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -272,7 +273,8 @@ EvaluatorPtr make_evaluator(const ExprPtr& expr, const Scope& scope) {
         } else if constexpr (std::is_same_v<Kind, bound::ColumnRef>) {
           return make_column(node.id, expr->type, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Call>) {
-          return make_call(*expr, *node.function, scope);
+          return node.function == &plan::value_of_row() ? make_late_value(*expr, scope)
+                                                        : make_call(*expr, *node.function, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Let>) {
           return std::make_unique<LetValue>(*expr, node.name, scope);
         } else if constexpr (std::is_same_v<Kind, bound::Subquery>) {

@@ -80,6 +80,7 @@ std::vector<EvaluatorPtr> make_evaluators(std::span<const ExprPtr> exprs, const 
 void call_kernel(State& state, types::Kernel kernel, const types::Call& call, Value* out);
 
 // Parts of make_evaluator() that have their own files.
+EvaluatorPtr make_late_value(const Expr& call, const Scope& scope);
 EvaluatorPtr make_logic(const Expr& expr, const Scope& scope);
 EvaluatorPtr make_membership(const Expr& expr, const Scope& scope);
 EvaluatorPtr make_subquery(const Expr& expr, const Scope& scope);

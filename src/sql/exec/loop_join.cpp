@@ -175,7 +175,7 @@ class LookupJoin final : public Operator {
     uses_->add(Usage::kRowsRead, entries.size());
     const std::span<const RowIndex> found = fetcher_.labels();
     right_.reserve(left.rows);
-    decoder_.decode(entries, state_.view(), arena_, right_.starts());
+    decoder_.decode(entries, entries.size(), state_.view(), arena_, right_.starts());
     if (found.size() != left.rows) {
       for (Value* column : right_.starts()) {
         for (std::size_t i = found.size(); i-- > 0;) {

@@ -3,10 +3,12 @@
 #include <utility>
 
 #include "base/error.h"
+#include "catalog/partitions.h"
 #include "sql/exec/last_key.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/partition_scan.h"
 #include "sql/exec/virtual_scan.h"
+#include "sql/plan/late_values.h"
 
 namespace baton::sql::exec {
 namespace {
@@ -65,6 +67,16 @@ class Project final : public Operator {
       : Operator(node, state), columns_(layout().size()), row_at_a_time_(step.row_at_a_time) {
     for (const std::vector<ExprPtr>& list : step.lists) {
       lists_.push_back(make_evaluators(list, input_scope()));
+      for (const ExprPtr& expr : list) {
+        if (const auto* call = expr->as<bound::Call>();
+            call != nullptr && call->function == &plan::value_of_row()) {
+          const catalog::Catalog& catalog = *state.plan->catalog;
+          const catalog::Oid table = expr->args[1]->as<bound::Constant>()->value.as_int();
+          for (const catalog::Table* holder : catalog::family_of(catalog, catalog.table(table))) {
+            expect_rows_of(*holder);
+          }
+        }
+      }
     }
   }
 

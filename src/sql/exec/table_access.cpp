@@ -33,7 +33,8 @@ EntryDecoder::EntryDecoder(const plan::TableScan& scan, std::vector<ColumnId> co
                            const State& state)
     : columns_(std::move(columns)),
       with_row_(!columns_.empty() && columns_.back() == scan.table->row),
-      table_(*scan.table->table) {
+      table_(*scan.table->table),
+      direction_(scan.direction) {
   if (with_row_ && state.plan->statement.hashes_rows) {
     hashed_layouts_ = std::make_unique<catalog::RowLayouts>(table_);
   }
@@ -64,8 +65,24 @@ bool EntryDecoder::add_wanted(tree::Wanted& wanted) const {
   return !with_row_;
 }
 
-void EntryDecoder::decode(std::span<const txn::Entry> entries, catalog::LargeValueSource source,
-                          Arena& arena, std::span<Value* const> out) {
+void EntryDecoder::follow(const txn::View& view, const txn::KeyRange& range) {
+  if (hashed_layouts_ || (reader_ && reader_->has_variable_columns())) {
+    (sides_ ? *sides_ : sides_.emplace(view, table_, direction_)).restart(range);
+  }
+}
+
+void EntryDecoder::skip_side_tree() {
+  if (reader_) {
+    reader_->skip_side_tree();
+  }
+}
+
+void EntryDecoder::decode(std::span<const txn::Entry> entries, std::size_t scanned,
+                          const txn::View& view, Arena& arena, std::span<Value* const> out) {
+  constexpr std::size_t kScannedForLookup = 16;
+  const auto source = sides_ && entries.size() * kScannedForLookup >= scanned
+                          ? catalog::LargeValueSource(*sides_)
+                          : view;
   if (reader_) {
     reader_->read_batch(entries, source, arena, out.first(columns_.size() - (with_row_ ? 1 : 0)));
   } else if (!key_parts_.empty()) {

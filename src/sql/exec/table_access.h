@@ -35,13 +35,18 @@ class EntryDecoder {
   // Adds the bytes of a table's row that it reads. Returns false if it needs whole entries.
   bool add_wanted(tree::Wanted& wanted) const;
 
-  bool may_need_side_entries() const {
-    return hashed_layouts_ || (reader_ && reader_->has_variable_columns());
-  }
+  // Says that the next entries come from a scan of that range of the table's own tree. The view
+  // must last until stop_following().
+  void follow(const txn::View& view, const txn::KeyRange& range);
+  void stop_following() { sides_.reset(); }
+  // As RowReader's.
+  void skip_side_tree();
+  bool has_read_side_tree() const { return reader_ && reader_->has_read_side_tree(); }
 
-  // The values point into the entries or the arena.
-  void decode(std::span<const txn::Entry> entries, catalog::LargeValueSource source, Arena& arena,
-              std::span<Value* const> out);
+  // The entries are those that are left of so many `scanned`. The values point into them or the
+  // arena.
+  void decode(std::span<const txn::Entry> entries, std::size_t scanned, const txn::View& view,
+              Arena& arena, std::span<Value* const> out);
   // As RowReader::read_run(), if add_wanted() has allowed a run.
   void decode(tree::ColumnRun& run, std::size_t rows, std::span<const RowIndex> picked,
               std::span<Value* const> out) {
@@ -66,6 +71,8 @@ class EntryDecoder {
   std::unique_ptr<catalog::RowLayouts> hashed_layouts_;  // If the statement hashes its rows.
   std::optional<catalog::RowReader> reader_;
   std::vector<KeyPart> key_parts_;
+  txn::Direction direction_;
+  std::optional<catalog::SideScan> sides_;
 };
 
 // Reads rows through an index a batch at a time, so that their cache misses overlap. Results last

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/task.h"
+#include "sql/exec/entry_filter.h"
 #include "sql/exec/key_ranges.h"
 #include "sql/exec/operator.h"
 #include "sql/exec/stripe_reader.h"
@@ -16,42 +17,6 @@ namespace baton::sql::exec {
 namespace {
 
 using Entries = std::span<const txn::Entry>;
-
-class EntryFilter {
- public:
-  EntryFilter(const plan::TableScan& scan, State& state)
-      : decoder_(scan, table_columns(*scan.table, free_columns(*scan.filter)), state),
-        columns_(decoder_.layout().size()),
-        condition_(make_evaluator(scan.filter, {state, decoder_.layout()})) {}
-
-  Entries apply(Entries entries, catalog::LargeValueSource source, Arena& arena) {
-    columns_.reserve(entries.size());
-    decoder_.decode(entries, source, arena, columns_.starts());
-    const std::span<const RowIndex> rows =
-        condition_->select(columns_.batch(entries.size()), arena);
-    if (rows.size() == entries.size()) {
-      return entries;
-    }
-    txn::Entry* passed = passed_.reserve(rows.size());
-    std::ranges::transform(rows, passed, [&](RowIndex row) { return entries[row]; });
-    return {passed, rows.size()};
-  }
-
-  std::span<const RowIndex> select(tree::ColumnRun& run, std::size_t rows, Arena& arena) {
-    columns_.reserve(rows);
-    decoder_.decode(run, rows, {}, columns_.starts());
-    return condition_->select(columns_.batch(rows), arena);
-  }
-
-  const EntryDecoder& decoder() const { return decoder_; }
-  std::size_t capacity() const { return columns_.capacity(); }
-
- private:
-  EntryDecoder decoder_;
-  Columns columns_;
-  EvaluatorPtr condition_;
-  Buffer<txn::Entry> passed_;
-};
 
 // A table is kept in its primary key's order, so reading all of that is reading the table.
 Usage::Relation relation_of(const plan::TableScan& scan) {
@@ -83,7 +48,7 @@ class TableScan final : public Operator {
       expect_rows_of(*step.table->table);
     }
     is_narrow_ = !fetcher_ && !step.index_only && decoder_.add_wanted(wanted_) &&
-                 (!filter_ || filter_->decoder().add_wanted(wanted_));
+                 (!filter_ || filter_->add_wanted(wanted_));
   }
 
   void offer(OfferedKeys keys) override { offered_.push_back(keys); }
@@ -130,31 +95,12 @@ class TableScan final : public Operator {
     uses_->add(Usage::kRowsRead, entries.size());
     state_.spend((fetcher_ ? plan::cost::kBatchedLookup : plan::cost::kScanRow) * entries.size());
     const std::size_t read = entries.size();
-    entries = filter_ ? filter_->apply(entries, source_of(filter_sides_), arena_) : entries;
+    entries = filter_ ? filter_->apply(entries, arena_) : entries;
     if (!entries.empty()) {
       output_.reserve(entries.size());
-      constexpr std::size_t kScannedForLookup = 16;
-      decoder_.decode(
-          entries,
-          entries.size() * kScannedForLookup >= read ? source_of(output_sides_) : state_.view(),
-          arena_, output_.starts());
+      decoder_.decode(entries, read, state_.view(), arena_, output_.starts());
     }
     return output_.batch(entries.size());
-  }
-
-  catalog::LargeValueSource source_of(std::optional<catalog::SideScan>& sides) const {
-    return sides && !is_searching_ ? catalog::LargeValueSource(*sides) : state_.view();
-  }
-
-  // Only rows that come in the table's own order are worth a second scan.
-  void restart_sides(std::optional<catalog::SideScan>& sides, const EntryDecoder& decoder,
-                     const txn::KeyRange& range) const {
-    if (!fetcher_ && decoder.may_need_side_entries()) {
-      if (!sides) {
-        sides.emplace(state_.view(), *step_.table->table, step_.direction);
-      }
-      sides->restart(range);
-    }
   }
 
   Batch from_columns(std::size_t wanted) {
@@ -266,11 +212,13 @@ class TableScan final : public Operator {
   void scan_range(const txn::KeyRange& range) {
     is_searching_ = tokens_ && tokens_->start(range);
     if (is_searching_) {
-      return;
+      return stop_following();
     }
-    restart_sides(output_sides_, decoder_, range);
-    if (filter_) {
-      restart_sides(filter_sides_, filter_->decoder(), range);
+    if (!fetcher_) {  // Only rows that come in the table's own order are worth a second scan.
+      decoder_.follow(state_.view(), range);
+      if (filter_) {
+        filter_->follow(range);
+      }
     }
     if (!uses_stripes()) {
       return restart_scan(range);
@@ -293,10 +241,16 @@ class TableScan final : public Operator {
     }
   }
 
+  void stop_following() {
+    decoder_.stop_following();
+    if (filter_) {
+      filter_->stop_following();
+    }
+  }
+
   bool release() override {
     scan_.reset();
-    filter_sides_.reset();
-    output_sides_.reset();
+    stop_following();
     if (tokens_) {
       tokens_->release();
     }
@@ -318,8 +272,6 @@ class TableScan final : public Operator {
   bool is_narrow_ = false;  // Whether that is all that it reads of each row.
   tree::ColumnRun run_;     // What is left of a leaf that came as columns.
   std::optional<txn::Scan> scan_;
-  std::optional<catalog::SideScan> filter_sides_;
-  std::optional<catalog::SideScan> output_sides_;
   std::unique_ptr<TokenScan> tokens_;
   bool is_searching_ = false;  // That takes the scan's place in this range.
   bool in_range_ = false;

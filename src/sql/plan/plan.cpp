@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/plan/cost.h"
+#include "sql/plan/late_values.h"
 #include "sql/plan/parallel.h"
 #include "sql/plan/planner.h"
 #include "sql/plan/side_effects.h"
@@ -62,6 +63,9 @@ PlanPtr finish_plan(std::shared_ptr<Plan> plan, std::span<const types::Value> pa
                     const txn::View& view) {
   plan->statement.root =
       simplify(plan->statement.root, plan->catalog->functions(), plan->statement.arena, parameters);
+  if (!plan->generic) {
+    plan->statement.root = read_values_late(*plan, view);
+  }
   plan_within_stack(*plan, view);
   list_routines_of_views(*plan);
   forget_unread_policies(*plan);
