@@ -91,3 +91,12 @@ At full size, on seven streams, the load then took 415 s and the index 55, with 
 and the disk read 466 MB/s. So they had probably fallen behind the log that is in memory, and were fed from the disk.
 
 What is left is the same log on five nodes. A page server could leave out the records of shards that it lacks, which would save a sixth. It was not built, since it relays that log and recovers from it.
+
+### An index that took turns
+
+With 2 GB on the primary, the index of 410 million rows took 178 to 192 s on two cores, where 10 GB had needed 55. We guessed at the temporary files, whose blocks are read one at a time.
+A trial with 60 million rows and 2 GB showed nothing wrong. With 700 MB it showed a wait for `QueryMemory`, and then the second phase ran on one fiber.
+
+A build has up to 64 sorters, and each obeyed the rule that an operator leaves as much as it takes. Together they filled the workspace, which at 2 GB is 202 MB, while the heap counts as tight from 153.
+A tight heap gives a statement no helpers. The sorters now split one operator's half between them. In that trial the wait was gone and the fibers ran side by side, for one more pass over
+the temporary files: 2.7 GB were written in place of 1.7. It was not timed there. [The night's table](where-the-time-goes.md) has the full size.

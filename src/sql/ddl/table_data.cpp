@@ -175,7 +175,7 @@ void clear_fault(Index& index) {
 // Keys that cut the index into ranges of about equal size, going by rows from all over the table.
 std::vector<std::string> cut_index(const Edit& edit, const txn::View& view, const Table& table,
                                    catalog::IndexEntries& entries, std::size_t pieces) {
-  constexpr std::size_t kWorkspaceForSorter = 1 << 20;
+  constexpr std::size_t kWorkspaceForSorter = 2 << 20;  // It gets half.
   constexpr std::size_t kPlacesForRange = 16;
   constexpr int kRowsAtPlace = 8;
   constexpr int kKeysOfRow = 64;
@@ -522,7 +522,7 @@ void build_index(Edit& edit, const txn::View& view, const Table& table, Index& i
   std::vector<Sorters> sorters(cuts.size() + 1);  // By range of the index, then piece of the table.
   for (Sorters& of_range : sorters) {
     while (of_range.size() < scan.pieces()) {
-      of_range.emplace_back(edit.context().workspace);
+      of_range.emplace_back(edit.context().workspace, std::nullopt, sorters.size() * scan.pieces());
     }
   }
   runtime::Progress progress(pass_over(view, table, "building index: scanning table"));

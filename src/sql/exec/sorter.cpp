@@ -87,9 +87,9 @@ class RunMerge {
 
 class Sorter::Impl {
  public:
-  Impl(Workspace& workspace, std::optional<std::size_t> keep)
+  Impl(Workspace& workspace, std::optional<std::size_t> keep, std::size_t parts)
       : workspace_(workspace),
-        memory_(workspace),
+        memory_(workspace, parts),
         keep_(keep && *keep <= kMaxKeptRecords ? std::max<std::size_t>(*keep, 1) : 0) {}
 
   void add(std::string_view key, std::string_view value) {
@@ -226,8 +226,8 @@ class Sorter::Impl {
   std::optional<RunMerge> merge_;
 };
 
-Sorter::Sorter(Workspace& workspace, std::optional<std::size_t> keep)
-    : impl_(std::make_unique<Impl>(workspace, keep)) {}
+Sorter::Sorter(Workspace& workspace, std::optional<std::size_t> keep, std::size_t parts)
+    : impl_(std::make_unique<Impl>(workspace, keep, parts)) {}
 Sorter::~Sorter() = default;
 
 void Sorter::add(std::string_view key, std::string_view value) { impl_->add(key, value); }

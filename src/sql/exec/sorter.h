@@ -15,7 +15,9 @@ namespace baton::sql::exec {
 class Sorter {
  public:
   // If only the first `keep` records matter, it drops others early, and may still give more.
-  explicit Sorter(Workspace& workspace, std::optional<std::size_t> keep = std::nullopt);
+  // It is one of `parts` sorters that together take no more memory than a lone one may.
+  explicit Sorter(Workspace& workspace, std::optional<std::size_t> keep = std::nullopt,
+                  std::size_t parts = 1);
   ~Sorter();
 
   void add(std::string_view key, std::string_view value);

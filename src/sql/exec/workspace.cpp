@@ -36,6 +36,9 @@ bool Reservation::take(std::size_t bytes, bool leave_as_much) {
 // While statements take turns, those that wait hold the workspace. Each turn has room of its own.
 bool Reservation::grow(std::size_t bytes) {
   constexpr std::size_t kBytesInTurn = 2 << 20;
+  if (parts_ > 1 && bytes > workspace_.memory_bytes() / (2 * parts_)) {
+    return false;
+  }
   return runtime::heap::is_tight() ? bytes <= kBytesInTurn : take(bytes, true);
 }
 

@@ -45,7 +45,9 @@ class Workspace {
 // that every query can progress and short ones touch nothing shared.
 class Reservation {
  public:
-  explicit Reservation(Workspace& workspace) : workspace_(workspace) {}
+  // `parts` is how many reservations the operator has, among which its half is split evenly.
+  explicit Reservation(Workspace& workspace, std::size_t parts = 1)
+      : workspace_(workspace), parts_(parts) {}
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation() { release(); }
@@ -70,6 +72,7 @@ class Reservation {
   bool take(std::size_t bytes, bool leave_as_much);
 
   Workspace& workspace_;
+  std::size_t parts_;
   std::size_t allowance_ = std::min(workspace_.options_.memory_bytes, std::size_t{256} << 10);
   std::size_t held_ = 0;
 };

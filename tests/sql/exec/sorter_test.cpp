@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <random>
 #include <string>
 #include <utility>
@@ -84,6 +85,23 @@ TEST(Sorter, KeepsTheFirstRecordsAndDropsMostOthers) {
       ASSERT_EQ(output[i].first, expected[i].first);
     }
   }
+}
+
+// If they filled it, the node's heap would be tight, and their fibers would take turns.
+TEST(Sorter, ThePartsOfOneSortLeaveHalfOfTheWorkspace) {
+  constexpr std::size_t kParts = 8;
+  Workspace workspace({.memory_bytes = 16 << 20});
+  std::deque<Sorter> sorters;
+  while (sorters.size() < kParts) {
+    sorters.emplace_back(workspace, std::nullopt, kParts);
+  }
+  std::size_t most = 0;
+  for (std::size_t record = 0; record < 100'000; ++record) {
+    sorters[record % kParts].add(std::to_string(record), std::string(200, 'v'));
+    most = std::max(most, workspace.memory_in_use());
+  }
+  EXPECT_GT(most, workspace.memory_bytes() / 4);
+  EXPECT_LE(most, workspace.memory_bytes() / 2);
 }
 
 TEST(Sorter, RefusesToPassTheLimitOnFiles) {
