@@ -9,11 +9,16 @@ from pathlib import Path
 
 import psutil
 
+from .cluster import Cluster
 from .figures import percentile
-from .waits import NodeWaits
+from .waits import NodeWaits, between, scrape
 
 NANO = 1e9
+WAITS_SHOWN = 6
 NO_WAITS = ("ClientRead", "Request")  # An idle session, and the whole of a request.
+
+# For each event, how many wait for it at a time and their mean in ms. The most come first.
+Waiting = dict[str, tuple[float, float]]
 
 
 @dataclass
@@ -69,8 +74,32 @@ class ThreadMeter:
                 for name, pids in self.groups.items()}
 
 
-def waiting(nodes: Iterable[NodeWaits]) -> dict[str, tuple[float, float]]:
-    """For each event, how many wait for it at a time and their mean in ms. The most come first."""
+class WaitMeter:
+    """Measures from its creation, on the nodes that serve metrics."""
+
+    def __init__(self, cluster: Cluster):
+        self.cluster = cluster
+        self.first = {node: scrape(node, cluster.has_tls)
+                      for nodes in cluster.groups.values() for node in nodes if node.http_port}
+        self.started = time.monotonic()
+
+    def by_node(self) -> dict[str, NodeWaits]:
+        seconds = time.monotonic() - self.started
+        return {str(node): between(first, scrape(node, self.cluster.has_tls), seconds)
+                for node, first in self.first.items()}
+
+
+def by_group(cluster: Cluster, by_node: dict[str, NodeWaits]) -> dict[str, Waiting]:
+    return {name: waiting(by_node[str(node)] for node in nodes if node.http_port)
+            for name, nodes in cluster.groups.items()}
+
+
+def longest(waits: Waiting) -> str:
+    return "".join(f"; {event} {count:.1f} ({ms:.2f})"
+                   for event, (count, ms) in list(waits.items())[:WAITS_SHOWN])
+
+
+def waiting(nodes: Iterable[NodeWaits]) -> Waiting:
     milliseconds: Counter[str] = Counter()
     counts: Counter[str] = Counter()
     for node in nodes:

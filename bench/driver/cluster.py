@@ -39,6 +39,7 @@ class Cluster:
     client_bin: Path | None = None  # Where psql and pgbench are, if not on the PATH.
     page_servers: list[Node] = field(default_factory=list)
     status: Callable[[], list[dict[str, Any]]] = list  # Of each node of a local Baton cluster.
+    has_tls: bool = False  # For metrics.
 
     @property
     def nodes(self) -> list[Node]:

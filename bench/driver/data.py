@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from .breakdown import spread_of
+from .breakdown import WaitMeter, by_group, longest, spread_of
 from .cluster import USE_NO_OTHER_NODE, Cluster, Node, value_of
 from .processes import NIGHT, RunError, run, started
 from .usage import CpuMeter
@@ -91,9 +91,12 @@ def load(cluster: Cluster, accounts: int, most_streams: int, postgres: bool = Fa
     def step(name: str) -> Iterator[None]:
         meter = CpuMeter({group: [node.pid for node in some if node.pid]
                           for group, some in cluster.groups.items()})
+        waits = WaitMeter(cluster)
         yield
         say(f"{name} done; cores: "
             + ", ".join(f"{group} {cores:.1f}" for group, cores in meter.cores_used().items()))
+        if on_primary := by_group(cluster, waits.by_node())["primary"]:
+            say(f"{name}: how many waited on the primary (mean ms){longest(on_primary)}")
 
     psql("-f", "schema.sql", *(["-f", "postgresql.sql"] if postgres else []))
     if partitions:

@@ -55,7 +55,7 @@ def local_baton(options: Options, folder: Path) -> Iterator[Cluster]:
                 [dataclasses.replace(node, http_port=http_port + node.port - up.port)
                  for node in nodes] for nodes in cluster.groups.values())
             cluster = dataclasses.replace(cluster, primary=primary, replicas=replicas,
-                                          page_servers=page_servers)
+                                          page_servers=page_servers, has_tls=options.tls)
         yield cluster
     finally:
         up.stop()

@@ -14,7 +14,7 @@ from pathlib import Path
 from . import answers, data, figures, waits
 from .answers import Answer, HeldSnapshot
 from .backups import start_backups
-from .breakdown import Spread, ThreadMeter, ThreadTime, spread_of, waiting
+from .breakdown import Spread, ThreadMeter, ThreadTime, Waiting, WaitMeter, by_group, spread_of
 from .clients import Client, connected_client
 from .cluster import Cluster, Node
 from .options import Options
@@ -49,7 +49,7 @@ class Outcome:
     cores_used: dict[str, float] = field(default_factory=dict)
     node_waits: dict[str, waits.NodeWaits] = field(default_factory=dict)
     thread_times: dict[str, ThreadTime] = field(default_factory=dict)
-    group_waits: dict[str, dict[str, tuple[float, float]]] = field(default_factory=dict)
+    group_waits: dict[str, Waiting] = field(default_factory=dict)
     report_ms_by_replica: Spread | None = None  # The mean on each.
     first_pass_seconds: Spread | None = None  # Of the dump's workers.
     answers: list[Answer] = field(default_factory=list)
@@ -200,9 +200,7 @@ class Night:
         threads = ThreadMeter(self.process_groups()) if self.options.waits else None
         disk = DiskMeter(self.cluster, counts_pages=self.options.engine == "baton")
         traffic = self.meter_traffic()
-        first_waits = {node: waits.scrape(node, self.options.tls)
-                       for node in (*self.cluster.nodes, *self.cluster.page_servers)
-                       if node.http_port}
+        wait_meter = WaitMeter(self.cluster)
         if self.options.hold_snapshot and (margin := self.options.hold_margin):
             self.hold_snapshot_between(start + margin, end - margin)
         self.sleep_while_writing(end - SETTLING_SECONDS)
@@ -210,12 +208,8 @@ class Night:
         self.outcome.thread_times = threads.times() if threads else {}
         self.disk_rates = disk.rates()
         self.outcome.traffic = traffic.traffic() if traffic else None
-        self.outcome.node_waits = {
-            str(node): waits.between(first, waits.scrape(node, self.options.tls), end - start)
-            for node, first in first_waits.items()}
-        self.outcome.group_waits = {
-            name: waiting(self.outcome.node_waits[str(node)] for node in nodes if node.http_port)
-            for name, nodes in self.cluster.groups.items()}
+        self.outcome.node_waits = wait_meter.by_node()
+        self.outcome.group_waits = by_group(self.cluster, self.outcome.node_waits)
         self.sleep_while_writing(end)
         for client in filter(None, (self.lag, self.dump)):
             client.tell()

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import psutil
 
+from .breakdown import longest
 from .figures import START_UP_SECONDS, Window
 from .night import Outcome
 from .options import FULL, Options
@@ -14,7 +15,6 @@ from .usage import Costs
 from .waits import LONG_SECONDS, NodeWaits
 
 SETTLED = f"without the first {START_UP_SECONDS} s"
-WAITS_IN_BREAKDOWN = 6
 
 
 def targets(outcome: Outcome) -> dict[str, bool]:
@@ -115,9 +115,8 @@ def show_waits(node: str, waits: NodeWaits) -> None:
 def show_breakdown(outcome: Outcome) -> None:
     show("Time", "cores in the program + in the kernel + awaited; how many wait for what (mean ms)")
     for name, times in outcome.thread_times.items():
-        longest = list(outcome.group_waits.get(name, {}).items())[:WAITS_IN_BREAKDOWN]
         show("", f"{name} {times.user:.1f} + {times.kernel:.1f} + {times.without_core:.1f}"
-             + "".join(f"; {event} {count:.1f} ({ms:.2f})" for event, (count, ms) in longest))
+             + longest(outcome.group_waits.get(name, {})))
     for what, spread in (("replicas' mean report, ms", outcome.report_ms_by_replica),
                          ("dump workers' first pass, s", outcome.first_pass_seconds)):
         if spread:
