@@ -1,0 +1,55 @@
+# Where the night's time goes
+
+One table for each big change, from `bench/run_night.py --size 100gb-on-disk --waits`: 410 million accounts, 34 GB of memory in all, and one disk.
+The host was a 32-core EPYC that ran nothing else, and the "machines" are its 15 nodes. The primary has 8 cores, the two page servers share 5, and each of 12 replicas has 1.
+Runs of 45 s check payments and sampled reports, but not the books or the dump's rows.
+
+## How the limit is counted
+
+The night runs at a set rate, so its time is that of one request, and of one pass of the dump.
+
+| | The limit | How |
+|---|---|---|
+| A payment | About 1.2 ms | One read of a cold account (0.3 ms on this disk when it is calm), one sync on two nodes at once (0.6), and 0.14 of CPU with the loopback's round trips |
+| The dump of 100 GB | 182 s | It is held to 550 MB/s |
+| The disk | Load 0.25 | By arithmetic, with the narrow columns and the index cached. A load of 1 is a full disk |
+| Loading | 170 s | Five nodes each write 50 GB of log, and two write 50 GB of pages between them, at 1.75 GB/s |
+| The index | About 25 s | 0.45 µs of CPU for each row, on 8 cores |
+
+## Before any speed work
+
+`944d59dd`, for 180 s with every check, and every answer was right. Two runs of 45 s and three of 0.5.0, in turn with them, looked the same: 31,000 to 39,900 commits and 3,900 to 6,200 reports a second.
+
+| Phase | Took | Half / 90% / the last | Computing + kernel, cores | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|
+| Loading `transfers` (0.5.0) | 113 s | Parts: 62 / 105 / 112 s | 9.5 in the nodes; 16 idle | Not measured | They began last. There is no tail |
+| Its index (0.5.0) | 192 s | One statement | 2.1 of the primary's 8 | Not measured here. [Its fibers took turns](bulk-loads.md#an-index-that-took-turns) | |
+| Loading `accounts` (0.5.0) | 281 s | Parts: 138 / 255 / 281 s | 7.7 in the nodes; 20 idle | Not measured | They began last |
+| Payments, 38,034 a second | Typical 7.3 s, slowest 1% 10.8 s | | Primary 4.2 + 1.2 | Of 1,024 sessions, 428 for a loan (7.6 ms each), 378 for the log (10.2), 206 for a worker | A payment took 26 ms in the server, so 1,024 clients could not offer 40,000, and the rest is their backlog |
+| Reports, 3,464 a second | Typical 538 ms, slowest 1% 1,892 | Replicas' means: 541 / 554 / 561 ms | Replicas 5.6 + 2.0 | Of 2,000 sessions, 1,198 to be admitted and 828 for a loan (11 ms each) | No replica lagged behind the others |
+| The dump, 340 MB/s | 199 s, the last 19 with no other load | Workers: 195 / 199 / 199 s | Among the replicas' | Loans | No tail |
+| Page servers | | | 2.8 + 1.8 of 5 | 30 threads for a core, and 25 for the disk | |
+| The disk | Load 0.75 | | | 49,000 reads of 693 MB/s, 1.7 ms each; 5,000 writes of 151 MB/s | |
+
+So there is no long tail among the machines. They mostly waited, with 10 cores idle, for two page servers whose disk and five cores were both full.
+We had expected the disk alone. The longest stall, 466 ms, falls in the first two seconds, while pgbench prepares its statements. On 0.5.0 it is 255.
+
+## With the side tree, and then the disk's queue
+
+Three runs of 45 s each, in turn, on the same data. The second column also has [runs of blocks](tight-leaves.md) in the pool.
+
+| | [Side tree](side-tree.md), `ebbb7f20` | And [the queue](disk-queue.md), `bb658d44` |
+|---|---|---|
+| Payments: typical, ms | 18, 58, 25 | 4.2, 5.3, 3.9 |
+| The slowest 1%, with the start | 1,486, 1,084, 1,052 | 788, 887, 917 |
+| Reports a second | 20,748, 16,865, 15,220 | **14,996, 7,209, 9,318** |
+| Their slowest 1%, ms | 257, 343, 390 | **1,796, 5,355, 3,296** |
+| Replicas' mean reports, half / 90% / last, in the third run | 125 / 136 / 137 ms | 195 / 209 / 212 |
+| Dump, MB/s | 372, 290, 239 | 353, 263, 297 |
+| The disk's load | 0.60, 0.57, 0.59 | 0.47, 0.44, 0.51 |
+| Primary: cores, and who waits | 4.0 + 1.3. Loans 314 (5.7 ms), the log 210 (5.9) | 4.0 + 1.6. Loans 67 (1.2), the log 78 (2.2) |
+| Replicas | 8.0 + 2.4 of 12. Admission 979, loans 727 | 7.2 + 2.4. **Memory 995** (1.4 s), loans 653 |
+| Page servers | 3.1 + 1.6 of 5 | 2.8 + 1.8 of 5 |
+
+The side tree moved the limit from the disk to the cores of the page servers and replicas. The queue made payments quick, and reports worse:
+scans now waited long at the page servers, and the replicas' sessions queued for memory. The hosts took up to 1.2 cores in four of the six runs.
