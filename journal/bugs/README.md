@@ -176,6 +176,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A full log device slowed recovery](full-log-device-slowed-recovery.md)
 - [A full page server erased the last good copy of a page](full-server-erased-the-last-good-page.md)
 - [A full primary passed its health check](full-primary-passes-its-health-check.md)
+- [A full replica of page servers failed its reads](full-borrower-fails-its-reads.md)
 - [A function in FROM split a composite column](function-in-from-splits-a-composite-column.md)
 - [A function in SQL gave PL/pgSQL's error for a wider row](sql-function-of-another-width.md)
 - [A function in USING read old rows by the new type](using-function-reads-other-tables-pages.md)
@@ -304,6 +305,7 @@ An earlier attempt at some of these never reached the main branch, and its commi
 - [A poller's last commit did not free its slot](advance-refuses-the-last-commits-position-after-recover.md)
 - [A polymorphic function checked domains too often](polymorphic-function-checks-too-much.md)
 - [A polymorphic result escaped its domain](polymorphic-result-escapes-its-domain.md)
+- [A pool stayed on the old primary](pool-stays-on-the-old-primary.md)
 - [A pool's prepared statements escaped the memory limit](prepared-statements-escape-memory.md)
 - [A portal outlived the savepoint that it started in](portal-outlives-savepoint.md)
 - [A PostgreSQL subscriber kept copied rows that were given up](postgres-subscriber-keeps-lost-rows.md)
