@@ -204,6 +204,12 @@ void add_dump(CLI::App& app) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   command.add_option("--snapshot", options->snapshot, "Reads in this exported snapshot");
+  command.add_flag("--resume", options->resume, "Finishes the folder's dump, if it has one");
+  command
+      .add_option("--resume-within", options->resume_within_seconds,
+                  "Seconds for which an interrupted dump's snapshot is kept, or 0")
+      ->check(CLI::Range(0, 30 * 86'400))
+      ->capture_default_str();
   command.add_flag("--schema-only", options->schema_only, "Leaves out all rows");
   command.add_flag("--compress", options->compress, "Compresses the parts with zstd");
   command.add_option("--format", options->format, "Writes the parts as COPY text, or as CSV")

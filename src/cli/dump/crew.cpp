@@ -129,17 +129,73 @@ std::string fingerprint_of_key(const DumpOptions& options) {
   return absl::BytesToHexString(hmac_sha256(options.folder.key().bytes, "crew"));
 }
 
-void work_for(Leader& leader, const DumpOptions& options, Progress& progress) {
+// The dump that the folder has a share of. One that had stored the manifest has no record any more,
+// though the leader may not have finished.
+std::string reopen_share(const DumpOptions& options, std::optional<ResumeRecord>& record) {
+  if (const std::optional<std::string> id = ResumeRecord::find(options.folder)) {
+    record.emplace(options, *id);
+    return *id;
+  }
+  const Manifest stored = has_manifest(options.folder) ? read_manifest(options.folder) : Manifest();
+  if (stored.id.empty()) {
+    FolderClaim::require_empty(options.folder);
+    return {};
+  }
+  const Manifest share = stored.share_of(read_place(options.folder));
+  record.emplace(options, stored.id);
+  for (const Part& part : share.parts) {
+    record->note_finished(part.file, part.digest);
+  }
+  return stored.id;
+}
+
+// Returns the files that the leader has taken.
+std::set<std::string> offer_parts(Leader& leader, FinishedParts finished) {
+  constexpr std::size_t kPartsInAnOffer = 10'000;
+  std::set<std::string> taken;
+  while (!finished.empty()) {
+    FinishedParts some;
+    while (!finished.empty() && some.size() < kPartsInAnOffer) {
+      some.insert(finished.extract(finished.begin()));
+    }
+    const json answer = json::parse(leader.call({{"say", "offer"}, {"parts", some}}));
+    taken.merge(answer.get<std::set<std::string>>());
+  }
+  return taken;
+}
+
+// What a joiner brings from before an interruption.
+struct EarlierShare {
+  std::optional<ResumeRecord> record;
+  std::string id;  // Empty if it brings nothing.
+  FinishedParts finished;
+};
+
+void work_for(Leader& leader, const DumpOptions& options, EarlierShare& earlier,
+              Progress& progress) {
   const std::string place = place_of(options.folder);
-  const json welcome = json::parse(
-      leader.call({{"say", "hello"}, {"place", place}, {"key", fingerprint_of_key(options)}}));
+  const json welcome = json::parse(leader.call({{"say", "hello"},
+                                                {"place", place},
+                                                {"key", fingerprint_of_key(options)},
+                                                {"resumes", earlier.id}}));
   if (welcome.contains("refusal")) {
     throw std::runtime_error(welcome["refusal"].get<std::string>());
   }
-  const FolderClaim claim(options.folder);
+  std::optional<ResumeRecord>& record = earlier.record;
+  std::optional<FolderClaim> claim;
   {
     const std::jthread heart = keep_alive(leader);
-    copy_parts(options, welcome.at("reading"), leader, progress);
+    if (record) {
+      const std::set<std::string> taken = offer_parts(leader, std::move(earlier.finished));
+      leader.call({{"say", "ready"}});
+      record->keep_only(taken);
+    } else {
+      claim.emplace(options.folder);
+      if (const std::string id = welcome.value("id", ""); !id.empty()) {
+        record.emplace(options, id);
+      }
+    }
+    copy_parts(options, welcome.at("reading"), leader, record ? &*record : nullptr, progress);
   }
   if (!leader.finished()) {
     throw std::runtime_error("no node can serve the snapshot to this machine any more");
@@ -149,9 +205,15 @@ void work_for(Leader& leader, const DumpOptions& options, Progress& progress) {
     text += piece;
   }
   const Manifest manifest = json::parse(text);
+  if (record) {
+    record->settle(manifest, place);
+  }
   write_place(options.folder, place);
   write_manifest(options.folder, manifest);
   leader.call({{"say", "stored"}});
+  if (record) {
+    record->remove();
+  }
   const Manifest share = manifest.share_of(place);
   fmt::print("dumped {} rows, {} bytes in {} of {} parts\n", share.rows(), share.bytes(),
              share.parts.size(), manifest.parts.size());
@@ -170,10 +232,17 @@ std::string place_of(const DumpFolder& folder) {
 
 void join_dump(const DumpOptions& options) {
   const replication::Secret secret = read_secret();
+  EarlierShare earlier;
+  if (options.resume) {
+    earlier.id = reopen_share(options, earlier.record);
+    earlier.finished = earlier.record ? earlier.record->read_finished() : FinishedParts();
+  } else {
+    FolderClaim::require_empty(options.folder);
+  }
   Progress progress("dumping", 0);
   try {
     Leader leader(options, secret, progress);
-    work_for(leader, options, progress);
+    work_for(leader, options, earlier, progress);
   } catch (const runtime::NetworkError& error) {
     throw std::runtime_error(
         fmt::format("no word from the dump at {}: {}", options.join, error.what()));
@@ -192,11 +261,21 @@ Crew::Crew(const DumpOptions& options, Reading reading, const Manifest& manifest
       acceptor_(runtime::Listener(parse_address(options.listen)), read_secret(),
                 [this](Channel& channel) { serve(channel); }) {
   std::unique_lock lock(mutex_);
-  if (!changed_.wait_until(lock, patience(options),
-                           [&] { return places_.size() >= options.machines; })) {
+  if (!changed_.wait_until(lock, patience(options), [&] { return has_started(); })) {
     throw std::runtime_error(fmt::format("only {} of the {} other machines have joined",
-                                         places_.size() - 1, options.machines - 1));
+                                         places_.size() - offering_.size() - 1,
+                                         options.machines - 1));
   }
+}
+
+bool Crew::has_started() const { return places_.size() - offering_.size() >= options_.machines; }
+
+std::string Crew::refusal_of(const json& hello) const {
+  if (hello.value("key", "") != fingerprint_of_key(options_)) {
+    return "every machine needs the same --key-file";
+  }
+  const std::string resumed = hello.value("resumes", "");
+  return resumed.empty() || resumed == manifest_.id ? "" : "the folder has parts of another dump";
 }
 
 bool Crew::wait_for_joiners() {
@@ -216,9 +295,8 @@ bool Crew::wait_for_joiners() {
 void Crew::serve(Channel& channel) {
   const json hello = json::parse(channel.receive(patience(options_)));
   const std::string place = hello.at("place");
-  if (hello.value("key", "") != fingerprint_of_key(options_)) {
-    return channel.send(json{{"refusal", "every machine needs the same --key-file"}}.dump(),
-                        patience(options_));
+  if (const std::string refusal = refusal_of(hello); !refusal.empty()) {
+    return channel.send(json{{"refusal", refusal}}.dump(), patience(options_));
   }
   std::unique_lock lock(mutex_);
   if (!places_.insert(place).second) {
@@ -227,6 +305,9 @@ void Crew::serve(Channel& channel) {
                         patience(options_));
   }
   const std::size_t order = places_.size() - 1;
+  if (!hello.value("resumes", "").empty()) {
+    offering_.insert(place);
+  }
   ++present_;
   changed_.notify_all();
   lock.unlock();
@@ -239,6 +320,7 @@ void Crew::serve(Channel& channel) {
     queue_.drop(place);
     lock.lock();
   }
+  offering_.erase(place);
   --present_;
   changed_.notify_all();
 }
@@ -248,7 +330,7 @@ void Crew::converse(Channel& channel, const std::string& place, std::size_t orde
   Reading reading = reading_;  // Each machine's workers start on other sources.
   std::ranges::rotate(reading.sources,
                       reading.sources.begin() + order * options_.jobs % reading.sources.size());
-  channel.send(json{{"reading", reading}}.dump(), patience(options_));
+  channel.send(json{{"reading", reading}, {"id", manifest_.id}}.dump(), patience(options_));
   std::optional<std::string> manifest;
   while (true) {
     const json request = json::parse(channel.receive(patience(options_)));
@@ -272,12 +354,19 @@ void Crew::converse(Channel& channel, const std::string& place, std::size_t orde
 json Crew::answer(const json& request, const std::string& place) {
   if (request["say"] == "take") {
     std::unique_lock lock(mutex_);
-    const bool started = places_.size() >= options_.machines;
+    const bool started = has_started();
     lock.unlock();
     const auto next = started ? queue_.take(place, {}, Clock::now()) : std::nullopt;
     return next ? json{{"assignment", *next}} : json{{"finished", queue_.unfinished() == 0}};
   }
-  if (request["say"] == "finish") {
+  if (request["say"] == "offer") {
+    return queue_.adopt(place, request.at("parts").get<FinishedParts>());
+  }
+  if (request["say"] == "ready") {
+    const std::scoped_lock lock(mutex_);
+    offering_.erase(place);
+    changed_.notify_all();
+  } else if (request["say"] == "finish") {
     const Digest digest = request.at("digest");
     progress_.add_bytes(digest.bytes);
     queue_.finish(request.at("number"), digest);

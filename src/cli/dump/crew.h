@@ -3,7 +3,9 @@
 //
 // A joiner speaks and the leader answers, in JSON, over an encrypted channel:
 //
-//   hello    its place          where to read
+//   hello    its place          where to read, and the dump's ID if it can be resumed
+//   offer    earlier parts      those that it has taken. One that resumes says this first
+//   ready                       nothing. It ends the offers
 //   take                        a part, or none just now, or that all are finished
 //   finish   a part's digest    nothing
 //   give_back, alive            nothing
@@ -37,7 +39,10 @@ class Crew {
   bool wait_for_joiners();
 
  private:
+  bool has_started() const;  // Requires the mutex.
   void serve(replication::Channel& channel);
+  // Empty if it may join.
+  std::string refusal_of(const nlohmann::json& hello) const;
   void converse(replication::Channel& channel, const std::string& place, std::size_t order);
   nlohmann::json answer(const nlohmann::json& request, const std::string& place);
 
@@ -51,6 +56,7 @@ class Crew {
   std::condition_variable changed_;
   std::set<std::string> places_;  // That have ever joined, and the leader's.
   std::set<std::string> stored_;
+  std::set<std::string> offering_;  // No part is handed out before these have said what they have.
   std::size_t present_ = 0;
   replication::Acceptor acceptor_;
 };

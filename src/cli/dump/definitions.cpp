@@ -88,13 +88,19 @@ std::string create_table(const Table& table) {
 TableToDump describe_rows(Oid oid, const Table& table, bool with_generated) {
   std::vector<std::string> plain;
   std::vector<std::string> generated;
+  std::map<std::string, std::string> types;
   for (const auto& [number, column] : table.columns) {
+    types[column.name] = column.type;
     if (with_generated || !column.generated) {
       (column.generated ? generated : plain).push_back(column.name);
     }
   }
-  return {table.name, fmt::to_string(fmt::join(plain, ", ")),
-          fmt::to_string(fmt::join(generated, ", ")), table.object, std::to_string(oid)};
+  return {table.name,
+          fmt::to_string(fmt::join(plain, ", ")),
+          fmt::to_string(fmt::join(generated, ", ")),
+          table.object,
+          std::to_string(oid),
+          std::move(types)};
 }
 
 // Each query reads one catalog relation, and the joins are made here.

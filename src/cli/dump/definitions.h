@@ -19,6 +19,7 @@ struct TableToDump {
   std::string generated;
   Object object;
   std::string oid;
+  std::map<std::string, std::string> types;  // By column.
 };
 
 // By OID, what each relation and index that is read goes with: itself, or its table.

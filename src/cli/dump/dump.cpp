@@ -5,14 +5,17 @@
 
 #include <algorithm>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "base/crypto.h"
 #include "cli/client/connection.h"
 #include "cli/dump/crew.h"
 #include "cli/dump/definitions.h"
 #include "cli/dump/extras.h"
 #include "cli/dump/folder_claim.h"
 #include "cli/dump/key_ranges.h"
+#include "cli/dump/layouts.h"
 #include "cli/dump/login_settings.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/omissions.h"
@@ -21,6 +24,7 @@
 #include "cli/dump/progress.h"
 #include "cli/dump/rehearsal.h"
 #include "cli/dump/session.h"
+#include "cli/dump/snapshot_keeper.h"
 #include "io/private_file.h"
 
 namespace baton::cli {
@@ -148,6 +152,7 @@ Manifest plan_dump(Connection& coordinator, Server server, const DumpOptions& op
     std::erase_if(manifest.definitions.after_views,
                   [](const Step& step) { return step.sql.starts_with(kRefresh); });
   }
+  manifest.tables = read_layouts(coordinator, schema.tables, manifest.parts);
   return manifest;
 }
 
@@ -168,20 +173,26 @@ class LocalSupply final : public PartSupply {
 };
 
 // Fills in each part's digest and place.
-void copy_all(DumpOptions options, const Reading& reading, Manifest& manifest) {
-  options.jobs = std::min(options.jobs, manifest.parts.size());
+void copy_all(DumpOptions options, const Reading& reading, Manifest& manifest,
+              const ResumeRecord* record, const FinishedParts& finished) {
+  const std::string place = place_of(options.folder);
   Progress progress("dumping", manifest.parts.size());
   PartQueue queue(manifest.parts, progress);
+  if (const std::set<std::string> adopted = queue.adopt(place, finished);
+      record != nullptr && options.resume) {
+    record->keep_only(adopted);
+  }
+  options.jobs = std::min(options.jobs, manifest.parts.size());
   std::optional<Crew> crew;
   if (!options.listen.empty()) {
     crew.emplace(options, reading, manifest, queue, progress);
   }
-  LocalSupply supply(queue, place_of(options.folder));
+  LocalSupply supply(queue, place);
   do {
-    copy_parts(options, reading, supply, progress);
+    copy_parts(options, reading, supply, record, progress);
   } while (crew && !crew->wait_for_joiners());
   if (crew) {
-    write_place(options.folder, place_of(options.folder));
+    write_place(options.folder, place);
   }
   if (queue.unfinished() > 0) {
     throw std::runtime_error(fmt::format(
@@ -190,37 +201,180 @@ void copy_all(DumpOptions options, const Reading& reading, Manifest& manifest) {
   manifest.parts = queue.parts();
 }
 
-}  // namespace
+// Those that decide what the dump holds.
+std::string choices_of(const DumpOptions& options) {
+  const Selection& chosen = options.selection;
+  return nlohmann::json::array({options.format, options.compress, options.schema_only,
+                                options.snapshot, chosen.tables, chosen.excluded_tables,
+                                chosen.schemas, chosen.excluded_schemas})
+      .dump();
+}
 
-void dump(const DumpOptions& options) {
-  FolderClaim::require_empty(options.folder);
-  if (!options.join.empty()) {
-    return join_dump(options);
-  }
-  Connection coordinator = connect_coordinator(options.conninfo);
-  coordinator.set_patience(options.planning_patience());
-  use_dump_settings(coordinator);
-  require_known_release(coordinator);
-  Reading reading{.exporter = coordinator.address(), .server = server_of(coordinator)};
-  reading.sources = find_sources(coordinator, reading.server, options.discover);
-  reading.snapshot = coordinator.begin_and_export_snapshot(options.snapshot);
-  std::optional<PostgresGuard> guard;
-  Manifest manifest = plan_dump(coordinator, reading.server, options, guard);
-  if (reading.server == Server::kPostgres) {
-    require_rows_to_fit(manifest, find_long_rows(coordinator, options, reading, manifest.parts));
-  }
-  const FolderClaim claim(options.folder);
-  copy_all(options, reading, manifest);
-  if (guard) {
-    guard->finish();
-  }
-  write_manifest(options.folder, manifest);
+void print_summary(const Manifest& manifest) {
   std::set<Object> tables;
   for (const Part& part : manifest.parts) {
     tables.insert(part.object);
   }
   fmt::print("dumped {} tables, {} rows, {} bytes in {} parts\n", tables.size(), manifest.rows(),
              manifest.bytes(), manifest.parts.size());
+}
+
+// One run of the machine that leads a dump. Its session holds the snapshot.
+class DumpRun {
+ public:
+  explicit DumpRun(const DumpOptions& options)
+      : options_(options), coordinator_(connect_coordinator(options.conninfo)) {
+    coordinator_.set_patience(options.planning_patience());
+    use_dump_settings(coordinator_);
+    require_known_release(coordinator_);
+    reading_ = {.exporter = coordinator_.address(), .server = server_of(coordinator_)};
+    reading_.sources = find_sources(coordinator_, reading_.server, options.discover);
+  }
+
+  void start() {
+    reading_.snapshot = coordinator_.begin_and_export_snapshot(options_.snapshot);
+    std::optional<PostgresGuard> guard;
+    Manifest manifest = plan_dump(coordinator_, reading_.server, options_, guard);
+    if (reading_.server == Server::kPostgres) {
+      require_rows_to_fit(manifest,
+                          find_long_rows(coordinator_, options_, reading_, manifest.parts));
+    }
+    const FolderClaim claim(options_.folder);
+    if (const std::string id = random_hex(8); !manifest.parts.empty() && keep_snapshot(id)) {
+      manifest.id = id;
+      const DumpPlan plan{manifest, reading_.snapshot, choices_of(options_)};
+      ResumeRecord record(options_, id, &plan);
+      return finish(manifest, record, {});
+    }
+    copy_all(options_, reading_, manifest, nullptr, {});
+    if (guard) {
+      guard->finish();
+    }
+    write_manifest(options_.folder, manifest);
+    print_summary(manifest);
+  }
+
+  void resume(ResumeRecord& record, DumpPlan plan) {
+    try {
+      coordinator_.begin_in_snapshot(reading_.snapshot = plan.snapshot);
+    } catch (const ClientError& error) {
+      throw std::runtime_error(fmt::format(
+          "the dump's snapshot cannot be read, so it is not resumed: {}", error.what()));
+    }
+    keep_snapshot(plan.manifest.id);
+    finish(plan.manifest, record, record.read_finished());
+  }
+
+  // For one that was interrupted after it had written its manifest.
+  void release(const DumpPlan& plan) {
+    reading_.snapshot = plan.snapshot;
+    keeper_.emplace(options_, reading_, plan.manifest.id).release();
+  }
+
+ private:
+  bool keep_snapshot(const std::string& id) {
+    if (options_.resume_within_seconds == 0) {
+      return false;
+    }
+    std::string obstacle = "PostgreSQL keeps no snapshot";
+    try {
+      if (reading_.server == Server::kBaton) {
+        keeper_.emplace(options_, reading_, id);
+        return true;
+      }
+    } catch (const ClientError& error) {
+      obstacle = error.sqlstate == "42883" ? "this release keeps no snapshot" : error.what();
+    }
+    fmt::print(stderr, "note: if this dump is interrupted, it cannot be resumed: {}\n", obstacle);
+    return false;
+  }
+
+  bool has_begun(const Manifest& manifest) const {
+    const std::vector<std::string> files = options_.folder.depot().list("");
+    return std::ranges::any_of(manifest.parts, [&](const Part& part) {
+      return std::ranges::binary_search(files, part.file);
+    });
+  }
+
+  // A failure before the first part leaves the folder empty, for another try.
+  void finish(Manifest& manifest, ResumeRecord& record, const FinishedParts& finished) {
+    try {
+      copy_all(options_, reading_, manifest, &record, finished);
+      record.settle(manifest, place_of(options_.folder));
+      write_manifest(options_.folder, manifest);
+    } catch (const std::exception&) {
+      if (keeper_ && !options_.resume && !has_begun(manifest)) {
+        keeper_->release();
+        record.remove();
+      } else if (keeper_) {
+        fmt::print(stderr, "note: --resume goes on from here, while snapshot dump-{} is kept\n",
+                   manifest.id);
+      }
+      throw;
+    }
+    if (keeper_) {
+      keeper_->release();
+    }
+    record.remove();
+    print_summary(manifest);
+  }
+
+  const DumpOptions& options_;
+  Connection coordinator_;
+  Reading reading_;
+  std::optional<SnapshotKeeper> keeper_;
+};
+
+// A bucket may have lost the plan, if the record's removal had begun.
+void tidy_finished_dump(const DumpOptions& options, ResumeRecord& record) {
+  try {
+    const DumpPlan plan = record.read_plan();
+    DumpRun(options).release(plan);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "note: its snapshot has gone, or is left to expire: {}\n", error.what());
+  }
+  record.remove();
+}
+
+// Returns false if the folder has no dump to resume.
+bool resume_dump(const DumpOptions& options) {
+  std::optional<ResumeRecord> record;
+  if (const std::optional<std::string> id = ResumeRecord::find(options.folder)) {
+    record.emplace(options, *id);
+  }
+  if (has_manifest(options.folder)) {
+    const Manifest manifest = read_manifest(options.folder);
+    fmt::print(stderr, "note: {} already has a finished dump, of {}\n", options.folder.name(),
+               manifest.time);
+    if (record) {
+      tidy_finished_dump(options, *record);
+    }
+    print_summary(manifest);
+    return true;
+  }
+  if (!record) {
+    return false;
+  }
+  DumpPlan plan = record->read_plan();
+  if (choices_of(options) != plan.choices && choices_of(options) != choices_of({})) {
+    throw std::runtime_error(
+        "the dump there was begun with another format, snapshot or choice of tables; to resume it, "
+        "give the same options or none");
+  }
+  DumpRun(options).resume(*record, std::move(plan));
+  return true;
+}
+
+}  // namespace
+
+void dump(const DumpOptions& options) {
+  if (!options.join.empty()) {
+    return join_dump(options);
+  }
+  if (!options.resume || !resume_dump(options)) {
+    FolderClaim::require_empty(options.folder);
+    DumpRun(options).start();
+  }
 }
 
 }  // namespace baton::cli

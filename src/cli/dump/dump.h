@@ -28,6 +28,10 @@ struct DumpOptions {
   std::vector<std::string> leave_out;  // As omissions.h names them.
   std::filesystem::path leave_out_file;
   unsigned patience_seconds = 60;  // A node or machine that is silent for this long is given up.
+  // Finishes the dump that the folder has, if any. One can be resumed for about this long after it
+  // was interrupted, and with zero not at all.
+  bool resume = false;
+  unsigned resume_within_seconds = 2 * 60 * 60;
   // For a dump on several machines (crew.h). Both are addresses.
   std::string listen;
   std::size_t machines = 1;  // With `listen`: how many to wait for, counting this one.

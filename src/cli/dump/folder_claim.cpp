@@ -6,6 +6,7 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "cli/dump/resume_record.h"
 
 namespace baton::cli {
 namespace {
@@ -14,7 +15,8 @@ constexpr const char* kClaimMark = "unfinished";
 
 std::runtime_error not_empty(const DumpFolder& folder) {
   return std::runtime_error(
-      fmt::format("{} is not empty; name a new folder for the dump", folder.name()));
+      fmt::format("{} is not empty; name a new folder for the dump{}", folder.name(),
+                  ResumeRecord::find(folder) ? ", or finish the one there with --resume" : ""));
 }
 
 }  // namespace
@@ -37,6 +39,12 @@ FolderClaim::~FolderClaim() {
     folder_.depot().remove_own(kClaimMark, mark_);
   } catch (const SqlError& error) {
     fmt::print(stderr, "warning: {}\n", error.message);
+  }
+}
+
+void FolderClaim::remove_abandoned(const DumpFolder& folder) {
+  if (const server::Depot& depot = folder.depot(); depot.exists(kClaimMark)) {
+    depot.remove_own(kClaimMark, depot.read(kClaimMark)->read_rest());
   }
 }
 

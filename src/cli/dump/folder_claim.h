@@ -17,6 +17,8 @@ class FolderClaim {
 
   // The same check, with no claim.
   static void require_empty(const DumpFolder& folder);
+  // For whoever has taken over from a dump that was killed.
+  static void remove_abandoned(const DumpFolder& folder);
 
  private:
   const DumpFolder& folder_;

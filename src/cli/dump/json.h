@@ -32,7 +32,30 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Definitions, roles, before_rows,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, rows, bytes, xxh3)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, file, table, columns, range, digest, place,
                                                 object, generated)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, definitions, parts, position, time,
-                                                left_out, next_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableLayout::Column, name, type, base_type)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableLayout, object, columns)
+
+// An unfinished restore knows its dump by the checksum of this, so an older one's gains no field.
+inline void to_json(nlohmann::json& json, const Manifest& manifest) {
+  json = {{"definitions", manifest.definitions}, {"parts", manifest.parts},
+          {"position", manifest.position},       {"time", manifest.time},
+          {"left_out", manifest.left_out},       {"next_id", manifest.next_id}};
+  if (!manifest.tables.empty()) {
+    json["tables"] = manifest.tables;
+  }
+  if (!manifest.id.empty()) {
+    json["id"] = manifest.id;
+  }
+}
+inline void from_json(const nlohmann::json& json, Manifest& manifest) {
+  manifest = {.definitions = json.value("definitions", Definitions()),
+              .parts = json.value("parts", std::vector<Part>()),
+              .position = json.value("position", ""),
+              .time = json.value("time", ""),
+              .left_out = json.value("left_out", std::vector<std::string>()),
+              .next_id = json.value("next_id", ""),
+              .tables = json.value("tables", std::vector<TableLayout>()),
+              .id = json.value("id", "")};
+}
 
 }  // namespace baton::cli

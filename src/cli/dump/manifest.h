@@ -91,6 +91,18 @@ struct Part {
   }
 };
 
+// For other programs that read the parts. A restore goes by the definitions.
+struct TableLayout {
+  struct Column {
+    std::string name;  // Not quoted.
+    std::string type;
+    std::string base_type;  // The same, but with what lies beneath any domain.
+  };
+
+  Object object;
+  std::vector<Column> columns;  // As each row of its parts has them.
+};
+
 struct Manifest {
   Definitions definitions;
   std::vector<Part> parts;
@@ -99,6 +111,8 @@ struct Manifest {
   std::string time;                   // When the dump took its snapshot, or imported it.
   std::vector<std::string> left_out;  // At the operator's word (omissions.h).
   std::string next_id;  // Above the ID of each transaction in it. Empty before version 3.
+  std::vector<TableLayout> tables;  // Those that have parts. Empty in dumps of 0.5.0 and before.
+  std::string id;                   // Random, if the dump could be resumed.
 
   // False only if it is known to be of PostgreSQL, whose rows must fit their rules here too.
   bool may_have_misfits() const { return !position.empty() || next_id.empty(); }
@@ -117,6 +131,7 @@ void write_place(const DumpFolder& folder, const std::string& place);
 std::string read_place(const DumpFolder& folder);
 
 void write_manifest(const DumpFolder& folder, const Manifest& manifest);
+bool has_manifest(const DumpFolder& folder);
 
 // An older one is brought to the present form (old_dumps.h).
 // Throws if the manifest is missing, damaged, or in a format that this version does not know.

@@ -21,7 +21,11 @@ struct Worker {
         return;
       }
       try {
-        supply.finish(assignment->number, copy_part(*session, assignment->part));
+        const Digest digest = copy_part(*session, assignment->part);
+        if (record != nullptr) {
+          record->note_finished(assignment->part.file, digest);
+        }
+        supply.finish(assignment->number, digest);
         sources.note_finished_part();
       } catch (const ClientError& error) {
         give_back(*assignment, error);
@@ -67,6 +71,7 @@ struct Worker {
   const DumpOptions& options;
   const Reading& reading;
   PartSupply& supply;
+  const ResumeRecord* record;
   Progress& progress;
   SourceChoice sources;
   Clock::time_point last_heard;  // From the node of the part that is being copied.
@@ -75,9 +80,10 @@ struct Worker {
 }  // namespace
 
 void copy_parts(const DumpOptions& options, const Reading& reading, PartSupply& supply,
-                Progress& progress) {
+                const ResumeRecord* record, Progress& progress) {
   run_workers(options.jobs, [&](std::size_t number, const std::stop_token& stop) {
-    Worker{options, reading, supply, progress, {options, reading, number, progress}}.run(stop);
+    Worker{options, reading, supply, record, progress, {options, reading, number, progress}}.run(
+        stop);
   });
 }
 

@@ -12,6 +12,7 @@
 #include "cli/dump/dump.h"
 #include "cli/dump/manifest.h"
 #include "cli/dump/progress.h"
+#include "cli/dump/resume_record.h"
 #include "cli/dump/session.h"
 
 namespace baton::cli {
@@ -43,9 +44,9 @@ class PartSupply {
 };
 
 // Returns once the supply ends, or no worker can reach the snapshot any more. Each worker chooses
-// its nodes as source_choice.h says.
+// its nodes as source_choice.h says. There is no `record` if the dump cannot be resumed.
 void copy_parts(const DumpOptions& options, const Reading& reading, PartSupply& supply,
-                Progress& progress);
+                const ResumeRecord* record, Progress& progress);
 
 // For a session that PostgreSQL has refused the part's lock with 55P03.
 std::runtime_error gives_way(const Part& part);

@@ -1,5 +1,7 @@
 #include "cli/dump/part_queue.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 #include <utility>
@@ -41,6 +43,30 @@ void PartQueue::give_back(std::size_t number) {
   parts_.at(number).place.clear();
   waiting_.push_front(number);
   changed_.notify_one();
+}
+
+std::set<std::string> PartQueue::adopt(const std::string& place, const FinishedParts& finished) {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::string> adopted;
+  std::erase_if(waiting_, [&](std::size_t number) {
+    Part& part = parts_[number];
+    const auto found = finished.find(part.file);
+    if (found == finished.end()) {
+      return false;
+    }
+    part.place = place;
+    part.digest = found->second;
+    adopted.insert(part.file);
+    progress_.finish_part();
+    return true;
+  });
+  unfinished_ -= adopted.size();
+  if (!adopted.empty()) {
+    progress_.note(
+        fmt::format("{} has {} of the {} parts already", place, adopted.size(), parts_.size()));
+  }
+  changed_.notify_all();
+  return adopted;
 }
 
 void PartQueue::drop(const std::string& place) {

@@ -27,6 +27,9 @@ class PartQueue {
                                  Deadline deadline);
   void finish(std::size_t number, const Digest& digest);
   void give_back(std::size_t number);
+  // Takes parts that the machine finished before an interruption, unless another has them or has
+  // begun them. Returns the files that it has taken.
+  std::set<std::string> adopt(const std::string& place, const FinishedParts& finished);
   // Hands out all the machine's parts again.
   void take_back(const std::string& place);
   // The same, but not once every part is finished, when the others may be fetching the manifest.

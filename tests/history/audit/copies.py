@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import random
 import shutil
 import subprocess
 import threading
@@ -16,12 +17,15 @@ from .records import Incident, Operation
 from .wire import Failure, Session
 
 NO_NODE = -1
+MOST_RESUMES = 8
 
 
 class Copier:
     def __init__(self, lab: Lab, load: recorder.Load):
         self.lab = lab
         self.load = load
+        self.chance = random.Random(0)
+        self.dump_seconds = 1.0  # Of the last one that was not interrupted.
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
@@ -36,7 +40,7 @@ class Copier:
 
     def keep_copying(self, stopping: threading.Event) -> None:
         """The run ends with one of each, so that some succeed however many the faults cut short."""
-        ways = [self.dump] if self.lab.servers else [self.dump, self.backup]
+        ways = [self.dump, self.resumed_dump, *([] if self.lab.servers else [self.backup])]
         folders = (self.lab.folder / f"copy{number}" for number in itertools.count())
         for way in itertools.cycle(ways):
             if stopping.wait(1):
@@ -62,9 +66,33 @@ class Copier:
         return operation.message
 
     def dump(self, folder: Path, operation: Operation) -> None:
+        self.take(operation, *self.dump_command(folder))
+        self.dump_seconds = operation.end - operation.start
+        self.restore_dump(folder, operation)
+
+    def resumed_dump(self, folder: Path, operation: Operation) -> None:
+        """It is killed twice, and resumed after that and after any fault that ends it."""
+        command = [*self.dump_command(folder), "--resume"]
+        for _ in range(2):
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                subprocess.run([self.lab.program, *command], capture_output=True, check=False,
+                               timeout=self.chance.uniform(0.2, 0.7) * self.dump_seconds)
+        for _ in range(MOST_RESUMES):
+            with contextlib.suppress(Failure):
+                self.take(operation, *command)
+                break
+            time.sleep(1)
+        else:
+            self.take(operation, *command)
+        self.restore_dump(folder, operation)
+
+    def dump_command(self, folder: Path) -> list[str]:
+        return ["dump", f"--folder={folder / 'dump'}", "--jobs=2", "--part-rows=2000",
+                "--patience=10", "--resume-within=60",
+                f"--dbname={recorder.any_of(self.load.hosts)}"]
+
+    def restore_dump(self, folder: Path, operation: Operation) -> None:
         where = f"--folder={folder / 'dump'}"
-        self.take(operation, "dump", where, "--jobs=2", "--part-rows=2000", "--patience=10",
-                  f"--dbname={recorder.any_of(self.load.hosts)}")
         with self.lab.spare_node(folder) as host:
             recorder.on_primary([host], "SELECT 1")
             self.run("restore", where, "--jobs=2", f"--dbname={recorder.any_of([host])}")
