@@ -78,9 +78,30 @@ class Session {
   void copy_for(Oid subscription) { copies_for_ = subscription; }
   void refuse_tables_being_filled(const Catalog& newest, std::span<const Oid> tables) const;
 
+  // While it lives, a view of that snapshot, which is not this transaction's, has that catalog and
+  // none of the transaction's own DDL. The arguments must outlive it.
+  struct [[nodiscard]] InPast {
+    InPast(Session& owner, const txn::View& view, const CatalogPtr& of_view)
+        : session(owner),
+          snapshot(&view.snapshot()),
+          catalog(of_view),
+          outer(std::exchange(owner.past_, this)) {}
+    InPast(const InPast&) = delete;
+    InPast& operator=(const InPast&) = delete;
+    ~InPast() { session.past_ = outer; }
+
+    Session& session;
+    const txn::Snapshot* const snapshot;
+    const CatalogPtr& catalog;
+    const InPast* const outer;
+  };
+
   // The view's catalog, with this transaction's own DDL. While nothing changes this is two
   // comparisons and touches no shared memory. The reference is valid until the next call.
   const CatalogPtr& catalog(const txn::View& view) {
+    if (past_ != nullptr && &view.snapshot() == past_->snapshot) [[unlikely]] {
+      return past_->catalog;
+    }
     if (view.schema_version() != version_ || !catalog_) [[unlikely]] {
       refresh(view);
     }
@@ -187,6 +208,7 @@ class Session {
   DeferredChecks deferred_;
   TemporaryShapes temporary_{transaction_};
   TriggerHost* triggers_ = nullptr;
+  const InPast* past_ = nullptr;
   Oid acting_for_ = kNoOid;
   bool has_read_policies_ = false;
   std::function<void()> follow_actor_;

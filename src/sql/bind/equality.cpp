@@ -34,12 +34,12 @@ auto tied_fields(const T& part) {
                                 bound::FrameBound, bound::LockTarget>) {
     const auto& [a, b, c] = part;
     return std::tie(a, b, c);
-  } else if constexpr (kIsAmong<T, bound::ExpandSets, bound::Join, bound::Frame, bound::Window,
-                                bound::Limit, bound::Cte>) {
+  } else if constexpr (kIsAmong<T, bound::Join, bound::Frame, bound::Window, bound::Limit,
+                                bound::Cte>) {
     const auto& [a, b, c, d] = part;
     return std::tie(a, b, c, d);
   } else if constexpr (kIsAmong<T, bound::Scan, bound::Aggregate, bound::SetOperation,
-                                bound::Recursive>) {
+                                bound::Recursive, bound::ExpandSets>) {
     const auto& [a, b, c, d, e] = part;
     return std::tie(a, b, c, d, e);
   } else {

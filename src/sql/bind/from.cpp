@@ -10,6 +10,7 @@
 #include "sql/bind/join.h"
 #include "sql/bind/json_records.h"
 #include "sql/bind/names.h"
+#include "sql/bind/past_rows.h"
 #include "sql/bind/routine_names.h"
 #include "sql/bind/row_security.h"
 #include "sql/bind/syntax_functions.h"
@@ -364,6 +365,10 @@ class FromBinder {
 
   RelPtr bind_item(const ast::FromFunctions& functions, const ast::FromItem& item) {
     const auto* first = functions.calls.front()->as<ast::FunctionCall>();
+    if (const std::optional<BoundQuery> past = bind_past_rows(scope_, functions, item.alias)) {
+      add_entry(EntryKind::kFunction, first->name.name, past->columns, item.alias);
+      return past->rel;
+    }
     std::vector<Type> listed;  // The function is told neither their modifiers nor their domains.
     if (!item.alias.column_types.empty() && first != nullptr && functions.calls.size() == 1 &&
         !find_routines(first->name, binder_.catalog, binder_.search_path).empty()) {

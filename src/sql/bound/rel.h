@@ -64,6 +64,9 @@ struct ExpandSets {
   std::vector<SetCall> calls;
   std::optional<ColumnId> ordinality;  // A bigint.
   bool is_in_from = false;  // Then it runs once for a statement, unless it reads outer columns.
+  // For baton_rows_at(): the one call's last argument names a snapshot, and its columns are this
+  // table's live ones as they were then.
+  const catalog::Table* past_of = nullptr;
 };
 
 struct Filter {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -67,6 +68,7 @@ struct StatementParts {
   bool calls_for_rows = false;                      // The result of such a one may hold rows.
   bool calls_stable_routine = false;                // Or an immutable one.
   catalog::Oid called_procedure = catalog::kNoOid;  // Whose arguments the query of CALL gives.
+  std::optional<double> wanted_rows;                // If its reader will likely stop after so many.
   std::vector<types::Type> parameters;
   std::vector<ColumnInfo> columns;          // By ColumnId.
   std::vector<catalog::Need> needs;         // The privileges that running it takes.

@@ -84,6 +84,7 @@ OperatorPtr make_operator(const plan::Node& node, State& state);
 // One for each kind of step, in the file that implements it.
 OperatorPtr make_step(const plan::TableScan& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::VirtualScan& step, const plan::Node& node, State& state);
+OperatorPtr make_step(const plan::PastScan& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::Values& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::ExternalRows& step, const plan::Node& node, State& state);
 OperatorPtr make_step(const plan::ExpandSets& step, const plan::Node& node, State& state);

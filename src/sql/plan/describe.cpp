@@ -72,6 +72,12 @@ class StepDescriber {
     field("Node Type", "System Scan");
     relation(*scan.table);
   }
+  void operator()(const PastScan& scan) {
+    out_.title = "Past Scan on " + types::quote_identifier(scan.table->name);
+    field("Node Type", "Past Scan");
+    field("Relation Name", scan.table->name);
+    detail("Snapshot", scan.snapshot);
+  }
   void operator()(const Values& values) {
     out_.title = values.rows.size() == 1 ? "Result" : "Values Scan";
   }

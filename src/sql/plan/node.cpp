@@ -11,6 +11,7 @@ class ExpressionVisitor {
 
   void operator()(const TableScan& scan) { each(scan.key_conditions, scan.filter); }
   void operator()(const LookupJoin& join) { (*this)(join.lookup); }
+  void operator()(const PastScan& scan) { each(scan.snapshot, scan.arguments); }
   void operator()(const Values& values) { each(values.rows); }
   void operator()(const Project& project) { each(project.lists); }
   void operator()(const ExpandSets& expand) { each(expand.sets->calls); }

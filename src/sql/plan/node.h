@@ -86,6 +86,19 @@ struct VirtualScan {
   const bound::Scan* table;
 };
 
+// A table as it was in another snapshot. That has a catalog of its own, so the table is read by a
+// query that is planned when the snapshot is known.
+struct PastScan {
+  const catalog::Table* table;  // As it is now.
+  ExprPtr snapshot;
+  std::vector<catalog::ColumnPosition> positions;  // Of the node's columns.
+  // For that query. They mean the same under any catalog, and only spare rows: a Filter above
+  // repeats them. They read the node's columns, and parameters that stand for the `arguments`.
+  Conditions conditions;
+  std::vector<ExprPtr> arguments;
+  double goal = 0;  // As in a Request.
+};
+
 struct Values {
   std::vector<std::vector<ExprPtr>> rows;
 };
@@ -316,10 +329,11 @@ struct Spread {
   std::size_t most_shares;
 };
 
-using Step = std::variant<TableScan, VirtualScan, Values, ExternalRows, ExpandSets, Filter, Gate,
-                          Project, Append, MergeAppend, Either, Attempt, NestedLoop, LookupJoin,
-                          HashJoin, Aggregate, Distinct, SetCompare, Window, Sort, Limit,
-                          Materialize, With, CteScan, Recursive, Lock, Modify, Exchange, Spread>;
+using Step =
+    std::variant<TableScan, VirtualScan, PastScan, Values, ExternalRows, ExpandSets, Filter, Gate,
+                 Project, Append, MergeAppend, Either, Attempt, NestedLoop, LookupJoin, HashJoin,
+                 Aggregate, Distinct, SetCompare, Window, Sort, Limit, Materialize, With, CteScan,
+                 Recursive, Lock, Modify, Exchange, Spread>;
 
 // Costs are in rough nanoseconds, inputs included.
 struct Estimate {

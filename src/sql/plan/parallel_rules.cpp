@@ -82,7 +82,7 @@ bool is_portable(const Node& node, const Plan& plan) {
 bool is_portable_tree(const Node& node, const Plan& plan) {
   const bool stays = node.as<VirtualScan>() != nullptr || node.as<ExternalRows>() != nullptr ||
                      node.as<CteScan>() != nullptr || node.as<Lock>() != nullptr ||
-                     node.as<Modify>() != nullptr;
+                     node.as<Modify>() != nullptr || node.as<PastScan>() != nullptr;
   return !stays && is_portable(node, plan) &&
          std::ranges::all_of(node.inputs,
                              [&](const NodePtr& input) { return is_portable_tree(*input, plan); });

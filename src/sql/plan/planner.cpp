@@ -106,7 +106,8 @@ void Planner::plan_statement() {
   for (const bound::OutputColumn& column : statement().output) {
     needed.add(column.id);
   }
-  plan_.root = plan_tree(statement().root, std::move(needed), kAllRows);
+  plan_.root =
+      plan_tree(statement().root, std::move(needed), statement().wanted_rows.value_or(kAllRows));
   if (modifies_ && statement().returns_rows) {
     // A client that stops reading must not leave the change half made.
     plan_.root = make_node(passing(Materialize{}, plan_.root));
@@ -150,6 +151,9 @@ const Expr* Planner::computed_sort_key(ColumnId column) const {
 bool Planner::reads_indexed_tables(const bound::Rel& rel, Through through) const {
   if (const auto* scan = rel.as<bound::Scan>()) {
     return !scan->table->indexes.empty();
+  }
+  if (const auto* sets = rel.as<bound::ExpandSets>(); sets != nullptr && sets->past_of != nullptr) {
+    return !sets->past_of->indexes.empty();
   }
   if (const auto* scan = rel.as<bound::CteScan>()) {
     const auto use = ctes_.find(scan->cte);
@@ -345,6 +349,9 @@ bool must_keep_rows(const bound::Rel& root, const bound::ExpandSets& expand) {
 }  // namespace
 
 NodePtr Planner::plan_op(const bound::ExpandSets& expand, Request request) {
+  if (expand.past_of != nullptr) {
+    return plan_past(expand, std::move(request));
+  }
   const bool keeps_rows = must_keep_rows(*statement().root, expand);
   std::vector<ColumnId> added;
   const ColumnSet needed = request.needed | columns_of(request.filters);

@@ -139,6 +139,9 @@ class Planner {
   // plan_scan.cpp
   NodePtr plan_op(const bound::Scan& scan, Request request);
 
+  // plan_past.cpp
+  NodePtr plan_past(const bound::ExpandSets& rows, Request request);
+
   // key_lists.cpp
   NodePtr plan_key_list(const bound::Scan& scan, const Request& request);
 

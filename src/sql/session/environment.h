@@ -13,6 +13,7 @@
 #include "runtime/task.h"
 #include "sql/bind/bind.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/past_scan.h"
 #include "sql/exec/row_expression.h"
 #include "sql/session/access/identity.h"
 #include "sql/session/client.h"
@@ -49,7 +50,8 @@ struct Login {
 
 class Environment final : public system::Host,
                           public catalog::SessionFacts,
-                          public exec::UpkeepHost {
+                          public exec::UpkeepHost,
+                          public exec::PastHost {
  public:
   Environment(Engine& shared, Client& client, const Login& login);
 
@@ -135,6 +137,9 @@ class Environment final : public system::Host,
   types::Value fit_domain(types::Value value, types::Type type, types::Context& context) override {
     return domain_checks_.fit(*this, value, type, context);
   }
+  // In queries/past_rows.cpp.
+  std::unique_ptr<exec::PastRows> open_past(const plan::Plan& plan, const plan::Node& node,
+                                            std::string_view snapshot) override;
   // routines/row_versions.cpp has these two.
   bool spans_a_schema_change() override;
   void realign(std::vector<types::Field>& fields, catalog::Oid origin, types::TypeId row_type,

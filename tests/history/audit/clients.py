@@ -33,14 +33,15 @@ class Shared:
     names: list[str] = field(default_factory=list)  # Of kept snapshots, with the newest last.
 
 
-def read_view(session: Session, with_scans: bool = False, query: str = statements.VIEW) -> View:
+def read_view(session: Session, with_scans: bool = False, query: str = statements.VIEW,
+              rewrite: Callable[[str], str] = str) -> View:
     """Scans are statements of their own, so they need REPEATABLE READ."""
-    lanes, shape = session.row(query)
+    lanes, shape = session.row(rewrite(query))
     pairs = [lane.split(":") for lane in lanes.split()]
     view = View(time.monotonic(), [int(count) for count, _ in pairs],
                 [int(writer) for _, writer in pairs], shape)
     for name, scan in statements.SCANS.items() if with_scans else ():
-        items = session.row(scan)[0].split()
+        items = session.row(rewrite(scan))[0].split()
         if name == "backward":
             items.reverse()
         elif name == "index":

@@ -9,7 +9,8 @@ from collections.abc import Iterator
 
 from .clients import BEGIN_READ, Client, Shared, read_view
 from .evidence import Evidence, name
-from .wire import Failure
+from .records import Operation
+from .wire import Failure, Session
 
 HISTORY_SECONDS = 15
 CLOCK_SLACK_SECONDS = 0.001  # Between its readings of the two clocks.
@@ -34,6 +35,24 @@ class Rewinder(Client):
             session.ask(BEGIN_READ, f"SET TRANSACTION SNAPSHOT '{token}'")
             op.views.append(read_view(session, with_scans=True))
             session.ask("COMMIT")
+            if self.chance.random() < 0.5:
+                look_back(session, op, token)
+
+
+def look_back(session: Session, op: Operation, token: str) -> None:
+    """Reads the same rows from the present. The shaped table's columns are others by now."""
+    def in_past(query: str) -> str:
+        for table in "audit_lanes", "audit_queue":
+            query = query.replace(f"FROM {table}", f"FROM baton_rows_at(NULL::{table}, '{token}')")
+        return query
+    try:
+        view = read_view(session, with_scans=True, rewrite=in_past)
+    except Failure as failure:
+        if 'column "tag"' not in str(failure) or failure.sqlstate != "42804":  # It was wider.
+            raise
+        return
+    view.shape = op.views[0].shape
+    op.views.append(view)
 
 
 def past_moments_are_exact(evidence: Evidence) -> Iterator[str]:

@@ -4,6 +4,7 @@
 #include "sql/session/functions/functions.h"
 #include "sql/session/functions/snapshot_functions.h"
 #include "sql/session/functions/table_ranges.h"
+#include "sql/session/queries/past_rows.h"
 #include "sql/session/routines/calls.h"
 #include "sql/session/subscriptions/comparison.h"
 #include "sql/session/views/activity_tables.h"
@@ -18,6 +19,7 @@ struct AllFunctions {
     add_activity_functions(registry);
     add_range_functions(registry);
     add_transaction_functions(registry);
+    add_past_rows_function(registry);
     add_snapshot_functions(registry);
     routines::add_functions(registry);
     check::add_functions(registry);

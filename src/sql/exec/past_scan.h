@@ -1,0 +1,30 @@
+// What a plan::PastScan asks of the session, which is its functions' host.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "sql/exec/batch.h"
+#include "sql/plan/node.h"
+
+namespace baton::sql::exec {
+
+// One table in one snapshot, which it holds for as long as it lives.
+class PastRows : public RowSource {
+ public:
+  // Starts, or starts again, with values for the step's arguments. Those must last until the next.
+  virtual void start(std::span<const types::Value> arguments) = 0;
+};
+
+class PastHost {
+ public:
+  virtual ~PastHost() = default;
+
+  // For a node of that plan, both of which must outlive the result. `snapshot` is a token or a
+  // name.
+  virtual std::unique_ptr<PastRows> open_past(const plan::Plan& plan, const plan::Node& node,
+                                              std::string_view snapshot) = 0;
+};
+
+}  // namespace baton::sql::exec
