@@ -1,8 +1,15 @@
 #include "catalog/source_change.h"
 
+#include <fmt/core.h>
+#include <xxhash.h>
+
 #include "txn/store.h"
 
 namespace baton::catalog {
+
+std::string SourceChange::digest_of(std::string_view text) {
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
 
 std::string SourceChange::encode() const {
   std::string bytes;

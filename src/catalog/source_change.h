@@ -22,9 +22,16 @@ struct SourceChange {
     kRowsDetached,    // The partition `object` has been detached or dropped.
     kNoRowsDetached,  // The same for an empty one.
     kLabelRenamed,    // In the enum `object`.
-    // The column `object`. Old rows have `new_label` in it, or NULL if `old_label` is empty.
+    // The column `object`. What old rows have in it is NULL if `old_label` is empty, and otherwise
+    // `new_label` gives it, in the way that `old_label` says.
     kColumnAdded,
+    kFormulaChanged,  // The generated column `object` calls a function that is another now.
   };
+  static constexpr std::string_view kAsText = "=";
+  static constexpr std::string_view kAsDigest = "#";  // Of a long text.
+  static constexpr std::string_view kAsFormula = "(";
+  static std::string digest_of(std::string_view text);
+
   // What one publication sends under the table's own name.
   struct Share {
     Oid publication = kNoOid;

@@ -100,14 +100,14 @@ std::optional<SourceLook> Lookout::look(Lsn position) {
 bool Lookout::has_changed() {
   Publisher::Row row = connection().query_row(
       fmt::format(
-          "SELECT {}, {}, {}, {}, {}, {}, {}, {}, pg_current_snapshot()",
+          "SELECT {}, {}, {}, {}, {}, {}, {}, {}, {}, pg_current_snapshot()",
           digest_of("pg_class WHERE oid >= 16384 AND relpersistence <> 't'"),
           digest_of(fmt::format("pg_attribute WHERE attnum > 0 AND attrelid = ANY ('{{{}}}')",
                                 absl::StrJoin(relations_.empty() ? tables_ : relations_, ","))),
-          digest_of("pg_namespace"), digest_of("pg_inherits"), digest_of("pg_enum"),
-          digest_of("pg_publication"), digest_of("pg_publication_rel"),
-          digest_of("pg_publication_namespace")),
-      9);
+          digest_of("pg_proc WHERE oid >= 16384 AND provolatile = 'i'"), digest_of("pg_namespace"),
+          digest_of("pg_inherits"), digest_of("pg_enum"), digest_of("pg_publication"),
+          digest_of("pg_publication_rel"), digest_of("pg_publication_namespace")),
+      10);
   sight_ = Sight::parse(row.back());
   row.pop_back();
   return std::exchange(digest_, row) != row;

@@ -13,6 +13,14 @@ namespace {
 
 using catalog::Oid;
 
+constexpr const char* kFormulaDigest = R"((
+    SELECT concat(CASE attgenerated WHEN 'v' THEN md5(adbin::text) END, (
+      SELECT md5(string_agg(concat(prosrc, prosqlbody::text), ' ' ORDER BY p.oid))
+      FROM pg_depend JOIN pg_proc p ON refclassid = 'pg_proc'::regclass AND p.oid = refobjid
+      WHERE (classid, objid, objsubid) IN (('pg_attrdef'::regclass, d.oid, 0),
+                                           ('pg_class'::regclass, adrelid, adnum))))
+    FROM pg_attrdef d WHERE attgenerated <> '' AND adrelid = attrelid AND adnum = attnum))";
+
 Oid parse_oid(const std::string& text) { return static_cast<Oid>(parse_count(text)); }
 
 Stamp parse_stamp(const std::string& text) {
@@ -276,9 +284,7 @@ class LookReader {
                  "attname, attgenerated, {}, {}, {} FROM pg_attribute a WHERE attnum > 0 AND "
                  "attrelid = {} ORDER BY attnum",
                  stamp_of("a"), in_postgresql("'=' || array_to_string(attmissingval, '')"),
-                 in_postgresql("(SELECT md5(adbin::text) FROM pg_attrdef WHERE attgenerated = 'v' "
-                               "AND adrelid = attrelid AND adnum = attnum)"),
-                 oid_array(relations)),
+                 in_postgresql(kFormulaDigest), oid_array(relations)),
              8)) {
       const ColumnRow& added = columns_[parse_oid(row[0])].emplace_back(
           ColumnRow{static_cast<std::uint16_t>(parse_count(row[1])),

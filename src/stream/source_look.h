@@ -61,7 +61,8 @@ struct TableLook {
     bool is_listed = true;  // False if column lists leave it out.
     Stamp stamp;
     std::optional<std::string> in_old_rows;  // The default with which it was added.
-    std::string formula;                     // A digest of its expression, if it is virtual.
+    std::string formula;  // A digest of its expression if it is virtual, and of the functions that
+                          // that names.
   };
   using Columns = std::map<std::uint16_t, Column>;  // By number, without dropped ones.
   struct Label {

@@ -30,6 +30,8 @@ SWAP = """ALTER TYPE state RENAME VALUE 'new' TO 'x'; ALTER TYPE state RENAME VA
           ALTER TYPE state RENAME VALUE 'x' TO 'paid';"""
 REPLACE = "ALTER TABLE t DROP n; ALTER TABLE t ADD n int;"
 PLAIN_FEE = "ALTER TABLE t ALTER fee DROP EXPRESSION;"
+ADD_GENERATED = "ALTER TABLE t ADD c int GENERATED ALWAYS AS (n * 100) STORED;"
+PLAIN_C = "ALTER TABLE t ALTER c DROP EXPRESSION;"
 INSERT = "INSERT INTO t (id, n, v) VALUES (2, 2, 'paid');"
 
 # What is done there, and here, while the subscriber is away.
@@ -62,6 +64,20 @@ LOSSES = {
         ALTER TABLE t ALTER n TYPE int USING 7; COMMIT; ALTER TABLE t ALTER n SET NOT NULL""", ""),
     "no default there": ("ALTER TABLE t ADD c int", "ALTER TABLE t ADD c int DEFAULT 5"),
     "another default": ("ALTER TABLE t ADD c int DEFAULT 6", "ALTER TABLE t ADD c int DEFAULT 5"),
+    "NULL there": ("ALTER TABLE t ADD c int DEFAULT nullif(1, 1)",
+                   "ALTER TABLE t ADD c int DEFAULT 5"),
+    "NULL here": ("ALTER TABLE t ADD c int DEFAULT 5",
+                  "ALTER TABLE t ADD c int DEFAULT nullif(1, 1)"),
+    "long default": ("ALTER TABLE t ADD c text DEFAULT repeat('x', 70000)",
+                     "ALTER TABLE t ADD c text DEFAULT repeat('x', 70001)"),
+    "default beside a rewrite": ("ALTER TABLE t ADD c int DEFAULT 6, ALTER n TYPE int USING n",
+                                 "ALTER TABLE t ADD c int DEFAULT 5"),
+    "the same here": ("ALTER TABLE t ADD c int DEFAULT 6",
+                      "ALTER TABLE t ADD c int DEFAULT 5, ALTER n TYPE int USING n"),
+    "filled by a formula": (ADD_GENERATED + PLAIN_C, "ALTER TABLE t ADD c int"),
+    "filled by one here": ("ALTER TABLE t ADD c int", ADD_GENERATED + PLAIN_C),
+    "written while generated": (f"{ADD_GENERATED} UPDATE t SET n = 7; {PLAIN_C}",
+                                ADD_GENERATED + PLAIN_C),
     "random default": ("ALTER TABLE t ADD c float8 DEFAULT random()",) * 2,
     "default of the clock": ("ALTER TABLE t ADD c timestamptz DEFAULT now()",) * 2,
 }
@@ -131,6 +147,42 @@ def test_a_formula_that_differs_from_the_start_stops_it(standalone, source, here
     copy_as_told(standalone, source, stop)
 
 
+def test_a_generated_column_that_is_added_must_be_generated_alike(standalone, start_cluster):
+    follow_root(standalone, source := start_cluster(replicas=0))
+    for side in standalone, source:
+        side.psql(ADD_GENERATED)
+    assert stop_of(standalone, source) is None
+    standalone.psql("ALTER TABLE t ADD d int GENERATED ALWAYS AS (n * 2) STORED")
+    source.psql("ALTER TABLE t ADD d int GENERATED ALWAYS AS (n * 3) STORED")
+    assert 'column "d" is generated as' in (stop_of(standalone, source) or "")
+
+
+def test_a_new_body_for_a_formulas_function_stops_it(standalone, source):
+    define = "CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS '{}';".format
+    for side in standalone, source:
+        side.psql(define("SELECT $1 * 2")
+                  + "CREATE TABLE u (id int, n int GENERATED ALWAYS AS (f(id)) STORED)")
+    source.psql("ALTER PUBLICATION p ADD TABLE u")
+    standalone.psql(REFRESH)
+    catch_up(standalone, source)
+    source.psql(define("SELECT $1 * 2") + "INSERT INTO u VALUES (1)")
+    assert stop_of(standalone, source) is None
+    source.psql(define("SELECT $1 * 3") + "INSERT INTO u VALUES (2)")
+    assert 'column "n" has another expression' in (stop_of(standalone, source) or "")
+    assert standalone.rows("TABLE u") == [(1, 2)]
+
+
+@pytest.mark.parametrize("zone, is_equal", [("UTC", True), ("America/New_York", False)])
+def test_a_conversion_by_the_time_zone_here_is_compared(standalone, source, zone, is_equal):
+    for side in standalone, source:
+        side.psql("ALTER TABLE t ADD at timestamp DEFAULT '2027-01-01 12:00'")
+    catch_up(standalone, source)
+    for side, own in (standalone, zone), (source, "UTC"):
+        side.psql(f"SET TimeZone = '{own}'; ALTER TABLE t ALTER at TYPE timestamptz")
+    assert "time zone" in (stop_of(standalone, source) or "")
+    assert standalone.rows(COMPARE) == [(is_equal,)]
+
+
 def test_the_same_formulas_stop_nothing(standalone, source):
     formulas = [
         "text: lower(name) || '-' || note", "numeric(8,2): amount * 1.19 + id", "bigint: id + 1",
@@ -165,6 +217,9 @@ def test_it_can_be_compared_after_a_change_of_type(standalone, source, here, is_
 def test_ordinary_migrations_stop_nothing(standalone, source):
     for row, change in enumerate([
             "ALTER TABLE t ADD c int DEFAULT 7", "ALTER TABLE t RENAME c TO d",
+            "ALTER TABLE t ADD long text DEFAULT repeat('x', 70000)",
+            "ALTER TABLE t ADD blank int DEFAULT nullif(1, 1)",
+            "ALTER TABLE t DROP long, DROP blank",
             "ALTER TABLE t DROP d", "ALTER TYPE state ADD VALUE 'late'", REUSE, DETACH,
             "CREATE TABLE next PARTITION OF t FOR VALUES FROM (100) TO (200)",
             "ALTER TABLE t ATTACH PARTITION loose FOR VALUES FROM (200) TO (300)",

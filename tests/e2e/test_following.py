@@ -8,8 +8,8 @@ import pytest
 import test_subscriptions
 from driver.processes import run
 from harness import wait_until
-from publishers import await_error, catch_up
-from test_subscriptions import IDS, TABLE, assert_same, follow
+from publishers import await_error, catch_up, subscribe
+from test_subscriptions import IDS, PUBLISH, TABLE, assert_same, follow
 
 start_postgres = publishers.start_postgres
 postgres, publisher = test_subscriptions.postgres, test_subscriptions.publisher
@@ -151,7 +151,10 @@ def test_the_comparison_goes_by_the_publishers_values(standalone, publisher):
     for table, (theirs, ours, value) in columns.items():
         publisher.psql(f"CREATE TABLE {table} (v {theirs}); INSERT INTO {table} VALUES ('{value}')")
         standalone.psql(f"CREATE TABLE {table} (v {ours})")
-    follow(standalone, publisher)
+    publisher.psql(TABLE + PUBLISH)
+    standalone.psql(TABLE)
+    subscribe(standalone, publisher)
+    assert '"public.derived" may differ' in await_error(standalone, "55000")[1]
     assert standalone.rows(UNEQUAL) == [("dated",), ("derived",), ("padded",), ("rounded",)]
 
 

@@ -6,6 +6,7 @@
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/routines.h"
+#include "sql/ddl/source_changes.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -64,9 +65,9 @@ SqlError unknown_settings(const Index& index, std::string_view names) {
 
 }  // namespace
 
-ChangedMeanings::ChangedMeanings(Edit& edit) : edit_(edit) {
-  if (const CatalogPtr before = edit.catalog(); has_computed_keys(*before)) {
-    callers_.emplace(before);
+ChangedMeanings::ChangedMeanings(Edit& edit) : edit_(edit), before_(edit.catalog()) {
+  if (has_computed_keys(*before_)) {
+    callers_.emplace(before_);
   }
 }
 
@@ -155,6 +156,9 @@ void ChangedMeanings::follow() {
   for_each_key(catalog::Callers(edit_.catalog()), meanings_,
                std::bind_front(&ChangedMeanings::follow_in_index, this),
                std::bind_front(&ChangedMeanings::follow_in_partitions, this));
+  if (!schemas_.empty()) {
+    log_changed_formulas(edit_, *before_);
+  }
 }
 
 // Whether a routine was saved that the key calls by name, in a schema where it is likely to look.

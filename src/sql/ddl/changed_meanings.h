@@ -31,6 +31,7 @@ class ChangedMeanings {
   void follow_in_partitions(const Table& table, const Index& key);
 
   Edit& edit_;
+  const CatalogPtr before_;
   std::optional<catalog::Callers> callers_;  // As the statement began, if any key calls a routine.
   std::vector<catalog::Meaning> meanings_;
   std::set<Oid> schemas_;                             // Of the routines among those.

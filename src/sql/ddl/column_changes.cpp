@@ -272,7 +272,10 @@ void ColumnChanges::add_column(Table& table, const ast::ColumnDefinition& defini
   value = value.empty() ? "NULL" : value;
   const types::Volatility volatility =
       edit_.define(*parse_expression(value), ExpressionUse::kDefault, table, &column).volatility;
-  rewrites_ |= volatility == types::Volatility::kVolatile;
+  if (volatility == types::Volatility::kVolatile) {
+    rewrites_ = true;
+    varying_.insert(position);
+  }
   adds_unrepeatable_values_ |=
       (volatility != types::Volatility::kImmutable && !is_one_literal(definition.default_value)) ||
       (definition.default_value &&
@@ -297,6 +300,26 @@ void ColumnChanges::keep_old_rows(Table& table) const {
   }
 }
 
+// A rewrite has put the value in the rows, and not in the shape. One that gives each row another
+// has stopped the subscribers already.
+void ColumnChanges::tell_subscribers_of(const Table& table, ColumnPosition added) const {
+  const Column& column = table.columns[added];
+  if (table.listings.empty() || varying_.contains(added)) {
+    return;
+  }
+  if (column.missing_value || column.is_generated()) {
+    ByteReader packed(column.missing_value ? std::string_view(*column.missing_value) : "");
+    return log_added_column(edit_, table, column,
+                            packed.done() ? types::Value::null() : types::unpack_value(packed));
+  }
+  const CatalogPtr newest = edit_.catalog();
+  exec::ShapeCompiler compiler(*newest, edit_.context().functions,
+                               exec::ShapeCompiler::RunAs::kAuthor);
+  Arena arena;
+  const auto expression = compiler.compile(original_, values_.at(added), column.type);
+  log_added_column(edit_, table, column, expression->evaluate({}, arena));
+}
+
 void ColumnChanges::finish() {
   require_newest_rules(edit_, original_.oid);
   change_rows();
@@ -318,7 +341,7 @@ void ColumnChanges::finish() {
   for (std::size_t position = original_.columns.size(); position < table.columns.size();
        ++position) {
     catalog::record_column_name(edit_.transaction(), *newest, table, table.columns[position].name);
-    log_added_column(edit_, table, table.columns[position]);
+    tell_subscribers_of(table, position);
   }
   for (const catalog::Check& check : catalog::checks_of_domains(table, *newest)) {
     if (const ColumnPosition position = check.uses[0];

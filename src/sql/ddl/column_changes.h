@@ -29,12 +29,14 @@ class ColumnChanges {
  private:
   void keep_types_in_expressions(Table& table, ColumnPosition position) const;
   void change_rows();
+  void tell_subscribers_of(const Table& table, ColumnPosition added) const;
   void keep_old_rows(Table& table) const;
 
   Edit& edit_;
   const Table original_;
   std::map<ColumnPosition, std::string> values_;  // Expressions over the original.
   std::vector<ColumnPosition> retyped_;
+  std::set<ColumnPosition> varying_;       // New ones in which each row gets a value of its own.
   bool adds_unrepeatable_values_ = false;  // The same statement on a subscriber may give others.
   bool rewrites_ = false;
 };

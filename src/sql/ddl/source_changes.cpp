@@ -1,9 +1,11 @@
 #include "sql/ddl/source_changes.h"
 
 #include "catalog/change_format.h"
-#include "catalog/domains.h"
+#include "catalog/named_objects.h"
 #include "catalog/partitions.h"
+#include "catalog/routine_reach.h"
 #include "catalog/source_change.h"
+#include "sql/bind/shown_expression.h"
 #include "sql/ddl/table_data.h"
 #include "types/io.h"
 #include "types/likeness.h"
@@ -90,24 +92,48 @@ void log_detached(Edit& edit, Oid partition) {
                  SourceChange::Kind::kNoRowsDetached);
 }
 
-void log_added_column(Edit& edit, const Table& table, const catalog::Column& column) {
+void log_added_column(Edit& edit, const Table& table, const catalog::Column& column,
+                      types::Value in_old_rows) {
   constexpr std::size_t kLongestValue = 64 << 10;
   const CatalogPtr newest = edit.catalog();
-  if (table.listings.empty()) {
-    return;
-  }
   SourceChange change{.kind = SourceChange::Kind::kColumnAdded, .object = column.name};
-  if (column.missing_value) {
-    ByteReader packed(*column.missing_value);
-    change.old_label = "=";
-    change.new_label = types::to_text(types::unpack_value(packed), column.type.id,
-                                      types::as_in_a_stream(edit.context().functions));
-  } else if (column.is_generated() || column.identity != catalog::Identity::kNone ||
-             !catalog::default_of(column, *newest).empty()) {
+  if (column.is_generated()) {
+    change.old_label = SourceChange::kAsFormula;
+    change.new_label = show_expression(column.generated_sql, &table, *newest, {});
+    change.new_label.resize(std::min(change.new_label.size(), kLongestValue));  // So it differs.
+  } else if (!in_old_rows.is_null()) {
+    const std::string text = types::to_text(in_old_rows, column.type.id,
+                                            types::as_in_a_stream(edit.context().functions));
+    const bool is_long = text.size() > kLongestValue;
+    change.old_label = is_long ? SourceChange::kAsDigest : SourceChange::kAsText;
+    change.new_label = is_long ? SourceChange::digest_of(text) : text;
+  }
+  log_source_change(edit, *newest, table, std::move(change));
+}
+
+void log_changed_formulas(Edit& edit, const catalog::Catalog& before) {
+  const CatalogPtr newest = edit.catalog();
+  if (!newest->has_publications()) {
     return;
   }
-  if (change.new_label.size() <= kLongestValue) {
-    log_source_change(edit, *newest, table, std::move(change));
+  std::set<Oid> users;
+  for (const catalog::Routine& routine : before.routines()) {
+    std::ranges::copy(newest->users_of(routine.oid), std::inserter(users, users.end()));
+  }
+  for (const Oid user : users) {
+    const Table* table = newest->find_table(user);
+    if (table == nullptr || table->listings.empty()) {
+      continue;
+    }
+    for (const catalog::ColumnPosition position : table->live_columns()) {
+      const catalog::Column& column = table->columns[position];
+      if (const std::vector<Oid> called = catalog::objects_in(column.generated_sql);
+          catalog::hash_of_routines(before, called, catalog::Reach::kNamed) !=
+          catalog::hash_of_routines(*newest, called, catalog::Reach::kNamed)) {
+        log_source_change(edit, *newest, *table,
+                          {.kind = SourceChange::Kind::kFormulaChanged, .object = column.name});
+      }
+    }
   }
 }
 

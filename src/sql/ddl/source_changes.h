@@ -14,8 +14,11 @@ void log_attached(Edit& edit, Oid partition);
 void log_truncated(Edit& edit, Oid partition);
 void log_detached(Edit& edit, Oid partition);
 
-// Call once it is saved. Does nothing for one whose values were written into the rows.
-void log_added_column(Edit& edit, const Table& table, const catalog::Column& column);
+// Call once it is saved. `in_old_rows` is what all of those have got, unless it is generated.
+void log_added_column(Edit& edit, const Table& table, const catalog::Column& column,
+                      types::Value in_old_rows);
+// Call once routines have changed, for the generated columns that call them.
+void log_changed_formulas(Edit& edit, const catalog::Catalog& before);
 
 // For one table that has a column of the enum, or of a type that holds it.
 void log_renamed_label(Edit& edit, const Table& table, const types::EnumType& type,

@@ -21,7 +21,8 @@ class Hazards(Drawing):
             self.add_column, self.drop_column, self.replace_column, self.replace_column,
             self.rename_column, self.swap_columns, self.retype_column, self.retype_column,
             self.change_formula, self.change_labels, self.change_labels, self.replace_enum,
-            self.change_domain, self.change_composite, self.change_here_and_back]
+            self.change_domain, self.change_composite, self.change_here_and_back,
+            self.add_column_otherwise]
         tables = [
             self.add_partition, self.attach, self.detach, self.detach_and_attach,
             self.drop_partition, self.change_identity, self.add_table, self.rename_table,
@@ -94,6 +95,19 @@ class Hazards(Drawing):
         column = self.unused("c", table.types)
         yield from self.change(table, f"ALTER TABLE {table.name} ADD {column} {kind}"
                                + self.filling(kind))
+
+    def add_column_otherwise(self) -> Steps:
+        """Each side fills it in a way of its own, and both end with the same plain column."""
+        table = self.root()
+        column, alter = self.unused("c", table.types), f"ALTER TABLE {table.name}"
+        add = f"{alter} ADD {column} integer"
+        ways = [add, *(f"{add} DEFAULT {value}; {alter} ALTER {column} DROP DEFAULT"
+                       for value in ("7", "nullif(1, 1)")),
+                f"{add} GENERATED ALWAYS AS (u * 7) STORED; {alter} ALTER {column} DROP EXPRESSION"]
+        yield Step("here", self.pick(*ways))
+        yield from self.writes(table)
+        yield Step("there", self.pick(*ways))
+        yield from self.writes(table)
 
     def drop_column(self) -> Steps:
         table = self.root()

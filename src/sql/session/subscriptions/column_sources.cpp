@@ -1,20 +1,36 @@
 #include "sql/session/subscriptions/column_sources.h"
 
 #include "base/check.h"
-#include "catalog/domains.h"
 #include "catalog/partitions.h"
+#include "sql/ddl/row_cursor.h"
 #include "sql/ddl/table_data.h"
 #include "sql/session/commands/commands.h"
+#include "sql/session/subscriptions/formulas.h"
+#include "types/cast.h"
 #include "types/likeness.h"
 
 namespace baton::sql::subscriptions {
 namespace {
+
+using catalog::SourceChange;
+
+// What follows the marker's way, in a value of Fingerprint::added_columns that has that way.
+std::optional<std::string> given_as(std::string_view way, const std::optional<std::string>& text) {
+  const std::string start = '\0' + std::string(way);
+  return text && text->starts_with(start) ? std::optional(text->substr(start.size()))
+                                          : std::nullopt;
+}
 
 bool is_packed_form_of(const std::optional<std::string>& text, std::string_view packed,
                        types::Type type, types::Context context) try {
   Arena arena;
   context.arena = &arena;
   ByteReader in(packed);
+  if (const std::optional<std::string> digest = given_as(SourceChange::kAsDigest, text)) {
+    const types::Value value = types::unpack_value(in);
+    return !value.is_null() &&
+           SourceChange::digest_of(types::to_text(value, type.id, context)) == *digest;
+  }
   return types::are_alike(types::unpack_value(in),
                           text ? types::from_text(*text, type, context) : types::Value::null(),
                           type.id, context);
@@ -117,6 +133,40 @@ void ColumnSources::follow_name(const stream::input::ColumnName& column) {
   }
 }
 
+void ColumnSources::follow_addition(const SourceChange& change) {
+  std::optional<std::string>& in_old_rows = kept().added_columns[change.object] = std::nullopt;
+  if (!change.old_label.empty()) {
+    in_old_rows = change.old_label == SourceChange::kAsText
+                      ? change.new_label
+                      : '\0' + change.old_label + change.new_label;
+  }
+  match_new_columns(false);
+}
+
+void ColumnSources::follow_own_types() {
+  for (const catalog::ColumnPosition position : table_.live_columns()) {
+    const catalog::Column& column = table_.columns[position];
+    const types::TypeId was = std::exchange(
+        kept().own_types.try_emplace(position, column.type.id).first->second, column.type.id);
+    const auto is_time = [](types::TypeId id) {
+      return types::type_info(types::is_array(id) ? types::element_of(id) : id).category ==
+             types::Category::kDateTime;
+    };
+    const auto depends_on_session = [](const types::CastStep& step) {
+      return step.function->volatility != types::Volatility::kImmutable;
+    };
+    if (was != column.type.id && source_.is_fed(position) &&
+        raw(std::max(was, column.type.id)) < catalog::kFirstUserOid &&
+        (is_time(was) || is_time(column.type.id)) &&
+        std::ranges::any_of(types::find_cast(was, column.type.id, types::CastContext::kExplicit)
+                                .value_or(types::CastPlan()),
+                            depends_on_session)) {
+      throw Doubt(fmt::format(R"(column "{}" has been converted here by a session's time zone)",
+                              column.name));
+    }
+  }
+}
+
 void ColumnSources::match_new_columns(bool goes_by_number) {
   std::erase_if(kept().added_columns, [&](const auto& added) {
     const auto position = table_.find_column(added.first);
@@ -151,13 +201,34 @@ void ColumnSources::require_same_numbers() const {
   }
 }
 
-// Where no value is kept for old rows, they were written anew with the default, if there is one.
+// Where the shape keeps no value for old rows, they were written anew, all with the same one unless
+// it is volatile or was generated. So the first row stands for them.
+void ColumnSources::add_values_of_old_rows(const catalog::Table& part, const std::string& column,
+                                           std::set<std::string>& packed) {
+  const catalog::ColumnPosition position = part.find_column(column).value();
+  const catalog::Column& own = part.columns[position];
+  if (own.missing_value) {
+    packed.insert(*own.missing_value);
+    return;
+  }
+  const txn::View view = session_.env().transaction.newest_view();
+  const std::array positions{position};
+  if (ddl::RowCursor rows(view, part, positions); rows.next()) {
+    std::string first;
+    types::pack_value(rows.decode()[position], first);
+    packed.insert(std::move(first));
+  }
+}
+
 void ColumnSources::require_same_default(catalog::ColumnPosition position,
                                          const std::optional<std::string>& in_old_rows) {
   const catalog::Column& column = table_.columns[position];
   std::set<std::string> ours = std::move(kept().given_defaults[position]);
   kept().given_defaults.erase(position);
-  if (column.is_generated()) {
+  if (const std::optional<std::string> formula = given_as(SourceChange::kAsFormula, in_old_rows)) {
+    if (!is_same_formula(*formula, column, table_, catalog_)) {
+      throw Doubt(generated_otherwise(column.name, *formula));
+    }
     return;
   }
   session_.begin();
@@ -165,19 +236,17 @@ void ColumnSources::require_same_default(catalog::ColumnPosition position,
   ddl::Edit edit(context);
   bool has_rows = false;
   for (const catalog::Table* part : catalog::family_of(catalog_, table_)) {
-    if (part->partitioning || edit.catalog()->find_table(part->oid) == nullptr ||
+    const catalog::CatalogPtr newest = edit.catalog();
+    const catalog::Table* now = newest->find_table(part->oid);
+    if (part->partitioning || now == nullptr || !now->find_column(column.name) ||
         !ddl::has_rows(edit, part->oid)) {
       continue;
     }
     has_rows = true;
-    const catalog::Column& own = part->columns[part->find_column(column.name).value()];
-    if (own.missing_value) {
-      ours.insert(*own.missing_value);
-    } else if (catalog::default_of(own, catalog_).empty()) {
-      std::string null;
-      types::pack_value(types::Value::null(), null);
-      ours.insert(std::move(null));
-    }
+    add_values_of_old_rows(*now, column.name, ours);
+  }
+  if (has_rows && column.is_generated()) {
+    throw Doubt(fmt::format(R"(new column "{}" is generated here, and not there)", column.name));
   }
   bool is_same = true;
   session_.work_on(table_.oid, [&] {

@@ -28,6 +28,11 @@ class ColumnSources {
   // For a row that has been inserted with only those columns.
   void note_defaults(const stream::input::Relation& remote, std::span<const types::Value> row);
   void follow_name(const stream::input::ColumnName& column);
+  // For a marker of a column that has been added there.
+  void follow_addition(const catalog::SourceChange& change);
+  // Call when the table may have changed here. Throws Doubt if a column's values have been
+  // converted in a way that depends on the session, as on its time zone.
+  void follow_own_types();
   // Gives new columns here their namesakes in the fingerprint, which the stream has reached.
   void match_new_columns(bool goes_by_number);
   // For a PostgreSQL table whose columns have changed, once the stream has passed that.
@@ -37,6 +42,8 @@ class ColumnSources {
   // Only for a table that has a fingerprint.
   Fingerprint& kept() const;
   SqlError name_was_taken(const std::string& column) const;
+  void add_values_of_old_rows(const catalog::Table& part, const std::string& column,
+                              std::set<std::string>& packed);
   void require_same_default(catalog::ColumnPosition position,
                             const std::optional<std::string>& in_old_rows);
 

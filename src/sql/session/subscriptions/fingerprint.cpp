@@ -31,6 +31,9 @@ Origin origin_at(const stream::SourceLook& look, const catalog::Catalog& catalog
   Fingerprint fingerprint{look.position, look.is_marked, found->second};
   fingerprint.last_known_column = fingerprint.look.last_column;
   note_own_side(fingerprint, catalog, table);
+  for (const catalog::ColumnPosition position : table.live_columns()) {
+    fingerprint.own_types[position] = table.columns[position].type.id;
+  }
   for (const auto& [number, column] : fingerprint.look.columns) {
     if (column.is_generated) {
       source.feed(table, column.name);

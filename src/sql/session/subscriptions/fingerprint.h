@@ -86,9 +86,11 @@ struct Fingerprint {
   stream::Xid truncated_by = 0;  // The last TRUNCATE in the stream.
   bool was_refilled = false;     // By the same transaction.
   // What old rows have there in the columns that markers have added, until it has been compared.
+  // One that a marker does not give as text starts with a zero byte, and then the marker's way.
   std::map<std::string, std::optional<std::string>> added_columns;
   // What new rows have got in our columns that the publisher has not sent, packed. Two at most.
   std::map<catalog::ColumnPosition, std::set<std::string>> given_defaults;
+  std::map<catalog::ColumnPosition, types::TypeId> own_types;  // When they were last seen.
   std::map<Oid, Label> labels;
   // The texts that labels have lost on PostgreSQL. A transaction up to the stamp's may have written
   // one before that, and commit after the window.

@@ -121,6 +121,7 @@ std::string encode_fingerprint(Fingerprint fingerprint) {
   put_field(out, all);
   put_field(out, all.fingerprint.window.unwritten);
   put_field(out, all.fingerprint.window.counted);
+  put_field(out, all.fingerprint.own_types);
   return bytes;
 }
 
@@ -134,6 +135,9 @@ Fingerprint decode_fingerprint(std::string_view bytes) {
     take_field(in, window.counted);
   } else if (!all.awaited_rows.empty()) {
     window.doubt = "a partition may have been attached there with rows";
+  }
+  if (!in.done()) {
+    take_field(in, all.fingerprint.own_types);
   }
   return std::move(all.fingerprint);
 }

@@ -4,7 +4,6 @@
 #include "sql/bind/shown_expression.h"
 
 namespace baton::sql::subscriptions {
-namespace {
 
 bool is_same_formula(const std::string& theirs, const catalog::Column& column,
                      const catalog::Table& table, const catalog::Catalog& catalog) try {
@@ -17,7 +16,9 @@ bool is_same_formula(const std::string& theirs, const catalog::Column& column,
   return false;
 }
 
-}  // namespace
+std::string generated_otherwise(const std::string& column, const std::string& theirs) {
+  return fmt::format(R"(column "{}" is generated as {} there, and not so here)", column, theirs);
+}
 
 PublishersFormulas::PublishersFormulas(stream::Publisher& publisher,
                                        const catalog::Catalog& catalog,
@@ -45,8 +46,7 @@ std::string PublishersFormulas::find_doubt(const catalog::Table& table,
     if (theirs != nullptr &&
         (column.is_generated() ? !is_same_formula(*theirs, column, table, catalog_)
                                : !sent.is_fed(position))) {
-      return fmt::format(R"(column "{}" is generated as {} there, and not so here)", column.name,
-                         *theirs);
+      return generated_otherwise(column.name, *theirs);
     }
   }
   return {};

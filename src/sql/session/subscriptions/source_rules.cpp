@@ -19,6 +19,10 @@ Doubt detached_with_rows(const std::string& partition) {
       fmt::format(R"(partition "{}" has left it there, and none here has that name)", partition));
 }
 
+Doubt has_another_formula(const std::string& column) {
+  return Doubt(fmt::format(R"(column "{}" has another expression there)", column));
+}
+
 bool is_within(const Membership& narrow, const std::set<Membership>& others) {
   catalog::ChangeKinds kinds = 0;
   for (const Membership& other : others) {
@@ -138,12 +142,17 @@ void judge_parts(Fingerprint& fingerprint, const TableLook& look, stream::Lookou
   }
 }
 
-// A virtual column's new expression changes every row, and rewrites no file.
+// A virtual column or its new expression changes every row, and rewrites no file. Nor does a new
+// body for a function that a stored one calls, or anything on Baton.
 void judge_formulas(const TableLook& before, const TableLook& look) {
   for (const auto& [number, column] : look.columns) {
-    if (const auto was = before.columns.find(number);
-        was != before.columns.end() && was->second.formula != column.formula) {
-      throw Doubt(fmt::format(R"(column "{}" has another expression there)", column.name));
+    const auto was = before.columns.find(number);
+    if (was == before.columns.end() && column.is_generated && column.is_listed) {
+      throw Doubt(fmt::format(R"(generated column "{}" has been added there)", column.name));
+    }
+    if (was != before.columns.end() && column.is_generated && !was->second.formula.empty() &&
+        was->second.formula != column.formula) {
+      throw has_another_formula(column.name);
     }
   }
 }
@@ -354,6 +363,8 @@ bool take_marker(Fingerprint& fingerprint, const stream::input::SourceMarker& ma
     case kNamed:
     case kColumnAdded:  // For ColumnSources.
       return false;
+    case kFormulaChanged:
+      throw has_another_formula(change.object);
     case kRowsAttached:
       if ((marker.kinds & catalog::kInsertChange) != 0) {
         throw attached_with_rows(change.object);

@@ -128,6 +128,7 @@ void SourceWatch::follow_catalog(const catalog::CatalogPtr& catalog) {
   catalog_ = catalog;
   update_each(is_any, [&](Origin& origin, const catalog::Table& table) {
     note_own_side(*origin.fingerprint, *catalog_, table);
+    columns_of(origin, table).follow_own_types();
     if (!origin.fingerprint->is_pending()) {
       columns_of(origin, table).match_new_columns(goes_by_number_);
     }
@@ -447,9 +448,7 @@ void SourceWatch::take(const stream::input::SourceMarker& marker) {
   if (const auto own = by_remote_.find(change.table); own != by_remote_.end()) {
     change_marked(own->second, [&](Origin& origin) {
       if (change.kind == catalog::SourceChange::Kind::kColumnAdded) {
-        origin.fingerprint->added_columns[change.object] =
-            change.old_label.empty() ? std::nullopt : std::optional(change.new_label);
-        columns_of(origin, catalog_->table(own->second)).match_new_columns(false);
+        columns_of(origin, catalog_->table(own->second)).follow_addition(change);
       }
       return take_marker(*origin.fingerprint, marker, commit, *catalog_);
     });
