@@ -1,5 +1,6 @@
 // WAIT FOR LSN. It returns only once later statements will see the position, and otherwise fails:
-// there is no form that lets a client carry on with staler data.
+// there is no form that lets a client carry on with staler data. It works on a primary too, since a
+// pool's readers stay with a replica that is promoted.
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
@@ -85,10 +86,6 @@ void start(Environment& env, Portal& portal, const ast::WaitForLsn& wait) {
         .with_hint("Wait before the transaction's first query.");
   }
   txn::Store& store = env.engine.store;
-  if (store.is_primary()) {
-    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "recovery is not in progress")
-        .with_hint("The primary already shows every acknowledged commit.");
-  }
   if (!wait_for_number(store, target, deadline)) {
     throw SqlError(sqlstate::kQueryCanceled,
                    "timed out while waiting for target LSN {} to be replayed; current "
