@@ -184,9 +184,14 @@ void BufferPool::unpack(WriteGuard& page) {
   }
 }
 
+bool BufferPool::would_pack_for_lending(const ReadGuard& page) {
+  return !page.is_packed() || Forms::has_large_overlay(*page.frame_);
+}
+
 bool BufferPool::pack_for_lending(const ReadGuard& page) {
   Frame& frame = *page.frame_;
-  if (page.is_packed() || forms_.packing() != Packing::kOnLoad || !frame.try_latch(page.version_)) {
+  if (!would_pack_for_lending(page) || forms_.packing() != Packing::kOnLoad ||
+      !frame.try_latch(page.version_)) {
     return false;
   }
   const bool is_packed = forms_.try_pack(frame);

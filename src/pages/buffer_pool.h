@@ -73,6 +73,8 @@ class BufferPool {
   // On a page server, packs a whole page once for all its loans. Returns whether that has spoilt
   // the guard. Never waits.
   bool pack_for_lending(const ReadGuard& page);
+  // Whether that would shorten the page's loans: it is whole, or has a large overlay.
+  static bool would_pack_for_lending(const ReadGuard& page);
   // Holds a whole page as `packed`, which is what its format makes of it, if it can. Never waits.
   void keep_packed(WriteGuard& page, std::string_view packed) {
     forms_.try_pack(*page.frame_, packed);

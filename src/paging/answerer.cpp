@@ -162,7 +162,8 @@ std::optional<Lsn> Answerer::with_page(PageId page, Packs packs, const Use& use)
     if (!guard) {
       return std::nullopt;
     }
-    if (!guard->is_packed() && std::exchange(packs, Packs::kNo) == Packs::kYes) {
+    if (std::exchange(packs, Packs::kNo) == Packs::kYes &&
+        pages::BufferPool::would_pack_for_lending(*guard)) {
       if (source_ == Source::kMemory && ++whole_pages_ > kMostPackedInline) {
         return std::nullopt;
       }

@@ -145,11 +145,38 @@ bool ColumnRun::may_have_bits(std::size_t offset, std::uint8_t bits) const {
          });
 }
 
+bool ColumnRun::try_read_codes(std::size_t entries) {
+  constexpr std::size_t kWordsInFront = Wanted::kNamedBytes / sizeof(std::uint64_t);
+  const std::size_t start = wanted_->variable_start;
+  const std::size_t end = PackedNode(node_).end_within_heads(*wanted_).value_or(0);
+  const auto moves_end = [at = wanted_->end_at](const Update& update) {
+    return !update.is_whole && update.offset < at + sizeof(Wanted::kEndMask) &&
+           update.offset + update.bytes.size() > at;
+  };
+  if (end <= start || end > start + sizeof(std::uint64_t) ||
+      std::ranges::any_of(updates_, moves_end)) {
+    return false;
+  }
+  codes_.resize(kWordsInFront + entries);
+  values_.resize(entries);
+  read_values(start, end - start, std::span(codes_).last(entries));
+  for (std::size_t row = 0; row < entries; ++row) {
+    values_[row] = reinterpret_cast<const char*>(&codes_[kWordsInFront + row]) - start;
+  }
+  for (const Update& update : updates_) {
+    if (const std::size_t row = update.slot - first_; update.is_whole && row < entries) {
+      values_[row] = update.bytes.data();
+    }
+  }
+  rows_with_texts_ = entries;
+  return true;
+}
+
 // A value's variable bytes may begin in its head. Those go in front of its tail, and so over the
 // key's tail, which has to be decoded first.
 const char* const* ColumnRun::read_variable(std::size_t entries,
                                             std::span<const std::uint16_t> picked) {
-  if (rows_with_texts_ >= entries) {
+  if (rows_with_texts_ >= entries || try_read_codes(entries)) {
     return values_.data();
   }
   const PackedNode node(node_);

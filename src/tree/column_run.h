@@ -56,6 +56,9 @@ class ColumnRun {
     std::string_view bytes;
   };
 
+  // For read_variable(), if each entry's wanted bytes are one word of its head.
+  bool try_read_codes(std::size_t entries);
+
   const Wanted* wanted_ = nullptr;
   const char* node_ = nullptr;
   std::unique_ptr<char[]> memory_;  // Any copy of the packed node, and then the overlay.
@@ -64,6 +67,7 @@ class ColumnRun {
   int end_ = 0;
 
   std::vector<std::uint64_t> words_;
+  std::vector<std::uint64_t> codes_;
   std::vector<PackedNode::TailRead> tails_;
   std::vector<char> texts_;
   std::vector<const char*> values_;

@@ -125,12 +125,31 @@ void write_packed_leaf(std::string_view packed, const char* overlay, const Wish&
   }
 }
 
+// If no tail is wanted, most of the leaf need not even be read. The packed bytes may be changing.
+bool try_write_columns(const char* packed, const char* overlay, const Wish& wish,
+                       std::string& lent) {
+  const PackedLeafView view(packed, overlay);
+  if (!wish.wanted || !can_be_trimmed(view, *wish.wanted, wish.seen_below)) {
+    return false;
+  }
+  const std::size_t start = lent.size();
+  ByteWriter(lent)
+      .fixed(ExcerptKind::kLeaf)
+      .sized({overlay, PackedLeafView::overlay_bytes(overlay)});
+  const bool is_written = view.node().append_without_tails(*wish.wanted, lent);
+  lent.resize(is_written ? lent.size() : start);
+  return is_written;
+}
+
 bool write_leaf(const pages::ReadGuard& leaf, const Wish& wish, std::string& lent) {
   auto& [page, overlay, packed] = excerpt_buffers();
   std::size_t packed_bytes = 0;
   if (leaf.is_packed()) {
     const pages::RacyReads racy;
     copy_bytes(leaf.overlay(), overlay.data());
+    if (leaf.valid() && try_write_columns(leaf.packed(), overlay.data(), wish, lent)) {
+      return leaf.valid();
+    }
     packed_bytes = leaf.packed_bytes().copy(packed.data(), packed.size());
   } else if (leaf.copy_page(page.bytes)) {
     packed_bytes = pack_node(page.bytes, packed);
@@ -241,12 +260,13 @@ std::optional<Lsn> append_excerpt_of_stored(PageId page, std::string_view packed
   return pages::page_lsn(overlay.data());
 }
 
-// Trimming it any further would cost as much as copying it does.
+// Trimming its tails would cost as much as copying them does.
 void make_excerpt_of_stored(std::string_view packed, std::string_view changes, TreeId tree,
                             const Need& need, std::string& excerpt) {
   if (const std::string_view overlay = overlay_of_stored(packed, changes, tree); !overlay.empty()) {
     const PackedLeafView view(packed.data(), overlay.data());
-    const bool may_drop_tails = need.wanted != nullptr && need.wanted->end_at == 0 &&
+    const bool may_drop_tails = need.wanted != nullptr &&
+                                view.node().end_within_heads(*need.wanted) &&
                                 view.can_be_narrowed(*need.wanted, need.seen_below);
     excerpt.reserve(sizeof(ExcerptFrame) + overlay.size() + PackedNode::kPaddingBytes +
                     (may_drop_tails ? view.node().layout().symbols_at : packed.size()));

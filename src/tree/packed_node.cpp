@@ -123,7 +123,7 @@ thread_local Inflated inflated;
 
 // For each entry of a range.
 struct PackedNode::Cells {
-  std::array<std::uint16_t, kMostRows> key_bytes, payload_bytes, key_at, payload_at;
+  std::array<std::uint16_t, kMostRows> key_bytes, payload_bytes, key_at, payload_at, unwanted;
   std::array<Number, kMostRows> ends;
   std::array<TailRead, kMostRows> tails;
 };
@@ -392,6 +392,21 @@ bool PackedNode::fits(const Wanted& wanted) const {
          std::string_view(model_ + layout_.key_head + Stamp::kLongBytes, wanted.lead.size());
 }
 
+std::optional<std::size_t> PackedNode::end_within_heads(const Wanted& wanted) const {
+  if (keys_have_tails() || layout_.payload_head < Stamp::kLongBytes + wanted.fixed_end ||
+      !fits(wanted)) {
+    return std::nullopt;
+  }
+  if (wanted.end_at == 0) {
+    return 0;
+  }
+  const auto low = shared_byte(Stamp::kLongBytes + wanted.end_at);
+  const auto high = shared_byte(Stamp::kLongBytes + wanted.end_at + 1);
+  return low && high == 0 && Stamp::kLongBytes + *low <= layout_.payload_head
+             ? std::optional<std::size_t>(low)
+             : std::nullopt;
+}
+
 void PackedNode::measure(int first, int end, const Wanted* wanted, Cells& cells) const {
   const auto read_lengths = [&](const Lengths& lengths, std::size_t head, std::uint16_t* out) {
     const std::size_t least = lengths.least;
@@ -484,66 +499,55 @@ bool PackedNode::unpack(char* page, int first, int end, const Wanted* wanted) co
 }
 
 // The tails become plain, and end with what is wanted. Each is put so far back that its unwanted
-// front lies over those before it. Gives their length.
+// front lies over those before it. Gives their length, unless that would be no less than it is.
 std::optional<std::size_t> PackedNode::trim_tails(const Wanted& wanted, std::span<Number> ends,
                                                   std::span<char> tails) const {
   Cells& cells = scratch_cells();
   measure(0, rows_, &wanted, cells);
   const std::size_t head = layout_.payload_head;
-  thread_local const auto decoded = std::make_unique_for_overwrite<char[]>(2 * kPageBytes);
-  const std::span reads = std::span(cells.tails).first(rows_);
-  std::size_t decoded_bytes = 0;
-  for (int row = 0; row < rows_; ++row) {
-    const auto bytes = static_cast<std::uint32_t>(cells.key_bytes[row] - layout_.key_head +
-                                                  cells.payload_bytes[row] - head);
-    reads[row] = {&decoded[std::min(decoded_bytes, kPageBytes)], bytes, row};
-    decoded_bytes += bytes;
-  }
-  if (decoded_bytes == 0) {
-    return 0;
-  }
-  if (decoded_bytes > kPageBytes || !read_tails(reads, &decoded[2 * kPageBytes - 1])) {
-    return std::nullopt;
-  }
   const std::span starts = std::span(cells.ends).first(rows_);
   std::ranges::fill(starts, 0);
   if (wanted.start_at != 0 && wanted.start_at < wanted.end_at && !keys_have_tails() &&
       Stamp::kLongBytes + wanted.fixed_end <= head) {
     read_column({false, Stamp::kLongBytes + wanted.start_at, sizeof(Wanted::kEndMask)}, 0, starts);
   }
+  thread_local const auto decoded = std::make_unique_for_overwrite<char[]>(2 * kPageBytes);
+  const std::span reads = std::span(cells.tails).first(rows_);
+  std::size_t decoded_bytes = 0;
   std::size_t used = 0;
-  Number* end = &ends.back();  // Only where a tail starts is ever read.
-  for (const TailRead read : reads) {
-    const std::size_t start =
-        std::max(Stamp::kLongBytes + (starts[read.slot] & Wanted::kEndMask), head);
-    const std::size_t unwanted = std::min<std::size_t>(start - head, read.bytes);
+  for (int row = 0; row < rows_; ++row) {
+    const auto bytes = static_cast<std::uint32_t>(cells.key_bytes[row] - layout_.key_head +
+                                                  cells.payload_bytes[row] - head);
+    const std::size_t start = std::max(Stamp::kLongBytes + (starts[row] & Wanted::kEndMask), head);
+    const std::size_t unwanted = std::min<std::size_t>(start - head, bytes);
     const std::size_t place = std::max(used, unwanted) - unwanted;
-    used = place + read.bytes;
-    copy_short(&tails[place + unwanted], read.to + unwanted, read.bytes - unwanted,
-               tails.data() + tails.size());
-    *std::exchange(end, &ends[read.slot]) = place;
+    used = place + bytes;
+    if (std::cmp_greater(used, layout_.tails_end - layout_.symbols_at)) {
+      return std::nullopt;
+    }
+    reads[row] = {&decoded[std::min(decoded_bytes, kPageBytes)], bytes, row};
+    decoded_bytes += bytes;
+    cells.unwanted[row] = unwanted;
+    ends[(row == 0 ? rows_ : row) - 1] = place;  // Only where a tail starts is ever read.
   }
-  return std::cmp_less_equal(used, layout_.tails_end - layout_.symbols_at) ? std::optional(used)
-                                                                           : std::nullopt;
+  if (decoded_bytes > kPageBytes || !read_tails(reads, &decoded[2 * kPageBytes - 1])) {
+    return std::nullopt;
+  }
+  for (const TailRead read : reads) {
+    const std::size_t unwanted = cells.unwanted[read.slot];
+    copy_short(&tails[(read.slot == 0 ? 0 : ends[read.slot - 1]) + unwanted], read.to + unwanted,
+               read.bytes - unwanted, tails.data() + tails.size());
+  }
+  return used;
 }
 
-bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
-  struct Parts {
-    std::vector<Number> tail_ends;
-    std::vector<Field> fields;
-    std::vector<char> tails = std::vector<char>(kPageBytes + kPaddingBytes);
-  };
-  thread_local Parts parts;
-  auto& [tail_ends, fields, tails] = parts;
-  tail_ends.assign(rows_, 0);
-  const auto tail_bytes = fits(wanted) ? trim_tails(wanted, tail_ends, tails) : std::nullopt;
-  if (!tail_bytes) {
-    return false;
-  }
-  fields.clear();
+void PackedNode::append_wanted(const Wanted& wanted, std::span<const Number> tail_ends,
+                               std::string_view tails, std::string& out) const {
+  std::array<Field, UINT8_MAX> fields;
+  std::size_t count = 0;
   for (int index = 0; index < layout_.fields; ++index) {
-    if (is_wanted(field(index), wanted)) {
-      fields.push_back(field(index));
+    if (fields[count] = field(index); is_wanted(fields[count], wanted)) {
+      prefetch_bytes(page_ + fields[count++].column.offset, 2 * kCacheLineBytes);
     }
   }
   const std::size_t start = out.size();
@@ -553,11 +557,11 @@ bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
     out.append(page_ + std::exchange(column.offset, here()), length);
   };
   Layout layout = layout_;
-  out.append(page_, kHeaderBytes + sizeof layout + fields.size() * sizeof(Field));
-  out.append(model_, model().size() + header_.upper_bytes + header_.lower_bytes);
+  out.append(page_, kHeaderBytes + sizeof layout + count * sizeof(Field));
+  out.append(model_, model().size() + ((header_.upper_bytes + header_.lower_bytes) & kOffsetMask));
   keep(layout.keys.above);
   keep(layout.payloads.above);
-  for (std::size_t index = 0; index < fields.size(); ++index) {
+  for (std::size_t index = 0; index < count; ++index) {
     keep(fields[index].column);
     store(&out[start + kHeaderBytes + sizeof layout + index * sizeof(Field)], fields[index]);
   }
@@ -565,27 +569,35 @@ bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
   layout.tail_ends = BitColumn::write(tail_ends, out);
   layout.tail_ends.offset = ends_at;
   layout.symbols_at = layout.tails_at = here();
-  out.append(tails.data(), *tail_bytes);
+  out += tails;
   layout.tails_end = here();
-  layout.fields = fields.size();
+  layout.fields = count;
   layout.tail_form = TailForm::kPlain;
+  layout.shared_symbols = {};
   out.append(kPaddingBytes, '\0');
   store(&out[start + kHeaderBytes], layout);
-  return true;
+}
+
+bool PackedNode::append_trimmed(const Wanted& wanted, std::string& out) const {
+  if (append_without_tails(wanted, out)) {
+    return true;
+  }
+  thread_local std::vector<Number> tail_ends;
+  thread_local std::vector<char> tails(kPageBytes + kPaddingBytes);
+  tail_ends.resize(rows_);
+  const auto tail_bytes = fits(wanted) ? trim_tails(wanted, tail_ends, tails) : std::nullopt;
+  if (tail_bytes) {
+    append_wanted(wanted, tail_ends, {tails.data(), *tail_bytes}, out);
+  }
+  return tail_bytes.has_value();
 }
 
 bool PackedNode::append_without_tails(const Wanted& wanted, std::string& out) const {
-  if (wanted.end_at != 0 || keys_have_tails() || !fits(wanted) ||
-      layout_.payload_head < Stamp::kLongBytes + wanted.fixed_end) {
-    return false;
+  const bool needs_none = end_within_heads(wanted).has_value();
+  if (needs_none) {
+    append_wanted(wanted, {}, {}, out);
   }
-  Layout layout = layout_;
-  layout.tails_at = layout.tails_end = layout.symbols_at;
-  layout.tail_form = TailForm::kPlain;
-  const std::size_t start = out.size();
-  out.append(page_, layout.symbols_at + kPaddingBytes);
-  store(&out[start + kHeaderBytes], layout);
-  return true;
+  return needs_none;
 }
 
 void PackedNode::append_standalone(std::string& out) const {

@@ -172,12 +172,15 @@ class PackedNode : NodeView {
   // Whether unpack() would leave out what is not wanted: every value starts with the lead, and the
   // heads say how much of each tail is.
   bool fits(const Wanted& wanted) const;
+  // If it fits, and all that is wanted lies in the heads: where the wanted variable bytes end in
+  // every value, or zero if there are none.
+  std::optional<std::size_t> end_within_heads(const Wanted& wanted) const;
   // Makes a node of the slots from `first` up to `end`. Returns false if the bytes are malformed.
   bool unpack(char* page, int first, int end, const Wanted* wanted = nullptr) const;
   // Appends a node that is the same to a reader who wants only that. Returns false, having done
   // nothing, if too little would be saved. The bytes must not be changing.
   bool append_trimmed(const Wanted& wanted, std::string& out) const;
-  // The same, and far quicker, but it leaves out only the tails, and only if none is wanted.
+  // The same, and far quicker, but only if no tail is wanted. The bytes may be changing.
   bool append_without_tails(const Wanted& wanted, std::string& out) const;
 
  private:
@@ -202,6 +205,8 @@ class PackedNode : NodeView {
                const char* limit) const;
   std::optional<std::size_t> trim_tails(const Wanted& wanted, std::span<std::uint64_t> ends,
                                         std::span<char> tails) const;
+  void append_wanted(const Wanted& wanted, std::span<const std::uint64_t> tail_ends,
+                     std::string_view tails, std::string& out) const;
   void measure(int first, int end, const Wanted* wanted, Cells& cells) const;
 
   const Header header_;  // The bytes may have any alignment.

@@ -322,6 +322,58 @@ TEST(TightNode, SharesItsSymbolsInThePoolAndHasItsOwnOutside) {
   EXPECT_FALSE(PackedNode::is_sound(foreign));
 }
 
+TEST(TightNode, GivesShortCodesFromItsColumnsAsTheOverlayHasThem) {
+  Wanted wanted{.lead = std::string(1, '\0')};
+  wanted.add_up_to(18, Accounts::kCodeAt);
+  wanted.start_at = 0;
+  const auto code_in = [](const char* value) {
+    return std::string(value + Accounts::kCodeAt, value + load<std::uint16_t>(value + 18));
+  };
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Accounts made(seed, TxnId{1});
+    const std::string packed = pack_after_others(made);
+    std::string overlay(pages::kMostOverlayBytes, '\0');
+    ASSERT_GT(page_format().make_overlay(packed, {}, overlay.data()), 0U);
+    PackedLeaf leaf(packed.data(), overlay.data());
+    // One row gets another code, and one may get a longer one. Each is pending for half of the
+    // seeds.
+    for (const int slot : {7, 30}) {
+      std::string value(value_of(made.node.payload(slot)));
+      slot == 7 ? void(value.replace(Accounts::kCodeAt, 3, "CHF"))
+                : store<std::uint16_t>(&value[18], Accounts::kCodeAt + 3 + seed / 2 % 2);
+      std::string delta;
+      append_delta(value_of(made.node.payload(slot)), value, delta);
+      const LeafChange change{ChangeKind::kUpdate, slot, {TxnId{6}}, {}, delta};
+      std::string encoded;
+      change.encode(encoded);
+      if (seed % 2 != 0 || !leaf.add_pending(change, encoded)) {
+        change.apply(leaf);
+      }
+      change.apply(made.page.bytes);
+    }
+    std::string lent;
+    ASSERT_TRUE(PackedNode(packed.data()).append_without_tails(wanted, lent));
+    ASSERT_TRUE(PackedNode::is_sound(lent));
+    EXPECT_LT(lent.size(), packed.size() / 4);
+    const bool may_trim =
+        PackedLeafView(packed.data(), overlay.data()).can_be_narrowed(wanted, TxnId{9});
+    EXPECT_EQ(may_trim, seed % 4 != 2);
+    for (const std::string& node : {packed, may_trim ? lent : packed}) {
+      ColumnRun run;
+      ASSERT_TRUE(run.try_take(node.data(), ColumnRun::Lasting::kYes, overlay.data(), 3,
+                               made.node.count(), wanted, TxnId{9}));
+      std::vector<std::uint64_t> ends(run.size());
+      run.read_values(18, 2, ends);
+      const char* const* values = run.read_variable(run.size(), {});
+      for (std::size_t row = 0; row < run.size(); ++row) {
+        ASSERT_EQ(std::string(values[row] + Accounts::kCodeAt, values[row] + (ends[row] & 0xFFFF)),
+                  code_in(value_of(made.node.payload(3 + row)).data()));
+      }
+    }
+  }
+}
+
 TEST(TightNode, SettlesOnlyLiveStampsBelowItsMarkAndKeepsTheirWriters) {
   Accounts made(3, TxnId{1});
   std::string packed = pack_after_others(made);
@@ -647,6 +699,8 @@ TEST(PackedNode, DamagedBytesStayWithinBounds) {
       std::size_t pending_bytes = 0;
       leaf.read(made.node.count() > 0 ? made.node.key(0) : "", entry, pending_bytes);
       Wanted wanted;
+      std::string columns;
+      leaf.node().append_without_tails(wanted, columns);
       wanted.add_up_to(1 + made.random() % 20, 22);
       leaf.node().unpack(copy->bytes, leaf.node().find(made.any_key()).slot, leaf.node().count(),
                          round % 2 == 0 ? &wanted : nullptr);
