@@ -2,6 +2,7 @@
 
 import pytest
 from harness import wait_until
+from test_last_checkpoint import checkpoint_position
 
 ROWS = 100_000
 MOST_LEAVES = 900  # Of about 950.
@@ -20,11 +21,13 @@ def misses_of_look_up(cluster, node):
 
 
 def restart(cluster, node):
-    """Replay would make the pages again, and a checkpoint cannot pass a page server's log."""
+    """Replay would make the pages again, so its checkpoint must be past them."""
+    def has_checkpoint():
+        cluster.psql("CHECKPOINT", node=node)  # With page servers, that waits for their log.
+        return checkpoint_position(cluster.folder / f"node{node}") >= loaded
+
     loaded = cluster.status()[0]["saved"]
-    wait_until(lambda: all(each["durable"] >= loaded for each in cluster.status()), "all have it")
-    cluster.rows("SELECT pg_sleep(1)", node)  # Page servers report five times a second.
-    cluster.psql("CHECKPOINT", node=node)
+    wait_until(has_checkpoint, "it has a checkpoint")
     cluster.kill(node)
     cluster.start_node(node)
     cluster.wait_until_all_serve()
@@ -53,6 +56,7 @@ def test_a_voter_reads_what_its_primary_uses(loaded):
 def test_a_switchover_fills_its_targets_cache_first(loaded):
     restart(loaded, 1)
     wait_until(lambda: loaded.switch_over(1), "node1 leads")
+    assert counter(loaded, 1, "pages_warmed") > MOST_LEAVES
     assert misses_of_look_up(loaded, 1) < 100
 
 
