@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import ContextManager
 
@@ -22,6 +23,7 @@ WARM_UP_SECONDS = 6
 CAPACITY_SECONDS = 5
 FEW_SESSIONS = 512
 SICK_SECONDS = 16
+BACKFILL = 1_500_000  # Rows.
 
 
 @dataclass
@@ -182,6 +184,35 @@ def power_cut(lab: Lab) -> Timing:
     return timing
 
 
+def cancel(lab: Lab) -> Timing:
+    """A payment waits for the first row of a backfill, which is then cancelled."""
+    def pay() -> float:
+        payer.execute("UPDATE backfilled SET balance = balance + 1 WHERE id = 1")
+        return time.monotonic()
+
+    def cancel_job() -> None:
+        timing.start = time.monotonic()
+        job.cancel()
+
+    primary = address(lab.primary())
+    with lab.cluster.connect(primary) as job, lab.cluster.connect(primary) as payer:
+        job.execute(f"""CREATE TABLE backfilled (id bigint PRIMARY KEY, balance bigint, ref text);
+            INSERT INTO backfilled SELECT n, 0, md5(n::text) FROM generate_series(1, {BACKFILL}) n;
+            CREATE INDEX ON backfilled (ref)""")
+        with timed(lab) as timing, ThreadPoolExecutor() as pool:
+            job.execute("BEGIN; UPDATE backfilled SET ref = md5(ref) WHERE id = 1")
+            paid = pool.submit(pay)
+            threading.Timer(6, cancel_job).start()
+            with contextlib.suppress(psycopg.errors.QueryCanceled):
+                job.execute("UPDATE backfilled SET ref = md5(ref); SELECT pg_sleep(60)")
+            job.execute("ROLLBACK")
+            timing.remark = (f"the job waited {(time.monotonic() - timing.start) * 1000:.0f} ms, "
+                             f"and the payment {(paid.result() - timing.start) * 1000:.0f} ms")
+            time.sleep(5)
+        job.execute("DROP TABLE backfilled")
+    return timing
+
+
 def sick(fault: Callable[[int], ContextManager[None]]) -> Callable[[Lab], Timing]:
     """The fault takes the primary's process ID."""
     def case(lab: Lab) -> Timing:
@@ -328,7 +359,7 @@ CASES = {"overload": overload, "stall": stall, "failover": failover, "pause": pa
          "slow-pages": slow("pages", disk=True, link=True), "lost-pages": lost_pages,
          "lost-zone": lost_zone("primary"), "other-zone": lost_zone("sync"), "upgrade": upgrade,
          "cold-failover": cold_failover, "cold-switchover": cold_switchover,
-         "power-cut": power_cut, "rebuilt-pages": rebuilt_pages,
+         "cancel": cancel, "power-cut": power_cut, "rebuilt-pages": rebuilt_pages,
          "lossy-link": sick(lambda pid: losing_packets(pid, 5)),
          "short-cpu": sick(lambda pid: short_of_cpu(pid, 0.15))}
 NEED_ROOT = "lossy-link", "short-cpu"

@@ -12,6 +12,7 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core), stranded_(
     Orphan& orphan = orphans_.emplace_back();
     orphan.participant.owner = "rollback after a restart";
     orphan.participant.id = id;
+    orphan.participant.undone_from = 0;
     if (const auto span = state.writers.find(id);
         span != state.writers.end() && !state.snapshot.is_stranded(id)) {
       take_over(orphan, span->second);
@@ -28,6 +29,7 @@ Orphans::Orphans(Core& core, const ReplayState& state) : core_(core), stranded_(
   for (TxnId id = state.snapshot.xmax; id < state.next_id; id = successor(id)) {
     add(id);
   }
+  count_ = orphans_.size();
 }
 
 void Orphans::take_over(Orphan& orphan, VersionSpan span) {
@@ -43,6 +45,8 @@ void Orphans::adopt(Participant& writer, VersionSpan span) {
   Orphan& orphan = adopted_.emplace_back();
   orphan.participant.owner = "rollback in the background";
   orphan.participant.id = writer.id;
+  orphan.participant.undone_from = 0;
+  ++count_;
   take_over(orphan, span);
   orphan.end = std::max(orphan.end, core_.forest.versions.end());
   core_.participants.hand_over(writer, orphan.participant, wakes);
@@ -97,6 +101,7 @@ bool Orphans::step() {
   }
   core_.forest.pool.room().withdraw_inherited(orphan.participant.undo_log_bytes);
   orphans_.pop_front();
+  --count_;
   return true;
 }
 

@@ -1,8 +1,10 @@
-// The transactions that a new primary finds unfinished in the log. Their stamps go on locking their
-// rows, so the node opens at once and rolls them back in the background. A session's rollback that
-// cannot get at a page, or is paused, ends up here too. Room is kept for each until it is done.
+// The transactions that a new primary finds unfinished in the log. The node opens at once and rolls
+// them back in the background, and whoever needs one of their rows sooner undoes that. A session's
+// rollback that is large, cannot get at a page, or is paused, ends up here too. Room is kept for
+// each until it is done.
 #pragma once
 
+#include <atomic>
 #include <list>
 
 #include "txn/core.h"
@@ -18,6 +20,9 @@ class Orphans {
   // From any task. Takes over a writer whose versions are in `span`.
   void adopt(Participant& writer, VersionSpan span);
 
+  // Whether it has so few that a session need not do a large rollback itself. From any task.
+  bool has_time() const { return count_ < kMostWithTimeToSpare; }
+
   // Undoes one page of one of them, each in turn, so that a huge one does not keep the others' rows
   // locked. Returns false if there are none. Throws SqlError if a page is out of reach.
   bool step();
@@ -26,6 +31,9 @@ class Orphans {
   Stranded& stranded() { return stranded_; }
 
  private:
+  // Or sessions could make work faster than one thread undoes it.
+  static constexpr std::size_t kMostWithTimeToSpare = 2;
+
   struct Orphan {
     Participant participant;
     tree::VersionPageNumber first = 0;
@@ -40,6 +48,7 @@ class Orphans {
   Core& core_;
   Stranded stranded_;
   std::list<Orphan> orphans_;  // Used by step() alone.
+  std::atomic<std::size_t> count_ = 0;  // With the adopted.
   runtime::Mutex mutex_;
   std::list<Orphan> adopted_ GUARDED_BY_LOCK(mutex_);
 };

@@ -30,6 +30,9 @@ void Participants::add_writer(Participant& writer) {
   Shard& shard = shard_of(writer.id);
   const std::scoped_lock lock(shard.lock);
   shard.writers.emplace(writer.id, &writer);
+  if (count_undoing(writer) != 0) [[unlikely]] {
+    ++shard.undoing;
+  }
 }
 
 void Participants::release_rows(Participant& writer, runtime::WakeBatch& wakes) {
@@ -43,18 +46,39 @@ void Participants::remove_writer(Participant& writer, runtime::WakeBatch& wakes)
   Shard& shard = shard_of(writer.id);
   const std::scoped_lock lock(shard.lock);
   shard.writers.erase(writer.id);
+  if (count_undoing(writer) != 0) [[unlikely]] {
+    --shard.undoing;
+    writer.undone_from = Participant::kNothingUndone;
+  }
   release_rows(writer, wakes);
 }
 
-void Participants::release_entered_rows(Participant& writer, runtime::WakeBatch& wakes) {
-  const std::scoped_lock lock(shard_of(writer.id).lock);
+void Participants::set_undone_from(Participant& writer, std::uint64_t statement,
+                                   runtime::WakeBatch& wakes) {
+  Shard& shard = shard_of(writer.id);
+  const std::scoped_lock lock(shard.lock);
+  const int before = count_undoing(writer);
+  writer.undone_from = statement;
+  shard.undoing += count_undoing(writer) - before;
   release_rows(writer, wakes);
+}
+
+bool Participants::is_being_undone(const tree::Stamp& stamp) {
+  Shard& shard = shard_of(stamp.writer);
+  if (shard.undoing == 0) [[likely]] {
+    return false;
+  }
+  const std::scoped_lock lock(shard.lock);
+  const auto found = shard.writers.find(stamp.writer);
+  return found != shard.writers.end() && stamp.statement >= found->second->undone_from;
 }
 
 void Participants::hand_over(Participant& writer, Participant& heir, runtime::WakeBatch& wakes) {
   Shard& shard = shard_of(writer.id);
   const std::scoped_lock lock(shard.lock);
   shard.writers[writer.id] = &heir;
+  shard.undoing += count_undoing(heir) - count_undoing(writer);
+  writer.undone_from = Participant::kNothingUndone;
   release_rows(writer, wakes);
 }
 
@@ -82,7 +106,8 @@ TxnId Participants::oldest_writer() {
   return oldest;
 }
 
-bool Participants::enter_row_lock(TxnId id, const LockName& row, LockMode mode) {
+bool Participants::enter_row_lock(TxnId id, const LockName& row, LockMode mode,
+ std::optional<std::uint32_t> statement) {
   Shard& shard = shard_of(id);
   const std::scoped_lock lock(shard.lock);
   const auto found = shard.writers.find(id);
@@ -92,6 +117,9 @@ bool Participants::enter_row_lock(TxnId id, const LockName& row, LockMode mode) 
   Participant& writer = *found->second;
   if (writer.is_stranded) {
     throw left_by_stranded(id);
+  }
+  if (statement && *statement >= writer.undone_from) {
+    return true;
   }
   if (const std::optional<Grant> grant = locks_.enter_holder(writer.locker, row, mode)) {
     writer.entered_rows.push_back(*grant);

@@ -17,6 +17,7 @@
 
 #include "base/spin_lock.h"
 #include "runtime/sync.h"
+#include "tree/stamp.h"
 #include "txn/lock_table.h"
 #include "txn/pins.h"
 #include "txn/records.h"
@@ -32,10 +33,14 @@ struct Participant {
     std::optional<Grant> grant;  // None while only this list knows of the lock.
   };
 
+  static constexpr std::uint64_t kNothingUndone = UINT64_MAX;
+
   Locker locker;
   std::string owner;
   TxnId id{};
   bool is_stranded = false;  // As in stranded.h. Set before it is listed.
+  // Its changes from this statement on are being undone. Guarded by the shard of `id` once listed.
+  std::uint64_t undone_from = kNothingUndone;
   Deadline writing_since = Clock::now();
   std::atomic<tree::VersionPageNumber> first_version_page = kNoVersions;
   std::atomic<std::uint64_t> undo_log_bytes = 0;  // As in VersionSpan.
@@ -55,19 +60,27 @@ class Participants {
 
   // A writer is listed before its first stamp, and until its commit or abort has been appended.
   void add_writer(Participant& writer);
-  // Both release the row locks that waiters have entered for the writer.
+  // Releases the row locks that waiters have entered for the writer.
   void remove_writer(Participant& writer, runtime::WakeBatch& wakes);
-  void release_entered_rows(Participant& writer, runtime::WakeBatch& wakes);
 
   // Lists `heir` in the place of the writer with its ID, whose waiters then wait for the heir.
   void hand_over(Participant& writer, Participant& heir, runtime::WakeBatch& wakes);
+
+  // The writer begins to undo its changes from that statement on, or with kNothingUndone has done
+  // so. Either way it releases the row locks that were entered for it, so that waiters look again.
+  void set_undone_from(Participant& writer, std::uint64_t statement, runtime::WakeBatch& wakes);
+  // Whether the stamp's change is among those, so that anyone may undo it. The answer holds for as
+  // long as the caller keeps the stamp's leaf latched.
+  bool is_being_undone(const tree::Stamp& stamp);
 
   bool is_writing(TxnId id);
   bool is_writing_but_asleep(TxnId id);
   TxnId oldest_writer();  // The greatest ID if there is none but the stranded.
   // Enters the row lock of the writer `id`, unless that has finished. The row's leaf is latched.
-  // Throws SqlError (XX001) for a stranded one.
-  bool enter_row_lock(TxnId id, const LockName& row, LockMode mode);
+  // Throws SqlError (XX001) for a stranded one. A caller that would undo the row's change itself
+  // gives its `statement`. If that is being undone, nothing is entered, so the caller looks again.
+  bool enter_row_lock(TxnId id, const LockName& row, LockMode mode,
+                      std::optional<std::uint32_t> statement = std::nullopt);
   void interrupt_writer(TxnId id, const SqlError& error);
   void list_writers(tree::VersionPageNumber last_page, std::map<TxnId, VersionSpan>& writers);
   // An unfinished writer keeps the floor down as a pin does.
@@ -83,6 +96,7 @@ class Participants {
  private:
   struct alignas(kCacheLineBytes) Shard {
     SpinLock lock;
+    std::atomic<int> undoing = 0;  // Of its writers. Changed under the lock.
     absl::flat_hash_map<TxnId, Participant*> writers;
   };
 
@@ -95,6 +109,9 @@ class Participants {
 
   Shard& shard_of(TxnId id) { return shards_[raw(id) % shards_.size()]; }
   Exclusives& exclusives_of(std::uint64_t table) { return exclusives_[table % exclusives_.size()]; }
+  static int count_undoing(const Participant& writer) {
+    return writer.undone_from != Participant::kNothingUndone ? 1 : 0;
+  }
   void release_rows(Participant& writer, runtime::WakeBatch& wakes);
   void enter_table_locks(std::uint64_t table);
   void count_request(std::uint64_t table, TableLock mode, int change);

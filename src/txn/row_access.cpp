@@ -52,10 +52,30 @@ void RowAccess::check_sizes(std::string_view key, std::size_t value_bytes) {
 
 void RowAccess::latch(std::optional<std::size_t> value_bytes, tree::Scope scope) {
   check_sizes(row_.key, value_bytes.value_or(0));
-  entry_ = SeenStoredTree(view_.of(row_.tree)).copy([&](tree::Forest& forest, TreeId id) {
-    return tree::LatchedEntry::find(forest, id, row_.key, value_bytes, scope);
-  });
-  CHECK(entry_, "tree {} was freed while a transaction writes to it", raw(row_.tree));
+  const auto is_being_undone = [this](const Stamp& stamp) {
+    return core_.participants.is_being_undone(stamp);
+  };
+  while (true) {
+    entry_ = SeenStoredTree(view_.of(row_.tree)).copy([&](tree::Forest& forest, TreeId id) {
+      return tree::LatchedEntry::find(forest, id, row_.key, value_bytes, scope);
+    });
+    CHECK(entry_, "tree {} was freed while a transaction writes to it", raw(row_.tree));
+    if (!entry_->exists()) {
+      return;
+    }
+    const Stamp stamp = entry_->stamp();
+    if (!may_be_locked_by(stamp) || !undoes_ahead_ || !is_being_undone(stamp)) [[likely]] {
+      return;
+    }
+    entry_.reset();
+    undoes_ahead_ = undo_ahead(core_.forest, row_.tree, row_.key, stamp, is_being_undone);
+  }
+}
+
+bool RowAccess::enter_writer(const LockName& name, LockMode mode) {
+  const Stamp stamp = entry_->stamp();
+  return core_.participants.enter_row_lock(
+      stamp.writer, name, mode, undoes_ahead_ ? std::optional(stamp.statement) : std::nullopt);
 }
 
 bool RowAccess::may_be_locked_by(const Stamp& stamp) const {
@@ -120,7 +140,7 @@ bool RowAccess::is_held_elsewhere(LockMode mode, bool will_queue) {
     const Stamp stamp = entry_->stamp();
     if (may_be_locked_by(stamp) && conflict(mode_of(stamp), mode)) {
       is_stamped = will_queue
-                       ? core_.participants.enter_row_lock(stamp.writer, row_, mode_of(stamp))
+                       ? enter_writer(row_, mode_of(stamp))
                        : core_.participants.is_writing(stamp.writer);
     }
   }
@@ -194,7 +214,7 @@ void RowAccess::outwait_writers(std::optional<std::size_t> value_bytes) {
   Deadline deadline = kNever;
   while (has_open_writer()) {
     const LockName stamp{row_.tree, row_.key, entry_->stamp().writer};
-    const bool is_open = core_.participants.enter_row_lock(stamp.writer, stamp, LockMode::kUpdate);
+    const bool is_open = enter_writer(stamp, LockMode::kUpdate);
     entry_.reset();
     if (is_open) {
       // Each of a writer's rollbacks to a savepoint wakes us, and gives us no more time.

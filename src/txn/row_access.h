@@ -42,6 +42,7 @@ class RowAccess {
  private:
   enum class Hold : bool { kByStamp, kExplicitly };
 
+  // First undoes whatever another writer's rollback has yet to undo there.
   void latch(std::optional<std::size_t> value_bytes, tree::Scope scope = tree::Scope::kEntry);
   // Leaves the leaf latched and the lock ours. Otherwise it gives kBusy, kGone or kMoved.
   Outcome acquire(LockMode mode, Hold hold, WaitPolicy policy, Basis basis,
@@ -60,6 +61,8 @@ class RowAccess {
   bool try_insert_unread(std::string_view value);
   // Under the latch, with no such stamp there.
   bool insert_now(std::string_view value);
+  // Under the latch. As Participants::enter_row_lock(), for the entry's stamp.
+  bool enter_writer(const LockName& name, LockMode mode);
   bool has_open_writer() const;
   bool may_be_locked_by(const tree::Stamp& stamp) const;
   // May release the latch. Gives kGone or kMoved, or throws, if no wait here can get us the row.
@@ -86,6 +89,8 @@ class RowAccess {
   const std::size_t locks_before_;
   const std::uint64_t bulk_locks_before_;
   std::optional<tree::Stamp> move_;
+  // The catalog is undone by its writer alone, which has second copies of those versions.
+  bool undoes_ahead_ = raw(row_.tree) > tree::kFixedTrees;
   bool had_turn_ = false;
   bool is_absent_from_view_ = false;
   std::optional<tree::LatchedEntry> entry_;

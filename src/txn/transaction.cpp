@@ -428,7 +428,8 @@ Savepoint Transaction::savepoint() {
           changes_.size(),
           next_bulk_lock_,
           advisory_.count_for_transaction(),
-          private_ ? private_->mark() : nullptr};
+          private_ ? private_->mark() : nullptr,
+ statements_};
 }
 
 // Returns false if a page or room is not to be had, or chores are paused, now or in an earlier
@@ -449,18 +450,33 @@ bool Transaction::undo_after(const UndoList::Mark& kept, Undo undo) {
   return !failed_undo_;
 }
 
+// Those who wait for a row that is still ours enter its lock again.
+void Transaction::set_undone_from(std::uint64_t statement) {
+  runtime::WakeBatch wakes;
+  core_.participants.set_undone_from(self_, statement, wakes);
+}
+
+// A schema change keeps its tables locked until its part of the catalog is as it was.
+bool Transaction::leaves_rollback_to_background() const {
+  constexpr std::uint64_t kMostUndoLogOfSession = 1 << 20;  // About 10 ms of work, in memory.
+  return self_.undo_log_bytes > kMostUndoLogOfSession && !changed_schema_ &&
+         core_.orphans->has_time();
+}
+
 void Transaction::rollback_to(const Savepoint& savepoint) {
   const runtime::Uncancellable whole;  // An undo that stops half way dooms the transaction.
   if (private_) {
     private_->rollback_to(savepoint.private_state);
   }
+  if (!failed_undo_ && undo_.mark() != savepoint.last_versions) {
+    set_undone_from(std::uint64_t{savepoint.statements} + 1);
+  }
   if (!undo_after(savepoint.last_versions, Undo::kPart)) {
     return;
   }
   changes_.cut_to(savepoint.change_bytes);
+  set_undone_from(Participant::kNothingUndone);
   runtime::WakeBatch wakes;
-  // Those who wait for a row that is still ours enter its lock again.
-  core_.participants.release_entered_rows(self_, wakes);
   release_locks_after(savepoint, wakes);
 }
 
@@ -494,7 +510,10 @@ void Transaction::rollback() {
   if (private_) {
     private_->rollback_to(nullptr);
   }
-  if (id() != TxnId{} && !undo_after({}, Undo::kAll)) {
+  if (id() != TxnId{}) {
+    set_undone_from(0);
+  }
+  if (id() != TxnId{} && (leaves_rollback_to_background() || !undo_after({}, Undo::kAll))) {
     core_.orphans->adopt(
         self_, {self_.first_version_page, tree::page_number_of(std::ranges::max(undo_.mark())),
                 self_.undo_log_bytes});

@@ -39,6 +39,7 @@ struct Savepoint {
   std::uint64_t bulk_locks = 0;
   std::size_t advisory_locks = 0;
   PrivateStatePtr private_state;
+  std::uint32_t statements = 0;
 };
 
 class Transaction {
@@ -238,6 +239,8 @@ class Transaction {
   void release_locks_after(const Savepoint& kept, runtime::WakeBatch& wakes);
   enum class Undo : bool { kPart, kAll };  // The second also appends the abort record.
   bool undo_after(const UndoList::Mark& kept, Undo undo);
+  void set_undone_from(std::uint64_t statement);
+  bool leaves_rollback_to_background() const;
   Lsn commit_logged();
   void finish();
   void await_commit(Lsn position);

@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/schedule_point.h"
+#include "log/file_format.h"
 #include "runtime/task.h"
 #include "txn/undo_batch.h"
 
@@ -132,6 +134,25 @@ void undo_version(tree::Forest& forest, TxnId writer, const tree::VersionPage::I
   UndoBatch batch(forest, writer);
   batch.add(item.bytes, item.address);
   undo_chains(forest, batch);
+}
+
+bool undo_ahead(tree::Forest& forest, TreeId tree, std::string_view key, const tree::Stamp& stamp,
+                const std::function<bool(const tree::Stamp&)>& may_undo) {
+  UndoBatch batch(forest, stamp.writer, may_undo);
+  if (stamp.previous == tree::VersionAddress{}) {
+    batch.add_insert(tree, key);
+  } else {
+    std::string bytes;
+    bool is_read = false;
+    if (!log::is_undamaged([&] { is_read = forest.versions.read(stamp.previous, bytes).has_value(); }) ||
+        !is_read) {
+      return false;
+    }
+    batch.add(bytes, stamp.previous);
+  }
+  schedule_point("undo.ahead");
+  batch.undo();
+  return true;
 }
 
 }  // namespace baton::txn

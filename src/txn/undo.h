@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <vector>
 
 #include "tree/forest.h"
@@ -44,5 +45,11 @@ class UndoList {
 void undo_page(tree::Forest& forest, TxnId writer, tree::VersionPageNumber page);
 // The same for one of its versions in such a page.
 void undo_version(tree::Forest& forest, TxnId writer, const tree::VersionPage::Item& item);
+
+// For whoever has met `stamp` on that entry and will not wait for its writer's rollback. Undoes
+// that one change, if it is still there and `may_undo` says so under the latch. Returns false if
+// its version is gone or damaged. Hold no latch.
+bool undo_ahead(tree::Forest& forest, TreeId tree, std::string_view key, const tree::Stamp& stamp,
+                const std::function<bool(const tree::Stamp&)>& may_undo);
 
 }  // namespace baton::txn

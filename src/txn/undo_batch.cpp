@@ -70,13 +70,15 @@ class UndoBatch::LeafEditor {
 void UndoBatch::add(std::string_view version, tree::VersionAddress address) {
   const tree::Version decoded = tree::Version::decode(version);
   const Change change = decoded.replaced ? Change{versions_.copy(version), address} : Change{};
-  const auto add_key = [&](std::string_view key) {
-    keys_.add(decoded.tree, key);
-    changes_.push_back(change);
-    bytes_ += sizeof(Change) + change.version.size();
-  };
+  const auto add_key = [&](std::string_view key) { add_change(decoded.tree, key, change); };
   add_key(decoded.key);
   decoded.for_each_other_key(add_key);
+}
+
+void UndoBatch::add_change(TreeId tree, std::string_view key, const Change& change) {
+  keys_.add(tree, key);
+  changes_.push_back(change);
+  bytes_ += sizeof(Change) + change.version.size();
 }
 
 std::vector<tree::VersionAddress> UndoBatch::undo() {
@@ -131,7 +133,8 @@ std::optional<Stamp> UndoBatch::undo_change(LeafEditor& editor, const KeyBatch::
   const std::optional<int> slot = editor.find(item.key);
   const Stamp stamp = slot ? Stamp::of(editor.leaf().payload(*slot)) : Stamp{};
   const Change& change = changes_[item.number];
-  if (!slot || stamp.writer != writer_ || stamp.previous != change.address) {
+  if (!slot || stamp.writer != writer_ || stamp.previous != change.address ||
+ (may_undo_ && !may_undo_(stamp))) {
     return stamp;
   }
   if (change.version.empty()) {

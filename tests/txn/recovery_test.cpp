@@ -40,7 +40,8 @@ TEST_F(RecoveryTest, ANewPrimaryOpensBeforeItRollsBack) {
   Client client(replica(), tree_);
   EXPECT_TRUE(client.rows() == before);
   EXPECT_EQ(client.set(key_of(3000), "3000"), Outcome::kDone);
-  EXPECT_EQ(client.lock_row(key_of(0), LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kBusy);
+  EXPECT_EQ(client.lock_row(key_of(0), LockMode::kUpdate, WaitPolicy::kNoWait), Outcome::kDone);
+  EXPECT_TRUE(client.rows() == before);
   undoing.resume();
   EXPECT_EQ(client.set(key_of(0), "0"), Outcome::kDone);
   client.commit();
@@ -78,8 +79,7 @@ TEST_F(RecoveryTest, APausedPrimaryLeavesALargeRollbackToItselfLaterOrToTheNextP
   scribble(unfinished);
   primary().pause_chores(true);
   unfinished.rollback();
-  EXPECT_EQ(Client(primary(), tree_).lock_row(key_of(0), LockMode::kUpdate, WaitPolicy::kNoWait),
-            Outcome::kBusy);
+  EXPECT_EQ(primary().open_writers().size(), 1);
   save();
   catch_up();
   promote_replica();
