@@ -36,19 +36,29 @@ class DepthLimit {
                ? kMost
                : depth_.load(std::memory_order_relaxed);
   }
+  // Whether, just now, more than one wait in a hundred has been long enough for a client to notice.
+  bool is_strained(Deadline now) const {
+    return now < strained_until_.load(std::memory_order_relaxed);
+  }
 
  private:
+  void watch_tail(Duration took, Deadline now) REQUIRES_LOCK(lock_);
+
   const unsigned least_;
   const Duration harmless_;
   const Duration shortest_round_;
   std::atomic<unsigned> depth_ = kMost;
   std::atomic<Deadline> holds_until_{};
+  std::atomic<Deadline> strained_until_{};
 
   SpinLock lock_;
   Duration quickest_ GUARDED_BY_LOCK(lock_) = Duration::max();
   Deadline round_ends_ GUARDED_BY_LOCK(lock_){};
   unsigned waits_ GUARDED_BY_LOCK(lock_) = 0;
   unsigned slow_waits_ GUARDED_BY_LOCK(lock_) = 0;
+  Deadline look_ends_ GUARDED_BY_LOCK(lock_){};
+  unsigned waits_in_look_ GUARDED_BY_LOCK(lock_) = 0;
+  unsigned long_waits_in_look_ GUARDED_BY_LOCK(lock_) = 0;
 };
 
 }  // namespace baton::io

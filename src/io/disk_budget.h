@@ -59,6 +59,10 @@ class DiskBudget {
   unsigned depth_for_loans(Deadline now) const;
   // For work that can be put off: 0 after a run of slow syncs, and 1 again some seconds later.
   double spare_pace(Deadline now) const;
+  // For repair (repair_pace.h): whether this disk is holding commits up.
+  bool strains_commits(Deadline now) const {
+    return by_commits_.is_strained(now) || by_reads_.is_strained(now);
+  }
 
  private:
   static constexpr Duration kHarmlessSync = std::chrono::microseconds(1500);

@@ -8,6 +8,7 @@
 
 #include "io/asker.h"
 #include "io/disk_budget.h"
+#include "io/repair_pace.h"
 
 namespace baton::pages {
 namespace {
@@ -17,7 +18,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kFewestFramesToWarm = 8192;
 constexpr std::size_t kPagesWarmedAtOnce = 256;
 constexpr Duration kTimeToReplacePool = 10min;
-constexpr double kLeastWarmingPace = 1.0 / 16;
+constexpr double kLeastPagesWarmedInSecond = 500;
+constexpr double kSecondsInBatch = 0.02;
 constexpr Duration kLongestWarmingNap = 50ms;
 
 // After this a balancer is better off with a cold replica than with none.
@@ -46,7 +48,9 @@ class Warmer::Pass {
   bool take(std::span<const PageId> pages, bool is_hot) {
     for (auto next = pages.begin(); next != pages.end() && has_room(is_hot);) {
       absent_.clear();
-      for (; next != pages.end() && absent_.size() < kPagesWarmedAtOnce && has_room(is_hot);
+      const std::size_t batch =
+          std::min(static_cast<std::size_t>(pace_.rate() * kSecondsInBatch), kPagesWarmedAtOnce);
+      for (; next != pages.end() && absent_.size() < batch && has_room(is_hot);
            ++next) {
         if (pool_.is_cached(*next)) {
           keep(*next, is_hot);
@@ -85,8 +89,8 @@ class Warmer::Pass {
     loaded_ += loaded;
     tally_.pages_warmed += loaded;
     const Deadline now = Clock::now();
-    const double pace = std::max(io::DiskBudget::of_this_node().spare_pace(now), kLeastWarmingPace);
-    Duration least = std::chrono::duration_cast<Duration>((now - began) / pace);
+    const bool commits_suffer = io::DiskBudget::of_this_node().strains_commits(now);
+    Duration least = pace_.next_turn(absent_.size(), commits_suffer, now) - began;
     if (!sweep_.is_hurried && frames_.is_nearly_full()) {
       least = std::max(least, kTimeToReplacePool / static_cast<Duration::rep>(frames_.capacity()) *
                                   static_cast<Duration::rep>(absent_.size()));
@@ -107,6 +111,7 @@ class Warmer::Pass {
   const Sweep& sweep_;
   const bool borrows_ = pool_.holdings().keeping() == Keeping::kNothing;
   double blocks_left_;
+  io::RepairPace pace_{kLeastPagesWarmedInSecond, 16 * kLeastPagesWarmedInSecond, Clock::now()};
   std::uint64_t loaded_ = 0;
   std::vector<PageId> absent_;
 };

@@ -1,5 +1,5 @@
 // Fills the cache ahead of need, from a list of hot pages (hot_pages.h). Thread-safe. It only loads
-// pages, as any task may, and slows down while the log's syncs are slow.
+// pages, as any task may, and slows down while commits suffer (io/repair_pace.h).
 //
 // After a start the list is the node's own, which it saves as it runs. A page server then goes on
 // with its other pages, in order and in large requests. Loans would fill its cache too, but with

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "io/background.h"
+#include "io/disk_budget.h"
 #include "paging/answerer.h"
 #include "paging/urgency.h"
 #include "runtime/wait_event.h"
@@ -44,6 +45,8 @@ class Lender::Sender {
                   .durable = store.log().durable(),
                   .room = store.storage().room().report(),
                   .with_holes = store.storage().holdings().with_holes()};
+    report.strains_commits = channel_.protocol() >= kProtocolWithAskers &&
+                             io::DiskBudget::of_this_node().strains_commits(Clock::now());
     lender_.complete_(report);
     ByteWriter out(channel_.draft());
     report.write(out);

@@ -40,7 +40,8 @@ Question Question::read(ByteReader& in) {
 }
 
 void Report::write(ByteWriter& out) const {
-  out.fixed(held).varint(caught_up).varint(replayed).varint(durable).varint(obeyed);
+  out.fixed(held).varint((strains_commits ? 2 : 0) + (caught_up ? 1 : 0));
+  out.varint(replayed).varint(durable).varint(obeyed);
   out.varint(room.capacity).varint(room.available).varint(room.full).varint(room.log_limit);
   out.varint(with_holes);
   for (const auto [capacity, available] : {room.data_device, room.log_device}) {
@@ -49,13 +50,16 @@ void Report::write(ByteWriter& out) const {
 }
 
 Report Report::read(ByteReader& in) {
-  Report report{in.fixed<pages::ShardSet>(),
-                in.varint<bool>(),
+  const auto held = in.fixed<pages::ShardSet>();
+  const std::uint64_t flags = in.varint();
+  Report report{held,
+                (flags & 1) != 0,
                 in.varint<Lsn>(),
                 in.varint<Lsn>(),
                 in.varint(),
                 {in.varint(), in.varint(), in.varint<bool>(), in.varint<Lsn>()},
-                in.varint<pages::ShardSet>()};
+                in.varint<pages::ShardSet>(),
+ (flags & 2) != 0};
   report.room.data_device = {in.varint(), in.varint()};
   report.room.log_device = {in.varint(), in.varint()};
   return report;

@@ -59,6 +59,7 @@ struct Report {
   std::uint64_t obeyed = 0;  // The last placement whose spare shards it has let go.
   pages::RoomReport room;
   pages::ShardSet with_holes{};  // As in pages/holdings.h.
+  bool strains_commits = false;  // As in io/disk_budget.h. Only from kProtocolWithAskers on.
 
   void write(ByteWriter& out) const;
   static Report read(ByteReader& in);

@@ -5,9 +5,12 @@
 
 #include <deque>
 #include <optional>
+#include <thread>
 #include <utility>
 #include <vector>
 
+#include "io/asker.h"
+#include "io/disk_budget.h"
 #include "log/file_format.h"
 #include "paging/placement.h"
 #include "tree/forest.h"
@@ -17,7 +20,10 @@
 namespace baton::paging {
 namespace {
 
-constexpr std::size_t kPagesInFlight = 96;
+constexpr std::size_t kMostPagesInFlight = 96;
+constexpr std::size_t kFewestPagesInFlight = 8;
+constexpr double kLeastPagesRebuiltInSecond = 400;
+constexpr double kSecondsInFlight = 0.01;
 constexpr Duration kLongestCheckpointWait = std::chrono::seconds(30);
 constexpr Duration kReplayWaitStep = std::chrono::milliseconds(100);
 
@@ -29,11 +35,12 @@ void require_room(const pages::Room& room) {
 
 class Copier {
  public:
-  Copier(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up)
+  Copier(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace, const std::function<bool()>& give_up)
       : forest_(store.forest()),
         holdings_(store.storage().holdings()),
         borrower_(store.storage().borrower()),
         shards_(shards),
+        pace_(pace),
         give_up_(give_up) {}
 
   // Those that no page was missing from.
@@ -103,10 +110,13 @@ class Copier {
     }
     unasked_.push_back({page});
     expected_.push_back(page);
-    if (expected_.size() < kPagesInFlight) {
+    const std::size_t window = pace_.window();
+    if (expected_.size() < window) {
       return true;
     }
-    drain(kPagesInFlight * 3 / 4);
+    const std::size_t asked = unasked_.size();
+    drain(window * 3 / 4);
+    pace_.await_turn(asked);
     pages::Room& room = forest_.pool.room();
     room.await();
     require_room(room);
@@ -141,6 +151,7 @@ class Copier {
   pages::Holdings& holdings_;
   pages::Borrower& borrower_;
   pages::ShardSet shards_;
+  RebuildingPace& pace_;
   const std::function<bool()>& give_up_;
   std::deque<PageId> expected_;
   std::vector<pages::Sought> unasked_;  // The last of those.
@@ -149,7 +160,25 @@ class Copier {
 
 }  // namespace
 
-void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up) {
+RebuildingPace::RebuildingPace(std::function<bool()> lenders_strain_commits)
+    : lenders_strain_commits_(std::move(lenders_strain_commits)),
+      pace_(kLeastPagesRebuiltInSecond, 2 * kLeastPagesRebuiltInSecond, Clock::now()) {}
+
+std::size_t RebuildingPace::window() const {
+  return std::clamp(static_cast<std::size_t>(pace_.rate() * kSecondsInFlight), kFewestPagesInFlight,
+                    kMostPagesInFlight);
+}
+
+void RebuildingPace::await_turn(std::size_t pages) {
+  const Deadline now = Clock::now();
+  const bool commits_suffer =
+      io::DiskBudget::of_this_node().strains_commits(now) || lenders_strain_commits_();
+  std::this_thread::sleep_until(pace_.next_turn(pages, commits_suffer, now));
+}
+
+void copy_shards(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace,
+                 const std::function<bool()>& give_up) {
+  io::read_as(io::Asker::kBulkWork);
   require_room(store.storage().room());
   pages::Holdings& holdings = store.storage().holdings();
   holdings.begin_keeping(shards);
@@ -166,7 +195,7 @@ void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<
       return;
     }
   }
-  Copier copier(store, shards, give_up);
+  Copier copier(store, shards, pace, give_up);
   if (copier.fill() && store.storage().checkpoint_now(after(kLongestCheckpointWait))) {
     holdings.mark_held(copier.whole());
   }

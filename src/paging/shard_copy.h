@@ -6,14 +6,32 @@
 
 #include <functional>
 
+#include "io/repair_pace.h"
 #include "pages/shards.h"
 #include "txn/store.h"
 
 namespace baton::paging {
 
+// One rebuilding's pace, which outlasts a call. Not thread-safe.
+class RebuildingPace {
+ public:
+  // `lenders_strain_commits` says whether any of their reports does so.
+  explicit RebuildingPace(std::function<bool()> lenders_strain_commits = [] { return false; });
+
+  // How many pages may be on their way.
+  std::size_t window() const;
+  // Sleeps until more may be asked for, after those.
+  void await_turn(std::size_t pages);
+
+ private:
+  const std::function<bool()> lenders_strain_commits_;
+  io::RepairPace pace_;
+};
+
 // Returns once the shards are held, or with none of them kept if `give_up` says so. A tree's page
 // that is damaged on every node within reach is left as a hole. Throws SqlError if any other is not
 // to be had, and then holds the shards that missed none. The store must have recovered. Blocks.
-void copy_shards(txn::Store& store, pages::ShardSet shards, const std::function<bool()>& give_up);
+void copy_shards(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace,
+ const std::function<bool()>& give_up);
 
 }  // namespace baton::paging

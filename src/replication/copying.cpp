@@ -3,6 +3,10 @@
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "io/disk_budget.h"
+#include "io/repair_pace.h"
 #include "tree/page_format.h"
 
 namespace baton::replication {
@@ -10,8 +14,13 @@ namespace baton::replication {
 std::unique_ptr<pages::FolderSource> send_copy(pages::Storage& storage, Channel& channel) {
   auto source = std::make_unique<pages::FolderSource>(
       storage, [&channel] { return channel.receive(after(kPatience)); });
+  constexpr double kLeastBytesInSecond = 16 << 20;
+  io::RepairPace pace(kLeastBytesInSecond, 8 * kLeastBytesInSecond, Clock::now());
   for (std::string chunk; source->next(chunk);) {
     channel.send(chunk, after(kPatience));
+    const Deadline now = Clock::now();
+    std::this_thread::sleep_until(
+        pace.next_turn(chunk.size(), io::DiskBudget::of_this_node().strains_commits(now), now));
   }
   return source;
 }

@@ -69,7 +69,8 @@ class ShardCopy : protected HasTwoLenders, public StoreTest {
 
 TEST_F(ShardCopy, TakesEveryPageThatADamagedMapMayName) {
   source_.damaged = PageId{};
-  paging::copy_shards(replica(), pages::ShardSet::kAll, [] { return false; });
+  paging::RebuildingPace pace;
+  paging::copy_shards(replica(), pages::ShardSet::kAll, pace, [] { return false; });
   source_.behind.lend_from(nullptr);
   source_.level.lend_from(nullptr);
   restart_replica();
@@ -98,7 +99,7 @@ TEST_P(ShardCopyInASplit, MissesNoPageOfASplitThatIsBeingReplayed) {
   ship_log();
   within_split.wait_until_reached();
   auto copying = in_background(
-      [this] { paging::copy_shards(replica(), pages::ShardSet::kAll, [] { return false; }); });
+      [this] { paging::RebuildingPace pace; paging::copy_shards(replica(), pages::ShardSet::kAll, pace, [] { return false; }); });
   EXPECT_EQ(copying.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
   within_split.resume();
   copying.get();

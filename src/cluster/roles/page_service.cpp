@@ -402,13 +402,22 @@ bool PageService::obey_placement(txn::Store& store, const std::stop_token& stop)
   const ShardSet sources = held_beyond(fetcher_.sightings(), Lsn{});
   const ShardSet lacking = (let_go() - holdings.held()) & sources;
   if (lacking == ShardSet::kNone || !caught_up_ || !store.has_recovered()) {
+    rebuilding_pace_.reset();
     return false;
+  }
+  if (!rebuilding_pace_) {
+    rebuilding_pace_.emplace([this] {
+      return std::ranges::any_of(fetcher_.sightings(), [](const auto& each) {
+        const paging::Sighting& lender = each.second;
+        return lender.connected && lender.report && lender.report->strains_commits;
+      });
+    });
   }
   // One that could not be copied waits until all the others have had their turn.
   tried_ = lacking - tried_ == ShardSet::kNone ? ShardSet::kNone : tried_;
   const ShardSet shards = first_few(lacking - tried_);
   tried_ = tried_ | shards;
-  paging::copy_shards(store, shards, [&] {
+  paging::copy_shards(store, shards, *rebuilding_pace_, [&] {
     return stop.stop_requested() || (shards & let_go()) == ShardSet::kNone;
   });
   spdlog::info("holds {} shards", count(holdings.held()));

@@ -23,6 +23,7 @@
 #include "paging/fetcher.h"
 #include "paging/lender.h"
 #include "paging/placement.h"
+#include "paging/shard_copy.h"
 #include "txn/store.h"
 
 namespace baton::cluster {
@@ -81,6 +82,7 @@ class PageService {
   std::atomic<bool> caught_up_ = false;
   std::atomic<std::uint64_t> obeyed_ = 0;
   pages::ShardSet tried_{};   // The tender's own.
+  std::optional<paging::RebuildingPace> rebuilding_pace_;  // While it lacks shards.
   paging::Placement newest_;  // The watcher's own. Unlike placement_, it outlives a restart.
 
   mutable ThreadMutex mutex_;

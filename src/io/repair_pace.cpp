@@ -1,0 +1,47 @@
+#include "io/repair_pace.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace baton::io {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kRepairRound = std::chrono::milliseconds(100);
+// Each try that goes too far costs some commits a wait, so near the last such rate it creeps.
+constexpr double kFirstGrowth = 1.5;
+constexpr double kGrowth = 1.1;
+constexpr double kGrowthNearLimit = 1.01;
+constexpr double kNearness = 0.8;
+// It makes up for so much time that it has lost, as by oversleeping.
+constexpr Duration kMostArrears = std::chrono::milliseconds(2);
+
+}  // namespace
+
+void RepairPace::judge(Deadline now) {
+  const double achieved =
+      static_cast<double>(std::exchange(units_, 0)) / Seconds(now - std::exchange(judged_, now)).count();
+  if (have_suffered_) {
+    too_much_ = had_suffered_ ? too_much_ : std::max(std::min(rate_, achieved), floor_);
+    rate_ = std::max(std::min(rate_, achieved) / 2, floor_);
+  } else if (achieved > rate_ / 2) {
+    const bool is_near = rate_ > too_much_ * kNearness && rate_ < too_much_ / kNearness;
+    rate_ *= too_much_ == 0 ? kFirstGrowth : is_near ? kGrowthNearLimit : kGrowth;
+  }
+  had_suffered_ = std::exchange(have_suffered_, false);
+}
+
+Deadline RepairPace::next_turn(std::uint64_t units, bool commits_suffer, Deadline now) {
+  units_ += units;
+  have_suffered_ = have_suffered_ || commits_suffer;
+  if (now >= judged_ + kRepairRound) {
+    judge(now);
+  }
+  turn_ = std::max(turn_, now - kMostArrears) +
+          std::chrono::duration_cast<Duration>(Seconds(static_cast<double>(units) / rate_));
+  return turn_;
+}
+
+}  // namespace baton::io
