@@ -16,6 +16,7 @@
 // long as they leave readers some frames.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -69,6 +70,8 @@ class Room {
   std::uint64_t available() const { return available_; }
   // On a follower. The log beyond this has made no debt yet.
   void note_replayed(Lsn position) { replayed_.store(position, std::memory_order_relaxed); }
+  // Whether replay has yet to pass the saved log that the start found.
+  bool is_recovering() const { return replayed_.load() < std::min(recovery_end_.load(), log_.saved()); }
   void note_leading() {
     recovery_end_ = Lsn{};
     note_replayed(kAnyPosition);

@@ -77,14 +77,14 @@ Storage::Storage(const StorageOptions& options)
   store_.prepare();
   local_.prepare();
   merger_.start();
-  if (options.keeping != Keeping::kNothing) {
+  if (options.keeping == Keeping::kShards) {
     warmer_.start();
   }
 }
 
 void Storage::start_checkpoints(std::function<Checkpoint()> capture) {
   checkpointer_.start(std::move(capture));
-  warmer_.start();  // If it has to borrow, it needs replay too.
+  warmer_.start();  // Replay has begun.
 }
 
 void Storage::stop_checkpoints() {

@@ -25,6 +25,7 @@ constexpr Duration kLongestWarmingNap = 50ms;
 // After this a balancer is better off with a cold replica than with none.
 constexpr Duration kLongestReload = 1min;
 constexpr Duration kBetweenReloads = 200ms;  // While the lenders cannot be reached.
+constexpr Duration kBetweenLooksAtRecovery = 20ms;
 constexpr Duration kBetweenLists = 15s;
 constexpr Duration kBetweenStretches = 1s;
 
@@ -186,7 +187,14 @@ void Warmer::run() {
   }
 }
 
+// Commits wait for recovery, which needs all of the disk.
 void Warmer::reload() {
+  while (is_reloading() && pool_.room().is_recovering()) {
+    reloading_until_ = after(kLongestReload);
+    if (!pause(kBetweenLooksAtRecovery)) {
+      return;
+    }
+  }
   while (is_reloading()) {
     try {
       sweep({.source = [this](std::size_t stretch) { return files_.read(stretch); },

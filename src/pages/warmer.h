@@ -42,7 +42,7 @@ class Warmer {
   void start();
   // Ends that for good, and waits for its thread.
   void stop();
-  // Whether that has yet to read its list. It says so for a minute at most.
+  // Whether that has yet to read its list. It says so for at most a minute after recovery.
   bool is_reloading() const { return Clock::now() < reloading_until_.load(); }
 
   // A smaller cache fills in moments by being used, and none of this is done for it.
