@@ -13,8 +13,9 @@ void DepthLimit::watch_tail(Duration took, Deadline now) {
     waits_in_look_ = long_waits_in_look_ = 0;
   }
   ++waits_in_look_;
-  if (is_slow(took, kUnnoticed, quickest_) && ++long_waits_in_look_ >= 2 &&
-      100 * long_waits_in_look_ > waits_in_look_) {
+  const bool is_long = is_slow(took, kUnnoticed, quickest_);
+  long_waits_in_look_ += is_long ? 1 : 0;
+  if (is_long && long_waits_in_look_ >= 2 && 100 * long_waits_in_look_ > waits_in_look_) {
     strained_until_ = now + kLook;
   }
 }

@@ -21,8 +21,8 @@ constexpr Duration kMostArrears = std::chrono::milliseconds(2);
 }  // namespace
 
 void RepairPace::judge(Deadline now) {
-  const double achieved =
-      static_cast<double>(std::exchange(units_, 0)) / Seconds(now - std::exchange(judged_, now)).count();
+  const double achieved = static_cast<double>(std::exchange(units_, 0)) /
+                          Seconds(now - std::exchange(judged_, now)).count();
   if (have_suffered_) {
     too_much_ = had_suffered_ ? too_much_ : std::max(std::min(rate_, achieved), floor_);
     rate_ = std::max(std::min(rate_, achieved) / 2, floor_);

@@ -1,8 +1,8 @@
-// How fast a shard is rebuilt, a replica copied or a cache filled: as fast as commits do not notice, but never below
-// a floor, so that it ends. It does no I/O. Not thread-safe.
+// How fast a shard is rebuilt, a replica copied or a cache filled: as fast as commits do not
+// notice, but never below a floor, so that it ends. It does no I/O. Not thread-safe.
 //
-// A rank at the disk is not enough. A disk with a cap on its rate answers at once until that is used
-// up, and then has everyone wait, however few requests the repair has there.
+// A rank at the disk is not enough. A disk with a cap on its rate answers at once until that is
+// used up, and then has everyone wait, however few requests the repair has there.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +14,8 @@ namespace baton::io {
 class RepairPace {
  public:
   // The rates are in units a second, of whatever the work is counted in.
-  RepairPace(double floor, double first_rate, Deadline now) : floor_(floor), rate_(first_rate), judged_(now), turn_(now) {}
+  RepairPace(double floor, double first_rate, Deadline now)
+      : floor_(floor), rate_(first_rate), judged_(now), turn_(now) {}
 
   // When the work may go on, after so many more units.
   Deadline next_turn(std::uint64_t units, bool commits_suffer, Deadline now);

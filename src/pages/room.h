@@ -71,7 +71,9 @@ class Room {
   // On a follower. The log beyond this has made no debt yet.
   void note_replayed(Lsn position) { replayed_.store(position, std::memory_order_relaxed); }
   // Whether replay has yet to pass the saved log that the start found.
-  bool is_recovering() const { return replayed_.load() < std::min(recovery_end_.load(), log_.saved()); }
+  bool is_recovering() const {
+    return replayed_.load() < std::min(recovery_end_.load(), log_.saved());
+  }
   void note_leading() {
     recovery_end_ = Lsn{};
     note_replayed(kAnyPosition);

@@ -51,8 +51,7 @@ class Warmer::Pass {
       absent_.clear();
       const std::size_t batch =
           std::min(static_cast<std::size_t>(pace_.rate() * kSecondsInBatch), kPagesWarmedAtOnce);
-      for (; next != pages.end() && absent_.size() < batch && has_room(is_hot);
-           ++next) {
+      for (; next != pages.end() && absent_.size() < batch && has_room(is_hot); ++next) {
         if (pool_.is_cached(*next)) {
           keep(*next, is_hot);
         } else if (borrows_ || !pool_.holdings().lacks(*next)) {

@@ -59,7 +59,7 @@ Report Report::read(ByteReader& in) {
                 in.varint(),
                 {in.varint(), in.varint(), in.varint<bool>(), in.varint<Lsn>()},
                 in.varint<pages::ShardSet>(),
- (flags & 2) != 0};
+                (flags & 2) != 0};
   report.room.data_device = {in.varint(), in.varint()};
   report.room.log_device = {in.varint(), in.varint()};
   return report;

@@ -35,7 +35,8 @@ void require_room(const pages::Room& room) {
 
 class Copier {
  public:
-  Copier(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace, const std::function<bool()>& give_up)
+  Copier(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace,
+         const std::function<bool()>& give_up)
       : forest_(store.forest()),
         holdings_(store.storage().holdings()),
         borrower_(store.storage().borrower()),

@@ -32,6 +32,6 @@ class RebuildingPace {
 // that is damaged on every node within reach is left as a hole. Throws SqlError if any other is not
 // to be had, and then holds the shards that missed none. The store must have recovered. Blocks.
 void copy_shards(txn::Store& store, pages::ShardSet shards, RebuildingPace& pace,
- const std::function<bool()>& give_up);
+                 const std::function<bool()>& give_up);
 
 }  // namespace baton::paging

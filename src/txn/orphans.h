@@ -47,7 +47,7 @@ class Orphans {
 
   Core& core_;
   Stranded stranded_;
-  std::list<Orphan> orphans_;  // Used by step() alone.
+  std::list<Orphan> orphans_;           // Used by step() alone.
   std::atomic<std::size_t> count_ = 0;  // With the adopted.
   runtime::Mutex mutex_;
   std::list<Orphan> adopted_ GUARDED_BY_LOCK(mutex_);

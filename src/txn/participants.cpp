@@ -107,7 +107,7 @@ TxnId Participants::oldest_writer() {
 }
 
 bool Participants::enter_row_lock(TxnId id, const LockName& row, LockMode mode,
- std::optional<std::uint32_t> statement) {
+                                  std::optional<std::uint32_t> statement) {
   Shard& shard = shard_of(id);
   const std::scoped_lock lock(shard.lock);
   const auto found = shard.writers.find(id);

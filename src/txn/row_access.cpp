@@ -139,9 +139,8 @@ bool RowAccess::is_held_elsewhere(LockMode mode, bool will_queue) {
   if (entry_->exists()) {
     const Stamp stamp = entry_->stamp();
     if (may_be_locked_by(stamp) && conflict(mode_of(stamp), mode)) {
-      is_stamped = will_queue
-                       ? enter_writer(row_, mode_of(stamp))
-                       : core_.participants.is_writing(stamp.writer);
+      is_stamped = will_queue ? enter_writer(row_, mode_of(stamp))
+                              : core_.participants.is_writing(stamp.writer);
     }
   }
   return core_.bulk_locks.find_holders(transaction_.self_.locker, row_, mode, will_queue) ||

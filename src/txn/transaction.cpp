@@ -429,7 +429,7 @@ Savepoint Transaction::savepoint() {
           next_bulk_lock_,
           advisory_.count_for_transaction(),
           private_ ? private_->mark() : nullptr,
- statements_};
+          statements_};
 }
 
 // Returns false if a page or room is not to be had, or chores are paused, now or in an earlier

@@ -144,7 +144,8 @@ bool undo_ahead(tree::Forest& forest, TreeId tree, std::string_view key, const t
   } else {
     std::string bytes;
     bool is_read = false;
-    if (!log::is_undamaged([&] { is_read = forest.versions.read(stamp.previous, bytes).has_value(); }) ||
+    if (!log::is_undamaged(
+            [&] { is_read = forest.versions.read(stamp.previous, bytes).has_value(); }) ||
         !is_read) {
       return false;
     }

@@ -134,7 +134,7 @@ std::optional<Stamp> UndoBatch::undo_change(LeafEditor& editor, const KeyBatch::
   const Stamp stamp = slot ? Stamp::of(editor.leaf().payload(*slot)) : Stamp{};
   const Change& change = changes_[item.number];
   if (!slot || stamp.writer != writer_ || stamp.previous != change.address ||
- (may_undo_ && !may_undo_(stamp))) {
+      (may_undo_ && !may_undo_(stamp))) {
     return stamp;
   }
   if (change.version.empty()) {

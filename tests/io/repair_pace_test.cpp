@@ -17,7 +17,7 @@ struct Repaired {
 // A minute, on a disk that has so many units a second to spare, and could do a million.
 Repaired repair_with_room_for(double spare) {
   constexpr double kFloor = 400;
-  constexpr std::uint64_t kBatch = 4;
+  constexpr int kBatch = 4;
   const Deadline start = Clock::now();
   RepairPace pace(kFloor, kFloor, start);
   std::uint64_t units = 0;

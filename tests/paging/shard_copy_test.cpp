@@ -98,8 +98,10 @@ TEST_P(ShardCopyInASplit, MissesNoPageOfASplitThatIsBeingReplayed) {
   Gate within_split("replay.after_page_latch", GetParam());
   ship_log();
   within_split.wait_until_reached();
-  auto copying = in_background(
-      [this] { paging::RebuildingPace pace; paging::copy_shards(replica(), pages::ShardSet::kAll, pace, [] { return false; }); });
+  auto copying = in_background([this] {
+    paging::RebuildingPace pace;
+    paging::copy_shards(replica(), pages::ShardSet::kAll, pace, [] { return false; });
+  });
   EXPECT_EQ(copying.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
   within_split.resume();
   copying.get();

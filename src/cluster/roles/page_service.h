@@ -81,7 +81,7 @@ class PageService {
   const pages::Keeping keeping_;
   std::atomic<bool> caught_up_ = false;
   std::atomic<std::uint64_t> obeyed_ = 0;
-  pages::ShardSet tried_{};   // The tender's own.
+  pages::ShardSet tried_{};                                // The tender's own.
   std::optional<paging::RebuildingPace> rebuilding_pace_;  // While it lacks shards.
   paging::Placement newest_;  // The watcher's own. Unlike placement_, it outlives a restart.
 
