@@ -38,7 +38,8 @@ class DepthLimit {
   }
   // Whether, just now, more than one wait in a hundred has been long enough for a client to notice.
   bool is_strained(Deadline now) const {
-    return now < strained_until_.load(std::memory_order_relaxed);
+    const Deadline until = strained_until_.load(std::memory_order_relaxed);
+    return now < until && until < now + kLifetime;  // Tests note waits that are far ahead.
   }
 
  private:
