@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/schedule_point.h"
+#include "runtime/heap.h"
 #include "runtime/heap_sizes.h"
 #include "tree/excerpt.h"
 
@@ -121,16 +122,23 @@ void ScanLoans::plan(const Target& from, const Need& need) {
   is_from_disk_ ? read(first, need) : ask(first, need);
 }
 
-// As far as their parent goes.
+// As far as their parent goes. A loan costs both ends more than a leaf does, and the lender's disk
+// a request. So a scan that is under way goes on to the end of a run, while there is memory.
 void ScanLoans::list_leaves(const Target& from, const Need& need, std::size_t most) {
   const std::size_t first = leaves_.size();
   const int step = way_ == Way::kForward ? 1 : -1;
+  const bool ends_with_run = !is_from_disk_ && last_batch_ > 0 && !runtime::heap::is_tight();
+  const auto has_room_for = [&](PageId page) {
+    const std::size_t listed = leaves_.size() - first;
+    return listed < most || (ends_with_run && listed < most + pages::kPagesInRun &&
+                             (raw(page) ^ raw(leaves_.back().page)) < pages::kPagesInRun);
+  };
   while (const std::optional<Path> path = descend(forest_, tree_, from, 1)) {
     const pages::RacyReads racy;
     const NodeView parent(path->node.data());
     const int count = parent.count();
     for (int slot = from.slot_in(parent);
-         slot >= 0 && slot < count && leaves_.size() < first + most; slot += step) {
+         slot >= 0 && slot < count && has_room_for(parent.child(slot)); slot += step) {
       const int beyond = std::max(slot, slot + step);
       const std::optional fence = beyond < count ? parent.key(beyond) : parent.fences().upper;
       leaves_.push_back({parent.child(slot), std::optional<std::string>(fence)});
