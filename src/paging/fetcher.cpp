@@ -1,6 +1,7 @@
 #include "paging/fetcher.h"
 
 #include <pthread.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <tuple>
@@ -18,6 +19,8 @@ using pages::Loan;
 
 // A copy with this many questions counts as twice as slow. Fewer would split every batch.
 constexpr int kQueueThatDoubles = 32;
+// Any copy but a page's usual one counts as so many times slower.
+constexpr int kFactorForOtherCopies = 3;
 constexpr int kHedgeFactor = 4;
 constexpr Duration kSoonestHedge = 3ms;
 constexpr Duration kLatestHedge = 100ms;
@@ -102,6 +105,7 @@ struct Fetcher::Peer {
   bool can_lend(PageId page) const { return connected && covers(report->held, page); }
 
   std::string name;
+  std::uint64_t hash_of_name = 0;
   std::uint64_t process = 0;
   std::optional<Report> report;
   bool connected = false;
@@ -137,6 +141,7 @@ void Fetcher::set_lenders(const std::vector<Contact>& contacts) {
     }
     Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
     peer.name = contact.name;
+    peer.hash_of_name = XXH3_64bits(contact.name.data(), contact.name.size());
     peer.process = contact.process;
     for (const auto& earlier : old) {
       if (earlier && earlier->name == contact.name && !earlier->proven) {
@@ -212,7 +217,26 @@ void Fetcher::flush() {
   }
 }
 
+// Every borrower comes to the same one, so a page is cached once and not on each server that has
+// it. When a server goes, only its runs move, and they spread evenly over the other copies.
+const Fetcher::Peer* Fetcher::usual_copy_of(PageId page) const {
+  const std::uint64_t run = raw(page) / pages::kPagesInRun;
+  const Peer* usual = nullptr;
+  std::uint64_t highest = 0;
+  for (const auto& peer : peers_) {
+    if (peer->can_lend(page)) {
+      const std::array both{run, peer->hash_of_name};
+      if (const std::uint64_t score = XXH3_64bits(both.data(), sizeof both); score >= highest) {
+        usual = peer.get();
+        highest = score;
+      }
+    }
+  }
+  return usual;
+}
+
 Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
+  const Peer* const usual = usual_copy_of(job.loan->page);
   const bool awaits_proven =
       now < job.began + kLongestWaitForProven &&
       std::ranges::any_of(job.asked, [](const Peer* peer) { return peer->report->caught_up; });
@@ -233,7 +257,8 @@ Fetcher::Peer* Fetcher::choose(const Job& job, Deadline now) const {
     const Duration stuck = peer->unanswered.empty() ? Duration::zero() : now - peer->owed_since;
     const std::tuple cost(is_unproven,
                           peer->report->replayed + kFarBehindBytes < job.loan->needed.position,
-                          std::max(latency, stuck) * (queued + kQueueThatDoubles));
+                          std::max(latency, stuck) * (queued + kQueueThatDoubles) *
+                              (peer.get() == usual ? 1 : kFactorForOtherCopies));
     if (best == nullptr || cost < best_cost) {
       best = peer.get();
       best_cost = cost;

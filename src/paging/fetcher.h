@@ -1,9 +1,10 @@
 // Gets pages from whichever nodes hold them. Thread-safe.
 //
-// A question goes to the copy that should answer soonest. If it takes a few times longer than that
-// copy usually does, it goes to the next copy as well, and the first answer counts. A loan fails
-// once no copy has been within reach for a few seconds: with XX001 if all that are within reach
-// are damaged, and then at once the next time, so that whoever passes over the page is not held up.
+// A question goes to its page's usual copy, unless another should answer much sooner. If it takes a
+// few times longer than that copy usually does, it goes to the next copy as well, and the first
+// answer counts. A loan fails once no copy has been within reach for a few seconds: with XX001 if
+// all that are within reach are damaged, and then at once the next time, so that whoever passes
+// over the page is not held up.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -67,6 +68,7 @@ class Fetcher final : public pages::PageSource {
   void flush();
   void dispatch(const std::shared_ptr<Job>& job, Deadline now);
   bool is_damaged_everywhere(const Job& job) const;
+  const Peer* usual_copy_of(PageId page) const;
   Peer* choose(const Job& job, Deadline now) const;
   void look_again_at(const std::shared_ptr<Job>& job, Deadline time);
   void look_again(const std::shared_ptr<Job>& job, Deadline now);
