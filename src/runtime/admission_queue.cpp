@@ -34,10 +34,15 @@ AdmissionQueue::Parked::Parked(AdmissionQueue& room, Fiber& fiber) : room_(room)
   const bool is_reading = wait.name == "DataFileRead";
   fiber.may_read = fiber.may_read || is_reading;
   const bool is_session = fiber.admitted_at != Deadline{};
-  if (!is_session || wait.type == "Client" || event == &kAdmission || wait.name == "QueryMemory" ||
-      fiber.kind() >= Work::kLong) {
+  if (!is_session || wait.type == "Client" || event == &kAdmission || fiber.kind() >= Work::kLong) {
     return;
   }
+  const int costly = fiber.kind() == Work::kMiddle ? 1 : 0;
+  if (wait.name == "QueryMemory") {
+    room_.costly_awaiting_memory_ += awaits_memory_ = costly;
+    return;
+  }
+  room_.costly_reading_ += costly_reads_ = is_reading ? costly : 0;
   reads_ = is_reading ? 1 : 0;
   bytes_ = std::clamp<std::int64_t>(fiber.heap_account.held + heap::detail::tally.net, 0,
                                     kMostOfAShortRequest);
@@ -55,8 +60,21 @@ bool AdmissionQueue::is_short_only_of_reads(Work kind) const {
          ready_.count(kind) < kMostReady / 2 && !is_out_of_memory();
 }
 
+// When scans are what a disk is short of, they fill the heap, and the next ones wait for that. If
+// their sessions' other requests went on freely, nearly every session would soon be in that wait,
+// and each scan would take seconds. Here the wait is spread over all their requests.
+bool AdmissionQueue::awaits_readers_memory(Work kind, Deadline now) const {
+  constexpr int kFew = 2;
+  constexpr Duration kLongestPause = std::chrono::milliseconds(50);
+  return kind != Work::kFresh && costly_awaiting_memory_ >= kFew && costly_reading_ >= kFew &&
+         now < last_costly_admitted_ + kLongestPause;
+}
+
 bool AdmissionQueue::try_pass(Fiber& fiber, Deadline now) {
   const Work kind = fiber.kind();
+  if (awaits_readers_memory(kind, now)) [[unlikely]] {
+    return false;
+  }
   if (!fiber.may_read && is_short_only_of_reads(kind)) [[unlikely]] {
     fiber.left_in_turn = 0;
   } else if (is_used_up()) [[unlikely]] {
@@ -71,6 +89,7 @@ bool AdmissionQueue::try_pass(Fiber& fiber, Deadline now) {
   }
   fiber.admitted_at = now;
   fiber.may_read = false;
+  last_costly_admitted_ = kind != Work::kFresh ? now : last_costly_admitted_;
   return true;
 }
 
@@ -115,6 +134,7 @@ AdmissionQueue::Waiter& AdmissionQueue::choose(Work kind, Deadline now) {
 void AdmissionQueue::admit(Waiter& waiter, Deadline now) {
   remove(waiter);
   last_admitted_ = waiter.fiber.admitted_at = now;
+  last_costly_admitted_ = waiter.kind != Work::kFresh ? now : last_costly_admitted_;
   waiter.fiber.may_read = false;
   waiter.fiber.left_in_turn = kRequestsInTurn - 1;
   waiter.fiber.unpark();
@@ -128,7 +148,8 @@ void AdmissionQueue::let_in(Deadline now) {
   trials_ = 0;
   const bool is_overdue = ++steps_ % kMostStepsUnserved == 0;
   for (const Work kind : {Work::kFresh, Work::kMiddle}) {
-    if (!line_of(kind).empty() && (is_overdue || ready_.count(kind) < kMostReady)) {
+    if (!line_of(kind).empty() && (is_overdue || ready_.count(kind) < kMostReady) &&
+ !awaits_readers_memory(kind, now)) {
       admit(choose(kind, now), now);
     }
   }

@@ -51,11 +51,15 @@ class AdmissionQueue {
     ~Parked() {
       room_.reading_ -= reads_;
       room_.held_bytes_ -= bytes_;
+      room_.costly_reading_ -= costly_reads_;
+      room_.costly_awaiting_memory_ -= awaits_memory_;
     }
 
    private:
     AdmissionQueue& room_;
     int reads_ = 0;
+    int costly_reads_ = 0;
+    int awaits_memory_ = 0;
     std::int64_t bytes_ = 0;
   };
 
@@ -83,6 +87,7 @@ class AdmissionQueue {
   bool is_out_of_memory() const;
   bool is_used_up() const { return reading_ >= kMostReading || is_out_of_memory(); }
   bool is_short_only_of_reads(Work kind) const;
+  bool awaits_readers_memory(Work kind, Deadline now) const;
   void remove(Waiter& waiter);
   void admit(Waiter& waiter, Deadline now);
   void try_one(Deadline now);
@@ -93,11 +98,14 @@ class AdmissionQueue {
   std::array<QuietOnes, 2> quiet_ones_;  // Each line's new and quiet sessions, by arrival.
   std::uint64_t late_turns_ = 0;
   int reading_ = 0;
+  int costly_reading_ = 0;
+  int costly_awaiting_memory_ = 0;
   std::int64_t held_bytes_ = 0;
   std::uint64_t steps_ = 0;
   std::uint64_t shortage_ = 1;  // Numbers the times for which reads or memory are used up.
   int trials_ = 0;              // In this one.
   Deadline last_admitted_;
+  Deadline last_costly_admitted_;
 };
 
 }  // namespace baton::runtime

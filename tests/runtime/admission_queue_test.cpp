@@ -109,6 +109,42 @@ TEST_F(Admission, SoDoesTheMemoryOfRequestsThatAreUnderWay) {
   });
 }
 
+TEST_F(Admission, CostlySessionsWaitWhileOthersAwaitTheMemoryOfThoseThatRead) {
+  static constexpr WaitEvent kMemory{"IPC", "QueryMemory"};
+  const auto passes = [](std::vector<const WaitEvent*> waits, Duration worked, Duration later) {
+    bool passed = false;
+    Watermark stuck;
+    Watermark released;
+    Scheduler scheduler(1);
+    const Deadline now = Clock::now();
+    const auto try_pass = [](Duration its_work, Deadline time) {
+      Fiber& fiber = *Fiber::running();
+      fiber.worked = its_work;
+      return fiber.worker().admission_queue().try_pass(fiber, time);
+    };
+    for (const WaitEvent* event : waits) {
+      scheduler.spawn([&, event] {
+        EXPECT_TRUE(try_pass(kMiddleWork, now));
+        stuck.advance(stuck.value() + 1);
+        const Waiting waiting(*event);
+        pass(released);
+      });
+    }
+    scheduler.spawn([&] {
+      pass(stuck, waits.size());
+      passed = try_pass(worked, now + later);
+      released.advance(1);
+    });
+    pass(released);
+    return passed;
+  };
+  const std::vector both{&kReading, &kReading, &kMemory, &kMemory};
+  EXPECT_FALSE(passes(both, kMiddleWork, {}));
+  EXPECT_TRUE(passes(both, {}, {}));
+  EXPECT_TRUE(passes(both, kMiddleWork, std::chrono::seconds(1)));
+  EXPECT_TRUE(passes({&kMemory, &kMemory, &kMemory}, kMiddleWork, {}));
+}
+
 TEST_F(Admission, ACancelGivesThePlaceUp) {
   while_stuck(AdmissionQueue::kMostReading, kReading, 0, [] {
     Task::current().interrupt({sqlstate::kQueryCanceled, "cancelled"});
