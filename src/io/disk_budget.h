@@ -35,7 +35,7 @@ class DiskBudget {
   static constexpr unsigned kMostDepth = DepthLimit::kMost;
   static constexpr unsigned kLeastPressingDepth = 8;
   static constexpr unsigned kLeastPatientDepth = 4;  // With less, long reports take seconds.
-  static constexpr unsigned kLeastDepthOfLoans = 2;
+  static constexpr unsigned kLeastDepthOfLoans = 4;
 
   // The process has one.
   static DiskBudget& of_this_node();
@@ -66,8 +66,9 @@ class DiskBudget {
 
  private:
   static constexpr Duration kHarmlessSync = std::chrono::microseconds(1500);
-  static constexpr Duration kHarmlessUnawaitedSync = std::chrono::milliseconds(2);
-  static constexpr Duration kHarmlessRead = std::chrono::milliseconds(1);
+  // These two include the thread's wait for a core, which fewer requests would not shorten.
+  static constexpr Duration kHarmlessUnawaitedSync = std::chrono::milliseconds(4);
+  static constexpr Duration kHarmlessRead = std::chrono::microseconds(2500);
   static constexpr Duration kHarmlessLag = std::chrono::milliseconds(20);
   static constexpr Duration kReadRound = std::chrono::milliseconds(4);
   static constexpr Duration kLagRound = std::chrono::milliseconds(10);

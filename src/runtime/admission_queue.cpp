@@ -149,7 +149,7 @@ void AdmissionQueue::let_in(Deadline now) {
   const bool is_overdue = ++steps_ % kMostStepsUnserved == 0;
   for (const Work kind : {Work::kFresh, Work::kMiddle}) {
     if (!line_of(kind).empty() && (is_overdue || ready_.count(kind) < kMostReady) &&
- !awaits_readers_memory(kind, now)) {
+        !awaits_readers_memory(kind, now)) {
       admit(choose(kind, now), now);
     }
   }

@@ -100,8 +100,8 @@ TEST(DiskBudget, SlowReadsOfWritersHoldBackLoansAndLongWorkButNoWriter) {
     return sum / 10'000;
   };
   EXPECT_EQ(mean_read(0us), 100us);
-  EXPECT_LT(mean_read(70us), 1ms);
-  EXPECT_GT(mean_read(70us), 700us);  // It gives up no more than it must.
+  EXPECT_LT(mean_read(200us), 2500us);
+  EXPECT_GT(mean_read(200us), 1750us);  // It gives up no more than it must.
   EXPECT_LE(budget.depth_for_sessions(Rank::kPatient, now), 14);
   EXPECT_EQ(budget.depth_for_sessions(Rank::kPressing, now), DiskBudget::kMostDepth);
   EXPECT_EQ(budget.depth(Rank::kPatient, now), DiskBudget::kMostDepth);
