@@ -1,7 +1,7 @@
 # Wide values apart from a row's narrow columns
 
-**This is a design. Only the ground for it is built:** one file knows what a large cell means, and
-one class writes rows. No value is kept apart yet, and no figure here is from a built side tree.
+A row's wide values lie in a second tree under the row's key, and its stamp stays its only lock.
+[The manual](../docs/wide-values.md) has the rules, and `src/catalog/side_entry.h` the format.
 
 ## The problem
 
@@ -33,125 +33,100 @@ times the CPU to load, and its dump read 23% more leaves.
 | Cache columns and rows | On paper. Payments' reads remain, and each start reads everything |
 | **A side entry under the row's key** | Chosen. Pages, log records, replay, lending and backups do not change |
 
-## What is built
+## What it gains and costs
 
-- `catalog/large_values.h` alone takes a large cell apart and reads or writes the side tree's entries.
-  Before, the encoder, the reader, the change recorder and two operators each did.
-- `catalog/row_writer.h` alone changes the side tree for a row that exists, always in the order row,
-  change record, side tree. Builds go through `RowEncoder::encode_for_build`. The encoder's own
-  `write_large_values` is private, so no new path can change that order.
-- `tests/sql/cases/write/replaced_large_values.case` needs old values of rows that are newer than the
-  statement. With the side tree changed before the record, it fails with XX001.
-
-Neither change is meant to gain or cost anything, and neither was timed.
+FIGURES
 
 ## The format
 
 - **The cell** has `kLargeFlag` and no bytes. A pointer has 12, so each cell says where its value is,
-  and rows of all kinds can share a table and a layout. NULL never moves.
+  and rows of all kinds share a table and a layout. NULL never moves.
 - **The entry** lies in `large_value_tree`, under `0xFF` and the row's key. It has all of the row's
-  moved values, each as a column position, a length and the stored bytes. It exists exactly when the
-  row has such a cell. Values are not compressed, since packed leaves do that.
-- **Large values keep their path.** They leave first, as today, and what remains fits one entry.
+  moved values. The last has no length, which spares a packed leaf a column of bits.
+- **Large values keep their path.** They leave first, and what remains fits one entry.
 - **A row whose key has all 2,704 bytes keeps its values,** as the prefix would not fit.
-- **Key columns never move.** Foreign keys and rechecks read them on hot paths.
-- It waits for cluster version 6, since an older release would take the empty cell for a pointer.
 
 A third tree looked better at first: no prefix, and rewrites could build it in whole pages. It lost
 because a transaction reads with its snapshot's shape and writes with the newest. It could then meet
-its own row, or recheck another's, with a cell that points into a tree which its shape lacks. For the
-same reason **readers must obey the cell, never the column's setting.**
+its own row with a cell that points into a tree which its shape lacks. For the same reason **readers
+obey the cell, never the column's setting.**
 
-An edition number in the cell and the entry would turn a late read into an error. It was set aside
-because a byte is about 4% of a narrow row, and it starts again when a key is deleted and reused.
+A side entry changes only in the statement that writes its row, after the row. So a view sees both
+changes or neither. Only a reader that goes by its lock and not by a view can be late, and each of
+those reads before it writes. A key-share lock does not keep updates out, so its holders read both
+through one view. An edition number in the cell would have turned a late read into an error, but a
+byte is 4% of a narrow row.
 
-`ALTER COLUMN ... SET STORAGE` is refused today, so giving it a meaning changes no program that
-works. But PostgreSQL's dumps carry `EXTERNAL` for values of any size that should not be compressed.
-So it should move only values of 64 bytes or more, and `MAIN` none. Note that `alter::SetStorage` is
-taken: it is `SET (options)`.
+## Where the design was changed
 
-## Locks and snapshots
+| The design had | What was built | Why |
+|---|---|---|
+| The choice stored in the shape, by a sample of the column | A rule for each row, and one bit in memory: whether the table exceeds 64 MB | Since readers obey the cell, nothing has to agree. A first load then needs no schema change on its way, however many sessions send it |
+| Side entries held back as one more tree in a load | A **joined** row: the stored row with its entry after it, split as it is written | One sort serves both, the row always goes first, and a published table's load stays in batches. Rewrites use the same form |
+| Keys in a packed leaf's run of columns | A run refuses a leaf where a wanted cell is flagged | Scans of narrow text keep their runs, and the others wait for the side tree anyway. `may_have_bits` alone would have refused every leaf whose rows differ by 256 bytes, so the flags are then read |
+| A new log record for the move, and locks on its rows | Neither | Below |
 
-A side entry changes only in the statement that writes its row, after the row, on the basis of its
-newest version. So the row's stamp is the only lock, and a view sees both changes or neither.
+## Equal bytes are no longer an equal row
 
-Chunks never change, so today a late read fails loudly. **A side entry does change, so a late read
-would quietly give the new value.** A view does not see its own statement's writes, so only a
-`LargeValueSource` made from the transaction can be late. A guard to try: when it reads an entry
-for a row that is about to be changed, check that the statement's view has not `has_changed` it.
+The design listed two places that relied on them: `UnfinishedIndex::is_stale`, and `ON CONFLICT DO NOTHING`
+under REPEATABLE READ. **There were six.** Reading the code found that `CREATE INDEX CONCURRENTLY` repairs only
+rows whose bytes differ, which would have left a wrong index. The SQL cases with `BATON_DEBUG_SIDE=all` found
+`ctid`, which is a hash of the bytes, and that led to `TABLESAMPLE ... REPEATABLE`. The move added the digests that
+nodes compare, since it changes bytes under one snapshot. The last three now hash a row as it would be with its
+values in it, so they also agree with a node of 0.5.0.
 
-## Every path, and what it needs
-
-| Path | Needs |
-|---|---|
-| `LargeValueSource::read` | The row's key and the column, besides the cell. One fetch must serve all of a row's moved columns |
-| `RowReader::read`, `read_row` | Only to pass those. Triggers, RETURNING, rechecks, upserts, MERGE, index upkeep and builds, foreign keys, subscriptions, statistics and `baton check` all read through them |
-| `RowReader::read_batch` | Gather the keys of rows with a wanted empty cell. Use `read_many` for lookups, and a second `txn::Scan`, in the same direction, for ranges |
-| `RowReader::read_run` | **A run has no keys** beyond `Wanted::key_end`. Ask for whole keys if a variable column is wanted and the table has side entries, or refuse runs then. Stripes fill their chunks this way too |
-| `may_have_large_values` | Count only keys below `0xFF`. Otherwise scans and joins start with batches of one row, and stripes keep no text. `estimate_entries` must then be exact about zero |
-| `RowEncoder::encode`, `pack_cells` | The choice. `LargeValueChanges` gains the new entry, and whether there was one |
-| `RowEncoder::encode_changed` | Fixed columns, and variable ones that neither were nor become apart: no touch. Otherwise it needs the old entry, for the values that are not assigned, and so a `LargeValueSource`. Dropped columns leave the entry here, as their chunks do |
-| `RowWriter::move` | Erase the entry and insert it under the new key, **even if the encoder took its shortcut** for fixed columns. Chunks never had to follow a key |
-| `RowWriter::erase`, `discard` | Erase the entry if a cell is apart. It need not be decoded |
-| `RowWriter::start_insert`, `finish_insert` | Nothing. An upsert claims the row's key itself, and may take it back, but comes to `finish_insert` only when it stays |
-| `insert_later`, `HeldEntries` | Today a row with a large value leaves the batch. Hold side entries as one more tree, written after the rows. `write_entries` and `duplicate` take each tree above 0 for an index |
-| `RowWriter::insert_run` | It records a row with no large values at hand. On a published table, either leave the batch or record when the side entries are written |
-| `BatchEncoder`, `try_append` | The same choice, byte for byte, and a second run of entries. Or give no entries, as for large rows |
-| `encode_for_build` | Rewrites give rows in the old key's order, so sort side entries too, and write them by `insert_run`. Its error for a duplicate key must come before the side tree's |
-| `ChangeRecorder` | It sends "unchanged" for a large cell that the update did not bring. For a moved value consumers must still get the bytes, so **each update of a published row reads its entry.** `needs_old_row` takes any large cell for a change |
-| `foresight.cpp`, `leaf_fetch.cpp` | Fetch the side leaf with the row's, if the statement will touch it |
-| `table_check.cpp` | Reading each row finds missing entries. Entries without a cell need a sum, as indexes have |
-| `table_ranges.cpp`, the planner | They count the row's tree alone. Add the cost of a wanted moved column |
-| Drops, truncation, temporary tables, sizes, digests | Nothing: they know the tree. `pg_relation_size` will shrink |
-| Partitions | A move across them decodes the whole row first. The setting must reach each partition, `LIKE` and dumps |
-
-**Equal bytes will no longer mean an equal row.** An update of only a moved value leaves the row's
-bytes as they were. Two places rely on them:
-
-- `UnfinishedIndex::is_stale` keeps its verdict while the stored row is the same. It would judge by
-  the old value, and leave a wrong index after `CREATE INDEX CONCURRENTLY`.
-- `is_as_in_view` in `sql/exec/insert.cpp` would let `ON CONFLICT DO NOTHING` under REPEATABLE READ
-  skip its check for a concurrent update.
-
-Also test that such an update still writes a version, with an empty difference.
-
-## Choosing automatically
-
-A column's values move if they have at least 64 bytes, such values make half of a sample of rows, the
-table has another column outside its key, and it exceeds 64 MB. That takes `profile`, and leaves
-`owner` and `memo`. Store the choice in the shape, so that encoding stays a function of shape and row.
-Since readers obey the cell, a writer with an older choice is still right, and the change needs no
-40001. A first load is one statement that passes 64 MB on its way, so it must be able to start moving
-by itself. The rule cannot see whether queries want the column. Measure `SELECT *` by key before
-making it the default.
+The history checker found one more mistake: a restore took every `ALTER TABLE` before the rows for `ATTACH PARTITION`.
 
 ## Moving existing rows
 
-An ordinary update will not do. It gives the row a new stamp, so REPEATABLE READ writers fail, and it
-keeps each wide value as an old version. The row must be rewritten under its own stamp, with no version.
+An ordinary update gives the row a new stamp, so REPEATABLE READ writers fail, and it keeps each wide value as an
+old version. The row must be rewritten under its own stamp. One step is wrong too: a page may be ahead of a replica's
+position, and only stamps hide that. `src/catalog/side_move.h` has the four stages.
 
-Doing that in one step is wrong too. On a replica a page may be ahead of the published position, and
-only stamps hide that. A reader could meet the empty cell before the entry. So take two steps for each
-range of keys, paced, with the range stored so that it resumes:
+| Tried on paper | Why it lost |
+|---|---|
+| Lock the rows while copying, and strip those whose stamp is unchanged | Comparing the entry with the row's values proves the same with no lock, and also after a restart |
+| Copy without a transaction, under a stamp that all see | No writer could ever wait for it. But only a versioned insert cuts a range that scans have noted as dead, so a replica would have jumped over the new entries |
+| Have writers erase an entry that they did not expect | Every update and delete would read the side tree during a move |
+| Sweep by an ordinary delete | A REPEATABLE READ writer that still sees the entry gets 40001 when it inserts that key |
 
-1. A transaction shares the rows' locks, skipping busy ones, and inserts their side entries.
-2. Once the floor has passed that transaction, every view sees them. A new log record then takes the
-   values out of each row whose stamp is still the one from step 1. No view can need an older version
-   of such a row, which matters because versions are differences from its bytes.
+A writer can read a row before the strip and write it back whole after, since the stamp is the same. That is right, but
+leaves an entry with no cell, so a sweep follows. `models/side_move.pml` holds, and fails in seven weaker forms. Two were
+my own mistakes or near to them:
 
-A long snapshot only delays step 2, and the move keeps no versions for it. No trigger or change stream
-is involved. Two things follow, and both should be modelled first:
+- **One wait before the sweep is too few.** The first ends those writers' statements, and only a second ends their
+  transactions for every view.
+- **The sweep has to come back.** A writer may overwrite the entry just then, and roll back. The model needed an exception
+  for that, which showed that the code leaked the entry.
 
-- Between the steps an entry exists without a cell. Writers to a table that is being moved must
-  overwrite or erase such an entry, and `baton check` must allow it.
-- A writer may read a row before step 2 and write it after, since the stamp is the same. It would put
-  the values back. That is right as long as it erases the entry too, as the first point has it do.
+The first mover took one table at a time. In the history checker one large table then kept all others waiting, so up to
+eight now take turns. The ordinary merge leaves a leaf alone until it is under a quarter full, and a stripped one is at 40%, so the
+move merges whenever two fit.
 
-## The order of work
+Four million of the night's accounts moved in 55 s, with 11.5 s of CPU and 537 MB of log, against 343 MB for their load.
+Their rows' tree went from 38,475 pages to 14,432. That is one run on four shared cores.
 
-1. Reading and writing behind `SET STORAGE`, at first a row at a time.
-2. A debug switch that moves every eligible value, and one that moves every other row's. Run the SQL
-   cases, the differential tests and the history checker with each.
-3. Batches for COPY, scans and lookups. Aim at 1.4 times today's CPU for a load and 1.15 for a dump.
-4. Count the night's reads with `profile` apart and not, and the cost of `SELECT *` by key.
-5. The automatic choice, and then the move.
+## Reading a value only when it is used
+
+Over 6,000 cached documents of 30 kB, in ms. The first column is from an earlier run of 0.5.0, and all are the best of a few on a shared machine.
+
+| Query | Before | Now | PostgreSQL 18 | What did it |
+|---|---|---|---|---|
+| `ORDER BY received DESC LIMIT 5` | 31 | 1.1 | 1.6 | The plan carries the stored row past the `LIMIT` |
+| `LIMIT 5 OFFSET 5000` | 71 | 0.9 | 1.7 | The same |
+| `DISTINCT ON (merchant)` | 579 | 1.1 | 4.1 | The same |
+| `state = 'failed' AND body->>'type' = 't3'` | 86 | 0.3 | 0.8 | The filter goes in steps once it has met such a value |
+| `body IS NULL` | 87 | 0.1 | 0.3 | The cell answers |
+| A dump of 320 MB of documents, with 128 MB | 4,000, and it emptied the cache | 800, and it evicts nothing | | Neighbouring values' pieces come by a scan |
+
+A lazy kind of value, read when a function first looks at it, would have covered joins and windows too. It lost because
+every kernel would have had to ask. The rewrite needs a sample, since carrying the row costs a scan its runs and stripes:
+it applies only to columns that the sample finds in the side tree.
+
+## Not done
+
+- `SELECT *` by key reads its two leaves one after the other. A pipeline's look-ahead fetches no side leaf either,
+  though an `INSERT` fetches its own with the others.
+- The planner does not count a side entry's cost. Every path to a column pays it.
+- Large values that several sessions loaded at once are interleaved, so a dump still looks each one up.
+- Values do not move back in the background.

@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "catalog/keys.h"
+#include "catalog/side_choice.h"
+#include "catalog/side_entry.h"
 #include "runtime/interrupts.h"
 
 namespace baton::catalog {
 
-InsertLeaves::InsertLeaves(const Catalog& catalog, const Table& table) {
+InsertLeaves::InsertLeaves(const Catalog& catalog, const Table& table) : table_(table) {
   if (table.partitioning || txn::is_private(table.tree)) {
     return;
   }
@@ -52,6 +54,11 @@ bool InsertLeaves::add(std::span<const types::Value> row) try {
     if (!index->unique) {
       added.is_unused = true;
       added.key.push_back('\xFF');
+    } else if (index->is_primary() && may_get_side_entry(table_, row)) {
+      const std::string key = side_key(added.key);
+      txn::KeyInTree& side = next_key(table_.large_value_tree);
+      side.key = key;
+      side.is_unused = true;
     }
   }
   for (auto& [key, finder] : parents_) {

@@ -1,4 +1,4 @@
-// Fetches together the leaves that some new rows will need: their table's, their indexes' and their
+// Fetches together the leaves that some new rows will need: their table's, their side entries', their indexes' and their
 // parents'. Otherwise each miss would wait for the one before it. Not thread-safe.
 //
 // This only fills the cache, and a wrong guess changes no answer. It leaves out the indexes whose
@@ -34,6 +34,7 @@ class InsertLeaves {
  private:
   txn::KeyInTree& next_key(TreeId tree);
 
+  const Table& table_;
   std::vector<const Index*> indexes_;
   std::vector<std::pair<const ForeignKey*, ParentFinder>> parents_;
   std::vector<types::Value> values_;

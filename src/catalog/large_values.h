@@ -71,7 +71,7 @@ class LargeValueChanges {
   void clear() {
     added_.clear();
     removed_.clear();
-    had_side_ = false;
+    had_side_ = is_key_unused_ = false;
     side_.clear();
   }
 
@@ -85,7 +85,9 @@ class LargeValueChanges {
 
   // Notes that the row loses its side entry, unless side_entry() is filled in.
   void remove_side_entry() { had_side_ = true; }
-  // Takes that back, and the new entry.
+  // Notes that the new row's key had not even a tombstone.
+  void note_unused_key() { is_key_unused_ = true; }
+  // Takes back remove_side_entry(), and the new entry.
   void keep_side_entry() {
     had_side_ = false;
     side_.clear();
@@ -109,6 +111,7 @@ class LargeValueChanges {
   std::vector<Added> added_;
   std::vector<std::uint64_t> removed_;
   bool had_side_ = false;
+  bool is_key_unused_ = false;
   std::string side_;
 };
 

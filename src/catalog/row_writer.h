@@ -43,7 +43,11 @@ class RowWriter {
     return context.transaction().insert(context.view, table_.tree, row.key, row.value);
   }
   // The other two, once the row is sure to stay: an upsert may yet take its entry back.
-  void finish_insert(const WriteContext& context, const txn::Entry& row) {
+  // `key_was_unused` is what Transaction::found_key_unused() said after the first.
+  void finish_insert(const WriteContext& context, const txn::Entry& row, bool key_was_unused) {
+    if (key_was_unused) {
+      encoder_.large_values_.note_unused_key();
+    }
     if (recorder_) {
       recorder_->insert(context, row, encoder_.large_values(),
                         encoder_.large_values().side_entry());

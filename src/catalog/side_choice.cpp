@@ -35,6 +35,21 @@ SideDebugging side_debugging() {
   return chosen;
 }
 
+bool may_get_side_entry(const Table& table, std::span<const types::Value> row) {
+  constexpr std::size_t kBytesOfNumber = 8;
+  std::size_t wide_bytes = 0;
+  std::size_t other_bytes = 0;
+  for (std::size_t position = 0; position < row.size(); ++position) {
+    const ColumnStorage storage = table.columns[position].storage;
+    const std::size_t bytes = row[position].has_bytes() ? row[position].as_bytes().size() : kBytesOfNumber;
+    if (bytes >= kWideBytes && storage == ColumnStorage::kExternal) {
+      return true;
+    }
+    (bytes >= kWideBytes && storage == ColumnStorage::kDefault ? wide_bytes : other_bytes) += bytes;
+  }
+  return wide_bytes >= other_bytes;
+}
+
 bool SideChoice::is_worth_a_look(txn::Store& store, const Table& table) {
   return side_debugging() != SideDebugging::kOff ||
          std::ranges::count(table.columns, ColumnStorage::kExternal, &Column::storage) != 0 ||

@@ -24,6 +24,9 @@ class Manager;
 enum class SideDebugging : std::uint8_t { kOff, kAll, kHalf, kLater };
 SideDebugging side_debugging();
 
+// A cheap guess for a row that has not been encoded. It has a value for each position.
+bool may_get_side_entry(const Table& table, std::span<const types::Value> row);
+
 // Not thread-safe.
 class SideChoice {
  public:

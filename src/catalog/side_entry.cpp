@@ -157,8 +157,11 @@ SideScan* SideScan::for_chunks_of(std::uint64_t number) {
 
 void put_side_entry(txn::Transaction& transaction, const txn::View& view, TreeId tree,
                     const txn::Entry& entry, Expect expected) {
+  if (expected == Expect::kUnusedKey && transaction.insert_unused(view, tree, entry)) {
+    return;
+  }
   std::string unused;
-  for (bool may_exist = expected == Expect::kEntry;; may_exist = !may_exist) {
+  for (bool may_exist = expected != Expect::kNone;; may_exist = !may_exist) {
     if (may_exist ? transaction.update(view, tree, entry.key, entry.value, txn::Basis::kNewest,
                                        unused) == txn::Outcome::kDone
                   : transaction.insert(view, tree, entry.key, entry.value)) {

@@ -106,7 +106,8 @@ class SideScan {
 };
 
 // Writes the side entry of a row that the transaction has just written, whether or not it has one.
-enum class Expect : bool { kNone, kEntry };
+// kUnusedKey is for a row whose own key was unused. The leaf then need not be read.
+enum class Expect : std::uint8_t { kUnusedKey, kNone, kEntry };
 void put_side_entry(txn::Transaction& transaction, const txn::View& view, TreeId tree,
                     const txn::Entry& entry, Expect expected);
 

@@ -100,8 +100,8 @@ void TableWriter::Impl::insert_entry(const WriteContext& context, IndexEntries& 
 }
 
 void TableWriter::Impl::finish_insert(const WriteContext& context, Row row,
-                                      const txn::Entry& stored) {
-  rows_.finish_insert(context, stored);
+                                      const txn::Entry& stored, bool row_key_is_unused) {
+  rows_.finish_insert(context, stored, row_key_is_unused);
   for (ParentCheck& parent : parents_) {
     parent.check(context, turn_, row, stored.key);
   }
@@ -128,7 +128,7 @@ void TableWriter::Impl::write_row(const WriteContext& context, Row row, const tx
   for (IndexEntries& index : indexes_) {
     insert_new_rows_entry(context, index, row, stored.key, is_unused);
   }
-  finish_insert(context, row, stored);
+  finish_insert(context, row, stored, is_unused);
 }
 
 void TableWriter::Impl::insert_new_rows_entry(const WriteContext& context, IndexEntries& index,
@@ -291,7 +291,7 @@ bool TableWriter::Impl::try_insert(const WriteContext& context, Row row,
       insert_new_rows_entry(context, index, row, stored.key, is_unused);
     }
   }
-  finish_insert(context, row, stored);
+  finish_insert(context, row, stored, is_unused);
   return true;
 }
 

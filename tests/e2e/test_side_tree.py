@@ -70,6 +70,23 @@ def test_existing_rows_move_unnoticed_through_a_failover(cluster):
     assert cluster.rows(same) == before
 
 
+def test_a_new_rows_side_entry_needs_no_read(start_cluster):
+    node = start_cluster(replicas=0, memory="32MB")
+    noise = " || ".join(f"md5(g || '.{part}')" for part in range(8))
+    add = f"INSERT INTO t SELECT g, 0, {noise} FROM generate_series"
+    # The second load splits the leaves, which leaves room in them.
+    node.psql(f"""CREATE TABLE t (id int PRIMARY KEY, n int, body text);
+                  ALTER TABLE t ALTER body SET STORAGE EXTERNAL;
+                  {add}(0, 1200000, 10) g; {add}(5, 1200000, 100) g""")
+    with node.connect() as session:
+        for number in range(1, 1_200_000, 3000):
+            with session.transaction(force_rollback=number % 7 == 0):
+                session.execute(f"{add}({number}, {number}) g")
+    assert dict(node.rows("SELECT name, value FROM baton_counters"))["unread_inserts"] > 0
+    wrong = f"SELECT baton_check('t'), count(*) FROM t t (g) WHERE body <> {noise}"
+    assert node.rows(wrong) == [([], 0)]
+
+
 def test_nothing_moves_until_the_version_is_raised(start_cluster, build, baton, monkeypatch):
     monkeypatch.setenv("BATON_DEBUG_SIDE", "all")
     cluster = start_cluster(memory="64MB", program="baton-0.5.0")
