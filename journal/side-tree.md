@@ -35,7 +35,18 @@ times the CPU to load, and its dump read 23% more leaves.
 
 ## What it gains and costs
 
-FIGURES
+**The night,** at a fortieth of the size, before this change and after it. Both are single runs on four shared cores of
+`bench/run_night.py --size 5gb-on-disk --accounts 10250000 --page-server-memory 333MB --replica-memory 100MB --rate 1000 --report-rate 500 --dump-mb-s 14 --seconds 45`.
+No option was set, and every answer was right.
+
+| | Before | After |
+|---|---|---|
+| MB/s that the page servers read | 58.6 | **23.5** |
+| Reads a second, of the whole disk, which others used a little | 3,062 | 1,884 |
+| Pages that the primary borrows for a payment | 1.72 | 1.72 |
+| Log of the load, and the page servers' files | 1.25 GB and 1,254 MB | 1.25 GB and 1,247 MB |
+
+COSTS
 
 ## The format
 

@@ -63,7 +63,7 @@ SideChoice::SideChoice(const Table& table, const Table& measured, Of rows)
   if (side_debugging() == SideDebugging::kLater && rows == Of::kNewRows) {
     return;
   }
-  const Columns primary = table.primary_key() != nullptr ? table.primary_key()->uses : Columns();
+  const Columns primary = table.declared_primary_key() != nullptr ? table.declared_primary_key()->uses : Columns();
   const std::vector<ColumnPosition> keys = columns_of_keys(table);
   for (const ColumnPosition position : table.live_columns()) {
     const Column& column = table.columns[position];

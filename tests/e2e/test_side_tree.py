@@ -5,7 +5,9 @@ from random import Random
 import psycopg
 import pytest
 from harness import wait_until
+from oracle import postgres_session
 from test_definitions_across_releases import change_program
+from test_dumping_postgresql import conninfo
 
 WIDE = "repeat(md5(g::text), 30)"
 
@@ -29,17 +31,22 @@ def test_only_a_large_table_with_narrow_columns_gives_up_its_wide_values(standal
     assert max(share_apart(standalone, "small"), share_apart(standalone, "all_wide")) < 0.01
 
 
-def test_a_dump_keeps_the_setting_and_a_restore_obeys_it(start_cluster, tmp_path):
+def test_a_dump_keeps_the_settings_and_a_restore_obeys_them(start_cluster, tmp_path, baton):
     source, target = start_cluster(replicas=0), start_cluster(replicas=0)
-    source.psql(f"""CREATE TABLE t (id int PRIMARY KEY, "a b" text, kept text);
+    source.psql(f"""CREATE TABLE t (id int PRIMARY KEY, "a b" text, kept text)
+                      WITH (row_order = insertion);
                     ALTER TABLE t ALTER "a b" SET STORAGE EXTERNAL, ALTER kept SET STORAGE MAIN;
                     INSERT INTO t SELECT g, {WIDE}, g FROM generate_series(1, 3000) g""")
     source.run(source.program, "dump", "-f", tmp_path / "dump", "--part-rows", "700")
     target.run(target.program, "restore", "-f", tmp_path / "dump")
-    for query in ("TABLE t ORDER BY id",
+    for query in ("TABLE t ORDER BY id", "SELECT pg_relation_size('t_pkey') > 0",
                   "SELECT attstorage FROM pg_attribute WHERE attrelid = 't'::regclass"):
         assert target.rows(query) == source.rows(query)
     assert share_apart(target, "t") > 0.8
+    with postgres_session() as postgres:
+        restored = baton("restore", "-f", tmp_path / "dump", "-d", conninfo(postgres))
+        assert restored.returncode == 0, restored.stderr
+        assert postgres.execute("TABLE t ORDER BY id").fetchall() == source.rows("TABLE t ORDER BY id")
 
 
 @pytest.mark.sanitize

@@ -142,6 +142,9 @@ class Loader {
         misfits_(server_, manifest.may_have_misfits()) {
     if (server_ == Server::kPostgres) {
       refuse_waiting_values(manifest.definitions);
+      std::erase_if(plan_.objects, [](const Step& step) {
+        return step.sql.starts_with("ALTER TABLE ONLY ") && step.sql.find(" SET (row_order = '") != std::string::npos;
+      });
     }
   }
 
@@ -305,7 +308,7 @@ class Loader {
 
   const RestoreOptions& options_;
   const Manifest& manifest_;
-  const RestorePlan plan_;
+  RestorePlan plan_;
   std::vector<std::optional<Connection>> connections_;  // One a worker, opened when first needed.
   const RestoreRecord record_;
   const Server server_;

@@ -68,7 +68,7 @@ class RestorePlanner {
     } else if (step.sql.starts_with("CREATE DOMAIN ")) {
       add_domain(step);
     } else if (step.sql.starts_with("ALTER TABLE ") &&
-               !step.sql.starts_with("ALTER TABLE ONLY ")) {  // SET STORAGE goes before the rows.
+               !step.sql.starts_with("ALTER TABLE ONLY ")) {  // Storage is set before the rows.
       plan_.attachments.push_back(step);
       parents_[step.needs.at(0)] = step.needs.at(1);
     } else if (step.sql.starts_with("CREATE INDEX ") || step.sql.starts_with("CREATE UNIQUE ")) {

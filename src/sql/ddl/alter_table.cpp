@@ -15,6 +15,7 @@
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
+#include "sql/ddl/row_order.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/storage_options.h"
@@ -201,9 +202,14 @@ class Alteration {
     if (postpone_as_restored(edit_, table_, action)) {
       return save();
     }
-    std::vector<std::string>& options =
-        target_.index != catalog::kNoOid ? index_of(table_, target_.index).options : table_.options;
-    (action.reset ? reset_options : set_options)(options, action.options);
+    if (target_.index != catalog::kNoOid) {
+      (action.reset ? reset_options : set_options)(index_of(table_, target_.index).options, action.options);
+      return save();
+    }
+    action.reset ? reset_options(table_.options, action.options) : set_table_options(edit_, table_, action.options);
+    if (std::ranges::count(action.options, kRowOrderOption, &ast::Option::name) != 0) {
+      follow_row_order(edit_, table_);
+    }
     save();
   }
 

@@ -9,6 +9,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/generated.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/row_order.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parse/parse.h"
@@ -159,7 +160,7 @@ void add_key(Edit& edit, Table& table, const ast::Constraint& constraint) {
     return;
   }
   const bool holds_rows =
-      primary && !index->is_deferrable() && !(edit.context().as_stored && has_storage(table));
+      primary && !index->is_deferrable() && !keeps_order_of_insertion(table) && !(edit.context().as_stored && has_storage(table));
   index->constraint = holds_rows ? IndexConstraint::kPrimaryKey : IndexConstraint::kUnique;
   index->named_primary = primary && !holds_rows;
   index->constraint_oid = edit.new_oid();

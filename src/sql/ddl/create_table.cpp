@@ -17,6 +17,7 @@
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/row_order.h"
 #include "sql/ddl/storage_options.h"
 #include "sql/ddl/table_data.h"
 #include "sql/exec/execution.h"
@@ -152,7 +153,7 @@ std::optional<Table> start_table(Edit& edit, const ast::QualifiedName& name, boo
   if (!edit.claim(table.schema, table.name, if_not_exists)) {
     return std::nullopt;
   }
-  set_options(table.options, options);
+  set_table_options(edit, table, options);
   table.oid = edit.new_oid();
   table.row_counter = edit.new_counter(table);
   return table;
@@ -171,6 +172,7 @@ void create_table(Edit& edit, const ast::CreateTable& statement) {
   if (statement.partition_of) {
     parent = edit.lock_table(statement.partition_of->parent);
     require_partitioned(*parent);
+    inherit_row_order(*parent, *table);
     expanded.table.columns = partition_columns(*edit.catalog(), *parent, statement.columns);
   }
   edit.confirm_names();  // Before the new table can hide one of its sources.

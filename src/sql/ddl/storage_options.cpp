@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "sql/ddl/row_order.h"
 
 namespace baton::sql::ddl {
 namespace {
@@ -50,6 +51,19 @@ void set_options(std::vector<std::string>& recorded, const ast::Options& options
       check_fillfactor(value);
     }
     recorded.push_back(option.name + "=" + value);
+  }
+}
+
+void set_table_options(const Edit& edit, Table& table, const ast::Options& options) {
+  ast::Options others = options;
+  std::erase_if(others, [](const ast::Option& option) { return option.name == kRowOrderOption; });
+  set_options(table.options, others);
+  for (const ast::Option& option : options) {
+    if (option.name == kRowOrderOption) {
+      check_row_order(edit, option);
+      reset_options(table.options, {option});
+      table.options.push_back(option.name + "=" + *option.value);
+    }
   }
 }
 
